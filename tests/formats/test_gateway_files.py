@@ -33,8 +33,12 @@ def pole(request, tmp_path, monkeypatch):
 
 def test_the_drifted_backlog_is_withheld(pole):
     settle(pole)
-    errors = errors_s(pole, 100, 500)
-    assert errors and max(map(abs, errors.values())) <= 3 and pole.core.withheld() > 30
+    assert set(errors_s(pole, 100, 500).values()) <= {0} and pole.core.withheld() > 30
+    [period] = pole.core.periods().values()
+    assert period.needs_shift and period.ahead_s == pytest.approx(20, abs=0.1)
+    pole.core.release({period.name: 0.0})
+    settle(pole)
+    assert all(pole.result("s001", START + at_s) for at_s in range(110, 490, 10))
 
 
 def test_a_stamp_of_the_wrong_clock_is_withheld(pole):
@@ -50,5 +54,10 @@ def test_the_unknown_sensors_count_once_they_are_listed(pole):
     receiver = Receiver(pole.intake, PayloadSettings())
     while receiver.take_held(time.time()) or pole.intake.take_held(time.time()):
         pass
+    pole.run(1)
+    pole.core.release(
+        {each.name: 0.0 for each in pole.core.periods().values()}
+    )  # The drifted clock showed that time.
+    pole.place_withheld()
     pole.run(15)
     assert [pole.result(name, START + 300) for name in ("udp", "mqtt")] == [(1, 21), (1, 22)]

@@ -16,6 +16,7 @@ import pytest
 
 from tests.formats.running import NODES, Running, key, to_rows, until
 from vicinal.gateway.spool import read_spool
+from vicinal.gateway.spool.records import UNNAMED_MAGIC
 
 pytestmark = pytest.mark.live
 FIXTURE = Path(__file__).parent / "released" / "08ca50a.tar.xz"
@@ -99,6 +100,14 @@ def check_late_readings_count(site, late):
         assert row["lo"] == row["mean"] == row["hi"] == pytest.approx(mean, abs=0.01)
 
 
+def resume(site, gateway):
+    """A spool of release 0.1.0 names no site, so its upgrade step is to vouch for it."""
+    files = (site.site / "data" / "gateways" / gateway).glob("spool/*.spool")
+    unnamed = any(path.read_bytes().startswith(UNNAMED_MAGIC) for path in files)
+    site.run("gateway", "--id", gateway, "--resume", *["--trust-clock"] * unnamed)
+    site.start(gateway)
+
+
 def test_its_nodes_keep_every_result_and_take_up_the_reports_that_waited(site, expected):
     gateway = expected["held"]
 
@@ -109,8 +118,7 @@ def test_its_nodes_keep_every_result_and_take_up_the_reports_that_waited(site, e
     assert unsent() == {start_s for _, start_s, _ in expected["spooled"]}
     site.start(*NODES)
     check_late_readings_count(site, expected["waiting"])
-    site.run("gateway", "--id", gateway, "--resume")
-    site.start(gateway)
+    resume(site, gateway)
     check_late_readings_count(site, expected["spooled"])
     until(lambda: not unsent(), "the spool to drain")
     check_alerts(site, expected)

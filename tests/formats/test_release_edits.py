@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tests.formats.running import NODES, Running, until
-from tests.formats.test_release import FIXTURE, check_late_readings_count, check_results
+from tests.formats.test_release import FIXTURE, check_late_readings_count, check_results, resume
 from vicinal.recording.sensors import write_sensors
 from vicinal.site import alerts_file
 from vicinal.site.site import Site
@@ -30,7 +30,6 @@ def test_its_history_and_rules_outlast_an_edit_that_moves_every_row(tmp_path):
         assert newest.signed_settings.rules == rules
         until(lambda: site.now_s() > newest.timing.close_s(newest.first_window), "the edit to begin")
 
-        site.run("gateway", "--id", expected["held"], "--resume")
-        site.start(expected["held"])
+        resume(site, expected["held"])
         check_late_readings_count(site, expected["spooled"])
         check_results(site, expected, "before", "after")

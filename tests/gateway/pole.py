@@ -12,10 +12,12 @@ from tests.gateway.street import make_file, make_roster
 from vicinal.core.report import Outcome, decode_report, part_filled, received_counts
 from vicinal.gateway import clock, datagram, recovery
 from vicinal.gateway.core import GatewayCore
+from vicinal.gateway.inputs.settings import UdpSettings
 from vicinal.gateway.intake import Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.message_log import Readings
 from vicinal.gateway.spool.spool import Spool, sync
+from vicinal.gateway.stamper import BY_SETTING
 
 START = 1_800_000_000
 ROSTER = make_roster(6)
@@ -26,6 +28,7 @@ class Pole:
     """`true_s` is the real time. A power cut keeps of each file only what has been synced."""
 
     def __init__(self, folder, monkeypatch, timing):
+        self.stamped_by, self.raw_error_s = None, 0.0
         self.folder, self.file = folder, make_file(ROSTER, timing)
         self.true_s, self.error_s, self._booted_s, self._boots = float(START), 0.0, START - 50.0, 0
         self.disk_full, self.receipts_lost, self.syncs = False, False, 0
@@ -48,6 +51,7 @@ class Pole:
         monkeypatch.setattr(Path, "open", opened)
         monkeypatch.setattr(time, "time", lambda: self.true_s + self.error_s)
         monkeypatch.setattr(time, "monotonic", lambda: self.true_s - self._booted_s)
+        monkeypatch.setattr(clock, "_raw_s", lambda: self.true_s - START + self.raw_error_s)
         monkeypatch.setattr(clock, "_boot_id", lambda: f"boot {self._boots}")
         self.start()
 
@@ -56,14 +60,20 @@ class Pole:
         notices = Notices("g")
         spool = Spool(self.folder, notices, site=self.file.site)
         self.core = GatewayCore(self.file, spool, notices, time.time())
-        self.intake = Intake(self.core, lambda: None)
+        self.intake = Intake(self.core, lambda: None, UdpSettings(stamped_by=self.stamped_by))
         self.intake.adopt_draft()
         self.intake.replay(time.time())
+
+    def declare(self, stamped_by):
+        """Sets `stamped_by` for all inputs."""
+        self.stamped_by = stamped_by
+        self.start()
 
     def stop(self):
         self.core.spool_open_windows(time.time())
         self.core.flush(time.time())
         self.tidy()
+        sync(self.core.spool.take_unsynced())
 
     def cut_power(self, for_s=20.0, error_s=0.0):
         for path in [
@@ -84,7 +94,8 @@ class Pole:
 
     def post(self, readings):
         """Takes (sensor, time, value) as HTTP does, and returns once it may be confirmed."""
-        message = Readings.of(time.time(), [(name, KINDS[name], *rest) for name, *rest in readings])
+        rows = [(name, KINDS[name], *rest) for name, *rest in readings]
+        message = Readings.of(time.time(), rows, stampers=[BY_SETTING[self.stamped_by]] * len(rows))
         taken = self.intake.take(message, time.time(), kept=True)
         asyncio.run(self.intake.confirm([taken]))
         return taken
@@ -110,13 +121,17 @@ class Pole:
             self.true_s += min(max(again_s - time.time(), 0.01), 5.0, until_s - self.true_s + 0.001)
 
     def place_withheld(self):
-        placed = [entry for entry in recovery.place_withheld(self.core) if entry]
-        sync(self.core.spool.take_unsynced())
-        self.core.spool.drop_refiled(placed)
+        for entries in recovery.place_withheld(self.core):
+            sync(self.core.spool.take_unsynced())
+            self.core.spool.drop_refiled(entries)
 
     def _deliver(self):
+        if (
+            not (self.core.clock_verified or self.error_s or self.core.clock.error_s)
+            and self.core.clock_steady
+        ):
+            self.prove()  # Its proof has lapsed only because this rig asks no node.
         while self.core.clock_verified and (entries := self.core.due(64, time.time(), set())):
-            self.core.note_sending(entries, time.time())
             for report in (decode_report(entry.report) for entry in entries):
                 [roster] = {t.roster for t in self.file.terms if t.roster.digest() == report.roster}
                 counts, means = np.frombuffer(report.counts, "<u2"), np.frombuffer(report.means, "<f4")

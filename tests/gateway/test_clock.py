@@ -4,7 +4,7 @@ import heapq
 import itertools
 import random
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 import pytest
@@ -17,6 +17,7 @@ from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.recovery import place_withheld
 from vicinal.gateway.spool.spool import Spool
+from vicinal.gateway.stamper import Stamper
 from vicinal.gateway.windowing.open_windows import OpenWindows
 
 ROSTER = make_roster(6)
@@ -34,6 +35,8 @@ class Plot:
     errors: list = field(default_factory=list)
     """(from, until, how far ahead)."""
     shared: tuple = (True, True, True, False, False, False)
+    declared: bool = True
+    """Whether the inputs say which clock stamps them."""
     delays_s: tuple = (0.05,) * 6
     backlogs: list = field(default_factory=list)
     """(row, from, until): the sensor stores these readings, and then hands them over."""
@@ -77,9 +80,10 @@ class Pole:
 
     def __init__(self, plot, path, monkeypatch, seed=0):
         self.plot, self.path, self.chance, self.at_s = plot, path, random.Random(seed), 0.0
-        self.booted_s, self.unjudged = -UPTIME_S, set()
+        self.booted_s = -UPTIME_S
         monkeypatch.setattr(time, "time", lambda: START + self.at_s + plot.error_s(self.at_s))
         monkeypatch.setattr(time, "monotonic", lambda: self.at_s - self.booted_s)
+        monkeypatch.setattr(clock, "_raw_s", lambda: self.at_s)
         monkeypatch.setattr(clock, "_boot_id", lambda: f"{self.booted_s:.3f}")
         monkeypatch.setattr(clock, "_suspended_s", lambda: 0.0)
         self.events, self.serial, self.sent, self.exact, self.readings = [], itertools.count(), [], set(), {}
@@ -123,8 +127,6 @@ class Pole:
     def restart(self, reboot=False):
         self.core.step(time.time())
         self.core.flush(time.time())
-        if reboot and not (self.core.clock_verified or self.core.clock.error_s):
-            self.unjudged.add((self.core.clock.basis.origin_s - self.booted_s - START, self.at_s))
         self.booted_s = self.at_s - 0.5 if reboot else self.booted_s
         self.core = self.start()
 
@@ -138,7 +140,13 @@ class Pole:
         sent_s = max([at_s, *(end for r, first, end in plot.backlogs if r == row and first <= at_s < end)])
         stamp_s = START + at_s + plot.error_s(at_s) * plot.shared[row]
         data = datagram.encode([ROSTER.sensors[row]], stamp_s, [LEVEL + SLOPE * at_s])
-        self.later(sent_s + plot.delays_s[row], lambda: self.core.hear(data, time.time()))
+        self.later(sent_s + plot.delays_s[row], self.hear, data, plot.shared[row])
+
+    def hear(self, data, shared):
+        readings = self.core.decode(data)
+        if self.plot.declared:
+            readings.stamper = Stamper.GATEWAY if shared else Stamper.SENSOR
+        self.core.take(self.core.job_of(readings, len(data), time.time()), time.time())
 
     def work(self):
         while self.core.step(time.time())[1] <= time.time():
@@ -156,7 +164,8 @@ class Pole:
 
     def place(self):
         if self.core.clock_verified:
-            self.core.spool.drop_refiled([entry for entry in place_withheld(self.core) if entry])
+            for entries in place_withheld(self.core):
+                self.core.spool.drop_refiled(entries)
 
     def deliver(self):
         entries = self.core.due(1000, time.time(), set()) if self.core.clock_verified else []
@@ -176,28 +185,21 @@ class Pole:
         return set(itertools.product(rows, range(self.plot.seconds))) - found
 
     def misplaced(self):
-        """Every stamp must be exactly right, but for an error within the tolerance or a step below a jump.
-
-        Nor can a later boot know that a clock was wrong if no node and no jump had shown it.
-        """
+        """Every stamp must be exactly right, but for an error within the tolerance or a step below a jump."""
         errors_s = {error_s for *_, error_s in self.plot.errors}
         taken_s = [each for each in errors_s if abs(each) <= TOLERANCE_S]
         taken_s += [each for each in errors_s if any(0 < abs(each - t) <= JUMP_S for t in taken_s)]
         unseen_s = {abs(a - b) for a in errors_s for b in errors_s if abs(a - b) <= JUMP_S}
         slack_s = 0.01 + sum(map(abs, set(taken_s))) + max(unseen_s, default=0)
         return [
-            (row, stamp_s, true_s)
-            for row, stamp_s, true_s in self.sent
-            if abs(stamp_s - true_s) > slack_s
-            and not any(
-                true_s < at_s and abs(stamp_s - true_s - by_s) <= JUMP_S for by_s, at_s in self.unjudged
-            )
+            (row, stamp_s, true_s) for row, stamp_s, true_s in self.sent if abs(stamp_s - true_s) > slack_s
         ]
 
 
 @pytest.mark.parametrize("seed", [*range(40), 740, 1419, 1949, 3741])
-def test_no_value_is_reported_under_a_wrong_time(tmp_path, monkeypatch, seed):
-    plot = draw(seed)
+@pytest.mark.parametrize("declared", [False, True])
+def test_no_value_is_reported_under_a_wrong_time(tmp_path, monkeypatch, seed, declared):
+    plot = replace(draw(seed), declared=declared)
     wrong = Pole(plot, tmp_path, monkeypatch, seed).misplaced()
     assert not wrong, (sorted(set(wrong))[:4], plot)
 
@@ -211,8 +213,9 @@ def with_reboots(seed):
 
 
 @pytest.mark.parametrize("seed", range(40))
-def test_reboots_misdate_and_lose_nothing(tmp_path, monkeypatch, seed):
-    plot = with_reboots(seed)
+@pytest.mark.parametrize("declared", [False, True])
+def test_reboots_misdate_and_lose_nothing(tmp_path, monkeypatch, seed, declared):
+    plot = replace(with_reboots(seed), declared=declared)
     pole = Pole(plot, tmp_path, monkeypatch, seed)
     assert not pole.misplaced(), (sorted(set(pole.misplaced()))[:4], plot)
     assert not pole.lost(), (sorted(pole.lost())[:9], len(pole.lost()), plot, pole.core.counters)

@@ -1,5 +1,6 @@
 """Datagrams in, spooled reports out, on a clock that the test sets."""
 
+import dataclasses
 import time
 
 import msgspec
@@ -16,6 +17,7 @@ from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.recovery import place_withheld
 from vicinal.gateway.spool.spool import Spool
+from vicinal.gateway.stamper import Stamper
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.gateway.windowing.arrivals import WAIT_S_MAX
 
@@ -35,8 +37,18 @@ def core(tmp_path):
     return open_core(tmp_path)
 
 
-def send(core, time_s, values, now_s=None, sensors=ROSTER.sensors):
-    core.hear(datagram.encode(sensors, time_s, values), time_s if now_s is None else now_s)
+def send(core, time_s, values, now_s=None, sensors=ROSTER.sensors, stamper=Stamper.EITHER):
+    data, now_s = datagram.encode(sensors, time_s, values), time_s if now_s is None else now_s
+    core.take(core.job_of(dataclasses.replace(core.decode(data), stamper=stamper), len(data), now_s), now_s)
+
+
+def place(core, monkeypatch, now_s):
+    """A node agrees with the clock. Placing reads the wall clock, so that must show the test's time."""
+    core.judge_clock(core.clock.origin, 0.0)
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: now_s)
+        for entries in place_withheld(core):
+            core.spool.drop_refiled(entries)
 
 
 def reports(core, now_s):
@@ -122,7 +134,7 @@ def test_a_long_backlog_of_readings_is_reported_whole_in_bounded_memory(core):
 
 def test_a_restart_within_a_window_keeps_its_readings(tmp_path, core):
     send(core, START, TRUTH[:, :4])
-    core.spool.trust(core.clock.origin)
+    core.judge_clock(core.clock.origin, 0.0)
     core.flush(START + 4)
     core = open_core(tmp_path, START + 4)
     assert not core.due(10, START + 4, set())
@@ -175,7 +187,7 @@ def test_a_reading_stamped_just_before_the_clock_was_set_is_not_taken_for_a_late
     assert core.judge_clock(core.clock.origin, 0.0)
     core.step(set_s + 11)
     assert [entry.window for entry in core.due(10, set_s + 11, set())] == [set_s // 10]
-    [(withheld, _)] = core.spool.withheld()
+    [([withheld], _)] = core.spool.withheld()
     assert withheld.window == WINDOW and (unpack(withheld.report, ROSTER)[1] == 2).all()
     assert "jumped by +86,400 s" in core.notices.current()["jump"]
 
@@ -333,15 +345,16 @@ def test_one_id_with_several_kinds_and_a_kind_of_the_sites_own(tmp_path):
 def test_what_a_wrong_clock_filed_is_placed_by_the_monotonic_one(core, monkeypatch, error_s, shared):
     """The sensors stamp by their own right clocks, or share the gateway's."""
     truth, true_time, seconds = make_readings(ROSTER, 180), time.time, {}
+    stamper = Stamper.GATEWAY if shared else Stamper.SENSOR
     core.judge_clock(core.clock.origin, 0.0)
     for second in range(180):
         off_s = error_s * (24 <= second < 114)
         monkeypatch.setattr(time, "time", lambda off_s=off_s: true_time() + off_s)
         now_s = START + second + 0.3 + off_s
-        send(core, now_s - off_s * (not shared), truth[:, second], now_s + 0.01)
+        send(core, now_s - off_s * (not shared), truth[:, second], now_s + 0.01, stamper=stamper)
         reports(core, now_s + 0.71)
     assert core.withheld() >= 9
-    core.spool.drop_refiled([entry for entry in place_withheld(core) if entry])
+    place(core, monkeypatch, START + 181)
     for entry in core.due(1000, START + 190, set()):
         seconds[entry.window - WINDOW] = unpack(entry.report, ROSTER)[1:]
     assert core.withheld() == 0 and sorted(seconds) == list(range(18))
@@ -356,13 +369,15 @@ def test_an_order_releases_what_an_earlier_boot_filed_and_a_restore_brings_back_
     for window, time_s in ((6, 100.0), (7, 200.0), (8, 400.0)):
         core.settle([core.spool.add(window, core.clock.origin, b"", b"")], Receipt(time_s, [Outcome.STORED]))
     assert not any(place_withheld(core)) and (core.withheld(), core.due(9, START, set())) == (1, [])
-    core.settle([], Receipt(500.0, [], release=True, resend=(150.0, 300.0)))
+    [period] = core.periods().values()
+    core.settle([], Receipt(500.0, [], shifts_s={period.name: 0.0}, resend=(150.0, 300.0)))
+    assert not any(place_withheld(core))
     assert [entry.window for entry in core.due(9, START, set())] == [5, 7]
 
 
 def test_a_window_that_was_spooled_at_a_stop_is_live_at_its_close(tmp_path, core):
     send(core, START, TRUTH[:, :4])
-    core.spool.trust(core.clock.origin)
+    core.judge_clock(core.clock.origin, 0.0)
     core.flush(START + 4)
     assert reports(open_core(tmp_path, START + 5), START + 10.2)[0][1].tolist() == [4] * 6
 
@@ -384,7 +399,7 @@ def test_a_backlog_that_looks_prompt_by_a_slow_clock_keeps_its_own_stamps(core, 
         reports(core, START + second - 69.5)
     monkeypatch.setattr(time, "time", true_time)
     reports(core, START + 400)
-    core.spool.drop_refiled([entry for entry in place_withheld(core) if entry])
+    place(core, monkeypatch, START + 400)
     means = {e.window - WINDOW: unpack(e.report, ROSTER)[2][0] for e in core.due(1000, START + 410, set())}
     assert means.keys() >= set(range(10, 40)) and core.withheld() >= 40 - len(means)
     assert means == pytest.approx({w: truth[0, 10 * w : 10 * w + 10].mean() for w in means})
@@ -395,12 +410,15 @@ def test_a_backlog_with_stamps_of_an_earlier_wrong_clock_is_not_vouched_for_by_i
 ):
     true_time = time.time
     core.judge_clock(core.clock.origin, 0.0)
+    monkeypatch.setattr(time, "time", lambda: true_time() - 86_400)
+    reports(core, START - 86_400)
+    reports(core, START - 86_400 + 10)
     monkeypatch.setattr(time, "time", lambda: true_time() + 3600)
     for stamp_s in (-86_400, 10, 20):
         send(core, START + stamp_s, TRUTH[:1], START + 30 + 3600, ["s000"])
     monkeypatch.setattr(time, "time", true_time)
     reports(core, START + 35)
-    core.spool.drop_refiled([entry for entry in place_withheld(core) if entry])
+    place(core, monkeypatch, START + 35)
     assert [entry.window - WINDOW for entry in core.due(9, START + 40, set())] == [1, 2]
 
 
@@ -425,44 +443,17 @@ def test_a_backlog_from_before_a_jump_is_never_moved(tmp_path, monkeypatch, erro
             off_s = error_s * (jump <= second < jump + lasting_s)
             monkeypatch.setattr(time, "time", lambda off_s=off_s: true_time() + off_s)
             now_s, rows = START + second + off_s, slice(second in stored, None)
-            send(core, now_s, truth[rows, second], now_s + 0.1, ROSTER.sensors[rows])
+            send(core, now_s, truth[rows, second], now_s + 0.1, ROSTER.sensors[rows], Stamper.GATEWAY)
             for first in (stored if singly else stored[::10]) if second == jump else ():
                 values = truth[:1, first : first + 1 if singly else min(first + 10, jump)]
-                send(core, START + first, values, now_s + 0.2, ["s000"])
+                send(core, START + first, values, now_s + 0.2, ["s000"], Stamper.GATEWAY)
             reports(core, now_s + 0.9)
         reports(core, START + 141)
-        core.spool.drop_refiled([entry for entry in place_withheld(core) if entry])
+        place(core, monkeypatch, START + 141)
         exact = set()
         for entry in core.due(1000, START + 150, set()):
             _, counts, means = unpack(entry.report, ROSTER)
             right = truth[:, 10 * (entry.window - WINDOW) :][:, :10].mean(axis=1)
             np.testing.assert_allclose(means[counts == 10], right[counts == 10], rtol=1e-6)
             exact |= {entry.window} if (counts[1:] == 10).all() else set()
-        # A few seconds of a small error can look just like a passing delay, so they stay withheld.
-        spoiled = {WINDOW + second // 10 for second in range(jump, jump + lasting_s)}
-        assert set(range(WINDOW, WINDOW + 14)) - exact == (
-            spoiled if error_s <= 3 and lasting_s == 5 else set()
-        )
-
-
-@pytest.mark.parametrize("restarts", [False, True])
-@pytest.mark.parametrize("leap_s", [30, 90])
-def test_windows_that_a_leap_has_filed_take_their_real_readings(
-    core, tmp_path, monkeypatch, leap_s, restarts
-):
-    """The nodes leapt too, so they verified the wrong clock."""
-    true_time, found = time.time, {}
-    for second in range(200):
-        off_s = leap_s * (20 <= second < 74)
-        monkeypatch.setattr(time, "time", lambda off_s=off_s: true_time() + off_s)
-        if restarts and second == 74:
-            core.flush(START + second + leap_s)
-            core = open_core(tmp_path, START + second)
-        send(core, START + second + 0.3 + off_s, np.full(6, 50.0 if off_s else 20.0))
-        core.judge_clock(core.clock.origin, 0.0)
-        made = fullest(core, START + second + 1 + off_s)
-        found |= made if second > 80 else {}
-    assert sorted(found) == list(range(8, 20))
-    assert all((counts == 10).all() and (means == 20).all() for counts, means, _ in found.values())
-    due = [entry for entry in core.due(99, START + 200, set()) if entry.window >= WINDOW + 8]
-    assert all((unpack(entry.report, ROSTER)[2] == 20).all() for entry in due)
+        assert exact >= set(range(WINDOW, WINDOW + 14))

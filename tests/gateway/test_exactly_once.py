@@ -1,20 +1,18 @@
 """Whatever befalls a gateway, each confirmed reading counts once in its own window, or is withheld."""
 
 import random
-import shutil
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 
 import msgspec
 import numpy as np
 import pytest
 
 from tests.gateway.pole import ROSTER, START, Pole
-from vicinal.core.report import Receipt, decode_report
+from vicinal.core.report import decode_report
 from vicinal.core.roster import Roster
 from vicinal.core.schedule import Schedule, Term
 from vicinal.core.timing import Timing
-from vicinal.gateway.spool.spool import sync
 from vicinal.gateway.windowing.sheet import Sheet
 
 ERRORS_S = [0, 0, 0, 37, -37, 1000, -1000, 86_400, -86_400]
@@ -145,99 +143,3 @@ def test_over_crashes_clock_errors_and_changes_of_sensors(tmp_path, monkeypatch,
     pole.core.tell_troubles(time.time())
     assert not withheld or "withheld" in pole.core.notices.current()
     assert min(window for _, window in pole.published) >= timing.window_at(START)
-
-
-class Leap:
-    """One sensor stamps by the gateway's clock and one by its own. Each value names its true window."""
-
-    def __init__(self, pole):
-        self.pole, self.receipt = pole, Receipt(START, [])
-
-    def window(self, online=True, quiet=False):
-        pole = self.pole
-        pole.run((5 - pole.true_s) % 10, online)
-        for sensor, time_s in () if quiet else (("s001", time.time()), ("s004", pole.true_s)):
-            pole.send(sensor, time_s, [(pole.true_s - START) // 10])
-        if online:
-            pole.core.judge_clock(pole.core.clock.origin, 0.0)
-            pole.core.judge_clock(pole.core.clock.origin, 0.0)  # The first may only have noticed a jump.
-            pole.core.settle([], self.receipt)
-            pole.place_withheld()
-        pole.run(6, online)
-
-
-@pytest.mark.parametrize("seed", range(150))
-def test_over_a_leap_that_the_nodes_share_no_reading_counts_twice(tmp_path, monkeypatch, seed):
-    """The nodes retract only what is still to come, as they do if a leap has lasted for hours."""
-    pole, chance = Pole(tmp_path, monkeypatch, Timing(10, 10)), random.Random(seed)
-    leap_s, length = chance.choice([20, 40, 90, 100, 3600, -20, -40, -100]), chance.choice([3, 8, 15, 25])
-
-    leap = Leap(pole)
-    window = leap.window
-    quiet = chance.random() < 0.3
-    for number in range(15):
-        window(quiet=quiet and number > 3)
-    pole.error_s, cut_off_from = leap_s, chance.choice([length, length, 2, length - 2])
-    for number in range(length):
-        window(online=number < cut_off_from)
-        if chance.random() < 0.05:
-            pole.stop()
-            pole.start()
-        if chance.random() < 0.03:
-            pole.cut_power(4, leap_s)
-    pole.error_s, first = 0, int(pole.true_s) // 10
-    if leap_s > 60:
-        leap.receipt = Receipt(time.time(), [], retracted=(first, first + leap_s // 10 + 4))
-        pole.published = {key: each for key, each in pole.published.items() if key[1] < first}
-    for _ in range(20):
-        window()
-    counted = Counter()
-    for (sensor, at), (_, mean) in pole.published.items():
-        own = at - START // 10  # A window may have its own reading, and one that the leap dated.
-        received, _, whole = pole.ranks[sensor, at]
-        values = {1: [mean], 2: [own, 2 * mean - own] if whole else [mean]}[received]
-        counted.update((sensor, value) for value in values)
-    assert set(counted.values()) == {1}
-    assert pole.result("s001", pole.true_s - 20)
-
-
-@pytest.mark.parametrize("reboots", ["never", "into it", "within it", "out of it"])
-@pytest.mark.parametrize("told_after", [0, 3])
-@pytest.mark.parametrize("online", [99, 12, 3])
-@pytest.mark.parametrize("leap_s", [90, 125, 3600])
-def test_all_that_a_retracted_leap_dated_gets_its_true_time(
-    tmp_path, monkeypatch, leap_s, online, told_after, reboots
-):
-    """The leap lasts 200 s. The nodes retract from 30 s before its first date, a while after it ends."""
-    pole = Pole(tmp_path, monkeypatch, Timing(10, 10))
-    pole._booted_s -= 86_400
-    shutil.rmtree(tmp_path)
-    pole.start()
-    leap = Leap(pole)
-    for _ in range(5):
-        leap.window()
-
-    def set_clock(error_s, reboot):
-        if reboot:
-            pole.stop()
-            sync(pole.core.spool.take_unsynced())
-            pole.cut_power(1, error_s)
-        pole.error_s = error_s
-
-    first = int(pole.true_s + leap_s - 30) // 10
-    set_clock(leap_s, reboots == "into it")
-    for number in range(20):
-        set_clock(leap_s, rebooted := (reboots, number) == ("within it", 10))
-        leap.window(online=number < online or rebooted)
-    ended_s, retracted = pole.true_s, (first, int(pole.true_s + leap_s + 30) // 10 + 1)
-    set_clock(0, reboots == "out of it")
-    for number in range(20):
-        if number == told_after:
-            leap.receipt = Receipt(time.time(), [], retracted=retracted, resend=(ended_s, pole.true_s + 1))
-            pole.published = {key: each for key, each in pole.published.items() if key[1] < first}
-        leap.window()
-    windows = range(START // 10, int(pole.true_s) // 10 - 1)
-    for sensor in ("s001", "s004"):
-        found = {w: mean for (name, w), (_, mean) in pole.published.items() if name == sensor}
-        wrong = {w - START // 10: found.get(w) for w in windows if found.get(w) != w - START // 10}
-        assert not wrong, f"{sensor} {wrong}"

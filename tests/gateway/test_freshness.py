@@ -6,7 +6,8 @@ from collections import deque
 
 import pytest
 
-from vicinal.gateway.inputs.freshness import Freshness
+from vicinal.core.timing import Timing
+from vicinal.gateway.inputs.freshness import Freshness, is_datable
 
 TICK_S = 0.01
 
@@ -131,13 +132,15 @@ class UnevenTicks:
         return tick + self._random.randint(2, self._most)
 
 
-TOO_LOOSE = pytest.mark.xfail(
-    strict=True, reason="the bound adds a probe's round trip to the wait for the next"
-)
+@pytest.mark.parametrize(("most_ticks", "withheld_max"), [(30, 0.0), (125, 0.25)])
+def test_live_messages_are_known_as_such_on_a_link_whose_delay_is_uneven(most_ticks, withheld_max):
+    """Or else they are withheld, as `test_withheld.py` shows. None that counts can be far from its time."""
+    heard = [each for each in play(20, 170, UnevenTicks(most_ticks), queued=0, stall=()) if each[1] > 10]
+    counted = [each for each in heard if is_datable(each[1] - each[2], each[1], 3.5, Timing(10, 1))]
+    assert len(counted) >= (1 - withheld_max) * len(heard) > 0
+    assert all(sent_s // 10 == came_s // 10 or came_s - sent_s < 4.5 for sent_s, came_s, _ in counted)
 
 
-@pytest.mark.parametrize("most_ticks", [30, pytest.param(125, marks=TOO_LOOSE)])
-def test_live_messages_are_known_as_such_on_a_link_whose_delay_is_uneven(most_ticks):
-    heard = play(20, 170, UnevenTicks(most_ticks), queued=0, stall=())
-    ages_s = [came_s - came_s % 1 - after_s for _, came_s, after_s in heard if came_s > 10]
-    assert ages_s and max(ages_s) <= 3.5
+@pytest.mark.parametrize(("age_s", "came_s", "counts"), [(8, 19, True), (8, 17, False), (3, 11, True)])
+def test_a_message_counts_if_all_its_possible_times_lie_in_one_window(age_s, came_s, counts):
+    assert is_datable(age_s, came_s, 3.5, Timing(10, 1)) == counts

@@ -131,6 +131,7 @@ def test_what_an_unproved_clock_took_before_a_power_cut_is_withheld_and_shown(ma
     pole.run(70)
     assert not pole.published and pole.core.withheld() == 1
     pole.core.release()
+    pole.place_withheld()
     pole.run(1)
     assert pole.result("s000", START) == (1, 21)
 

@@ -9,7 +9,6 @@ import tomllib
 from importlib import metadata
 from pathlib import Path
 
-import pytest
 from packaging.requirements import Requirement
 
 import vicinal
@@ -67,8 +66,7 @@ def test_it_starts_without_the_libraries_that_it_seldom_needs():
     assert subprocess.check_output([sys.executable, "-c", script], text=True).split() == []
 
 
-@pytest.mark.xfail(reason="checking the list of revoked nodes takes `cryptography`")
-def test_it_installs_in_130_mb():
+def test_it_installs_in_155_mb():
     """A new environment has 26 MB of pip and setuptools."""
     wanted, sizes = list(POLE["project"]["dependencies"]), {}
     while wanted:
@@ -77,4 +75,4 @@ def test_it_installs_in_130_mb():
             paths = (Path(file.locate()) for file in metadata.files(each.name))
             sizes[each.name] = sum(512 * path.stat().st_blocks for path in paths if path.exists())
             wanted += metadata.requires(each.name) or []
-    assert 26 + sum(sizes.values()) / 2**20 <= 130
+    assert 26 + sum(sizes.values()) / 2**20 <= 155

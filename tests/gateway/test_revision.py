@@ -35,7 +35,7 @@ def window_of(sensors, seconds=range(10), start_s=START):
 def let_hours_pass(pole, seconds):
     pole.true_s += seconds + 1
     pole.run(20)
-    pole.core.spool.tidy(pole.core.clock.origin)
+    pole.core.spool.tidy()
 
 
 def uncounted(pole):

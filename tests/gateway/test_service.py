@@ -22,8 +22,8 @@ from vicinal.core.report import Assignment, Outcome, decode_report
 from vicinal.core.schedule import Schedule
 from vicinal.core.timing import Timing
 from vicinal.gateway import control, service
-from vicinal.gateway.clock import Basis
 from vicinal.gateway.config import Kept, read_kept
+from vicinal.gateway.inputs.settings import Inputs, UdpSettings
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.service import Gateway
 from vicinal.gateway.spool.spool import Entry, Spool, read_spool
@@ -250,7 +250,7 @@ def test_what_a_wrong_clock_filed_is_sent_only_under_the_right_time(play, monkey
 
     async def story(centre):
         monkeypatch.setattr(time, "time", lambda: true_time() + shift_s)
-        async with gateway_of(centre):
+        async with gateway_of(centre, inputs=Inputs(UdpSettings(stamped_by="gateway"))):
             await until(lambda: "the clock is" in centre.notices() and len(read_spool(centre.data)) > 2)
             assert not centre.windows()
             monkeypatch.setattr(time, "time", true_time)
@@ -298,29 +298,6 @@ def test_a_report_whose_receipt_is_late_as_a_leap_ends_is_not_filed_again(play, 
                 replica.outcome = Outcome.STORED
             await until(lambda: any(ended_s + 6 < window < true_time() for window in centre.windows()))
         assert [means for _, means in sent()].count(unanswered) == 1
-
-    play(story)
-
-
-@pytest.mark.parametrize("unwritten", [False, True])
-def test_a_report_to_retry_may_have_been_stored_unless_its_receipt_says_otherwise(
-    play, monkeypatch, unwritten
-):
-    monkeypatch.setattr(Basis, "on_trial", lambda *_: True)
-
-    async def story(centre):
-        gateway = Gateway(centre.file, centre.data)
-        async with Background() as background:
-            background.spawn(gateway.run())
-            await until(centre.windows)
-            core, report = gateway._core, read_spool(centre.data)[0].report
-            for replica in centre.replicas:
-                replica.outcome, replica.unwritten = Outcome.RETRY, unwritten
-            entry = core.spool.add(7, 7, report, b"")
-            while await gateway._uplink._ask(0, [entry], urgent=False) is None:
-                entry = core.spool.add(7, 7, report, b"")
-            core.spool.presume_stored(7)
-            assert core.spool.reports_of(7)[-1].outcome is (Outcome.RETRY if unwritten else Outcome.STORED)
 
     play(story)
 

@@ -120,37 +120,41 @@ def test_only_long_acknowledged_files_are_deleted(tmp_path, monkeypatch):
     spool.settle([(old, Outcome.STORED), (refused, Outcome.REFUSED)], 0)
     let_pass(monkeypatch, KEEP_S - 600)
     spool.settle([(recent, Outcome.STORED)], 0)
-    spool.tidy(ORIGIN)
+    spool.tidy()
     assert len(read_spool(tmp_path)) == 4
     let_pass(monkeypatch, 601)
-    spool.tidy(ORIGIN)
+    spool.tidy()
     assert [entry.window for entry in read_spool(tmp_path)] == [400, 800, 1200]
 
     spool, _ = open_spool(tmp_path)
     for passed_s, windows in ((KEEP_S - 1, [400, 800, 1200]), (2, [800, 1200])):
         let_pass(monkeypatch, passed_s)
-        spool.tidy(ORIGIN)
+        spool.tidy()
         assert [entry.window for entry in read_spool(tmp_path)] == windows
 
 
-def test_at_its_limit_what_a_fast_clock_filed_goes_before_what_can_be_sent(tmp_path):
-    spool, notices = open_spool(tmp_path, bytes_max=200)
-    fill(spool, [400_000, 400_400], origin=ORIGIN + 40 * 86_400)
-    fill(spool, [400, 800])
-    fill(spool, [1200], origin=ORIGIN + 12_000)
-    spool.tidy(ORIGIN + 12_000)
-    assert [entry.window for entry in read_spool(tmp_path)] == [400, 800, 1200]
-    assert "dropped" in notices.current()
-
-
-def test_at_its_limit_it_sheds_acknowledged_reports_first_and_says_when_it_drops_others(tmp_path):
+def test_at_its_limit_it_sheds_acknowledged_reports_and_no_others(tmp_path):
     spool, notices = open_spool(tmp_path, bytes_max=200)
     spool.settle([(fill(spool, [400, 800, 1200, 1600])[2], Outcome.STORED)], 0)
-    spool.tidy(ORIGIN)
-    assert due(spool) == [400, 800, 1600] and not notices.current()
-    fill(spool, [2000])
-    spool.tidy(ORIGIN)
-    assert due(spool) == [800, 1600, 2000] and "dropped" in notices.current()
+    spool.tidy()
+    assert due(spool) == [400, 800, 1600] and not (notices.current() or spool.is_full)
+    fill(spool, [400_000], origin=ORIGIN + 40 * 86_400)
+    spool.settle([(fill(spool, [2000])[0], Outcome.REFUSED)], 0)
+    spool.tidy()
+    assert [entry.window for entry in read_spool(tmp_path)] == [400, 800, 1600, 2000, 400_000]
+    assert spool.is_full and "full" in notices.current()
+    spool.settle([(entry, Outcome.STORED) for entry in spool.due(9, 9000, ())], 0)
+    spool.tidy()
+    assert not (spool.is_full or notices.current())
+
+
+def test_the_newest_acknowledged_window_outlasts_a_restart(tmp_path):
+    spool, notices = open_spool(tmp_path)
+    old, new, _ = fill(spool, [1, 400, 800])
+    assert spool.acknowledged is None
+    spool.settle([(new, Outcome.STORED)], 50.0)
+    spool.settle([(old, Outcome.STORED)], 60.0)
+    assert spool.acknowledged == Spool(tmp_path, notices).acknowledged == (400, 50.0)
 
 
 def test_a_batch_keeps_to_the_size_limit(tmp_path):
@@ -180,7 +184,7 @@ def test_a_passing_failure_to_read_drops_no_report(tmp_path, monkeypatch):
         patch.setattr(os, "pread", refuse)
         assert due(spool) == []
         let_pass(patch, KEEP_S + 1)
-        spool.tidy(ORIGIN)
+        spool.tidy()
     assert due(spool) == [1, 2, 3]
     assert "unreadable" in notices.current()
 
@@ -190,9 +194,7 @@ def test_a_file_cut_short_while_it_runs_is_told_with_its_losses(tmp_path, then):
     spool, notices = open_spool(tmp_path)
     cut = fill(spool, range(5))[2].offset
     os.truncate(tmp_path / "spool/0.spool", cut)
-    {"write": lambda: fill(spool, [9]), "send": lambda: due(spool), "tidy": lambda: spool.tidy(ORIGIN)}[
-        then
-    ]()
+    {"write": lambda: fill(spool, [9]), "send": lambda: due(spool), "tidy": lambda: spool.tidy()}[then]()
     assert "3 undelivered reports are lost" in notices.current()["lost"]
     assert due(spool)[:2] == [0, 1]
 
@@ -212,7 +214,7 @@ def test_a_file_that_was_acknowledged_long_ago_comes_back_for_late_readings(tmp_
     spool.settle([(entry, Outcome.STORED) for entry in entries], 0)
     monkeypatch.setattr("vicinal.gateway.spool.shelf.BYTES_MAX", spool.size() - 1)
     let_pass(monkeypatch, KEEP_S + 1)
-    spool.tidy(ORIGIN)
+    spool.tidy()
     spool = Spool(tmp_path, Notices("g"))
     assert not spool.size() and spool.newest(0, ORIGIN + 99) is None
     assert spool.newest(400, ORIGIN + 99).sheet == b"sheet"

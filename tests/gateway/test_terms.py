@@ -277,7 +277,7 @@ def test_an_added_sensors_messages_wait_until_the_nodes_have_been_heard(pole, mo
         pole.start(START + 50)
         receiver = Receiver(Intake(pole.core, lambda: None), PayloadSettings())
     elif meanwhile == "a new clock":
-        pole.core._follow_drift(START + 50, None)
+        pole.core._follow_slip(START + 50, None)
         pole.core.spool.trust(pole.core.clock.origin)
     pole.core.counters["stored"] += meanwhile == "an answer"
     take_held(START + 99)

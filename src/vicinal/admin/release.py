@@ -1,37 +1,67 @@
-"""Orders a gateway, through the nodes, to send the reports that it withholds."""
+"""Lists, through the nodes, what a gateway withholds, and orders it to send that."""
 
 import asyncio
 import secrets
+from collections.abc import Sequence
+from typing import Literal
 
 from vicinal.admin.client import connected
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.report import Withheld
 from vicinal.node.messages.cluster import Release, Released
 from vicinal.site import paths
 from vicinal.site.site import Site
 
 PATIENCE_S = 50.0
 POLL_S = 0.5
+Shift = float | Literal["measured", "discard"] | None
 
 
-async def release(site: Site, gateway: str) -> int:
-    """Gives the order until the gateway withholds no more. Returns how many reports it released."""
+async def withheld(site: Site, gateway: str) -> list[Withheld] | None:
+    """None if its release is too old to say."""
+    return (await _order(site, gateway, {})).periods
+
+
+async def release(site: Site, gateway: str, shifts_s: dict[str, float | None] | None) -> int:
+    """Gives the order until those periods are gone, or with None all. Returns how many reports they had."""
+    return (await _order(site, gateway, shifts_s)).reports
+
+
+def choose(periods: Sequence[Withheld], names: Sequence[str], shift: Shift) -> dict[str, float | None]:
+    """The order for the periods of these names, or for all. It leaves out those that need another shift."""
+    if unknown := set(names) - {each.name for each in periods}:
+        raise InputError(f"the gateway withholds no period {min(unknown)!r}")
+    chosen = [each for each in periods if each.name in names or not names]
+    if any(each.cause == Withheld.PRESENT and (each.needs_shift or shift) for each in periods):
+        raise InputError("its clock is not right yet: set that, and try again")
+    if isinstance(shift, float) and shift and len(chosen) > 1 and not names:
+        raise InputError("one shift seldom suits several periods: name those that it does with --period")
+    if shift is None:
+        return {each.name: 0.0 for each in chosen if not each.needs_shift}
+    if shift == "measured":
+        return {each.name: -each.ahead_s for each in chosen if each.ahead_s is not None}
+    return {each.name: None if shift == "discard" else shift for each in chosen}
+
+
+async def _order(site: Site, gateway: str, shifts_s: dict[str, float | None] | None) -> Released:
     # A retired gateway is in no list, but keeps its file.
     if gateway not in site.newest.city.gateway_index and not paths.gateway_file(site.path, gateway).exists():
         raise InputError(f"{site.path} has no gateway {gateway!r}")
     answers: list[Released] = []
-    order = Release(gateway, secrets.token_hex(8))
+    order = Release(gateway, secrets.token_hex(8), shifts_s)
     async with connected(site) as nodes:
         for _ in range(round(PATIENCE_S / POLL_S)):
             answers = list((await nodes.call_all(order)).values())
             if not answers:
                 raise Unavailable("no node answers")
-            if any(answer.done for answer in answers):
-                return max(answer.reports for answer in answers)
+            if done := [answer for answer in answers if answer.done]:
+                return max(done, key=lambda answer: answer.reports)
             if any(answer.format == 1 for answer in answers):
                 raise InputError(
                     f"gateway {gateway!r} runs release 0.1: use `vicinal gateway --trust-clock` on it"
                 )
             await asyncio.sleep(POLL_S)
     if any(answer.format for answer in answers):
-        raise Unavailable(f"gateway {gateway!r} still withholds reports: set its clock, and try again")
+        causes = "its clock is wrong, it is still at work, or it has no readings left to move"
+        raise Unavailable(f"gateway {gateway!r} still withholds those reports: {causes}")
     raise Unavailable(f"gateway {gateway!r} has not been in touch; try again when it is")

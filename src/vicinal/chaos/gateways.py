@@ -14,6 +14,7 @@ from vicinal.chaos.history import ACKNOWLEDGED, POSTED, note_reports
 from vicinal.core.process import start_logging
 from vicinal.core.report import Batch, Outcome, Receipt
 from vicinal.gateway.config import current_file
+from vicinal.gateway.inputs.settings import Inputs, UdpSettings
 from vicinal.gateway.service import Gateway
 from vicinal.gateway.uplink.http import Link
 
@@ -24,11 +25,13 @@ def run(site: str, data: dict[str, str], dial: str) -> None:
     _note_posts({gateway: Path(folder) for gateway, folder in data.items()})
     fault_shim.shift_clock(fault_shim.open_dial(dial))
 
+    inputs = Inputs(UdpSettings(stamped_by="gateway"))  # The fault that moves its clock moves theirs too.
+
     async def run_all() -> None:
         async with asyncio.TaskGroup() as tasks:
             for gateway, folder in data.items():
                 reload = partial(current_file, Path(site), gateway)
-                tasks.create_task(Gateway(reload(), Path(folder), reload=reload).run())
+                tasks.create_task(Gateway(reload(), Path(folder), reload=reload, inputs=inputs).run())
             gc.freeze()
 
     uvloop.run(run_all())

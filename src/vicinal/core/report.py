@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from enum import StrEnum
 from functools import lru_cache
+from typing import ClassVar
 
 import msgspec
 import numpy as np
@@ -25,6 +26,7 @@ REPORT_BYTES_MAX = BATCH_BYTES_MAX - (1 << 14)
 """The room for reports in a batch, beside its notices and other fields, and one report's `extra`."""
 DROPPED_S = 3600.0
 """How long a gateway's refusal of a reading keeps the site unhealthy."""
+WITHHELD_PERIODS_MAX = 32
 SKEW_S_MAX = 2.0
 """A batch whose `sent_s` is further than this ahead of the central clock is refused."""
 
@@ -129,6 +131,22 @@ def check_gateway_size(gateway: str, kinds: Iterable[int]) -> None:
         )
 
 
+class Withheld(msgspec.Struct, frozen=True):
+    """The reports that a gateway withholds of one of its clocks, from `start_s` to `end_s` by that clock."""
+
+    PRESENT: ClassVar[str] = "the present clock is not confirmed"
+
+    name: str
+    start_s: float
+    end_s: float
+    reports: int
+    cause: str
+    ahead_s: float | None
+    """The clock's error, if it was measured."""
+    needs_shift: bool
+    """Whether there is evidence against their times, so that the operator must say where they belong."""
+
+
 class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     gateway: str
     sent_s: float
@@ -160,9 +178,12 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """
     steady: bool | None = None
     """Whether a node has agreed with the clock, and it has not jumped or been slewed since."""
-    """How far `sent_s` is ahead of the last `Receipt.now_s`, run on by a monotonic clock. Only a long way."""
     dropped: list[str] = []
     """What it has refused or dropped within `DROPPED_S`, with a text for each cause."""
+    periods: list[Withheld] | None = None
+    """What it withholds. Only after a `Receipt.shifts_s`."""
+    acknowledged: tuple[int, float] | None = None
+    """The newest window that a receipt has called stored, and that receipt's `now_s`."""
 
 
 class Outcome(StrEnum):
@@ -219,7 +240,7 @@ class Receipt(msgspec.Struct, frozen=True):
     assignment: Assignment | None = None
     """For a gateway of format 1, only one whose `roster.format()` is 1."""
     release: bool = False
-    """The operator's order to send the withheld reports."""
+    """The operator's order to send the withheld reports, for a gateway that lists no `periods`."""
     resend: tuple[float, float] | None = None
     """What was acknowledged between these times may have been lost with the nodes' disks. Send it again."""
     patience_s: float = 0.0
@@ -228,20 +249,21 @@ class Receipt(msgspec.Struct, frozen=True):
     """For a gateway that has an older one."""
     retracted: tuple[int, int] | None = None
     """The first and the end of the windows that the nodes last took back, as dated by a wrong time."""
-    restored: tuple[int, int] | None = None
-    """The same, if they have since found that time to be right."""
     revocations: tuple[Revocation, ...] = ()
     """For a gateway that knows others."""
     disk: str = ""
     """Names the data folder of a site's only node. If that is lost, the node may have lost a plan too."""
     gateways_s: float = 0.0
     """The time of most gateways, if the node hears several and they agree."""
-    uptime: tuple[str, float] | None = None
-    """The boot of the node's machine, and the seconds since then. Gateways measure leaps by it."""
     unwritten: bool = False
-    """Whether it surely passed no report of the batch to any disk. Else one to retry may be published."""
+    """Whether it surely passed no report of the batch to any disk. Only releases up to 0.3.3 ask."""
     retractions: tuple[tuple[int, int, int], ...] = ()
     """The operator's latest ones: the number of the configuration, and the first and the end window."""
+    shifts_s: dict[str, float | None] | None = None
+    """The operator's order to list what is withheld, and to move the periods of these names and send them.
+
+    A period that has None is to be discarded.
+    """
 
 
 def content_type(answer: bytes) -> str:

@@ -29,7 +29,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--listen", metavar="HOST", default="", help="Take datagrams on this address. Default: loopback.")
     sending.add_argument("--hold", action="store_true", help="Make it stop sending, but go on spooling.")
     sending.add_argument("--resume", action="store_true", help="Make it send again.")
-    add("--trust-clock", action="store_true", help="Release reports that an unconfirmed clock filed.")
+    add("--trust-clock", action="store_true", help="Send withheld reports that nothing speaks against.")
     add("--status", action="store_true", help="Print its backlog and counters as JSON.")
     return top
 

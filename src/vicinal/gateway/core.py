@@ -10,22 +10,23 @@ from collections.abc import Hashable
 from itertools import groupby
 
 from vicinal.core.errors import InputError
-from vicinal.core.report import Assignment, Outcome, Receipt
+from vicinal.core.report import Assignment, Outcome, Receipt, Withheld
 from vicinal.core.schedule import Schedule
 from vicinal.gateway import datagram
-from vicinal.gateway.clock import JUMP_S, Basis, Clock
+from vicinal.gateway.clock import JUMP_S, TOLERANCE_S, Basis, Clock
+from vicinal.gateway.clock_history import ClockHistory
 from vicinal.gateway.datagram import Datagram
-from vicinal.gateway.drift import Drifts
-from vicinal.gateway.leaps import Leaps
 from vicinal.gateway.notices import DROPS, Notices, Tally, listed
 from vicinal.gateway.spool.message_log import NAME_BYTES
-from vicinal.gateway.spool.segment import is_misdated
+from vicinal.gateway.spool.records import ReportRecord
 from vicinal.gateway.spool.spool import UNSAVED_BYTES_MAX, Entry, Spool
+from vicinal.gateway.stamper import Stamper
 from vicinal.gateway.windowing.fair_queue import TURN_GAP_S, FairQueue, Job
 from vicinal.gateway.windowing.open_windows import OpenWindows, filed_by
 from vicinal.gateway.windowing.quarantine import Quarantine
 from vicinal.gateway.windowing.rhythms import Rhythms
 from vicinal.gateway.windowing.sheet import UNDATED, Sheet
+from vicinal.gateway.withheld import Retractions, periods_of
 from vicinal.site.gateway_file import GatewayFile
 
 POSSIBLE_S = 1_577_836_800, 4_102_444_800
@@ -48,15 +49,16 @@ class GatewayCore:
         self.schedule_number = file.schedule.number if file.schedule and file.schedule.number > 1 else 0
         """The first is asked for at each start, since it has the settings that the nodes started with."""
         self._nodes_plan = 0
-        self._quarantine = Quarantine(spool, notices, self._lists_under, now_s)
-        self.clock = self._quarantine.present
+        self._history = history = ClockHistory(spool, notices, self.timing, now_s)
+        self._quarantine = Quarantine(spool, history, self._lists_under)
+        self._retractions = Retractions(spool, history, notices, self.timing)
+        self.clock = history.present
         self.clock_changes = 0
         """Rises whenever withheld reports may have become placeable."""
         self._unjudged: Clock | None = None
         """One that a node has answered too slowly to judge."""
-        self.rightly_dated: set[int] = set()
-        """The origins of clocks that were ended for a drift which turned out to be the nodes'."""
-        self._leaps, self._drifts = Leaps(spool, notices, self.timing), Drifts(spool, notices, self.timing)
+        self._orders: dict[int, float | None] = {}
+        """By origin, how far to move what a clock withholds, or None to discard it. `recovery` takes them."""
         self.lists: list[OpenWindows] = []
         """One for each run of terms with the same sensors and ranges, oldest first."""
         self._queue = FairQueue(self._file_piece)
@@ -82,8 +84,14 @@ class GatewayCore:
         return self.spool.trusts(self.clock.origin)
 
     @property
-    def retracted(self) -> range:
-        return self._leaps.retracted
+    def clock_steady(self) -> bool:
+        """Whether a node has agreed with the clock, and it has not been set or slewed since."""
+        return self.clock_verified or any(self.spool.trusts(each.name) for each in self._history.unchanged())
+
+    @property
+    def withholdings(self) -> int:
+        """Rises whenever a reading is filed under an ended clock."""
+        return self._quarantine.filings
 
     def follow(self, file: GatewayFile, now_s: float) -> None:
         """Takes up new terms. Windows that now fall under another are reported, and opened again there."""
@@ -105,34 +113,35 @@ class GatewayCore:
         return next((each for each in self.lists if window < each.buffer.windows.stop), self.lists[-1])
 
     def refile(
-        self,
-        stored: OpenWindows,
-        window: int,
-        sheet: Sheet,
-        shifts_s: dict[int, float],
-        now_s: float,
-        ahead_s: float = 0.0,
+        self, stored: OpenWindows, window: int, sheet: Sheet, shifts_s: dict[int, float], now_s: float
     ) -> set[int]:
-        """Files these rows of a sheet of `stored`'s roster again, each moved in time. Returns the windows.
-
-        They keep their times of arrival, by a clock that was `ahead_s`, in case the present one has leapt.
-        """
-        window_ms, windows = 1000 * self.timing.window_s, set()
+        """Files these rows of a sheet of `stored`'s roster again, each moved in time. Returns the windows."""
+        window_ms, windows, allowed = 1000 * self.timing.window_s, set(), self._allow(now_s)
         for row, shift_s in shifts_s.items():
             name = stored.buffer.full_names[row]
-            lag_s = math.inf if sheet.lags_s is None else sheet.lags_s.item(row, 1)
             for stamp, value in sheet.readings(row):
                 if stamp == UNDATED:
                     continue
                 onward, moved = divmod(stamp + round(1000 * shift_s), window_ms) if shift_s else (0, stamp)
-                buffer = self.windows_at(window + onward).buffer
-                if (place := buffer.full_rows.get(name)) is None:
+                buffer = self.windows_at(to := window + onward).buffer
+                if to not in allowed:
+                    self.tally.add("too_old" if to < allowed.start else "too_early", name)
+                elif (place := buffer.full_rows.get(name)) is None:
                     self.tally.add("unknown_sensor", name)
-                    continue
-                came_s = min(now_s, self.timing.start_s(window) + stamp / 1000 + lag_s - ahead_s)
-                buffer.file(place, window + onward, moved, value, came_s, sheet.simulated)
-                windows.add(window + onward)
+                else:
+                    buffer.stamper = sheet.stampers.item(row)
+                    buffer.file(place, to, moved, value, now_s, sheet.simulated)
+                    if row in sheet.doubtful and to in buffer.sheets:
+                        buffer.sheets[to].doubtful.add(place)
+                    windows.add(to)
         return windows
+
+    def withhold_again(self, record: ReportRecord, origin: int, digest: int, sheet: Sheet) -> None:
+        """Spools what is left of a withheld report."""
+        lists = self._quarantine.lists_under(record.basis or Basis("", 0.0), origin)
+        windows = next(each for each in lists if each.digest == digest)
+        windows.buffer.sheets[record.window], windows.buffer.changed[record.window] = sheet, 0.0
+        windows.report(record.window, self.timing.close_s(record.window))
 
     def _lists_under(self, clock: Clock) -> list[OpenWindows]:
         lists = [OpenWindows(each.term, self.file, self.spool, clock, self.tally, []) for each in self.lists]
@@ -186,21 +195,14 @@ class GatewayCore:
         return None if readings.sensors == buffer.names else readings.part(lambda n: n not in buffer.rows)
 
     def ended_clocks(self) -> tuple[int, ...]:
-        return self._quarantine.ended()
+        return tuple(each.name for each in self._history.ended if not self.spool.trusts(each.name))
 
     def sync_clocks(self) -> None:
         """Makes what it knows of earlier clocks outlast a power cut. It may run in another thread."""
-        self._quarantine.sync()
+        self._history.sync()
 
-    def ahead_s(self, origin: int, basis: Basis) -> float | None:
-        """How wrong the clock of a withheld report was, if that is known. The present one must be right."""
-        if origin in self.rightly_dated:
-            return 0.0
-        if (ahead_s := basis.ahead_of(self.clock.basis)) is not None or not is_misdated(origin):
-            return ahead_s
-        if basis in self._quarantine.leaps() + self._quarantine.lone_leaps():
-            return basis.origin_s - (basis.left_s or 0.0)
-        return self._leaps.measured_s(basis)
+    def knows_clock(self, origin: int) -> bool:
+        return self._history.named(origin) is not None
 
     def has_room(self, sender: str) -> bool:
         """Whether to take another of its messages that would have to be kept."""
@@ -251,17 +253,24 @@ class GatewayCore:
     def _file_piece(self, piece: Datagram, job: Job) -> int:
         """Returns the work that it took."""
         work, self.tally.drop = PIECE_WORK + len(piece.sensors) // 8, ""
+        if piece.stamper is Stamper.UNDATED:
+            counted = self.counters["readings"]
+            self._quarantine.file_undated(piece, job.came_s)
+            self.counters["readings"] = counted
+            return work + piece.values.size
         if job.basis:
             self._quarantine.file_under(job.basis, piece, job.came_s)
             return work + piece.values.size
-        piece = self._quarantine.screen(piece, job.came_s, job.ended)
+        parts = self._quarantine.screen(piece, job.came_s, job.ended)
         window = round(1000 * piece.time_s) // (1000 * self.timing.window_s)
         if window not in self._allowed_at(job.came_s) and self._may_yet_be(piece.time_s):
-            self._quarantine.file_under(self.clock.basis.aside, piece, job.came_s)
+            for part in parts:
+                self._quarantine.file_under(self.clock.basis.aside, part, job.came_s)
             return work + piece.values.size
         buffer = self.windows_at(window).buffer
         sheets, filings = len(buffer.sheets), buffer.filings
-        buffer.hear(piece, job.came_s, self._allowed_at(job.came_s))
+        for part in parts:
+            buffer.hear(part, job.came_s, self._allowed_at(job.came_s))
         if self.tally.drop:
             job.drops.setdefault((piece.sensors[0], self.tally.drop), piece.time_s)
         return work + buffer.filings - filings + WINDOW_WORK * (len(buffer.sheets) - sheets)
@@ -270,6 +279,7 @@ class GatewayCore:
         """Closes what is due. Returns the reports that were spooled, and when to step again."""
         self._follow_clock(now_s)
         self._quarantine.flush(now_s)
+        self._history.keep_saved(now_s)
         # After a long suspension, what is left of the older windows is closed as late readings are.
         self._next = max(self._next, self.timing.window_at(now_s) - 1)
         if self._may_work() and not self._is_crowded():
@@ -281,7 +291,6 @@ class GatewayCore:
             if again_s <= now_s or not windows.buffer.awaited(self._next):
                 self._rhythms.before_close(windows.buffer, self._next)
                 windows.close(self._next, now_s)
-                self._drifts.follow_readings(self.clock, windows.buffer.arrivals.latest_lag_s)
                 self._rhythms.after_close(windows.buffer, self._next)
                 self._next += 1
                 again_s = now_s if self._queue or windows.buffer.changed else self.timing.close_s(self._next)
@@ -342,30 +351,54 @@ class GatewayCore:
         else:
             self.notices.withdraw("lag")
         if self.clock_verified and (count := self.withheld()):
-            text = (
-                "their clock was never confirmed, or drifted; if it was right, `vicinal release` sends them"
-            )
+            text = "their time is not known; `vicinal release` lists them, and sends them"
             self.notices.tell("withheld", f"{count:,} reports are withheld: {text}")
         else:
             self.notices.withdraw("withheld")
 
-    def release(self) -> None:
-        """Takes the operator's word that every earlier clock was right, and this one if no node can say."""
-        if self._unjudged is self.clock and not (self.clock_verified or self.clock.error_s):
+    def periods(self) -> dict[int, Withheld]:
+        """What it withholds, by origin."""
+        return periods_of(self.spool, self._history, self.timing)
+
+    @property
+    def can_release(self) -> bool:
+        """Whether the present clock is right, or only the operator can say."""
+        return self.clock_verified or (self._unjudged is self.clock and not self.clock.error_s)
+
+    def release(self, shifts_s: dict[str, float | None] | None = None) -> None:
+        """Takes the operator's word on the periods of these names, or else on all with no `needs_shift`.
+
+        That may be for the present clock, if the nodes answer too slowly to judge it.
+        """
+        if not self.clock_verified:
+            if not (self.can_release and (shifts_s is None or 0 in shifts_s.values())):
+                return
             self._prove(time.time())
-            self.clock_changes += 1
             self.notices.withdraw("clock")
-        for origin in self.spool.releasable():
-            if abs(origin - self.clock.origin) > 1:
-                self.spool.trust(origin)
+        for origin, period in self.periods().items():
+            if shifts_s is None and not period.needs_shift:
+                self._orders[origin] = 0.0
+            elif shifts_s and period.name in shifts_s:
+                self._orders[origin] = shifts_s[period.name]
+        self.clock_changes += 1
+
+    def take_orders(self) -> dict[int, float | None]:
+        self._quarantine.flush(time.time())
+        orders, self._orders = self._orders, {}
+        return orders
+
+    def vouch_for(self, origin: int) -> None:
+        """An ended clock was right. The rest of its reports are sent, and its stamps from now on."""
+        self.spool.trust(origin)
+        self._history.save(time.time())
+
+    def follow_retractions(self, receipt: Receipt, clock: Clock, ahead_s: float | None) -> None:
+        """Call it before `judge_clock`, since a proof joins the clock's windows to those of earlier ones."""
+        if receipt.retractions and ahead_s == 0 and clock is self.clock and not clock.look():
+            self.clock_changes += self._retractions.follow(receipt.retractions, time.time())
 
     def due(self, count: int, now_s: float, busy: set[tuple[int, int]]) -> list[Entry]:
         return self.spool.due(count, self.timing.window_at(now_s), busy)
-
-    def note_sending(self, entries: list[Entry], now_s: float) -> None:
-        """Call it before reports leave. Should the clock have leapt, they must not be filed again."""
-        if self.clock.basis.on_trial(now_s):
-            self.spool.note_sending(entries, now_s)
 
     def settle(self, entries: list[Entry], receipt: Receipt) -> list[Entry]:
         """Records the outcomes, and returns the entries that were stored."""
@@ -379,12 +412,9 @@ class GatewayCore:
         if receipt.resend and self.is_new_order(receipt):
             self._resent.add(receipt.resend)
             self.spool.resend(*receipt.resend)
-        if self.clock_verified and not self.clock.doubted:
-            leaps = self._quarantine.leaps() + self._quarantine.lone_leaps()
-            self.clock_changes += self._leaps.follow_receipt(self.clock, leaps, receipt)
-        if receipt.release:
-            self.release()
         self.spool.settle(pairs, receipt.now_s)
+        if receipt.shifts_s:
+            self.release(receipt.shifts_s)
         self.counters.update(outcome.value for outcome in receipt.outcomes)
         if Outcome.REFUSED in receipt.outcomes:
             self.notices.tell("refused", f"reports were refused, and are kept: {receipt.detail}")
@@ -430,37 +460,27 @@ class GatewayCore:
             )
         else:
             self.notices.withdraw("clock")
-        if self.clock_verified:
-            if not ahead_s:
-                self._drifts.follow_agreement(now_s)
-            if clock.is_refuted(node, nodes, 0.0 if with_others else ahead_s):
-                self._follow_drift(now_s, None)
-                self._drifts.follow_error(ahead_s)
-            newly = False
-        else:
-            newly = self._judge_unverified(ahead_s, with_others, now_s)
-        self.clock.error_s = 0.0 if self.clock_verified else ahead_s
-        if not ahead_s:
-            self.clock_changes += self._leaps.follow_return(self.clock, self._quarantine.leaps())
-        return newly
+        if not self.clock_verified:
+            return self._judge_unverified(ahead_s, with_others, now_s)
+        if not ahead_s or with_others or clock.is_within_tolerance:
+            clock.renew_proof()
+            self._history.follow_agreement(now_s, first=False)
+        if clock.is_refuted(node, nodes, 0.0 if with_others else ahead_s):
+            clock.error_s = ahead_s
+            self._follow_slip(now_s, None)
+            self.clock.error_s = ahead_s
+        return False
 
     def _judge_unverified(self, ahead_s: float, with_others: bool, now_s: float) -> bool:
-        """An error that ends suddenly with no jump was the nodes', however slowly it came."""
-        slip, basis = self.clock.slip, self.clock.basis
-        unmoved = basis.left_s is not None and abs(basis.origin_s - basis.left_s) <= JUMP_S
-        if ahead_s:
-            nodes_erred = with_others and unmoved and not self._quarantine.leaps()
-        else:
-            nodes_erred = bool(slip and slip.sudden)
-        if nodes_erred:
-            self.rightly_dated |= self._quarantine.drifted()
-            self._drifts.take_back()
-            self.clock_changes += 1
-        elif slip and (ahead_s or not slip.from_near):
-            self._follow_drift(now_s, slip.by_s)
-        if proved := nodes_erred or not ahead_s:
+        """An error that ends quicker than a crystal drifts, while the clock is left alone, was the nodes'."""
+        slip, right = self.clock.slip, not ahead_s or (with_others and self.clock_steady)
+        if slip and not (right and (slip.sudden or ahead_s)):
+            self._follow_slip(now_s, slip.by_s)
+        if right:
             self._prove(now_s)
-        return proved
+        else:
+            self.clock.error_s = ahead_s
+        return right
 
     def _prove(self, now_s: float) -> None:
         """Trusts the clock, and merges its windows with those that other trusted clocks had begun."""
@@ -470,14 +490,14 @@ class GatewayCore:
                 if window in each.buffer.changed and spool.newest(window, origin, own=False):
                     each.report(window, now_s)
         shared = spool.shared(origin)
-        if abs(self.clock.basis.origin_s - origin) > 1:
-            for earlier in spool.releasable():  # Release 0.1 named this clock by its origin alone.
-                if abs(earlier - self.clock.basis.origin_s) <= 1:
-                    spool.trust(earlier)
         spool.trust(origin)
-        self._drifts.follow_proof(self.clock.basis, now_s)
         self.clock.error_s = 0.0
-        self._quarantine.save(self.clock, now_s)
+        self.clock.renew_proof()
+        self._orders.update(
+            (each.name, 0.0) for each in self._history.unchanged() if not spool.trusts(each.name)
+        )
+        self._history.follow_agreement(now_s, first=True)
+        self.clock_changes += 1
         for window, entries in sorted(shared.items()):
             windows = self.windows_at(window)
             if (ours := windows.rejoin(window)) is not None:
@@ -501,28 +521,41 @@ class GatewayCore:
         return sum(self.spool.releasable().values())
 
     def _follow_clock(self, now_s: float) -> bool:
-        jump_s = self.clock.jump_s()
-        if jump_s:
-            was_right, error_s = self.clock_verified, self.clock.error_s
-            self._leave_clock(now_s - jump_s)
-            self._take_clock(self._quarantine.follow_jump(self.lists, now_s, jump_s), now_s)
-            if not self.clock_verified and (was_right or error_s) and abs(error_s + jump_s) > JUMP_S:
-                self.clock.error_s = error_s + jump_s
-            self.notices.tell("jump", f"the clock jumped by {jump_s:+,.0f} s")
-        return bool(jump_s)
+        """Returns whether the clock has ended."""
+        clock = self.clock
+        if not clock.look():
+            return False
+        known, moved_s, then_s = (
+            self.clock_verified or clock.error_s,
+            clock.jump_s + clock.slew_s,
+            now_s - clock.jump_s,
+        )
+        self._leave_clock(then_s)
+        caught_up = {
+            names[row]
+            for each in self.lists
+            for names in (each.buffer.names, each.buffer.full_names)
+            for row in each.buffer.arrivals.caught_up(then_s).nonzero()[0]
+        }
+        self._history.follow_change(now_s, clock.unseen_s(), caught_up)
+        self._take_clock(now_s)
+        if known and not self.clock_verified and abs(clock.error_s + moved_s) > TOLERANCE_S:
+            self.clock.error_s = clock.error_s + moved_s
+        if abs(clock.jump_s) > JUMP_S:
+            self.notices.tell("jump", f"the clock jumped by {clock.jump_s:+,.0f} s")
+        return True
 
-    def _follow_drift(self, now_s: float, by_s: float | None) -> None:
+    def _follow_slip(self, now_s: float, by_s: float | None) -> None:
         """What is filed from now on is judged apart from what has been."""
-        drifted = self.clock
         self._leave_clock(now_s)
-        self._take_clock(self._quarantine.follow_drift(now_s, by_s), now_s)
-        self.clock.follow(drifted)
+        self._history.follow_slip(now_s, by_s)
+        self._take_clock(now_s)
 
     def _leave_clock(self, then_s: float) -> None:
         self.flush(then_s)
         self._queue.leave_under(self.clock.basis)
 
-    def _take_clock(self, clock: Clock, now_s: float) -> None:
-        self.clock, self.lists, self._next = clock, [], self.timing.window_at(now_s)
+    def _take_clock(self, now_s: float) -> None:
+        self.clock, self.lists, self._next = self._history.present, [], self.timing.window_at(now_s)
         self.clock_changes += 1
         self.follow(self.file, now_s)

@@ -108,6 +108,7 @@ class Intake:
 
         With `file_first` its live readings count even then, so its repeats must be known as such.
         """
+        self._check_room()
         job = self._job(message, kept=True)
         taken = (
             self._take(job, message, time.time())
@@ -119,7 +120,13 @@ class Intake:
         except BaseException:
             job.pieces, job.done = iter(()), job.done or not file_first
             raise
-        return taken if file_first else self._take(job, message, time.time())
+        if not (file_first or self._resume(job, taken.basis, time.time())):
+            self._parked.append((job, taken.basis))
+        return taken
+
+    def _check_room(self) -> None:
+        if self.core.spool.is_full:
+            raise OSError(errno.ENOSPC, "its spool is full of undelivered reports")
 
     def take_again(self, taken: Taken) -> Taken:
         """Begins anew to file a message that is still to be confirmed."""
@@ -133,7 +140,10 @@ class Intake:
         return Job(message.sender(), pieces, message.size(), message.came_s, kept, ended=ended)
 
     def _take(self, job: Job, message: Logged, now_s: float) -> Taken:
-        if self.core.take(job, now_s):
+        if self.core.spool.is_full and not job.kept:
+            job.done = job.shed = True
+            self.core.tally.add("full", job.sender)
+        elif self.core.take(job, now_s):
             self._nudge()
         taken = Taken(job, message, self.core.clock.basis, self.core.spool.losses)
         if not job.kept:
@@ -148,6 +158,8 @@ class Intake:
 
     async def confirm(self, messages: Sequence[Taken]) -> None:
         """Returns once they are on disk, or raises `OSError`. Callers that wait together share a sync."""
+        if messages:
+            self._check_room()
         try:
             self._write(messages)
             await self._sync()

@@ -1,5 +1,6 @@
 """Small records that must be neither lost nor believed when a file is damaged."""
 
+import threading
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, Generic, TypeVar
@@ -10,7 +11,7 @@ from vicinal.core.errors import Damaged
 from vicinal.gateway.notices import Notices
 from vicinal.site.files import discard_drafts, unwrap, wrap, write_atomic
 
-FORMAT, _MAGIC = 1, b"VICIMEMO"
+FORMAT, _MAGIC = 2, b"VICIMEMO"
 T = TypeVar("T")
 
 
@@ -24,6 +25,9 @@ class Memo(Generic[T]):
         self._copies, self._plain = (path, path.with_suffix(".copy")), path.with_suffix(".json")
         self._synced = path.with_suffix(".synced")
         self._data = self._synced_data = b""
+        self._syncing = threading.Lock()
+        self.lost = False
+        """Whether `read` found only damaged files."""
         self._decode, self._notices = msgspec.json.Decoder(value_type).decode, notices
 
     def read(self) -> T | None:
@@ -39,6 +43,8 @@ class Memo(Generic[T]):
                 continue
             except (OSError, Damaged, msgspec.DecodeError, UnicodeDecodeError):
                 self._notices.tell("memo", f"{path} is damaged: check the disk")
+                self.lost = True
+        self.lost &= not values
         return values[0] if values else None
 
     def write(self, value: T) -> None:
@@ -52,8 +58,8 @@ class Memo(Generic[T]):
 
     def sync(self) -> None:
         """Blocks on the disk, so it runs in a thread."""
-        if (data := self._data) != self._synced_data:
-            with suppress(OSError):
+        with self._syncing, suppress(OSError):
+            if (data := self._data) != self._synced_data:
                 discard_drafts(self._synced)
                 write_atomic(self._synced, data)
                 self._synced_data = data

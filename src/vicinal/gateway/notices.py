@@ -19,7 +19,8 @@ _TROUBLES = {
     "conflicts": "readings were dropped because another value has the same stamp",
     "gone": "readings were withheld in uncounted.csv, as their window's earlier ones have left the disk",
     "fast": "windows had more readings than periods, and their sums count one a period",
-    "undated": "readings were dropped because they have no time, and may have waited long",
+    "undated": "readings did not count because they have no time, and may have waited long",
+    "full": "messages were dropped because the spool is full of undelivered reports",
     "old": "windows of over a day ago were given readings, so check these clocks",
     "flood": "readings or messages were dropped because a sensor sends too much",
     "unlisted_kind": "values were passed over because the sensor list lacks their kinds",
@@ -28,7 +29,7 @@ _TROUBLES = {
 DROPS = {
     event: text
     for event, text in _TROUBLES.items()
-    if event not in ("fast", "old", "unlisted_kind", "unauthorized")
+    if event not in ("fast", "old", "undated", "unlisted_kind", "unauthorized")
 }
 """The troubles by which a reading does not count."""
 

@@ -1,195 +1,119 @@
-"""Brings back the readings of withheld reports, once the right time of each is known."""
+"""Brings back the readings of withheld reports, once their right time is known or the operator gives it.
+
+A sensor's own stamp stands. The gateway's is moved by the error of the clock that made it. Where the input
+does not say which it is, a stamp is placed only if one of the two is impossible, or if both come to the same.
+"""
 
 import math
 import time
-from collections import defaultdict
 from collections.abc import Iterator
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
-from vicinal.core.report import decode_report
+from vicinal.core.report import SKEW_S_MAX, decode_report
 from vicinal.core.timing import DAY_S
-from vicinal.gateway.clock import DELAY_S, DOUBT_S, EARLY_S, PROMPT_S, RETRACTED_S_MIN, TOLERANCE_S, is_prompt
+from vicinal.gateway.clock import CRYSTAL, DOUBT_S, EARLY_S, TOLERANCE_S, Basis
 from vicinal.gateway.core import GatewayCore
-from vicinal.gateway.leaps import published_rows
+from vicinal.gateway.spool.records import ReportRecord
 from vicinal.gateway.spool.segment import is_misdated
 from vicinal.gateway.spool.spool import Entry
-from vicinal.gateway.windowing.open_windows import OpenWindows
+from vicinal.gateway.stamper import Stamper
 from vicinal.gateway.windowing.sheet import Sheet
 
 OWN_EARLY_S = TOLERANCE_S + EARLY_S
 """For a sensor's own, right clock, which is known only as well as the verified one is."""
-STEADY_S = 30.0
-"""No passing delay stays equal to a clock's error for this long."""
-BACKLOG_S = 12 * 3600
-"""A stamp from longer before a wrong clock began may be that of a still earlier one."""
-
-Stamper = Literal["own", "shared"]
-"""A sensor has a right clock of its own, or shares the gateway's."""
 
 
-def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
-    """Files again, under the verified clock, what a wrong one filed with a known error.
+def place_withheld(core: GatewayCore) -> Iterator[list[Entry]]:
+    """Files withheld readings again under the verified clock.
 
-    It takes one report at each step, and yields it if new reports hold all its readings.
+    It takes one window at each step, and yields the reports whose readings are now all in others.
     """
-    sensors: defaultdict[tuple[int, int, int], _Evidence] = defaultdict(_Evidence)
-    for entry, found in _withheld(core):
-        if found:
-            for row, run in found.runs.items():
-                sensors[entry.origin, found.windows.digest, row].add(entry.window, run)
-        yield None
-    for entry, found in _withheld(core):
-        if found is None:
-            yield None if any(decode_report(entry.report).counts) else entry
-            continue
-        if _is_ruled_out(core, found):
-            yield entry
-            continue
-        windows, now_s = found.windows, time.time()
-        shifts_s = _shifts_s(core, entry, found, sensors)
-        for window in sorted(core.refile(windows, entry.window, found.sheet, shifts_s, now_s, found.ahead_s)):
-            if window in (each := core.windows_at(window)).buffer.changed:
-                each.report(window, now_s)
-        # Until the nodes retract a leap, its own reports may be in the way of these readings.
-        too_soon = is_misdated(entry.origin) and found.ahead_s >= RETRACTED_S_MIN
-        too_soon &= entry.window not in core.retracted
-        yield entry if len(shifts_s) == len(found.runs) and not (found.joined or too_soon) else None
-
-
-def _shifts_s(
-    core: GatewayCore, entry: Entry, found: "_Found", sensors: dict[tuple[int, int, int], "_Evidence"]
-) -> dict[int, float]:
-    """By how much to move each row whose right time is known, unless it would then count twice."""
-    windows, timing, shifts_s = found.windows, core.timing, {}
-    present = core.windows_at(timing.window_at(time.time())).buffer
-    past = any(entry.window < timing.window_at(run.since_s - run.ahead_s) for run in found.runs.values())
-    retracted = found.ahead_s > 0 and entry.window in core.retracted
-    published = published_rows(core.spool, entry, past and not retracted)
-    for row in found.runs.keys() - found.sheet.doubtful:
-        run, evidence = found.runs[row], sensors[entry.origin, windows.digest, row]
-        place = present.full_rows.get(windows.buffer.full_names[row])
-        prompt_now = place is not None and is_prompt(present.arrivals.latest_lag_s[place])
-        stamper = run.proven() or (prompt_now and evidence.steady(entry.window, run))
-        was_right = entry.origin in core.rightly_dated or (abs(run.ahead_s) <= DOUBT_S and run.prompt_by())
-        if was_right or stamper == "own":
-            shifts_s[row] = 0.0
-        elif stamper and row not in published:
-            shifts_s[row] = -run.ahead_s
-    return shifts_s
-
-
-def _is_ruled_out(core: GatewayCore, found: "_Found") -> bool:
-    """Whether a right clock set these readings aside before its proof, and would now drop them."""
-    runs, timing = found.runs.values(), core.timing
-    days = core.file.term_at(timing.window_at(time.time())).lateness_days
-    early = all(run.most_s < -timing.window_s for run in runs)
-    if found.joined or not (found.aside and all(abs(run.ahead_s) <= TOLERANCE_S for run in runs)):
-        return False
-    if not (early or all(run.least_s > days * DAY_S for run in runs)):
-        return False
-    cause = "too_early" if early else "too_old"
-    for row in found.runs:
-        core.tally.add(cause, found.windows.buffer.names[row], found.sheet.count(row))
-    return True
-
-
-class _Run(NamedTuple):
-    """One sensor's readings in one window of a clock that was `ahead_s` wrong."""
-
-    first_s: float
-    last_s: float
-    least_s: float
-    most_s: float
-    """The lags, by that clock."""
-    ahead_s: float
-    since_s: float
-    leapt: bool
-    """Whether the nodes shared that error. Then stamps of their time may be older than the clock."""
-
-    def delays_s(self, stamper: Stamper) -> tuple[float, float]:
-        """The least and the most time in transit, if that clock made the stamps."""
-        error_s = self.ahead_s if stamper == "own" else 0.0
-        return self.least_s - error_s, self.most_s - error_s
-
-    def proven(self) -> Stamper | None:
-        """The one clock that can have stamped them, as the other had not shown those times."""
-        own_s, shared_s = self.delays_s("own"), self.delays_s("shared")
-        if shared_s[1] < -EARLY_S:
-            return "own" if own_s[0] >= -EARLY_S else None
-        if self.leapt and shared_s[0] >= -EARLY_S and own_s[1] < -OWN_EARLY_S:
-            return "shared"
-        if self.last_s < self.since_s - EARLY_S:
-            return "own" if own_s[0] >= -EARLY_S and own_s[1] <= BACKLOG_S else None
-        shown = shared_s[0] >= -EARLY_S and self.first_s >= self.since_s - EARLY_S
-        return "shared" if shown and own_s[1] < -OWN_EARLY_S else None
-
-    def prompt_by(self) -> Stamper | None:
-        stampers: tuple[Stamper, ...] = "shared", "own"
-        return next((each for each in stampers if all(map(is_prompt, self.delays_s(each)))), None)
-
-
-class _Evidence:
-    """Works out which of two clocks stamped a sensor's readings.
-
-    Of one sensor under one wrong clock, for the readings that either clock can have stamped.
-
-    A right stamp looks like a slow clock's if its delay equals the error, and a fast clock's stamp then looks
-    right. A backlog or a stall passes through such a delay, but does not stay at it.
-    """
-
-    def __init__(self) -> None:
-        self._by_window: dict[int, Stamper | None] = {}
-        self._extents_s: dict[Stamper | None, tuple[float, float]] = {}
-        self._refuted: set[Stamper] = set()
-
-    def add(self, window: int, run: _Run) -> None:
-        stamper = run.prompt_by()
-        self._by_window[window] = stamper if self._by_window.get(window, stamper) == stamper else None
-        first_s, last_s = self._extents_s.get(stamper, (math.inf, -math.inf))
-        self._extents_s[stamper] = min(first_s, run.first_s), max(last_s, run.last_s)
-        stampers: tuple[Stamper, ...] = "shared", "own"
-        self._refuted.update(each for each in stampers if run.delays_s(each)[0] < -EARLY_S)
-
-    def steady(self, window: int, run: _Run) -> Stamper | None:
-        """The clock by which it was prompt for long, and throughout this window and those beside it."""
-        stamper = run.prompt_by()
-        first_s, last_s = self._extents_s.get(stamper, (0.0, 0.0))
-        needed_s = STEADY_S if abs(run.ahead_s) <= DELAY_S else PROMPT_S[1] - PROMPT_S[0]
-        agreed = all(self._by_window.get(window + step, stamper) == stamper for step in (-1, 0, 1))
-        return stamper if agreed and stamper not in self._refuted and last_s - first_s > needed_s else None
-
-
-class _Found(NamedTuple):
-    windows: OpenWindows
-    sheet: Sheet
-    runs: dict[int, _Run]
-    """For each sensor that was heard."""
-    ahead_s: float
-    aside: bool
-    joined: bool
-    """Whether it also has sensors that another clock heard. They have no runs."""
-
-
-def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
-    """Each withheld report, with its readings if its clock's error is known."""
-    clock = core.clock
-    for entry, record in core.spool.withheld():
+    clock, orders = core.clock, core.take_orders()
+    for entries, record in core.spool.withheld():
         if core.clock is not clock:
             return
-        digest, found, basis = decode_report(record.report).roster, None, record.basis
-        windows = next((each for each in core.lists if each.digest == digest), None)
-        ahead_s = basis and core.ahead_s(entry.origin, basis)
-        if windows and record.sheet and basis and ahead_s is not None:
-            sheet, start_s = Sheet.from_bytes(record.sheet, windows.shape), core.timing.start_s(entry.window)
-            if (lags_s := sheet.lags_s) is not None:
-                joined = np.isinf(lags_s).any(axis=1)
-                found = _Found(windows, sheet, {}, ahead_s, basis.epoch < 0, bool(joined.any()))
-                for row in np.flatnonzero(np.isfinite(sheet.values).any(axis=1) & ~joined).tolist():
-                    readings, (least_s, most_s) = sheet.readings(row), lags_s[row].tolist()
-                    first_s, last_s = (start_s + readings[end][0] / 1000 for end in (0, -1))
-                    found.runs[row] = _Run(
-                        first_s, last_s, least_s, most_s, ahead_s, basis.since_s, is_misdated(entry.origin)
-                    )
-        yield entry, found
+        origin = entries[-1].origin
+        if origin in orders and orders[origin] is None:
+            yield entries
+        else:
+            yield entries if _place(core, origin, record, orders.get(origin)) else []
+    yield []  # Those of the last step are dropped before their clock is trusted.
+    for origin, shift_s in orders.items():
+        if shift_s == 0 and core.clock is clock:
+            core.vouch_for(origin)
+
+
+def _place(core: GatewayCore, origin: int, record: ReportRecord, ordered_s: float | None) -> bool:
+    """Returns whether the record has become needless."""
+    report, now_s = decode_report(record.report), time.time()
+    windows = next((each for each in core.lists if each.digest == report.roster), None)
+    if not (windows and record.sheet):
+        return not any(report.counts)
+    sheet = Sheet.from_bytes(record.sheet, windows.shape)
+    heard = np.flatnonzero(np.isfinite(sheet.values).any(axis=1)).tolist()
+    if not sheet.can_be_moved(report.counts) or (is_misdated(origin) and ordered_s is None):
+        return False
+    error = _error_of(core, record.basis, record.window, now_s)
+    shifts_s = {}
+    for row in heard:
+        shift_s = _shift_s(core, record, sheet, row, error)
+        if (shift_s := ordered_s if shift_s is None else shift_s) is not None:
+            shifts_s[row] = shift_s
+    for window in sorted(core.refile(windows, record.window, sheet, shifts_s, now_s)):
+        if window in (each := core.windows_at(window)).buffer.changed:
+            each.report(window, now_s)
+    if shifts_s and len(shifts_s) < len(heard):
+        sheet.forget(list(shifts_s))  # Or a release would count them again.
+        core.withhold_again(record, origin, windows.digest, sheet)
+    return bool(shifts_s) or not heard
+
+
+class _Error(NamedTuple):
+    ahead_s: float
+    doubt_s: float
+    """How far the crystal may have drifted between the stamp and the measurement."""
+
+
+def _error_of(core: GatewayCore, basis: Basis | None, window: int, now_s: float) -> _Error | None:
+    """That of an earlier clock when it showed this window. A crystal is taken to keep its rate."""
+    present = core.clock.basis
+    if not (basis and basis.boot) or (ahead_s := basis.ahead_of(present)) is None:
+        return None
+    if basis.epoch < 0 and abs(ahead_s) > DOUBT_S and not core.knows_clock(basis.name):
+        return None  # They were set aside with no retraction, so the nodes may publish them as they are.
+    shown_s = max(core.timing.start_s(window), basis.since_s) - ahead_s
+    doubt_s = CRYSTAL * max(now_s - shown_s, 0.0)
+    if basis.left_s is not None:
+        doubt_s = min(doubt_s, abs(basis.left_s - present.offset_s))
+    return _Error(ahead_s, doubt_s)
+
+
+def _shift_s(
+    core: GatewayCore, record: ReportRecord, sheet: Sheet, row: int, error: _Error | None
+) -> float | None:
+    """By how much to move one sensor's readings, if that is known."""
+    stamper, basis = sheet.stampers.item(row), record.basis
+    if stamper == Stamper.SENSOR:
+        return 0.0
+    if not (basis and basis.boot):
+        return None
+    readings, start_s = sheet.readings(row), core.timing.start_s(record.window)
+    first_s, last_s = (start_s + readings[end][0] / 1000 for end in (0, -1))
+    least_s, most_s = (-math.inf, math.inf) if sheet.lags_s is None else sheet.lags_s[row].tolist()
+    too_soon = math.isfinite(least_s) and least_s < -EARLY_S
+    shown = first_s >= basis.since_s - EARLY_S and not too_soon
+    never_shown = most_s < -EARLY_S or last_s < basis.since_s - EARLY_S
+    if error is None:
+        return 0.0 if never_shown else None
+    if never_shown and least_s - error.ahead_s >= -OWN_EARLY_S - error.doubt_s:
+        return 0.0
+    if error.doubt_s <= TOLERANCE_S and shown and abs(error.ahead_s) > DOUBT_S:
+        oldest_s = DAY_S * core.file.terms[-1].lateness_days
+        not_own = most_s - error.ahead_s < -OWN_EARLY_S or least_s - error.ahead_s > oldest_s
+        if stamper == Stamper.GATEWAY or not_own:
+            return -error.ahead_s
+    proof = core.clock.proof
+    present_s = min(max(-proof.least_s, proof.most_s), SKEW_S_MAX) if proof else SKEW_S_MAX
+    return 0.0 if abs(error.ahead_s) + error.doubt_s + present_s <= TOLERANCE_S else None

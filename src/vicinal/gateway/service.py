@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import fcntl
-import itertools
 import random
 import signal
 import socket
@@ -42,6 +41,8 @@ STATUS_S = 30.0
 DRAIN_S = 45.0
 """How long a stopping gateway goes on filing a backlog. The next start takes the rest from the log."""
 PLACED_AT_ONCE = 4
+PLACING_PAUSES = 10
+"""After a look at many withheld reports, the next waits this many times as long."""
 HELD_AT_ONCE = 20
 RECEIVE_BUFFER_BYTES = 4 << 20
 _LINKED_BY = attrgetter("links", "token", "ca_pem", "revoked")
@@ -76,8 +77,7 @@ class Gateway(asyncio.DatagramProtocol):
         self._core: GatewayCore | None = None
         self._syncing: asyncio.Task[bool] | None = None
         self._nudge = asyncio.Event()
-        self._placing_s = self._placing_gap_s = 0.0
-        """When to look at the withheld reports next. A slow sensor's wait until it has been heard again."""
+        self._placeable = asyncio.Event()
         self._tidied_s = -STATUS_S
         self._stopping = False
         self.ready = asyncio.Event()
@@ -106,6 +106,7 @@ class Gateway(asyncio.DatagramProtocol):
             set_trial_aside(self._data_dir, self._file, self._notices)
             spool = Spool(self._data_dir, self._notices, site=self._file.site)
             core = GatewayCore(self._file, spool, self._notices, time.time())
+            await asyncio.to_thread(core.sync_clocks)
             self._intake = intake = Intake(core, self._nudge.set, self._inputs.udp)
             intake.adopt_draft()
             intake.replay(time.time())
@@ -119,7 +120,8 @@ class Gateway(asyncio.DatagramProtocol):
                     await self._open_inputs(intake, inputs)
                 self.ready.set()
                 loops = self._close_windows(core), self._uplink.run(), self._do_chores(core)
-                await together(*loops, self._tidy_log(intake), self._take_held(intake), tasks.crash())
+                chores = self._tidy_log(intake), self._take_held(intake), self._keep_placing(core)
+                await together(*loops, *chores, tasks.crash())
             await self._save_all(core, intake)
 
     async def _save_all(self, core: GatewayCore, intake: Intake) -> None:
@@ -172,8 +174,10 @@ class Gateway(asyncio.DatagramProtocol):
             for entry in entries:
                 self._uplink.send(entry)
             if core.clock_changes != changes:
-                changes, self._placing_s, self._placing_gap_s = core.clock_changes, 0.0, 0.0
+                changes = core.clock_changes
+                self._placeable.set()
                 self._uplink.wake()
+                self._tasks.spawn(asyncio.to_thread(core.sync_clocks))
             # Timers count whole milliseconds, and the wall clock may be set meanwhile.
             timer = loop.call_later(min(again_s - time.time() + 0.001, CHORES_S), self._nudge.set)
             try:
@@ -207,13 +211,35 @@ class Gateway(asyncio.DatagramProtocol):
             waiting = all(intake.take_held(time.time()) for _ in range(HELD_AT_ONCE))
             await asyncio.sleep(TURN_GAP_S if waiting else CHORES_S)
 
-    async def _place_withheld(self, core: GatewayCore) -> None:
-        steps = recovery.place_withheld(core)
-        while placed := list(itertools.islice(steps, PLACED_AT_ONCE)):
-            self._nudge.set()
-            await asyncio.wait([self._start_sync(core)])
-            core.spool.drop_refiled([entry for entry in placed if entry])
-            await asyncio.sleep(0.01)
+    async def _keep_placing(self, core: GatewayCore) -> None:
+        """Looks at the withheld reports whenever there is news of the clocks, or more have been withheld."""
+        seen = None
+        while True:
+            self._placeable.clear()
+            if core.clock_verified and seen != (news := (core.clock_changes, core.withholdings)):
+                began_s = time.monotonic()
+                seen = news if await self._place_withheld(core) else None
+                self._uplink.wake()
+                pause_s = PLACING_PAUSES * (time.monotonic() - began_s)
+            else:
+                pause_s = 0.0
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._placeable.wait(), max(pause_s, CHORES_S))
+
+    async def _place_withheld(self, core: GatewayCore) -> bool:
+        """Returns False if the disk cut it short."""
+        placed: list[Entry] = []
+        for number, entries in enumerate(recovery.place_withheld(core), 1):
+            placed += entries
+            if placed and (not entries or number % PLACED_AT_ONCE == 0):
+                self._nudge.set()
+                if not await asyncio.shield(self._start_sync(core)) or core.spool.unsaved_bytes():
+                    return False
+                core.spool.drop_refiled(placed)
+                placed = []
+            if number % PLACED_AT_ONCE == 0:
+                await asyncio.sleep(0.01)
+        return True
 
     async def _do_chores(self, core: GatewayCore) -> None:
         chance = random.SystemRandom().random
@@ -227,19 +253,15 @@ class Gateway(asyncio.DatagramProtocol):
             await asyncio.sleep(CHORES_S * (0.5 + chance()))
 
     async def _keep_house(self, core: GatewayCore) -> None:
-        if core.clock_verified and time.monotonic() >= self._placing_s:
-            self._placing_gap_s = max(2 * self._placing_gap_s, CHORES_S)
-            self._placing_s = time.monotonic() + self._placing_gap_s
-            await self._place_withheld(core)
         core.tell_troubles(time.time())
         try:
-            if control.take_trust_clock(self._data_dir):
+            if core.can_release and control.take_trust_clock(self._data_dir):
                 core.release()
-                self._uplink.wake()
+                self._nudge.set()
             if time.monotonic() - self._tidied_s >= STATUS_S:
                 self._tidied_s = time.monotonic()
                 self._write_status(core)
-                core.spool.tidy(core.clock.origin)
+                core.spool.tidy()
                 core.spool.save_unsaved()
         except OSError as error:
             core.notices.tell("disk", f"cannot write the spool: {error.strerror}")

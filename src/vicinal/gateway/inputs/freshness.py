@@ -14,10 +14,20 @@ after a slow answer, every probe is taken to have been as slow.
 
 import math
 
+from vicinal.core.timing import Timing
+
 PROBES_OPEN_MAX = 16
 CATCH_UP_S = 0.5
 STALL_S = 2.0
 """A round trip that grows by this is a stall, which may have begun just after the probe before."""
+
+
+def is_datable(age_s: float, came_s: float, allowed_s: float, timing: Timing) -> bool:
+    """Whether a message of at most this age may be dated by its arrival.
+
+    All its possible times must lie in one window, or within `allowed_s` of one period.
+    """
+    return age_s <= max(came_s % timing.window_s, came_s % timing.period_s + allowed_s)
 
 
 class Freshness:

@@ -17,7 +17,6 @@ from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.readings import MESSAGE_BYTES_MAX, Message, Parsed
 from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
 from vicinal.gateway.inputs.settings import HttpSettings, read_secret
-from vicinal.gateway.spool.message_log import Readings
 from vicinal.site.auth.bearer import bearer_proof, token_proof
 from vicinal.site.settings import authority
 
@@ -60,7 +59,7 @@ class _Endpoint:
         problems = parsed.problems + receiver.unlisted(parsed, self._shared)
         if parsed.undated:
             problems.append(
-                f"{parsed.undated:,} readings have no time, and waited while the gateway was paused"
+                f"{len(parsed.undated):,} readings have no time, and waited while the gateway was paused"
             )
         counted = len(parsed.readings)
         later = {"Retry-After": str(RETRY_AFTER_S)}
@@ -69,11 +68,9 @@ class _Endpoint:
                 intake.core.counters["held_back"] += 1
                 return _refusal(429, "too many readings wait to be filed; send these again later", later)
             try:
-                taken = await intake.keep(
-                    Readings.of(parsed.received_s, parsed.readings), not parsed.by_arrival
-                )
+                taken = await intake.keep(receiver.readings_of(parsed), not parsed.by_arrival)
             except OSError as error:
-                return _refusal(503, f"the gateway's disk fails ({error.strerror}); send this again", later)
+                return _refusal(503, f"the gateway cannot save it ({error.strerror}); send this again", later)
             receiver.hold(message, parsed, told=not self._shared)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(FILING_WAIT_S):

@@ -148,7 +148,7 @@ class MappedParser:
                 f"{device!r} sent no {paths.values!r}: its decoder is missing or failed, "
                 "or the network's filter drops it"
             )
-        before = len(parsed.readings), len(parsed.problems), len(parsed.unknown), parsed.undated
+        before = len(parsed.readings), len(parsed.problems), len(parsed.unknown), len(parsed.undated)
         stamp = self._stamp(parsed, device, document, message)
         kinds = self._add_entries(parsed, device, "", [(values, stamp)], message, sensors)
         if isinstance(history := _at(values, paths.history) if paths.history else None, list) and history:
@@ -157,7 +157,7 @@ class MappedParser:
         self._check_arrays(parsed, device, values, kinds)
         if not kinds:
             parsed.unknown += [device] * (device not in parsed.unknown)
-        elif before == (len(parsed.readings), len(parsed.problems), len(parsed.unknown), parsed.undated):
+        elif before == (len(parsed.readings), len(parsed.problems), len(parsed.unknown), len(parsed.undated)):
             parsed.problems.append(
                 f"{device!r} sent a number for none of its kinds ({', '.join(kinds)}), "
                 f"only {list(values)!r:.80}"
@@ -223,13 +223,9 @@ class MappedParser:
                         f"{device!r} sent {time_path!r} as {stamp!r:.40}, "
                         "and not a time since 1970, as Unix time or ISO 8601 with a zone"
                     )
-                elif message.replayed and not dated:
-                    parsed.undated += 1
                 else:
-                    parsed.by_arrival |= not dated
-                    parsed.readings.append(
-                        Reading(device, field.kind, time_s, number * field.scale + field.offset)
-                    )
+                    reading = Reading(device, field.kind, time_s, number * field.scale + field.offset)
+                    parsed.add(reading, message, dated)
         parsed.contents.append(Contents(device, part, frozenset(listed), frozenset(found), tuple(unread)))
         return listed
 

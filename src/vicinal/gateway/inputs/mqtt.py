@@ -26,7 +26,7 @@ from paho.mqtt.reasoncodes import ReasonCode
 from vicinal.aio import Background
 from vicinal.gateway.inputs.bridges import STATES, Bridges
 from vicinal.gateway.inputs.certificates import RenewingContext
-from vicinal.gateway.inputs.freshness import Freshness
+from vicinal.gateway.inputs.freshness import Freshness, is_datable
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
 from vicinal.gateway.inputs.saver import Saver
@@ -208,18 +208,18 @@ class Subscriber:
         self._room.release()
 
     def _take(self, connection: _Connection, message: MQTTMessage, came_s: float) -> Taken | None:
-        now_s, period_s = time.time(), self._receiver.core.timing.period_s
+        now_s = time.time()
         received_s = now_s - (elapsed_s() - came_s)
         age_s = came_s - connection.freshness.published_after_s
         if self._may_be_forwarded(came_s):
             age_s = math.inf
-        # Time that it may have waited within its own period changes nothing.
-        fresh = age_s <= self._probe_gap_s + AGE_S_MAX + received_s % period_s
+        fresh = is_datable(age_s, received_s, self._probe_gap_s + AGE_S_MAX, self._receiver.core.timing)
         replayed = bool(message.retain or message.dup) or not fresh
         content = Message(bytes(message.payload), received_s, message.topic, replayed, bool(message.retain))
         parsed = self._receiver.parse(content, bool(self._settings.shared))
         self._receiver.hold(content, parsed)
-        return self._receiver.take(parsed, now_s, kept=message.qos > 0) if parsed.readings else None
+        found = parsed.readings or parsed.undated
+        return self._receiver.take(parsed, now_s, kept=message.qos > 0) if found else None
 
     def _may_be_forwarded(self, came_s: float) -> bool:
         """Whether a message may have waited before it reached this broker."""

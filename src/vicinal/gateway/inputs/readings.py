@@ -62,11 +62,20 @@ class Parsed:
     contents: list[Contents] = field(default_factory=list)
     other_field: bool = False
     """Whether it sent any other number, under a name that a new kind could have."""
-    undated: int = 0
-    """Readings that were left out because they are replays of unknown age."""
+    undated: list[Reading] = field(default_factory=list)
+    """Readings of unknown age, with the time of their arrival."""
     received_s: float = 0.0
-    by_arrival: bool = False
-    """Whether any reading is dated by its arrival, and so would count again if it were sent again."""
+    by_arrival: set[int] = field(default_factory=set)
+    """The places of the readings that are dated by their arrival, and would count again if sent again."""
+
+    def add(self, reading: Reading, message: Message, dated: bool) -> None:
+        if dated:
+            self.readings.append(reading)
+        elif message.replayed:
+            self.undated.append(reading)
+        else:
+            self.by_arrival.add(len(self.readings))
+            self.readings.append(reading)
 
     def lose(self, problem: str) -> None:
         self.problems.append(problem)

@@ -7,13 +7,14 @@ import time
 from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.mapping import MappedParser
 from vicinal.gateway.inputs.missing_kinds import MissingKinds
-from vicinal.gateway.inputs.readings import Message, Parsed, Sensors
+from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors
 from vicinal.gateway.inputs.senml import parse_senml
 from vicinal.gateway.inputs.settings import PayloadSettings
 from vicinal.gateway.inputs.strangers import Strangers
 from vicinal.gateway.intake import Intake, Taken
 from vicinal.gateway.notices import DROPS
 from vicinal.gateway.spool.message_log import Readings
+from vicinal.gateway.stamper import BY_SETTING, Stamper
 
 AGE_S_MAX = 2.5
 """A message that is known to have waited no longer than this may be dated by its arrival."""
@@ -34,6 +35,7 @@ class Receiver:
             if settings.format == "senml"
             else MappedParser(settings, self._file.kind_table, intake.frames, self.core.timing.period_s)
         )
+        self._stamper, self._delay_s = BY_SETTING[settings.stamped_by], settings.delay_s
         self._heard_own, self._missing = False, MissingKinds()
         self.strangers: Strangers[Sensors] = Strangers(self.core, source)
         """Messages with unknown sensors or unlisted kinds, whose senders are not told of those."""
@@ -62,7 +64,9 @@ class Receiver:
         self._check_kinds(parsed)
         self.count_problems(message, parsed, shared)
         if parsed.undated:
-            core.tally.add("undated", message.topic or "/v1/readings", parsed.undated, not message.retained)
+            core.tally.add("undated", message.topic or "/v1/readings", len(parsed.undated))
+            if message.retained:  # It was counted when it was new, and comes again with every subscription.
+                parsed.undated = []
         for name in parsed.unknown:
             others = shared and self._heard_own and not self._sensors.owner(name)
             core.tally.add("not_ours" if others else "unknown_sensor", name, lost=False)
@@ -131,18 +135,41 @@ class Receiver:
             return False
         message, known = held
         try:
-            readings = self._parse(message, self._sensors).readings
+            parsed = self._parse(message, self._sensors)
         except InputError:  # A saved message may be in a format that `inputs.toml` no longer names.
             return True
-        readings = [r for r in readings if stranger or self._sensors.has_gained(r.sensor, r.kind)]
-        if readings := [r for r in readings if not (known and r.kind in known.kinds_at(r.sensor, r.time_s))]:
-            self.intake.take(Readings.of(message.received_s, readings), now_s, kept=False)
+        pairs = [
+            (r, stamper)
+            for r, stamper in self._stamped(parsed)
+            if (stranger or self._sensors.has_gained(r.sensor, r.kind))
+            and not (known and r.kind in known.kinds_at(r.sensor, r.time_s))
+        ]
+        if pairs:
+            self.intake.take(self._logged(message.received_s, pairs), now_s, kept=False)
             self.core.tally.retract("unknown_sensor", self.core.notices)
         return True
 
     def take(self, parsed: Parsed, now_s: float, kept: bool) -> Taken:
-        """Begins to file a message that has readings. One that is `kept` must then be confirmed."""
-        return self.intake.take(Readings.of(parsed.received_s, parsed.readings), now_s, kept)
+        """Begins to file a message that has readings. One that is `kept` must then be confirmed.
+
+        Those of unknown age are withheld, as their sender cannot be told that they did not count.
+        """
+        pairs = self._stamped(parsed) + [(each, Stamper.UNDATED) for each in parsed.undated]
+        return self.intake.take(self._logged(parsed.received_s, pairs), now_s, kept)
+
+    def readings_of(self, parsed: Parsed) -> Readings:
+        """Without those of unknown age."""
+        return self._logged(parsed.received_s, self._stamped(parsed))
+
+    def _stamped(self, parsed: Parsed) -> list[tuple[Reading, Stamper]]:
+        return [
+            (each, Stamper.ARRIVAL if place in parsed.by_arrival else self._stamper)
+            for place, each in enumerate(parsed.readings)
+        ]
+
+    def _logged(self, came_s: float, pairs: list[tuple[Reading, Stamper]]) -> Readings:
+        readings, stampers = zip(*pairs, strict=True)
+        return Readings.of(came_s, readings, stampers=stampers, delay_s=self._delay_s)
 
     def drops(self, parsed: Parsed, taken: Taken) -> list[str]:
         """Says which of its readings did not count, and which of those that wait are sure not to."""

@@ -122,11 +122,7 @@ def _add_record(
         raise InputError(f"{name!r} has the time {time_s:.0f}, which SenML reads as that long from now")
     if time_s + message.received_s < 0:
         raise InputError(f"{name!r} has the time {time_s:.3g}, which is before 1970")
-    if time_s < RELATIVE_S and message.replayed:
-        parsed.undated += 1
-    else:
-        parsed.readings.append(Reading(sensor, kind.name, stamp_s, value))
-        parsed.by_arrival |= time_s < RELATIVE_S
+    parsed.add(Reading(sensor, kind.name, stamp_s, value), message, dated=time_s >= RELATIVE_S)
 
 
 def _converted(value: float, unit: str | None, name: str, kind: KindSpec) -> float:

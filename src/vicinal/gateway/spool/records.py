@@ -24,14 +24,11 @@ class ReportRecord(msgspec.Struct, array_like=True, frozen=True, tag=0):
     sheet: bytes
     """The readings, so that late ones can be added. A complete window's are in `RecentReadings`."""
     basis: Basis | None = None
-    """If the clock had not been verified, or was on trial."""
+    """If the clock had not been verified."""
 
 
 class OutcomeRecord(msgspec.Struct, array_like=True, frozen=True, tag=1):
-    """The central tier's last word on the report at `offset` of the same file.
-
-    `RETRY` with a time says that the nodes may have the report all the same.
-    """
+    """The central tier's last word on the report at `offset` of the same file."""
 
     offset: int
     outcome: Outcome
@@ -51,7 +48,7 @@ class RefiledRecord(msgspec.Struct, array_like=True, frozen=True, tag=3):
 
 
 class MisdatedRecord(msgspec.Struct, array_like=True, frozen=True, tag=4):
-    """The clock of the report at `offset` had leapt, though it was proved; or else it had not after all."""
+    """The clock of the report at `offset` was wrong, though it was proved; or else it was not after all."""
 
     offset: int
     misdated: bool = True
@@ -95,7 +92,9 @@ class Framing(Generic[T]):
             return None, start
 
 
+UNNAMED_MAGIC = b"\xc1VS1"
+"""Reports of version 1 name no site, so only the operator can say that they are this one's."""
 MAGIC = b"\xc1VS4"
 """Version 1 lacks the basis and tag 3. Versions 1 and 2 lack tag 4. Sheets are deflated from version 4."""
-_SPOOL: Framing[Record] = Framing((b"\xc1VS1", b"\xc1VS2", b"\xc1VS3", MAGIC), Record)
+_SPOOL: Framing[Record] = Framing((UNNAMED_MAGIC, b"\xc1VS2", b"\xc1VS3", MAGIC), Record)
 pack, unpack = _SPOOL.pack, _SPOOL.unpack

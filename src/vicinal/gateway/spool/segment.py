@@ -8,9 +8,12 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome, decode_report
 from vicinal.gateway.spool.records import (
+    UNNAMED_MAGIC,
     MisdatedRecord,
     OutcomeRecord,
     Record,
@@ -55,6 +58,8 @@ class Segment:
         self.refused = 0
         self.pending: Counter[int] = Counter()
         """How many reports wait, for each clock origin."""
+        self.extents: dict[int, tuple[int, int]] = {}
+        """The first and last window of each origin."""
         self.trusted: set[int] = set()
         self.sites: set[str] = set()
         """Those that its reports were made for, as far as they say."""
@@ -79,8 +84,12 @@ class Segment:
         for offset, length, record in unpack(data):
             if record is None:
                 self.damaged_bytes += length
+            elif data.startswith(UNNAMED_MAGIC, offset) and isinstance(record, VerifiedRecord):
+                continue
             else:
                 if isinstance(record, ReportRecord):
+                    if data.startswith(UNNAMED_MAGIC, offset):
+                        record = replace(record, trusted=False)
                     with suppress(InputError):
                         self.sites.add(decode_report(record.report).site)
                 self._apply(offset, length, record)
@@ -142,6 +151,8 @@ class Segment:
             case ReportRecord():
                 self.items[offset] = Item(record.window, record.origin, offset, size)
                 self.pending[record.origin] += 1
+                first, last = self.extents.get(record.origin, (record.window, record.window))
+                self.extents[record.origin] = min(first, record.window), max(last, record.window)
                 if record.trusted:
                     self.trusted.add(record.origin)
             case OutcomeRecord() if (item := self.items.get(record.offset)) and not is_misdated(item.origin):
@@ -150,7 +161,9 @@ class Segment:
                 self._tally(item, 1)
             case MisdatedRecord() if item := self.items.get(record.offset):
                 self._tally(item, -1)
+                extent = self.extents[item.origin]
                 item.origin += MISDATED * (record.misdated - is_misdated(item.origin))
+                self.extents[item.origin] = extent
                 item.outcome = Outcome.RETRY
                 self._tally(item, 1)
             case VerifiedRecord():

@@ -3,16 +3,15 @@
 import errno
 import os
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
 from msgspec.structs import replace
 
-from vicinal.core.report import REPORT_BYTES_MAX, Outcome
+from vicinal.core.report import REPORT_BYTES_MAX, Outcome, decode_report
 from vicinal.gateway.clock import Basis
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.departed import Departed
@@ -24,7 +23,7 @@ from vicinal.gateway.spool.records import (
     ReportRecord,
     VerifiedRecord,
 )
-from vicinal.gateway.spool.segment import Item, Segment, is_misdated
+from vicinal.gateway.spool.segment import Item, Segment
 from vicinal.gateway.spool.shelf import Shelf
 from vicinal.site.files import safe_name
 
@@ -86,10 +85,8 @@ class Spool:
         """Those of the unsaved that have been settled. They stay, so that late readings can join them."""
         self._rescued: dict[int, ReportRecord] = {}
         """By window: the latest record, from a file that was deleted to make room."""
-        self._sent_s: dict[int, float] = {}
-        """Those of the unsaved that the nodes may have all the same."""
-        self._chances: Counter[tuple[int, int]] = Counter()
-        """For reports first sent by this process: how many of the requests were not turned away."""
+        self.is_full = False
+        """Whether what is undelivered has passed the limit, so that no more may be confirmed."""
         self.losses = 0
         """Undelivered reports that a failing disk has cost."""
         self._unsaved_serial = self._lost = 0
@@ -100,6 +97,15 @@ class Spool:
         self._site, self._shelf = site, Shelf(self._folder / "old", self._departed)
         for number, segment in _segments_in(self._folder):
             self._admit(number, segment)
+        self.acknowledged = self._newest_stored()
+        """The newest window that a node has stored, and that node's time."""
+
+    def _newest_stored(self) -> tuple[int, float] | None:
+        for number in sorted(self._segments, reverse=True):
+            items = self._segment(number).items.values()
+            if stored := [(i.window, i.settled_s) for i in items if i.outcome is Outcome.STORED]:
+                return max(stored)
+        return None
 
     def _admit(self, number: int, segment: Segment) -> None:
         segment.load()
@@ -148,12 +154,10 @@ class Spool:
         while sum(len(held.report) + len(held.sheet) for held in self._unsaved.values()) > UNSAVED_BYTES_MAX:
             offset = max(self._answered or self._unsaved)
             del self._unsaved[offset]
-            self._sent_s.pop(offset, None)
             if not self._answered.pop(offset, None):
                 self.losses += 1
-                self._notices.tell(
-                    "dropped", "the spool is full: the oldest undelivered reports were dropped"
-                )
+                text = "reports were dropped from memory; confirmed readings are filed again from the log"
+                self._notices.tell("dropped", f"the disk is full: {text}")
         return Entry(window, report, origin=origin, offset=self._unsaved_serial)
 
     def unsaved_bytes(self) -> int:
@@ -223,11 +227,6 @@ class Spool:
         """See `Departed.heard`."""
         return self._departed.heard(window // SEGMENT_WINDOWS, window)
 
-    def reports_of(self, window: int) -> list[Entry]:
-        """Those on the disk, in the order of writing."""
-        segment = self._segment(window // SEGMENT_WINDOWS)
-        return list(_entries(segment, [item for item in segment.items.values() if item.window == window]))
-
     def unsent(self, window: int) -> Entry | None:
         """The window's latest report that waits to be delivered."""
         if window // SEGMENT_WINDOWS in self._segments:
@@ -252,45 +251,12 @@ class Spool:
                 entries.append(entry)
         return entries
 
-    def note_sending(self, entries: list[Entry], now_s: float) -> None:
-        """Remembers that the nodes may have these reports, even if no receipt says so."""
-        for entry in entries:
-            if entry.key in self._chances:
-                self._chances[entry.key] += 1
-            elif self._note_first_sending(entry, now_s):
-                self._chances[entry.key] = 1
-
-    def _note_first_sending(self, entry: Entry, now_s: float) -> bool:
-        if entry.offset < 0:
-            return self._sent_s.setdefault(entry.offset, now_s) == now_s
-        if (number := entry.window // SEGMENT_WINDOWS) in self._segments:
-            segment = self._segment(number)
-            if (item := segment.items.get(entry.offset)) and not item.settled_s:
-                segment.mark([OutcomeRecord(item.offset, item.outcome, now_s)])
-                return True
-        return False
-
-    def note_turned_away(self, entries: list[Entry]) -> None:
-        """Takes back one `note_sending`. Only in memory, since it may happen every second for hours."""
-        self._chances.subtract(entry.key for entry in entries if entry.key in self._chances)
-
-    def presume_stored(self, origin: int) -> None:
-        """Settles those of this clock's undelivered reports that the nodes may have."""
-        for segment, item in self._waiting_under(origin):
-            if not self._chances.pop((item.window, item.offset), 1):
-                segment.mark([OutcomeRecord(item.offset, Outcome.RETRY, 0.0)])
-            elif item.settled_s:
-                segment.mark([OutcomeRecord(item.offset, Outcome.STORED, item.settled_s)])
-        for offset, record in self._unanswered():
-            sent_s = self._sent_s.pop(offset, 0.0) if abs(record.origin - origin) <= 1 else 0.0
-            if sent_s and self._chances.pop((record.window, offset), 1):
-                self._answered[offset] = Outcome.STORED, sent_s
-
     def settle(self, outcomes: list[tuple[Entry, Outcome]], now_s: float) -> None:
         marks = defaultdict(list)
         for entry, outcome in outcomes:
             number = entry.window // SEGMENT_WINDOWS
-            self._chances.pop(entry.key, None)
+            if outcome is Outcome.STORED and entry.window >= (self.acknowledged or (0,))[0]:
+                self.acknowledged = entry.window, now_s
             if entry.offset < 0:
                 if entry.offset in self._unsaved:
                     self._answered[entry.offset] = outcome, now_s
@@ -306,21 +272,19 @@ class Spool:
         self._answered.clear()
         self._take_back(list(self._segments), lambda item: after_s <= item.settled_s < before_s)
 
-    def resend_windows(self, windows: range, of_clock: Callable[[int], bool]) -> bool:
-        """Takes back those of these windows and origins. Returns whether there were any."""
+    def resend_windows(self, windows: range, of_clock: Callable[[int], bool]) -> None:
+        """Takes back those of these windows and origins."""
         for offset in list(self._answered):
             if (record := self._unsaved[offset]).window in windows and of_clock(record.origin):
                 del self._answered[offset]
-        numbers = _numbers_of(windows, self._segments)
-        return self._take_back(numbers, lambda item: item.window in windows and of_clock(item.origin))
+        numbers = _numbers_of(windows, {*self._segments, *self._shelf.sizes})
+        self._take_back(numbers, lambda item: item.window in windows and of_clock(item.origin))
+        self.acknowledged = self._newest_stored()
 
-    def _take_back(self, numbers: list[int], chosen: Callable[[Item], bool]) -> bool:
-        found = False
+    def _take_back(self, numbers: list[int], chosen: Callable[[Item], bool]) -> None:
         for segment in map(self._segment, numbers):
             if items := [i for i in segment.items.values() if i.outcome is Outcome.STORED and chosen(i)]:
                 segment.mark([OutcomeRecord(item.offset, Outcome.RETRY, item.settled_s) for item in items])
-                found = True
-        return found
 
     def supersede(self, report: bytes, entry: Entry) -> None:
         """Drops an undelivered `report` whose readings are all in `entry`, unless that would wait longer."""
@@ -343,29 +307,73 @@ class Spool:
         for number in [number for number, segment in self._segments.items() if segment.refused]:
             _offer_refused(self._segment(number))
 
-    def withheld(self) -> Iterator[tuple[Entry, ReportRecord]]:
-        """The undelivered reports that an unverified clock filed. Others may write meanwhile."""
+    def withheld(self) -> Iterator[tuple[list[Entry], ReportRecord]]:
+        """For each window, unverified clock and roster: its undelivered reports, and the record of the last.
+
+        That one has the readings of them all. Others may write meanwhile.
+        """
         for number in sorted(self._segments):
-            if number in self._segments and not all(map(self.trusts, +self._segments[number].pending)):
-                for item in list(self._segment(number).items.values()):
-                    waits = item.outcome is Outcome.RETRY and not self.trusts(item.origin)
-                    if waits and (record := self._segment(number).read(item)):
-                        yield (
-                            Entry(item.window, record.report, origin=item.origin, offset=item.offset),
-                            record,
-                        )
+            if number not in self._segments or all(map(self.trusts, +self._segments[number].pending)):
+                continue
+            items = self._segment(number).items.values()
+            for key in sorted({(i.window, i.origin) for i in items if not self.trusts(i.origin)}):
+                yield from self._withheld_of(self._segment(number), *key)
+
+    def _withheld_of(
+        self, segment: Segment, window: int, origin: int
+    ) -> list[tuple[list[Entry], ReportRecord]]:
+        by_roster: dict[int, tuple[list[Entry], ReportRecord]] = {}
+        for item in segment.items.values():
+            ours = (item.window, item.origin, item.outcome) == (window, origin, Outcome.RETRY)
+            if ours and not self.trusts(origin) and (record := segment.read(item)):
+                roster = decode_report(record.report).roster
+                entry = Entry(window, record.report, origin=origin, offset=item.offset)
+                by_roster[roster] = [*by_roster.get(roster, ([],))[0], entry], record
+        return list(by_roster.values())
 
     def waiting_windows(self, origin: int) -> list[int]:
         """Those of this clock's undelivered reports, oldest first."""
         return [item.window for _, item in self._waiting_under(origin)]
 
-    def withhold(self, origin: int, first: int, aside: int) -> None:
-        """Moves this clock's undelivered reports, from that window on, to an origin that is not trusted."""
-        for segment, item in self._waiting_under(origin):
-            if item.window >= first and (record := segment.read(item)):
-                with suppress(OSError):  # A failing disk is reported with the next report.
-                    self._write(replace(record, origin=aside, trusted=False, basis=None))
-                    segment.mark([RefiledRecord(item.offset)])
+    def trusted_in(self, windows: range) -> dict[int, tuple[int, int]]:
+        """By trusted origin, the first and the last of these windows that it filed."""
+        found: dict[int, tuple[int, int]] = {}
+        for segment in map(self._segment, _numbers_of(windows, {*self._segments, *self._shelf.sizes})):
+            for item in segment.items.values():
+                if item.window in windows and self.trusts(item.origin):
+                    first, last = found.get(item.origin, (item.window, item.window))
+                    found[item.origin] = min(first, item.window), max(last, item.window)
+        return found
+
+    def withhold(
+        self, origin: int, windows: range, aside: Basis, periods: int, delivered: bool = False
+    ) -> None:
+        """Moves a clock's undelivered reports of these windows, or with `delivered` all, to another."""
+
+        def moved(record: ReportRecord) -> ReportRecord:
+            sheet = record.sheet or self.recent.find(record.window, periods, record.report)
+            return replace(record, origin=aside.name, trusted=False, sheet=sheet, basis=aside)
+
+        for segment in map(self._segment, _numbers_of(windows, list(self._segments))):
+            for item in list(segment.items.values()):
+                chosen = item.window in windows and abs(item.origin - origin) <= 1
+                if (
+                    chosen
+                    and (delivered or item.outcome is not Outcome.STORED)
+                    and (record := segment.read(item))
+                ):
+                    try:
+                        self._write(moved(record))
+                        segment.mark([RefiledRecord(item.offset)])
+                    except OSError:  # It takes less room, and holds in memory even if the disk has none.
+                        segment.mark([MisdatedRecord(item.offset)])
+        for offset, record in list(self._unsaved.items()):
+            chosen = record.window in windows and abs(record.origin - origin) <= 1
+            if chosen and (delivered or offset not in self._answered):
+                self._unsaved[offset] = moved(record)
+                self._answered.pop(offset, None)
+        if delivered:
+            self.acknowledged = self._newest_stored()
 
     def _waiting_under(self, origin: int) -> Iterator[tuple[Segment, Item]]:
         for number in sorted(self._segments):
@@ -381,30 +389,6 @@ class Spool:
         """Marks reports as replaced. Call it once those that replace them are synced."""
         for entry in entries:
             self._segment(entry.window // SEGMENT_WINDOWS).mark([RefiledRecord(entry.offset)])
-
-    def mark_misdated(self, windows: range, of_clock: Callable[[int], bool], delivered: bool) -> int:
-        """Keeps the trusted reports of these windows and origins from being sent. Returns how many."""
-        return self._redate(windows, lambda origin: self.trusts(origin) and of_clock(origin), True, delivered)
-
-    def mark_rightly_dated(self, windows: range) -> None:
-        self._redate(windows, is_misdated, False, False)
-
-    def _redate(
-        self, windows: range, of_clock: Callable[[int], bool], misdated: bool, delivered: bool
-    ) -> int:
-        count = 0
-        for segment in map(self._segment, _numbers_of(windows, {*self._segments, *self._shelf.sizes})):
-            items = [i for i in segment.items.values() if i.window in windows and of_clock(i.origin)]
-            if items := [item for item in items if delivered or item.outcome is not Outcome.STORED]:
-                segment.mark([MisdatedRecord(item.offset, misdated) for item in items])
-                self._unsynced.add(segment.path)
-                count += len(items)
-        for offset, record in list(self._unsaved.items()):
-            chosen = record.window in windows and of_clock(record.origin)
-            if misdated and chosen and record.basis and (delivered or offset not in self._answered):
-                self._unsaved[offset] = replace(record, origin=record.basis.aside.name, trusted=False)
-                self._answered.pop(offset, None)
-        return count
 
     def shared(self, origin: int) -> dict[int, list[Entry]]:
         """This clock's reports, without their bodies, of the windows that a trusted other has filed too."""
@@ -445,7 +429,15 @@ class Spool:
 
     def releasable(self) -> dict[int, int]:
         """How many reports wait for their clock to be trusted, for each origin."""
-        return {o: count for o, count in self.waiting().items() if not (self.trusts(o) or is_misdated(o))}
+        return {o: count for o, count in self.waiting().items() if not self.trusts(o)}
+
+    def extent(self, origin: int) -> tuple[int, int]:
+        """The first and last window, about, of the reports that wait under this origin."""
+        windows = [
+            w for each in self._segments.values() if each.pending[origin] for w in each.extents[origin]
+        ]
+        windows += [record.window for _, record in self._unanswered() if record.origin == origin]
+        return min(windows), max(windows)
 
     def refused(self) -> int:
         return sum(segment.refused for segment in self._segments.values())
@@ -453,19 +445,11 @@ class Spool:
     def size(self) -> int:
         return sum(segment.size for segment in self._segments.values())
 
-    def tidy(self, origin: int) -> None:
+    def tidy(self) -> None:
         """Shelves files that were wholly acknowledged long ago, and deletes any such past the limit.
 
-        No wall clock has a say in their age. Past the limit, files that would not be sent go first, since a
-        wrong clock may have made them look the newest. `origin` is the present clock's.
+        No wall clock has a say in their age. A file with an undelivered report is never deleted.
         """
-
-        def worth(number: int) -> tuple[bool, int]:
-            segment = self._segments[number]
-            return bool(segment.error) or any(
-                self.trusts(o) or abs(o - origin) <= 1 for o in +segment.pending
-            ), number
-
         for number, segment in sorted(self._segments.items()):
             segment.check_length()
             self._tell_loss(segment)
@@ -475,17 +459,21 @@ class Spool:
             elif _is_done(segment) and expired:
                 self._shelf.put(number, segment.path)
                 del self._segments[number]
-        while self.size() > self._bytes_max and len(self._segments) > 1:
-            self._delete(min(self._segments, key=worth))
-            self._notices.tell("dropped", "the spool is full: the oldest undelivered reports were dropped")
+        self.is_full = self.size() > self._bytes_max
+        if self.is_full:
+            remedy = "restore the link, or see `vicinal release` if they are withheld"
+            self._notices.tell(
+                "full", f"the spool is full of undelivered reports, and takes no readings: {remedy}"
+            )
+        else:
+            self._notices.withdraw("full")
 
     def save_unsaved(self) -> None:
         """Writes the reports that a failing disk had left in memory. Raises `OSError` if it still fails."""
         for offset, record in list(self._unsaved.items()):
             saved = self._write(record)
             del self._unsaved[offset]
-            sent_s = self._sent_s.pop(offset, 0.0)
-            if answer := self._answered.pop(offset, (Outcome.RETRY, sent_s) if sent_s else None):
+            if answer := self._answered.pop(offset, None):
                 self._segment(record.window // SEGMENT_WINDOWS).mark([OutcomeRecord(saved, *answer)])
 
     def _pending(self, busy: Collection[tuple[int, int]]) -> Iterator[Entry]:

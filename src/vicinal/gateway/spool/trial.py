@@ -5,10 +5,8 @@ import time
 from pathlib import Path
 
 from vicinal.gateway.notices import Notices
-from vicinal.gateway.spool.records import OutcomeRecord, unpack
+from vicinal.gateway.spool.records import UNNAMED_MAGIC, OutcomeRecord, unpack
 from vicinal.site.gateway_file import GatewayFile
-
-_MAGIC = b"\xc1VS1"
 
 
 def set_trial_aside(data_dir: Path, file: GatewayFile, notices: Notices) -> None:
@@ -21,11 +19,11 @@ def set_trial_aside(data_dir: Path, file: GatewayFile, notices: Notices) -> None
             contextlib.suppress(OSError),
             path.open("rb") as opened,
         ):  # The spool reports what it cannot read.
-            if opened.read(len(_MAGIC)) == _MAGIC:
+            if opened.read(len(UNNAMED_MAGIC)) == UNNAMED_MAGIC:
                 unnamed.append(path)
                 earlier = earlier or any(
                     isinstance(record, OutcomeRecord) and 0 < record.time_s < file.enrolled_s
-                    for _, _, record in unpack(_MAGIC + opened.read())
+                    for _, _, record in unpack(UNNAMED_MAGIC + opened.read())
                 )
     if earlier:
         folder = data_dir / "spool-of-trial"

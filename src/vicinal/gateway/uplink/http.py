@@ -4,7 +4,6 @@ It uses a bare HTTP parser, as a full client would add a sixth to a gateway's me
 """
 
 import asyncio
-import math
 import ssl
 import time
 from functools import lru_cache
@@ -15,9 +14,7 @@ import httptools
 import msgspec
 
 from vicinal.core.errors import Unavailable
-from vicinal.core.process import suspended_s
 from vicinal.core.report import CONTENT_TYPE, Batch, Receipt
-from vicinal.gateway.clock import LEAP_S_MIN
 from vicinal.gateway.uplink.trust import Trust
 from vicinal.site.auth.tls import serial_of, trusting
 from vicinal.site.gateway_file import GatewayFile
@@ -124,8 +121,6 @@ class Link:
         """Those that are under way."""
         self._sparing_until_s = 0.0
         self._closed = False
-        self._booted_s = math.inf
-        """When this machine was booted, by the nodes' time as they last gave it."""
 
     async def connect(self, replica: int) -> None:
         """Returns when `post` can be called, at once. Raises `Unavailable`."""
@@ -149,14 +144,11 @@ class Link:
         link, connection = self._file.links[replica], self._idle[replica].pop()
         # A node that has forgotten the plan has restarted, so it is met on a new connection.
         proof, trust = batch.proof if connection.fresh else b"", self._trust
-        uptime_s = time.monotonic() + suspended_s()
-        gained_s = batch.sent_s - uptime_s - self._booted_s
         batch = msgspec.structs.replace(
             batch,
             proof=proof,
             revoked=trust.digest,
             disk=trust.disk,
-            gained_s=round(gained_s) if gained_s > LEAP_S_MIN else 0,
         )
         body = msgspec.msgpack.encode(batch)
         head = (
@@ -184,7 +176,6 @@ class Link:
         if connection.serial in trust.revoked:
             connection.abort()
             raise self._unavailable(replica, _REVOKED)
-        self._booted_s = receipt.now_s - uptime_s if receipt.now_s > 0 else math.inf
         return receipt
 
     @property

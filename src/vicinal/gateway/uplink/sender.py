@@ -8,7 +8,7 @@ from functools import partial
 
 from vicinal.aio import Background, Signal, first_good
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import BATCH_REPORTS_MAX, FORMAT, SKEW_S_MAX, Batch, Outcome
+from vicinal.core.report import BATCH_REPORTS_MAX, FORMAT, SKEW_S_MAX, Batch, Outcome, Receipt
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
@@ -21,6 +21,7 @@ LIVE_S = 12.0
 LIVE_AT_ONCE_MAX = 4
 RETRY_AFTER_S_MAX = 60.0
 HOLD_POLL_S = 0.25
+ORDER_GAP_S, LISTING_S = 1.0, 60.0
 UNJUDGED_S_MAX = 60.0
 """After so long without an answer the clock may have drifted, which is found out before any report goes."""
 
@@ -47,6 +48,7 @@ class Uplink:
         self._returning = True
         """It has just started or long had no answer, and those since have left its clock in doubt."""
         self._turning_away: set[int] = set()
+        self._listing_until_s, self._telling = 0.0, False
         self._random = random.SystemRandom()  # forked gateways must not share their jitter
 
     def relink(self, link: Link) -> None:
@@ -207,7 +209,6 @@ class Uplink:
             await link.connect(replica)
             if self._held() or (entries and not core.clock_verified):  # A proof can end within a race.
                 return False
-            core.note_sending(entries, time.time())
             clock, notices = core.clock, core.notices.current()
             backlog, reports = max(core.spool.backlog() - len(entries), 0), [e.report for e in entries]
             texts = list(notices.values())
@@ -222,7 +223,10 @@ class Uplink:
                 FORMAT,
                 core.withheld(),
                 core.schedule_number,
+                steady=core.clock_steady,
                 dropped=core.dropped(),
+                periods=list(core.periods().values()) if time.monotonic() < self._listing_until_s else None,
+                acknowledged=core.spool.acknowledged,
             )
             started_s = time.monotonic()
             receipt = await link.post(replica, batch)
@@ -232,21 +236,21 @@ class Uplink:
             core.unreachable(str(error))
             if isinstance(error, TurnedAway):
                 self._turning_away.add(replica)
-                core.spool.note_turned_away(entries)
             return None
         router.ended(replica, time.monotonic() - asked_s, answered=True)
         now_s, router.patience_s = time.monotonic(), receipt.patience_s
         core.notices.heard(notices)
         core.tally.losses.heard()
-        core.spool.note_turned_away(entries if receipt.unwritten else [])
         returning = self._is_returning()
         ahead_s = clock.judge(batch.sent_s, now_s - started_s, receipt.now_s)
+        core.follow_retractions(receipt, clock, ahead_s)
         self._judge(clock, replica, ahead_s, abs(batch.sent_s - receipt.gateways_s) <= SKEW_S_MAX)
         self._returning = returning and core.clock.doubted
-        ordered = receipt.release or core.is_new_order(receipt) or core.is_new_plan(receipt)
+        ordered = core.is_new_order(receipt) or core.is_new_plan(receipt)
         for entry in core.settle(entries, receipt):
             if self._on_stored:
                 self._on_stored(entry)
+        self._answer_order(replica, receipt)
         if ordered and core.spool.backlog():
             self.wake()
         settled = Outcome.RETRY not in receipt.outcomes and (
@@ -261,6 +265,21 @@ class Uplink:
         elif urgent:
             router.failed(replica, now_s)
         return settled
+
+    def _answer_order(self, replica: int, receipt: Receipt) -> None:
+        """The operator waits to hear what is withheld, so the node with the order is told each second."""
+
+        async def tell() -> None:
+            await asyncio.sleep(ORDER_GAP_S)
+            self._telling = False
+            await self._ask(replica, [], urgent=False)
+
+        if receipt.shifts_s is None:
+            return
+        self._listing_until_s = time.monotonic() + LISTING_S
+        if not self._telling:
+            self._telling = True
+            self._tasks.spawn(tell())
 
     def _judge(self, clock: Clock, replica: int, ahead_s: float | None, with_others: bool) -> None:
         """When one replica finds fault with a proved clock, the others are asked at once."""

@@ -14,6 +14,7 @@ from vicinal.gateway.notices import Tally
 from vicinal.gateway.spool.records import ReportRecord
 from vicinal.gateway.spool.spool import Entry, Spool
 from vicinal.gateway.spool.uncounted import keep_uncounted
+from vicinal.gateway.stamper import Stamper
 from vicinal.gateway.windowing.aggregate import Aggregator, Tallied
 from vicinal.gateway.windowing.buffer import ReadingBuffer
 from vicinal.gateway.windowing.sheet import Sheet, complete_rows
@@ -157,14 +158,9 @@ class OpenWindows:
 
     def _file(self, window: int, report: bytes, sheet: bytes) -> None:
         clock = self._clock
-        basis = clock.basis if self._is_in_doubt(window) else None
+        basis = None if self._spool.trusts(clock.origin) else clock.basis
         self._made.append(self._spool.add(window, clock.origin, report, sheet, basis))
         self._tally.counts["reports"] += 1
-
-    def _is_in_doubt(self, window: int) -> bool:
-        """Whether its readings may yet have to be moved to another time."""
-        clock = self._clock
-        return not self._spool.trusts(clock.origin) or clock.may_have_leapt(self._timing.start_s(window))
 
     def rejoin(self, window: int) -> Sheet | None:
         """Reopens a window from another trusted clock's record. Returns this clock's own readings."""
@@ -184,23 +180,14 @@ class OpenWindows:
         if record and abs(record.origin - clock.origin) > 1:
             report = decode_report(record.report)
             sheet = Sheet.from_bytes(record.sheet, (len(report.counts) // 2, self.shape[1]))
-            ended_early = timing.close_s(window) > began_s and sheet.closed
-            if ended_early or self._came_too_soon(record.origin, sheet):
+            if timing.close_s(window) > began_s and sheet.closed:
                 return self._spool.newest(window, clock.origin, own, others=False)
         return record
-
-    def _came_too_soon(self, origin: int, sheet: Sheet) -> bool:
-        """Whether a clock that had leapt filed a reading before its stamp was the true time."""
-        leap = next((each for each in self._clock.overtaken if abs(each.name - origin) <= 1), None)
-        if leap is None or sheet.lags_s is None:
-            return False
-        least_s = leap.origin_s - self._clock.basis.origin_s - 2 * TOLERANCE_S
-        return bool((sheet.lags_s[:, 1] < least_s).any())
 
     def _recall(self, window: int, own: bool = True) -> Sheet:
         """Reopens a window from its spooled readings."""
         origin, record = self._clock.origin, self._record(window, own)
-        verified = not self._is_in_doubt(window)
+        verified = self._spool.trusts(origin)
         report = record and decode_report(record.report)
         roster = report and self._roster_of(report.roster)
         if not (record and report and roster and (record.sheet or any(report.counts))):
@@ -216,9 +203,8 @@ class OpenWindows:
             sheet.early_report = record.report
         if verified:
             sheet.lags_s = None
-        elif abs(record.origin - origin) > 1:  # Only the rows that this clock begins can be timed by it.
-            begun = np.isfinite(sheet.values).any(axis=1) | sheet.gone
-            sheet.lags_s = np.where(begun[:, None], [-np.inf, np.inf], np.nan)
+        if not self._clock.basis.keeps_time_with(record.origin):  # No one shift suits the stamps of both.
+            sheet.stampers[sheet.stampers == Stamper.GATEWAY] = Stamper.EITHER
         return sheet if report.roster == self.digest else sheet.moved(roster, self.roster)
 
     def _roster_of(self, digest: int) -> Roster | None:

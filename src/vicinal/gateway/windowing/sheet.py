@@ -161,6 +161,15 @@ class Sheet:
             sheet.lags_s[new] = self.lags_s[old]
         return sheet
 
+    def can_be_moved(self, counts: bytes) -> bool:
+        """Whether it has every reading of a report with these counts, each with its stamp."""
+        return not (np.frombuffer(counts, "<u2")[self.gone].any() or (self.stamps == UNDATED).any())
+
+    def forget(self, rows: list[int]) -> None:
+        self.values[rows], self.stampers[rows] = np.nan, 0
+        self.doubtful.difference_update(rows)
+        self.extra = {row: extra for row, extra in self.extra.items() if row not in rows}
+
     def count(self, row: int) -> int:
         return int(np.count_nonzero(np.isfinite(self.values[row]))) + len(self.extra.get(row, ()))
 

@@ -371,6 +371,7 @@ class Ingest:
                 retractions=retractions,
                 revocations=self._access.revocations(batch.revoked) if batch.format > 2 else (),
                 gateways_s=gateways_s,
+                shifts_s=self.orders.shifts_s(batch),
                 unwritten=not submission.written,
             )
             answers.append((status, _encode(receipt)))

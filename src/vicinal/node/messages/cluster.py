@@ -3,6 +3,7 @@
 import math
 
 from vicinal.core.configuration import Name, SharedSettings
+from vicinal.core.report import Withheld
 from vicinal.replication.messages import Message
 from vicinal.replication.reconfiguration.messages import Attempt, Disk, Reply, Request
 from vicinal.replication.timeline import Timeline
@@ -83,6 +84,8 @@ class Release(Message, frozen=True, tag="Release"):
     gateway: str
     order: str = ""
     """The same while one command repeats it."""
+    shifts_s: dict[str, float | None] | None = None
+    """See `Receipt.shifts_s`. Without it, a gateway that lists no periods is to send all."""
 
 
 class Released(Message, frozen=True, tag="Released"):
@@ -90,6 +93,7 @@ class Released(Message, frozen=True, tag="Released"):
     """The gateway's, or zero if it has not been in touch since the order."""
     reports: int = 0
     done: bool = False
+    periods: list[Withheld] | None = None
 
 
 SiteRequest = Request | AskNews | Grants | Propose | Learn

@@ -115,7 +115,7 @@ class Link:
         if isinstance(request, AskTime):
             return self._timekeeper and await self._timekeeper.answer(request)
         if isinstance(request, Release):
-            return self._ingest.orders.order_release(request.gateway, request.order)
+            return self._ingest.orders.order_release(request)
         return await self._config_state.handle(request)
 
     def protocol_for(self, certificate: dict[str, Any]) -> asyncio.Protocol:
