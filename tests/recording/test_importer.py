@@ -214,6 +214,7 @@ def test_the_options_for_times_apply_to_every_kind_of_file(tmp_path, suffix, tim
         ([2506160100, 2506160200], "run together"),
         ([1806160100, 1806160200], "run together"),
         ([250616, 250617], "run together"),
+        ([45824.5, 45824.75], "not a time|count of days"),
         (["2025-06-16 24:01", "2025-06-16 24:02"], "not a time"),
         ([1806160000 + 100 * hour for hour in range(24)], "run together"),
         ([1606202501, 1606202502], "run together"),
@@ -223,7 +224,7 @@ def test_the_options_for_times_apply_to_every_kind_of_file(tmp_path, suffix, tim
     ],
 )
 def test_a_time_that_only_looks_like_iso_or_unix_time_is_refused(tmp_path, suffix, times, words):
-    with pytest.raises(InputError, match=f"row .*{words}.*--time-format"):
+    with pytest.raises(InputError, match=f"row .*({words}).*--time-format"):
         import_times(tmp_path, times, suffix)
 
 

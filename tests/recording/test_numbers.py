@@ -6,10 +6,11 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
+from tests.recording.folders import START_S, found, write
 from tests.recording.test_importer import run
 from vicinal.core.errors import InputError
 from vicinal.recording.importer import Dialect, import_files
-from vicinal.recording.sensors import read_sensors
+from vicinal.recording.sensors import read_sensor_list, read_sensors
 from vicinal.recording.tables import batches
 
 
@@ -67,6 +68,16 @@ def test_it_is_a_decimal_if_the_table_shows_that(tmp_path, separator, cells, pos
         ("--ozone o3_(ppm)", ["O3 (ppm)"], [["0.0401"]], 80),
         ("--pm25 pm2.5_cf_1", ["pm2.5_cf_1"], [["9"]], 9),
         ("--temperature t --humidity h", ["t", "h", "unit"], [["68", "20", "F"]], 20),
+        ("--ozone o3_ppm_mean", ["o3_ppm_mean"], [["0.0401"]], 80),
+        ("--ozone o3ppb", ["O3ppb"], [["40.1"]], 80),
+        ("--no2 no2_(mg_m-3)", ["NO2 (mg m-3)"], [["0.04"]], 40),
+        ("--temperature tempf", ["tempF"], [["68"]], 20),
+        ("--temperature t_(ºf)", ["T (ºF)"], [["68"]], 20),
+        ("--ozone v", ["v", "Unité de mesure"], [["0.0401", "ppm"]], 80),
+        ("--ozone v", ["v", "parameter.units"], [["0.0401", "ppm"]], 80),
+        ("--ozone v", ["v", "unit_name"], [["0.0401", "ppm"], ["80", "pole 7"]], 80),
+        ("--ozone o3_value", ["o3_value", "no2_unit", "o3_unit"], [["0.0401", "ppb", "ppm"]], 80),
+        ("--ozone o3", ["o3", "no2_unit"], [["80", "ppb"]], 80),
         ("--noise v --gateway unit", ["v", "unit"], [["50", "pole 7"]], 50),
     ],
 )
@@ -87,12 +98,41 @@ def test_a_files_own_units_are_converted(tmp_path, suffix, option, heads, rows, 
             "row 2: pm25 cannot be converted from 'particles",
         ),
         ("--pm25 pm_ppm", ["pm_ppm"], ["9"], "cannot be converted from 'ppm'"),
+        ("--pm25 pm25_aqi", ["pm25_aqi"], ["9"], "cannot be converted from 'aqi'"),
+        ("--humidity h_(g/m3)", ["h (g/m3)"], ["9"], "cannot be converted from 'g/m3'"),
+        ("--pm25 a --pm10 b", ["a", "b", "unit"], ["9", "9", "ppm"], "cannot be converted from 'ppm'"),
+        ("--ozone o3_ppm", ["o3_ppm", "unit"], ["9", "ug/m3"], "but the heading"),
         ("--temperature v --fahrenheit", ["v", "unit"], ["20", "°C"], "drop --fahrenheit"),
     ],
 )
 def test_other_units_are_refused(tmp_path, option, heads, row, words):
     with pytest.raises(InputError, match=words):
         run(tmp_path, {"a.csv": table(heads, [row])}, option)
+
+
+def test_each_quantity_has_the_column_of_units_that_follows_it(tmp_path):
+    heads = ["o3", "status", "unit", "no2", "status", "unit"]
+    rows = [["0.02005", "V", "ppm", "40", "V", "ugm-3"]]
+    run(tmp_path, {"a.csv": table(heads, rows)}, "--ozone o3 --no2 no2")
+    assert list(map(round, values(tmp_path))) == [40, 40]
+
+
+def test_the_units_of_a_recording_that_was_made_by_hand_are_converted_or_refused(tmp_path):
+    readings = f"time,sensor_id,value,unit\n{START_S},007,68,°F\n{START_S},a,50,\n{START_S},b,0.5,mg/m3\n"
+    write(tmp_path, readings=readings)
+    assert found(tmp_path) == {("007", 0): 20, ("a", 0): 50, ("b", 0): 500}
+    write(tmp_path, readings=readings.replace("mg/m3", "ppm"))
+    with pytest.raises(InputError, match="row 4: pm25 cannot be converted from 'ppm'"):
+        found(tmp_path)
+
+
+def test_a_calibration_that_may_be_thousands_is_refused(tmp_path):
+    text = "sensor_id;gateway_id;district_id;kind;lat;lon;offset\na;g;d;pm25;47,2;15,6;{}\n"
+    (path := tmp_path / "list.csv").write_text(text.format("1,250"))
+    assert read_sensor_list(path).corrections[0].offset == 1.25
+    path.write_text(text.format("1.250"))
+    with pytest.raises(InputError, match=r"row 2: offset '1.250' could be thousands"):
+        read_sensor_list(path)
 
 
 def test_a_position_may_wander_across_the_180th_meridian(tmp_path):
@@ -102,8 +142,8 @@ def test_a_position_may_wander_across_the_180th_meridian(tmp_path):
 
 
 def test_gzipped_tables_are_read_and_other_binary_files_are_named(tmp_path):
-    (tmp_path / "a.csv.gz").write_bytes(whole := gzip.compress(table(["pm"], [["3"], ["4"]]).encode()))
-    run(tmp_path, {}, f"{tmp_path}/a.csv.gz --pm25 pm")
+    (tmp_path / "a.CSV.GZ").write_bytes(whole := gzip.compress(table(["pm"], [["3"], ["4"]]).encode()))
+    run(tmp_path, {}, f"{tmp_path}/a.CSV.GZ --pm25 pm")
     assert values(tmp_path) == [3, 4]
     (tmp_path / "list.csv.gz").write_bytes(gzip.compress((tmp_path / "out/sensors.csv").read_bytes()))
     assert read_sensors(tmp_path / "list.csv.gz").sensor_ids == ["a"]

@@ -1,3 +1,4 @@
+import gzip
 import json
 from itertools import pairwise
 
@@ -100,6 +101,21 @@ def test_a_boundary_that_is_elsewhere_is_refused(tmp_path, ring, words):
     )
     assert "boundary of district 'd' holds none" in said and words in said
     assert not (tmp_path / "site").exists()
+
+
+def test_neighbours_boundaries_under_each_others_ids_are_refused():
+    west, east = ([[square(lon, 47.19, 0.01)]] for lon in (15.59, 15.6))
+    lons = {"w": (15.592, 15.595, 15.598, 15.602), "e": (15.601, 15.605, 15.608)}
+    city = city_of([(f"{name}{lon}", "g", name, 0, 47.195, lon) for name in lons for lon in lons[name]])
+    check_boundaries({"w": District("w", west), "e": District("e", east)}, city)
+    with pytest.raises(InputError, match=r"holds most sensors of .*, and not most of its own"):
+        check_boundaries({"w": District("w", east), "e": District("e", west)}, city)
+
+
+def test_boundaries_may_be_gzipped(tmp_path):
+    plain = saved(tmp_path, {"id": "a", "geometry": POLYGON}, encoding="utf-8-sig")
+    (tmp_path / "d.geojson.gz").write_bytes(gzip.compress(plain.read_bytes()))
+    assert read_districts(tmp_path / "d.geojson.gz") == read_districts(plain)
 
 
 @pytest.mark.parametrize("lon", [15.0, 179.5, -180.5])

@@ -23,7 +23,7 @@ from vicinal.recording.rows import Readings
 from vicinal.recording.sensors import SensorRow, city_of, misspelled, parse_sensor, write_sensors
 from vicinal.recording.tables.batches import NO_TIME, TableBatch, header_of, read_batches
 from vicinal.recording.tables.table import Mistakes, column_name, read_rows
-from vicinal.recording.units import FAHRENHEIT, SAME, UNIT_COLUMNS, conversion_of, is_by_volume, unit_in_name
+from vicinal.recording.units import FAHRENHEIT, SAME, conversion_of, is_by_volume, unit_column, unit_in_name
 from vicinal.recording.writer import RowWriter, new_recording
 
 DEFAULT_DISTRICT = "city"
@@ -174,9 +174,13 @@ class _Table:
         self._quantities: dict[str, set[str]] = {
             name: set() for name in QUANTITY_COLUMNS if name in names and name not in chosen
         }
-        named = map(column_name, filter(None, [dialect.id, dialect.gateway, dialect.district]))
-        free = set(names).difference(named)
-        self._unit_columns = {kind: _unit_column(name, free) for kind, name in self.values.items()}
+        named = [*map(column_name, filter(None, [dialect.id, dialect.gateway, dialect.district]))]
+        self._names = names
+        self._unit_columns = {
+            kind: found
+            for kind, name in self.values.items()
+            if (found := unit_column(names, column_name(name), named))
+        }
         self.converted: set[tuple[str, str, str]] = set()
         """Each kind whose readings were converted, with the file's unit and the kind's."""
         place = "name it with --lat and --lon, or give --position or --positions"
@@ -197,11 +201,11 @@ class _Table:
         self.columns = [name for name, _ in needed if name is not None] + [
             *self.values.values(),
             *self._quantities,
-            *filter(None, self._unit_columns.values()),
         ]
 
     def _batches(self) -> Iterator[TableBatch]:
-        for batch in read_batches(self.path, self.columns):
+        units = {f"unit of {kind}": each.position for kind, each in self._unit_columns.items()}
+        for batch in read_batches(self.path, self.columns, placed=units):
             for name, wanted in self.dialect.where.items():
                 texts, which = batch.distinct(name)
                 batch = batch.only(np.array([text == wanted for text in texts.to_pylist()], bool)[which])
@@ -210,15 +214,13 @@ class _Table:
 
     def _converted(self, batch: TableBatch, code: int) -> Floats:
         """A kind's readings in its own unit, from that in the row, the column's name or the options."""
-        kind, name, column = DEFAULT_KINDS[code], self.values[code], self._unit_columns[code]
+        kind, name, column = DEFAULT_KINDS[code], self.values[code], self._unit_columns.get(code)
         value, usual = batch.numbers(name), unit_in_name(kind.name, column_name(name))
         units = [usual]
         which: Ints = np.zeros(len(value), np.intp)
         if column:
-            texts, which = batch.distinct(column)
-            shared = sum(each == column for each in self._unit_columns.values()) > 1
-            own = (text if not shared or conversion_of(kind.name, text) else "" for text in texts.to_pylist())
-            units = [text or usual for text in own]
+            texts, which = batch.distinct(f"unit of {code}")
+            units = [text if self._is_meant_for(code, text) else usual for text in texts.to_pylist()]
         stated = self.dialect.fahrenheit if code == Kind.TEMPERATURE else None
         table = np.tile(FAHRENHEIT if stated else SAME, (len(units), 1))
         for at in np.flatnonzero(np.bincount(which, np.isfinite(value))).tolist():
@@ -226,14 +228,24 @@ class _Table:
                 continue
             found, row = conversion_of(kind.name, unit), int(np.argmax(which == at))
             if found is None:
-                remedy = f"choose rows with --where, or rename the column {column or name!r} if it is wrong"
+                source = self._names[column.position] if column and unit != usual else name
+                remedy = f"choose rows with --where, or rename the column {source!r} if it is wrong"
                 raise batch.mistake(row, f"{kind.name} cannot be converted from {unit!r}; {remedy}")
+            if usual and found != conversion_of(kind.name, usual):
+                raise batch.mistake(row, f"its unit is {unit!r}, but the heading {name!r} says {usual!r}")
             if stated is not None and found != (FAHRENHEIT if stated else SAME):
                 raise batch.mistake(row, f"the file gives the unit {unit!r}; drop --fahrenheit or --celsius")
             if found != SAME:
                 self.converted.add((kind.name, unit, kind.unit))
             table[at] = found
         return np.asarray(value * table[which, 0] + table[which, 1])
+
+    def _is_meant_for(self, code: int, unit: str) -> bool:
+        """A column of units that several kinds share speaks of those that it fits, if it fits any."""
+        column = self._unit_columns[code]
+        sharing = [kind for kind, each in self._unit_columns.items() if each == column]
+        fitting = [kind for kind in sharing if conversion_of(DEFAULT_KINDS[kind].name, unit)]
+        return code in fitting or (bool(unit) and not fitting and (column.sure or is_by_volume(unit)))
 
     def _refuse_mixed_quantities(self, batch: TableBatch) -> None:
         for name, seen in self._quantities.items():
@@ -343,12 +355,6 @@ class _Table:
         if moved.any():
             remedy = "give each place its own id, or fix one with --positions"
             raise batch.mistake(int(moved.argmax()), f"this sensor was somewhere else before; {remedy}")
-
-
-def _unit_column(values: str, names: set[str]) -> str | None:
-    """The column that gives the unit of another: its own, or else one for all."""
-    values = column_name(values)
-    return next((n for n in (f"{values}_unit", f"{values}_units", *UNIT_COLUMNS) if n in names), None)
 
 
 def _cell(batch: TableBatch, row: int, name: str) -> str:

@@ -14,6 +14,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds
 from vicinal.recording.sensors import not_listed, parse_kind
 from vicinal.recording.tables.batches import TableBatch, header_of, read_batches
+from vicinal.recording.units import SAME, conversion_of, unit_column
 
 READING_COLUMNS = ("time", "sensor_id", "value")
 _SEVERAL = -2
@@ -45,8 +46,11 @@ def read_readings(path: Path, city: City, valued: bool, kinds: Kinds = DEFAULT_K
     """By id and kind."""
     places[ids.indices.to_numpy(), np.searchsorted(codes, city.kind)] = np.arange(len(city))
     columns = list(READING_COLUMNS[: 3 if valued else 2])
-    by_kind = "kind" in header_of(path, columns).names
-    for batch in read_batches(path, columns + ["kind"] * by_kind, ["sensor_id"] + ["kind"] * by_kind):
+    headings = header_of(path, columns).names
+    by_kind = ["kind"] * ("kind" in headings)
+    units = unit_column(headings, "value") if valued and "value" in headings else None
+    placed = {"unit": units.position} if units and units.sure else {}
+    for batch in read_batches(path, columns + by_kind, ["sensor_id", *by_kind], placed):
         time_us = batch.times_us("time")
         names, which = batch.distinct("sensor_id")
         device = pc.index_in(names, ids.dictionary).fill_null(-1).to_numpy()
@@ -60,14 +64,28 @@ def read_readings(path: Path, city: City, valued: bool, kinds: Kinds = DEFAULT_K
         if valued:
             if (sensor == _SEVERAL).any():
                 raise batch.mistake(int(sensor.argmin()), "this id has several kinds; add a column `kind`")
+            value = _converted(batch, city.kind[sensor], kinds) if placed else batch.numbers("value")
             with np.errstate(over="ignore"):
-                yield Readings(time_us, sensor, batch.numbers("value").astype(np.float32))
+                yield Readings(time_us, sensor, value.astype(np.float32))
             continue
         several = np.flatnonzero(sensor == _SEVERAL)
         row, kind = np.nonzero(own[which[several]] >= 0)
         time_us = np.concatenate([time_us[sensor >= 0], time_us[several[row]]])
         sensor = np.concatenate([sensor[sensor >= 0], own[which[several[row]], kind]])
         yield Readings(time_us, sensor, np.zeros(len(sensor), np.float32))
+
+
+def _converted(batch: TableBatch, codes: Ints, kinds: Kinds) -> Floats:
+    """The values in the units of their rows' kinds, from those in the column `unit`."""
+    value, (texts, which) = batch.numbers("value").copy(), batch.distinct("unit")
+    for code, at in np.unique(np.column_stack([codes, which])[np.isfinite(value)], axis=0).tolist():
+        kind, unit, rows = kinds[code], texts[at].as_py(), (codes == code) & (which == at)
+        found = SAME if unit in ("", kind.unit) else conversion_of(kind.name, unit)
+        if found is None:
+            problem = f"{kind.name} cannot be converted from {unit!r}; give it in {kind.unit}"
+            raise batch.mistake(int(rows.argmax()), problem)
+        value[rows] = value[rows] * found.scale + found.offset
+    return value
 
 
 def _of_kind(batch: TableBatch, sensor: Ints, own: Ints, which: Ints, codes: Ints, kinds: Kinds) -> Ints:

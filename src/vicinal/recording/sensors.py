@@ -9,14 +9,16 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 
 from vicinal.core.city import City
 from vicinal.core.configuration import Correction
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSpec
 from vicinal.core.roster import SENSORS_MAX
-from vicinal.recording.list_columns import COLUMNS, Columns, ListFormat, choose_columns
+from vicinal.recording.list_columns import CALIBRATION, COLUMNS, Columns, ListFormat, choose_columns
 from vicinal.recording.positions import misplaced
+from vicinal.recording.tables.decimal_marks import DecimalMarks
 from vicinal.recording.tables.points import read_points
 from vicinal.recording.tables.table import (
     Mistakes,
@@ -126,18 +128,22 @@ def _read(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorLi
     columns, cells_by_row = (_features if is_geojson else _rows)(path, form, mistakes, of_site)
     sensors: dict[tuple[str, int], tuple[int, SensorRow]] = {}
     dated: dict[tuple[str, int, float], tuple[int, Correction]] = {}
+    calibrated: list[tuple[int, list[str]]] = []
     for row, cells in cells_by_row:
         try:
             sensor = parse_sensor(cells[: len(COLUMNS)], kinds)
             key = sensor[0], sensor[3]
             first_row, first = sensors.setdefault(key, (row, sensor))
             if first_row != row or any(cells[len(COLUMNS) :]):
+                calibrated.append((row, cells))
                 correction = _correction(*key, cells[len(COLUMNS) :], kinds)
                 taken = dated.setdefault((*key, correction.from_s), (row, correction))[0]
                 if taken != row or sensor != first or (first_row != row and not any(cells[len(COLUMNS) :])):
                     raise InputError(f"sensor_id {key[0]!r} is already on {mistakes.unit} {first_row}")
         except InputError as error:
             mistakes.add(row, error)
+    if of_site and calibrated and (unclear := _unclear_number(calibrated)):
+        mistakes.add(*unclear)
     if not sensors:
         mistakes.raise_any()
         raise InputError(f"{path} lists no sensors")
@@ -151,6 +157,15 @@ def _read(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorLi
         mistakes.add(rows[place], problem)
     mistakes.raise_any()
     return SensorList(city, _in_force([each for _, each in dated.values()]), columns)
+
+
+def _unclear_number(listed: list[tuple[int, list[str]]]) -> tuple[int, str] | None:
+    """The row of a gain or an offset such as 1.250 whose mark may separate thousands, and the problem."""
+    marks, rows = DecimalMarks(), np.array([row for row, _ in listed])
+    for name in ("lat", "lon", "gain", "offset"):
+        at = (*COLUMNS, *CALIBRATION).index(name)
+        marks.note(name, pa.array([cells[at] for _, cells in listed]), rows, degrees=name in COLUMNS)
+    return marks.unclear()
 
 
 def _correction(sensor: str, kind: int, cells: list[str], kinds: Kinds) -> Correction:

@@ -2,9 +2,9 @@
 
 import re
 import unicodedata
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
-UNIT_COLUMNS = ("unit", "units", "uom", "unit_of_measure", "units_of_measure", "unitofmeasurement", "einheit")
 MOLAR_VOLUME_L = 24.055
 """Of air at 20 °C and 101.3 kPa, the conditions of European limit values."""
 
@@ -17,10 +17,10 @@ class Conversion(NamedTuple):
 SAME = Conversion()
 FAHRENHEIT = Conversion(1 / 1.8, -32 / 1.8)
 _MASS = {
-    **dict.fromkeys(("μg/m3", "ug/m3", "μgm-3", "ugm-3", "ugm3", "microgramspercubicmeter"), SAME),
+    **dict.fromkeys(("μg/m3", "ug/m3", "microgramspercubicmeter"), SAME),
     **dict.fromkeys(("micrograms/cubicmeter", "microgramspercubicmetre", "microg/m3"), SAME),
-    **dict.fromkeys(("mg/m3", "mgm-3", "mgm3"), Conversion(1e3)),
-    **dict.fromkeys(("ng/m3", "ngm-3"), Conversion(1e-3)),
+    "mg/m3": Conversion(1e3),
+    "ng/m3": Conversion(1e-3),
 }
 _PARTS_A_BILLION = {"ppb": 1, "ppbv": 1, "partsperbillion": 1, "nmol/mol": 1, "pphm": 10}
 _PARTS_A_BILLION |= dict.fromkeys(("ppm", "ppmv", "partspermillion", "μmol/mol"), 1000)
@@ -44,12 +44,38 @@ _BY_KIND = {
     "noise": dict.fromkeys(("db", "dba", "decibel", "decibels"), SAME),
     "humidity": dict.fromkeys(("%", "%rh", "rh", "rh%", "percent", "percentrelativehumidity"), SAME),
 }
+_IN_HEADING = re.compile(
+    r"(?<![a-z])([μumn]?g|#|particles)[_/.]*c?m[_^]*3|pp(h?m|b|t)v?(?![a-z])|(0[.,]1_?)?°_?[cfk](?![a-z])"
+    r"|deg(rees?)?_?[cfk](?![a-z])|fahrenheit|kelvin|celsius"
+    r"|((?<=temp)|(?<=temp_)|(?<=temperature)|(?<=temperature_))f(?![a-z])"
+    r"|(?<![a-z])(aqi|fraction|(?<=[(\[])(mv|pa)(?=[)\]]))(?![a-z])"
+)
+"""What is surely a unit, of whichever kind and wherever in a heading it stands."""
+_ENDING = re.compile(r"[(\[]_?([^(\[]+?)_?[)\]]$|[_/]([^_(\[]+)$")
+_UNIT_WORD = re.compile(
+    r"(value|measurement)?units?(ofmeasure(ment)?)?|uom|(mass)?einheit|unité|unite|unidade?|unità|unita|eenheid"
+)
+_FILLERS = {
+    *("of", "de", "di", "measure", "measurement", "mesure", "medida", "misura"),
+    *("value", "parameter", "pollutant", "concentration", "result", "reporting"),
+}
+_LABELS = {"name", "code"}
+
+
+class UnitColumn(NamedTuple):
+    position: int
+    sure: bool
+    """If not, it may be a device's, as `unit_name` may."""
+
+
+def _folded(text: str) -> str:
+    return unicodedata.normalize("NFKC", text.replace("º", "°")).casefold().replace("−", "-")
 
 
 def conversion_of(kind: str, unit: str) -> Conversion | None:
     """None if the text is no unit of that kind. A remark in brackets, as in `dB(A)`, is passed over."""
-    plain = unicodedata.normalize("NFKC", unit).casefold().replace("−", "-").replace("_", "-")
-    return _BY_KIND[kind].get(re.sub(r"\(.*\)|^deg(rees?)?-?|[\s°^.·]", "", plain))
+    plain = re.sub(r"\(.*\)|^deg(rees?)?-?|[\s°^.·]", "", _folded(unit).replace("_", "-"))
+    return _BY_KIND.get(kind, {}).get(re.sub(r"g[-/]*m-?3$", "g/m3", plain))
 
 
 def is_by_volume(unit: str) -> bool:
@@ -57,7 +83,24 @@ def is_by_volume(unit: str) -> bool:
 
 
 def unit_in_name(kind: str, column: str) -> str:
-    """The unit that ends a column's name, as in `O3 (ppm)` or `temp_f`, or else nothing."""
-    found = re.search(r"[(\[]_?([^(\[]+?)_?[)\]]$|[_/]([^_(\[]+)$", column)
+    """The unit in a column's name, as in `O3 (ppm)`, `o3_ppb_mean` or `temp_f`, or else nothing."""
+    if sure := _IN_HEADING.search(_folded(column)):
+        return sure[0]
+    found = _ENDING.search(column)
     unit = (found[1] or found[2]) if found else ""
     return unit if conversion_of(kind, unit) or is_by_volume(unit) else ""
+
+
+def unit_column(names: Sequence[str], values: str, taken: Collection[str] = ()) -> UnitColumn | None:
+    """The column that gives the unit of `values`: one named after it, or else the next that is for any."""
+    own, start, found = _words(values), names.index(values), []
+    for at, name in enumerate(names):
+        rest = {word for word in _words(name) if not _UNIT_WORD.fullmatch(word)}
+        if rest != _words(name) and name not in (values, *taken) and rest <= own | _FILLERS | _LABELS:
+            order = not rest & own, (at - start) % len(names)
+            found.append((order, UnitColumn(at, rest.isdisjoint(_LABELS))))
+    return min(found)[1] if found else None
+
+
+def _words(name: str) -> set[str]:
+    return set(re.findall(r"[^\W_]+", _folded(name)))

@@ -2,6 +2,7 @@
 
 import unicodedata
 from collections.abc import Collection
+from itertools import permutations
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +13,7 @@ from vicinal.core.city import City
 from vicinal.core.configuration import District, Ring
 from vicinal.core.errors import InputError
 from vicinal.core.rings import distance_m
-from vicinal.recording.tables.table import NOT_TEXT
+from vicinal.recording.tables.table import NOT_TEXT, text_lines
 
 ID_PROPERTIES = ("district_id", "district", "id")
 NAME_PROPERTIES = ("district_name", "name")
@@ -20,6 +21,9 @@ DECIMALS = 6
 """About 10 cm."""
 OUTSIDE_M_MAX = 500.0
 """A district's sensors may stand beyond its boundary, but at least one must be this near."""
+ACROSS_M_MAX = 50.0
+"""A sensor across the road from its district says nothing against the boundary."""
+SAMPLE = 15
 
 
 class _Geometry(msgspec.Struct):
@@ -44,8 +48,9 @@ def read_districts(
     if what := NOT_TEXT.get(path.suffix.lower()):
         raise InputError(f"{path} is {what}")
     try:
-        features = msgspec.json.decode(path.read_text("utf-8-sig"), type=_Collection).features
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        with text_lines(path, "utf-8") as lines:
+            features = msgspec.json.decode("".join(lines).lstrip("\ufeff"), type=_Collection).features
+    except msgspec.DecodeError as error:
         raise InputError(f"{path} is not a GeoJSON FeatureCollection in UTF-8: {error}") from None
     districts: dict[str, District] = {}
     for place, feature in enumerate(features, 1):
@@ -66,7 +71,8 @@ def read_districts(
 
 
 def check_boundaries(districts: dict[str, District], city: City) -> None:
-    """Refuses a boundary that is far from all its district's sensors: alerts would name the wrong area."""
+    """Refuses a boundary that is not where its district's sensors are: alerts would name the wrong area."""
+    samples = {}
     order = np.argsort(city.district, kind="stable")
     members = np.split(order, np.cumsum(np.bincount(city.district))[:-1])
     for name, sensors in zip(city.district_ids, members, strict=True):
@@ -74,6 +80,7 @@ def check_boundaries(districts: dict[str, District], city: City) -> None:
             continue
         points = list(zip(city.lon[sensors].tolist(), city.lat[sensors].tolist(), strict=True))
         if any(distance_m(polygons, *point) <= OUTSIDE_M_MAX for point in points[:: len(points) // 500 + 1]):
+            samples[name] = points[:: len(points) // SAMPLE + 1]
             continue
         cause = "check its id, and that it is in WGS 84 (EPSG:4326)"
         if distance_m(polygons, *points[0][::-1]) < distance_m(polygons, *points[0]) / 10:
@@ -82,6 +89,23 @@ def check_boundaries(districts: dict[str, District], city: City) -> None:
             f"the boundary of district {name!r} holds none of its sensors, and is "
             f"{distance_m(polygons, *points[0]) / 1000:,.1f} km from {city.sensor_ids[sensors[0]]!r}; {cause}"
         )
+    _refuse_mix_up(districts, samples)
+
+
+def _refuse_mix_up(districts: dict[str, District], samples: dict[str, list[tuple[float, float]]]) -> None:
+    """Neighbours' boundaries under each other's ids are near too. `samples` are each district's sensors."""
+
+    def holds_most(name: str, points: list[tuple[float, float]]) -> bool:
+        near = sum(distance_m(districts[name].polygons, *point) <= ACROSS_M_MAX for point in points)
+        return 2 * near > len(points)
+
+    astray = [name for name, points in samples.items() if not holds_most(name, points)]
+    for name, other in permutations(astray, 2):
+        if holds_most(other, samples[name]):
+            raise InputError(
+                f"the boundary of district {other!r} holds most sensors of {name!r}, and not most of its "
+                "own; check the ids of both files"
+            )
 
 
 def _text(properties: dict[str, Any], names: Collection[str]) -> str:

@@ -32,15 +32,17 @@ def command(
     from vicinal.core.errors import InputError
     from vicinal.recording.folder import Recording
     from vicinal.recording.source import reads_every_period, window_range
-    from vicinal.recording.tables.times import parse_time_s
+    from vicinal.recording.tables.times import parse_lone_time_s
     from vicinal.replay.scorer import Scorer
     from vicinal.replay.scoring.display import describe
     from vicinal.replay.scoring.result_file import read_results, timing_of
 
     (timing, period_assumed), recording = timing_of(results, window, period), Recording.open(folder)
     whole = window_range(recording, timing)
-    first = math.ceil((parse_time_s(start) - shift) / timing.window_s) if start else whole.start
-    stop = math.ceil((parse_time_s(end) - shift) / timing.window_s) if end else whole.stop
+    first, stop = (
+        math.ceil((parse_lone_time_s(text, short_year=False) - shift) / timing.window_s) if text else default
+        for text, default in ((start, whole.start), (end, whole.stop))
+    )
     windows = range(max(first, whole.start), min(stop, whole.stop))
     if not windows:
         raise InputError("--from and --to leave no window of the recording")

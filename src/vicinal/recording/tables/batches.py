@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from datetime import UTC, tzinfo
 from pathlib import Path
@@ -18,7 +18,14 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.packed_dates import looks_packed
 from vicinal.recording.tables.decimal_marks import DecimalMarks
-from vicinal.recording.tables.table import OPEN_QUOTE, TableHeader, column_name, not_utf8, read_header
+from vicinal.recording.tables.table import (
+    OPEN_QUOTE,
+    TableHeader,
+    column_name,
+    is_gzip,
+    not_utf8,
+    read_header,
+)
 from vicinal.recording.tables.times import (
     UNIX_PATTERN,
     YEAR_2255_S,
@@ -31,6 +38,8 @@ from vicinal.recording.tables.times import (
 BATCH_ROWS = 1 << 20
 BATCH_BYTES = 4 << 20
 NO_TIME = -(1 << 62)
+SERIAL_DAYS = 25_569, 73_051
+"""The years 1970 and 2100, as spreadsheets store dates."""
 
 _UTC_US = pa.timestamp("us", "UTC")
 _MEANT_AS_NUMBER = re.compile(r"[-+−'(]?[.,]?\d")
@@ -75,7 +84,12 @@ class TableBatch:
         if pattern in (None, "", UNIX_PATTERN) and (
             pa.types.is_integer(column.type) or pa.types.is_floating(column.type)
         ):
-            return self._counts_us(name, column.to_numpy())
+            counts = column.to_numpy()
+            if not pattern and self.leading and np.all((counts > SERIAL_DAYS[0]) & (counts < SERIAL_DAYS[1])):
+                self._refuse(
+                    counts > 0, f"{name} looks like a spreadsheet's count of days; write it as ISO 8601"
+                )
+            return self._counts_us(name, counts)
         if pa.types.is_timestamp(column.type) and (column.type.tz or zone is UTC):
             ticks = column.cast(pa.int64()).to_numpy()
             per_second = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}[column.type.unit]
@@ -193,10 +207,15 @@ def header_of(path: Path, wanted: Sequence[str]) -> TableHeader:
         raise InputError(f"{path} is not a whole Parquet file: {error}") from None
 
 
-def read_batches(path: Path, names: Sequence[str], repetitive: Sequence[str] = ()) -> Iterator[TableBatch]:
-    """The named columns. `repetitive` are those that will be read through `TableBatch.distinct`."""
+def read_batches(
+    path: Path, names: Sequence[str], repetitive: Sequence[str] = (), placed: Mapping[str, int] | None = None
+) -> Iterator[TableBatch]:
+    """The named columns. `repetitive` are those that will be read through `TableBatch.distinct`.
+
+    `placed` are more, by their positions, as several may have one name.
+    """
     header = header_of(path, names)
-    positions = {name: header.position(path, name) for name in names}
+    positions = {name: header.position(path, name) for name in names} | dict(placed or {})
     try:
         batches = (
             _csv_batches(path, header, positions)
@@ -246,7 +265,7 @@ def _csv_batches(path: Path, header: TableHeader, positions: dict[str, int]) -> 
     first, marks = header.lines + 1, DecimalMarks(comma_is_usual=header.separator == ";")
     try:
         with pv.open_csv(
-            path,
+            pa.input_stream(path, "gzip" if is_gzip(path) else None),
             pv.ReadOptions(
                 use_threads=False, block_size=BATCH_BYTES, skip_rows=header.lines, column_names=names
             ),

@@ -74,6 +74,10 @@ class Mistakes:
             raise InputError("\n".join(lines))
 
 
+def is_gzip(path: Path) -> bool:
+    return path.suffix.lower() == ".gz"
+
+
 @contextmanager
 def text_lines(path: Path, encoding: str) -> Iterator[Iterator[str]]:
     try:
@@ -81,7 +85,7 @@ def text_lines(path: Path, encoding: str) -> Iterator[Iterator[str]]:
     except LookupError:
         raise InputError(f"there is no encoding {encoding!r}; Windows usually saves cp1252") from None
     try:
-        with (gzip.open if path.suffix == ".gz" else open)(path, "rt", encoding=encoding, newline="") as file:
+        with (gzip.open if is_gzip(path) else open)(path, "rt", encoding=encoding, newline="") as file:
             yield file
     except UnicodeError:
         raise not_utf8(path) if encoding == "utf-8-sig" else InputError(f"{path} is not {encoding}") from None
