@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import shutil
 import time
 from random import Random
 
@@ -240,5 +241,28 @@ def test_readings_that_a_late_edit_came_too_late_for_are_not_acknowledged(tmp_pa
             receipt = await post(new, published)
             assert receipt.outcomes == [Outcome.REFUSED] and "added sensor 'added'" in receipt.detail
             await lone.until(lambda: any("such as 'added'" in each for each in lone.node._status().problems))
+
+    asyncio.run(asyncio.wait_for(story(), 120))
+
+
+@pytest.mark.parametrize("emptied", [False, True])
+def test_a_gateway_shows_that_the_only_disk_has_lost_its_acknowledged_report(tmp_path, monkeypatch, emptied):
+    lone = Lone(tmp_path / "site", monkeypatch)
+    file = GatewayFile.load(lone.site.path, lone.site.plans[0].cells[0].gateways[0])
+    window = file.timing.window_at(time.time()) - 1
+    assert outcomes_of(lone, file, [report_of(file, window)]) == [Outcome.STORED]
+    batch = Batch(file.roster.gateway, 0, [], acknowledged=(window, time.time()))
+    if emptied:
+        shutil.rmtree(lone.data / "cells")
+
+    async def story():
+        async with lone.running():
+            await lone.publishes()
+            body = encode(msgspec.structs.replace(batch, sent_s=time.time()))
+            assert (await lone.node._ingest.submit(f"Bearer {file.token}", body))[0] == 200
+            await lone.node._note_loss(lone.cell, lone.node._cells[lone.cell].replica)
+            if emptied:
+                await lone.until(lambda: "data may be lost" in str(lone.node._status().problems))
+            assert lone.repaired() == emptied
 
     asyncio.run(asyncio.wait_for(story(), 120))

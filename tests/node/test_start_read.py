@@ -13,6 +13,7 @@ from tests.node.starting import now_s
 from vicinal.aio import monotonic_s
 from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.report import Batch
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.replication.reconfiguration.messages import Notes
 from vicinal.replication.reconfiguration.quorums import Quorum, read_quorum, write_quorum
@@ -88,15 +89,16 @@ def test_so_does_one_that_an_earlier_release_ran(play, changed):
     play(story)
 
 
-def test_empty_disks_on_the_first_bundles_give_running_gateways_time_to_call(play):
+@pytest.mark.parametrize("shown", [{"schedule": 1}, {"acknowledged": (5, 60.0)}])
+def test_empty_disks_on_the_first_bundles_give_running_gateways_time_to_call(play, shown):
     async def story(site):
         await edited(site)
         await site.lose("empty")
         await site.start(wait_s=0.1)
         for second in range(70):
             assert not site.acting()
-            if second == 3:
-                site.report(knows=1)
+            for node in site.nodes.values() if second == 3 else ():
+                node.hear_gateway(Batch("g0", now_s(), [], plan=1, **shown))
             await asyncio.sleep(1)
 
     play(story)

@@ -238,7 +238,9 @@ class ConfigState:
         number = max(batch.plan, batch.schedule or 0)
         if number > self._site.newest.number:
             self._start_read.hear_of(number, f"gateway {batch.gateway!r}")
-        if self._start_read.hear_gateway(has_reported=bool(batch.schedule) or number > 1):
+        if self._start_read.hear_gateway(
+            has_reported=bool(batch.acknowledged or batch.schedule) or number > 1
+        ):
             self._reconfiguration.nudge()
 
     def hear_peer(self, plans: int) -> None:

@@ -182,12 +182,19 @@ class Ingest:
             _turn_away([each for each in submissions if not each.outcomes], b"this node is warming up")
             submissions = [each for each in submissions if each.outcomes]
         try:
+            self._look_for_losses(submissions, now_s - (at_s - self._config_state.booted_s))
             self._store(self._admitted(self._offers(submissions, now_s), now_s), now_s)
         except Exception:
             log.exception("batches of reports could not be handled")
         for submission in submissions:
             self._note(submission, now_s)
         self._answer([submission for submission in submissions if not submission.writes])
+
+    def _look_for_losses(self, submissions: list[_Submission], booted_s: float) -> None:
+        """What was acknowledged before this node started must be on some replica's disk."""
+        for batch in (submission.batch for submission in submissions):
+            if batch.acknowledged and batch.acknowledged[1] < booted_s:
+                self._forwarder.hear_acknowledged(batch.gateway, *batch.acknowledged)
 
     def _offers(self, submissions: list[_Submission], now_s: float) -> list[_Offer]:
         """The reports that can be read and routed, and that there is room for."""
