@@ -159,8 +159,6 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """What the operator should know, such as a damaged spool or a wrong clock."""
     plan: int = 0
     """The newest plan that the gateway knows. With 0 it gets no `Assignment`."""
-    proof: bytes = b""
-    """That plan's, from its `Assignment`. Once on each connection is enough."""
     format: int = 1
     """The newest format that the gateway reads."""
     withheld: int = 0
@@ -169,8 +167,6 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """The number of the `Schedule` that it has, or 0. Without this it is sent none."""
     revoked: int = 0
     """`digest_of_serials` of the revoked certificates that it knows."""
-    disk: str = ""
-    """The last `Receipt.disk` that it was given."""
     gained_s: int = 0
     """How far `sent_s` is ahead of the last `Receipt.now_s`, run on by a monotonic clock. Only a long way.
 
@@ -204,7 +200,7 @@ class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
     links: tuple[tuple[str, str, int], ...]
     """The name, host and link port of each replica, in the order to try them."""
     proof: bytes = b""
-    """It shows any node that the plan exists."""
+    """Unused. It is part of the checksum of the files in which gateways of 0.3 kept an assignment."""
     kinds: Kinds | None = None
     """The site's table. Only a gateway of format 2 reads it."""
 
@@ -251,8 +247,6 @@ class Receipt(msgspec.Struct, frozen=True):
     """The first and the end of the windows that the nodes last took back, as dated by a wrong time."""
     revocations: tuple[Revocation, ...] = ()
     """For a gateway that knows others."""
-    disk: str = ""
-    """Names the data folder of a site's only node. If that is lost, the node may have lost a plan too."""
     gateways_s: float = 0.0
     """The time of most gateways, if the node hears several and they agree."""
     unwritten: bool = False

@@ -76,10 +76,6 @@ class GatewayCore:
         return self.file.plan
 
     @property
-    def proof(self) -> bytes:
-        return self.file.proof
-
-    @property
     def clock_verified(self) -> bool:
         return self.spool.trusts(self.clock.origin)
 

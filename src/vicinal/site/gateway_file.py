@@ -70,7 +70,7 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     previous: Roster | None = None
     """The roster before that."""
     proof: bytes = b""
-    """The signature of configuration `plan`. See `vicinal.site.auth.signatures`."""
+    """Unused. Files of 0.3 and earlier have it."""
     kinds: Kinds | None = None
     """The site's table, where it is more than the shipped one with `ranges`."""
     enrolled_s: int = 0
@@ -148,10 +148,10 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
         return msgspec.structs.replace(self, ranges=ranges, kinds=table, lateness_days=lateness_days)
 
     def assigned(
-        self, plan: int, proof: bytes, first_window: int, roster: Roster, links: tuple[Link, ...]
+        self, plan: int, first_window: int, roster: Roster, links: tuple[Link, ...]
     ) -> "GatewayFile":
         """A copy for a later configuration. If the roster changes, the old one becomes `previous`."""
-        file = msgspec.structs.replace(self, plan=plan, proof=proof, links=links)
+        file = msgspec.structs.replace(self, plan=plan, links=links)
         if roster == self.roster:
             return file
         return msgspec.structs.replace(file, roster=roster, first_window=first_window, previous=self.roster)

@@ -46,7 +46,7 @@ def tls_context(ca_pem: str) -> ssl.SSLContext:
 
 class _Connection(asyncio.Protocol):
     def __init__(self) -> None:
-        self.reusable, self.used_s, self.fresh = False, 0.0, True
+        self.reusable, self.used_s = False, 0.0
         self.serial = ""
         """Of the node's certificate."""
         self._transport: asyncio.Transport | None = None
@@ -59,7 +59,7 @@ class _Connection(asyncio.Protocol):
         if self._transport is None or self._transport.is_closing():
             self.abort()
             raise ConnectionError("the connection was closed")
-        self.reusable, self.fresh, self._body, self._received = False, False, b"", 0
+        self.reusable, self._body, self._received = False, b"", 0
         self._parser = httptools.HttpResponseParser(self)
         self._answer = asyncio.get_running_loop().create_future()
         self._transport.write(request)
@@ -142,14 +142,7 @@ class Link:
     async def post(self, replica: int, batch: Batch) -> Receipt:
         """Sends a batch to one replica. Raises `Unavailable` unless that answers with a receipt for it."""
         link, connection = self._file.links[replica], self._idle[replica].pop()
-        # A node that has forgotten the plan has restarted, so it is met on a new connection.
-        proof, trust = batch.proof if connection.fresh else b"", self._trust
-        batch = msgspec.structs.replace(
-            batch,
-            proof=proof,
-            revoked=trust.digest,
-            disk=trust.disk,
-        )
+        batch = msgspec.structs.replace(batch, revoked=self._trust.digest)
         body = msgspec.msgpack.encode(batch)
         head = (
             f"POST /v1/reports HTTP/1.1\r\nHost: {authority(link.host, link.port)}\r\n"
@@ -172,8 +165,8 @@ class Link:
             raise TurnedAway(*self._unavailable(replica, f"status {status}, {text!r}").args) from None
         if len(receipt.outcomes) != len(batch.reports):
             raise self._unavailable(replica, f"status {status}, with a receipt for another batch")
-        trust.hear(receipt)
-        if connection.serial in trust.revoked:
+        self._trust.hear(receipt)
+        if connection.serial in self._trust.revoked:
             connection.abort()
             raise self._unavailable(replica, _REVOKED)
         return receipt

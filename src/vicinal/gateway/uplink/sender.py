@@ -219,7 +219,6 @@ class Uplink:
                 backlog,
                 texts,
                 core.plan,
-                core.proof,
                 FORMAT,
                 core.withheld(),
                 core.schedule_number,

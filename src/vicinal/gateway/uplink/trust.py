@@ -16,7 +16,6 @@ NAME, FORMAT, _MAGIC = "trust", 1, b"VICITRST"
 class _Known(msgspec.Struct, frozen=True):
     site: str
     revoked: frozenset[str] = frozenset()
-    disk: str = ""
 
 
 class Trust:
@@ -27,8 +26,6 @@ class Trust:
         self._saved = _read(self._path, file.site)
         self.revoked = self._saved.revoked.union(file.revoked)
         """The serial numbers of nodes' revoked certificates."""
-        self.disk = self._saved.disk
-        """See `Receipt.disk`."""
 
     @property
     def digest(self) -> int:
@@ -41,8 +38,7 @@ class Trust:
 
                 if is_signed_by(self._ca_pem, revocation.message(), revocation.signature):
                     self.revoked = self.revoked.union(revocation.serials)
-        self.disk = receipt.disk or self.disk
-        if self._path and (known := _Known(self._saved.site, self.revoked, self.disk)) != self._saved:
+        if self._path and (known := _Known(self._saved.site, self.revoked)) != self._saved:
             with suppress(OSError):
                 write_atomic(self._path, wrap(_MAGIC, FORMAT, msgspec.json.encode(known)))
                 self._saved = known

@@ -160,7 +160,6 @@ def new_gateway(
         ranges=settings.ranges,
         lateness_days=settings.lateness_days,
         first_window=plan.first_window,
-        proof=plan.proof,
         enrolled_s=int(time.time()),
     )
     return file, grant
