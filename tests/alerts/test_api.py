@@ -239,6 +239,20 @@ def test_warnings_notices_and_undecided_districts_are_listed_apart(tmp_path):
     ask((site, cells, None), story)
 
 
+@pytest.mark.parametrize(("mean", "clear"), [(32.8, False), (32.2, True)])
+def test_an_all_clear_needs_99_percent_where_a_verdict_needs_95(tmp_path, mean, clear):
+    site, cells = make_site(tmp_path, rules=(WARY,), windows_ago=2)
+    [cell] = cells.values()
+    cell.run(1, mean=mean, sd=1, observed=0.5)
+
+    async def story(get):
+        answer, (north, _) = await get("/v1/alerts"), (await get("/v1/alerts/verdicts"))["verdicts"]
+        assert (north["verdict"], north["clear"], answer["clear"]) == ("under", clear, clear)
+        assert answer["undecided"] == ["north"] * (not clear)
+
+    ask((site, cells, None), story)
+
+
 def test_bad_requests_are_refused(city):
     async def story(get):
         for params in ({"limit": 0}, {"limit": "x"}, {"state": "shut"}, {"from": "noon"}):

@@ -550,6 +550,18 @@ def test_an_alert_whose_threshold_is_eased_ends_in_alertmanager_though_its_distr
     asyncio.run(story())
 
 
+def test_a_notice_reaches_alertmanager_as_a_warning(tmp_path):
+    async def story():
+        async with alertmanagers(tmp_path, 1) as (urls, _):
+            nodes = Nodes(tmp_path, alertmanagers=tuple(urls))
+            nodes.cell.run(2, suspects=[broken(900, 0)])
+            nodes.start(0)
+            assert (await all_firing(urls, "suspect"))["suspect"]["labels"]["severity"] == "warning"
+            await nodes.stop()
+
+    asyncio.run(story())
+
+
 def test_no_post_to_alertmanager_ends_before_it_starts():
     post = post_of({}, {}, starts_s=1_800_000_020, ends_s=1_800_000_010, link="")
     assert post.starts_at <= post.ends_at

@@ -175,6 +175,21 @@ def test_a_broken_sensor_raises_no_alert_but_a_notice_that_names_it():
     assert not notices(cell.run(6, suspects=[broken(900, START, Cause.MUTED)]))
 
 
+def test_a_mute_takes_a_suspect_out_of_a_long_average_at_once_and_leaves_the_others_in():
+    cell, first = Cell([SLOW]), broken(900, START)
+    assert cell.judged(cell.run(60, suspects=[first, first]))["verdict"] == Verdict.UNDECIDED
+    muted = broken(900, START, Cause.MUTED)
+    assert cell.judged(cell.run(1, suspects=[muted, first]))["verdict"] == Verdict.UNDECIDED
+    assert cell.judged(cell.run(1, suspects=[muted, muted]))["verdict"] == Verdict.UNDER
+
+
+def test_suspects_that_read_low_keep_a_rule_for_cold_undecided():
+    cell = Cell([edit(WARY, threshold=10.0, below=True)])
+    assert cell.judged(cell.run(3, suspects=[broken(60, START)]))["verdict"] == Verdict.UNDER
+    judged = cell.judged(state := cell.run(1, suspects=[broken(-40, START)]))
+    assert (judged["verdict"], judged["lo"], judged["hi"]) == (Verdict.UNDECIDED, 5, 20) and notices(state)
+
+
 def test_a_notice_does_not_go_on_denying_a_threshold_that_is_really_passed():
     cell = Cell([WARY, edit(WARY, name="worse", threshold=60.0)])
     [first] = notices(cell.run(3, suspects=[broken(900, START)])).values()

@@ -271,6 +271,16 @@ def test_a_microphone_that_breaks_opens_nothing_in_the_minute_before_it_is_found
     assert "opened" not in fleet.story()
 
 
+def test_a_broken_microphone_opens_nothing_through_the_estimates_of_silent_ones():
+    fleet = Fleet(Rule("loud", "noise", 60, average_s=120, duration_s=0), gateways=24, each=1, seed=50)
+    beat = np.where(np.isin(fleet.sensor, [0, 2, 5, 9, 10, 14, 19, 20, 21]), 10, 60), 0
+    fleet.run(28, 58.2, *beat)
+    fleet.run(
+        12, np.select([fleet.sensor == 0, np.isin(fleet.sensor, [2, 5, 10])], [98.2, np.nan], 58.2), *beat
+    )
+    assert fleet.story() == ["warned"] and "opened" not in fleet.story("d1")
+
+
 def test_a_loud_sound_that_two_microphones_hear_opens_an_alert():
     fleet = Fleet(Rule("loud", "noise", 58, average_s=10, duration_s=20), each=8)
     fleet.run(10, 55)

@@ -127,12 +127,15 @@ def _levels(indices: Indices, linear: Floats) -> Floats:
 
 
 def _oddest(indices: Indices, odd: Bools, linear: Floats, count: Ints, mean: Floats) -> tuple[Bools, Floats]:
-    """Of the `odd` sensor rows, each district row's highest and lowest; and their `Heard.odd`."""
+    """Of the `odd` sensor rows, each district row's highest and lowest; and their `Heard.odd`.
+
+    The estimates of silent sensors follow the others, so each counts as one of the `count` left.
+    """
     layout, at = indices.layout, np.flatnonzero(odd)
     oddest, shifts = np.zeros(len(odd), bool), np.zeros((indices.totals, 2))
     total = layout.row_total[at]
     over_others = (linear[at] - mean[total]) * count[total] / np.maximum(count[total] - 1, 1)
-    for side, shift in enumerate(np.outer([1, -1], over_others / layout.total_size[total])):
+    for side, shift in enumerate(np.outer([1, -1], over_others / count[total])):
         np.maximum.at(shifts[:, side], total, shift)
         oddest[at[(shift > 0) & (shift == shifts[total, side])]] = True
     return oddest, shifts

@@ -17,7 +17,7 @@ from vicinal.chaos.checkers import reads as check_reads
 from vicinal.chaos.checkers.alerts import alerts_tell_one_story
 from vicinal.chaos.checkers.deliveries import Bound, alerts_reach_the_receivers, corrections_take_s
 from vicinal.chaos.checkers.estimates import bounds_hold, live_sensors_are_heard, prompt_gateways
-from vicinal.chaos.checkers.microphones import Microphones
+from vicinal.chaos.checkers.microphones import Microphones, room_db
 from vicinal.chaos.checkers.observations import LEQ, ROW, UNKNOWN, Rows, Things
 from vicinal.chaos.checkers.pages import no_alert_vanishes
 from vicinal.chaos.checkers.parts import Held, parts_of
@@ -196,7 +196,7 @@ class _Results:
         self._held: dict[int, dict[int, set[int]]] = {}
         self._parsed: dict[tuple[int, int], Rows] = {}
         self._settled_s = history.final_s - ABSORB_S
-        self._microphones, self._room_db = Microphones(history.city, self._timing), dict[str, float]()
+        self._microphones, self._shares = Microphones(history.city, self._timing), dict[str, float]()
         self.levels: dict[str, dict[int, Bound]] = defaultdict(dict)
         self.clearing_levels: dict[str, dict[int, Bound]] = defaultdict(dict)
         self.final_levels: dict[str, dict[int, Bound]] = defaultdict(dict)
@@ -223,7 +223,7 @@ class _Results:
         for window in range(first, end):
             self._parsed.clear()
             wholes = [self._rows(place) for place in large[window]]
-            self._room_db = self._microphones.room_db(window, truth := self._history.truth(window))
+            self._shares = self._microphones.shares(window, truth := self._history.truth(window))
             expected = expect(
                 self._things,
                 truth,
@@ -273,7 +273,9 @@ class _Results:
             for row in chosen[np.unique(chosen["thing"], return_index=True)[1]]:
                 district = city.district_ids[(row["thing"] - len(city)) // len(Kind)]
                 lo, mean, hi = (float(row[name]) for name in ("lo", "mean", "hi"))
-                levels[district][window] = Bound(lo, mean, hi, self._room_db.get(district, 0.0))
+                levels[district][window] = Bound(
+                    lo, mean, hi, room_db(self._shares.get(district, 0.0), row["observed"])
+                )
 
     def _gather(self) -> tuple[Rows, dict[int, list[int]]]:
         """The rows of the small answers, and the places of each window's large ones."""

@@ -24,8 +24,8 @@ class Microphones:
         self._doubted_until = np.zeros(len(xy_m), np.int64)
         self._windows = max(math.ceil(DOUBTED_S / timing.window_s), 6)
 
-    def room_db(self, window: int, truth: Floats) -> dict[str, float]:
-        """How far each district falls without the loudest of those that have lately stood apart.
+    def shares(self, window: int, truth: Floats) -> dict[str, float]:
+        """The share of each district's energy that is owed to the loudest that has lately stood apart.
 
         Give it the windows in turn. `truth` is (sensors, readings).
         """
@@ -37,5 +37,10 @@ class Microphones:
             ours = energy[district == each]
             if len(ours) > 1:
                 without = (ours.sum() - energy[doubted & (district == each)].max()) / (len(ours) - 1)
-                found[self._city.district_ids[each]] = max(10 * math.log10(ours.mean() / without), 0.0)
+                found[self._city.district_ids[each]] = max(1 - without / ours.mean(), 0.0)
         return found
+
+
+def room_db(share: float, observed: float) -> float:
+    """How far a district falls without that share, which weighs the more, the less of it was observed."""
+    return -10 * math.log10(max(1 - share / max(observed, 1e-3), 1e-6))
