@@ -1,4 +1,4 @@
-# Open: in the list, an opening can move, and a cleared alert can be open again
+# In the list, an opening can move, and a cleared alert can be open again
 
 - **Found by:** The history check and the simulation, on 0.3.0.
 - **How it showed:** `vicinal chaos` seed 9187 moved a provisional opening by 20 s. Of 1,000 seeds of
@@ -22,8 +22,5 @@
 
 - **What was mended:** The harm to receivers. A warning or an opening has one key, whichever window tells it. If an alert
   goes on although a webhook accepted its end, the opening is sent again.
-- **Test:** `tests/alerts/test_delivery.py::test_an_alert_that_goes_on_after_a_lost_block_had_cleared_it_is_told_again`.
-  Expected to fail: `tests/alerts/test_forks.py::test_an_opening_that_lost_its_vote_is_never_told`, and in
-  `tests/alerts/test_schedules.py`, seed 26 of
-  `test_every_node_tells_one_story_or_refuses`, `test_a_provisional_alert_keeps_its_opening` and
-  `test_it_is_one_story_even_if_a_block_is_read_before_the_one_that_overtakes_it`
+- **Closed:** The rule of one opening was dropped. [An alert is a versioned record](../alert-versions.md), and an ending waits for the next block.
+- **Tests:** `tests/alerts/test_schedules.py`, and those on versions in `tests/alerts/test_forks.py`
