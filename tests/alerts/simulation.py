@@ -354,10 +354,8 @@ async def reader(city):
                 "as_of": status.as_of and views.time(status.as_of),
                 "unavailable": sorted(status.unavailable | status.doubtful | page.unread),
                 "next": None,
-                "open": [brief(views, alert, track) for track, alert in status.open if alert.opening],
-                "past": [
-                    brief(views, link.record, link) for link in page.links if isinstance(link.record, Alert)
-                ],
+                "open": [brief(views, alert, track) for track, alert in status.listed if alert.opening],
+                "past": [brief(views, link.record) for link in page.links if isinstance(link.record, Alert)],
             }
             city.answers.append(
                 (SimpleNamespace(asked_s=asked_s, done_s=true_s()), msgspec.json.encode(answer))
@@ -371,11 +369,14 @@ async def reader(city):
                 city.tasks.spawn(read(node))
 
 
-def brief(views, alert, holder):
+def brief(views, alert, track=None):
     step, last = alert.opening or alert.steps[0], alert.steps[-1].window
     closed = None if alert.is_open else views.time(last)
     head = {"type": alert.level.value, "id": alert.id, "rule": alert.rule, "district": alert.district}
-    head |= {"version": holder.version or ENDED + version_at(last), "replaced_by": alert.replaced_by}
+    head |= {
+        "version": track.version if track else ENDED + version_at(last),
+        "replaced_by": alert.replaced_by,
+    }
     return head | {"opened": views.time(step.known.window), "closed": closed}
 
 

@@ -85,7 +85,7 @@ class Reader:
     async def look(self, now_s, end=None, limit=1000):
         status = await self.statuses.status(now_s)
         page = await self.past.page(status, lambda *key: True, 0, end, limit)
-        alerts = [alert for _, alert in status.open]
+        alerts = [alert for _, alert in status.listed]
         return SimpleNamespace(status=status, open=alerts, page=page, recent=page.links)
 
     def read(self, now_s, **page):

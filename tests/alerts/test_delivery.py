@@ -319,6 +319,7 @@ async def test_an_alert_that_another_replaces_is_closed_only_where_it_was_told(h
     await nodes.stop()
     cell.summaries |= hidden
     hook.refuse = lambda message: False
+    cell.evaluator = cell.replica()
     cell.run(1, mean=36, only=None)
     nodes.start(0)
     await nodes.all_know(hook, 6)

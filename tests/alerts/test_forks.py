@@ -268,7 +268,8 @@ def test_a_block_that_an_outage_cut_short_ends_and_dates_back_nothing(tmp_path, 
         seen = reader.read(just_after(cell))
         past = [link.record for link in seen.recent if isinstance(link.record, Alert)]
         # An alert of its own may have been told, so that is listed.
-        assert seen.open == [alert] and all(each.replaced and each.id in raised for each in past)
+        assert seen.open[0] == alert and all(each.replaced for each in past)
+        assert all(each.replaced_by == alert.id and each.id in raised for each in (*seen.open[1:], *past))
         cell.run(1, mean=36)
 
 
@@ -419,7 +420,7 @@ def test_an_upgrade_keeps_an_open_alert_and_brings_back_none_that_the_last_old_b
     cell.run(5, mean=36, only=None)
     window = cell.run(1, mean=36).window
     state = msgspec.to_builtins(decode(cell.summaries[window].alerts), builtin_types=[bytes])
-    fields = [*state[:4], [track[:-1] for track in state[4]], [link[:-1] for link in state[5]], *state[6:-2]]
+    fields = [*state[:4], [track[:-1] for track in state[4]], *state[5:-2]]
     old = b"\x03" + zstandard.compress(msgspec.msgpack.encode(fields))
     cell.summaries[window] = replace(cell.summaries[window], alerts=old)
     before = Reader(site, cells).read(just_after(cell))

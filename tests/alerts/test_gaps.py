@@ -251,14 +251,18 @@ def test_twins_from_a_sites_first_builders_are_merged_and_neither_is_withdrawn(t
             told.add(open_alerts(cell.commit(summary))[NORTH].id)
         for _ in range(6):
             seen = Reader(site, cells).read(just_after(cell))
-            [alert], past = seen.open, [link for link in seen.recent if isinstance(link.record, Alert)]
-            assert {alert.id, *(link.record.id for link in past)} == told
+            (alert, *merging), past = (
+                seen.open,
+                [link for link in seen.recent if isinstance(link.record, Alert)],
+            )
+            assert {alert.id, *(each.id for each in merging), *(link.record.id for link in past)} == told
+            assert all(each.replaced_by == alert.id for each in merging)
             for link in past:
                 assert (events(link.record)[-1], link.record.replaced_by) == ("replaced", alert.id)
                 message = Writer(site, "town", Views(site.settings.timing, "http://map")).message(link)
                 assert b"<msgType>Update<" in message and b"AllClear" not in message
             cell.run(1, mean=36)
-        twins += len(told) - 1
+        twins += len(past)
     assert twins == 1
 
 

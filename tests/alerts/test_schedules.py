@@ -16,7 +16,6 @@ from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reader, add_plan, heir, make_site
 from tests.alerts.town import HEAT, Cell, events
-from vicinal.alerts.notify.snapshot import Snapshot
 from vicinal.alerts.state import Alert, decode
 from vicinal.alerts.views import Views
 from vicinal.chaos.checkers.alerts import alerts_tell_one_story
@@ -118,8 +117,10 @@ class Schedule:
             "unavailable": unavailable,
             "next": None,
         }
-        snapshot = Snapshot(0, status, [], views, 0)
-        answer |= {"open": list(map(snapshot.view, seen.open)), "past": list(map(views.record, past))}
+        present = [views.present(alert, track, None, False) for track, alert in status.listed]
+        for view, alert in zip(present, seen.open, strict=True):
+            view.provisional = status.heads[alert.district].is_provisional(alert)
+        answer |= {"open": present, "past": list(map(views.record, past))}
         when = len(self.answers)
         self.answers.append((SimpleNamespace(asked_s=when, done_s=when), msgspec.json.encode(answer)))
         self.last = seen.open, past

@@ -314,8 +314,6 @@ class Link(msgspec.Struct, frozen=True, array_like=True):
     window: int
     previous: int | None
     record: Alert | Correction
-    version: int = 0
-    """Only for an ending that readers infer, and that no checkpoint has recorded yet."""
 
 
 class SeriesIndex(msgspec.Struct, frozen=True, array_like=True):

@@ -20,7 +20,7 @@ from vicinal.alerts.merge import (
     since_checkpoint,
 )
 from vicinal.alerts.settling import Shown, shown, version_of
-from vicinal.alerts.state import ENDED, Alert, Event, Key, Known, Link, State, Track, decode
+from vicinal.alerts.state import Alert, Event, Key, Known, Link, Phase, State, Track, decode
 from vicinal.alerts.tenure import Tenure, tenures_by_cell
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.core.timing import DAY_S, FOREVER, SPAN
@@ -113,7 +113,9 @@ class Status:
     ended: list[Track] = field(default_factory=list)
     """Those of retired districts."""
     orphans: list[Link] = field(default_factory=list)
-    """Their open alerts, withdrawn; and those that were replaced since the last checkpoint."""
+    """Their open alerts, withdrawn."""
+    twins: list[Track] = field(default_factory=list)
+    """Alerts that `tracks` went on without. Only a checkpoint settles which of two is closed."""
     unread: list[Tenure] = field(default_factory=list)
     """Long retired districts whose last alerts could not be read."""
     sources: frozenset[int] = frozenset()
@@ -131,6 +133,11 @@ class Status:
             ((track, track.alert) for track in self.tracks.values() if track.alert),
             key=lambda each: each[0].key,
         )
+
+    @property
+    def listed(self) -> list[tuple[Track, Alert]]:
+        """What readers are given as open. Any of the twins may have been read before, so none is left out."""
+        return [*self.open, *((track, track.alert) for track in self.twins if track.alert)]
 
 
 @dataclass
@@ -160,15 +167,15 @@ class _Found:
         windows = [state.window for head in reversed(self.heads) for state in head.chain]
         return bool(windows) and not self.doubtful and windows[-1] - windows[0] < len(windows)
 
-    def left_out(self, tenure: Tenure) -> list[Link]:
-        """The records of the alerts that the present tracks went on without."""
+    def left_out(self, tenure: Tenure) -> list[tuple[Alert, Alert | None]]:
+        """The alerts that the present tracks went on without, each with its twin in those."""
         if sum(len(head.chain) for head in self.heads) < 2:
             return []
         tracks = self.tracks(tenure)
         twins = {key: track.alert for key, track in tracks.items()}
-        chain = since_checkpoint(self._states(tenure))
-        links = (lifecycle.replaced(a, twins.get((a.rule, a.district))) for a in left_out(chain, tracks))
-        return [structs.replace(link, version=ENDED + version_of(chain)) for link in links]
+        return [
+            (each, twins.get((each.rule, each.district))) for each in left_out(self._states(tenure), tracks)
+        ]
 
     def show(self, tenure: Tenure, status: Status) -> None:
         """Adds the alerts of districts that are still in the site."""
@@ -179,11 +186,16 @@ class _Found:
         status.tracks |= tracks
         status.unsettled |= seen.unsettled & {track.alert.id for track in tracks.values() if track.alert}
         status.successors += (alert for alert in seen.successors if alert.district in names)
-        links = self.left_out(tenure)
-        if self.is_whole:
-            status.orphans += links
-        else:  # While a block is missing, the next checkpoint may yet go on with such an alert.
-            status.doubtful |= {link.record.district for link in links}
+        heirs: dict[Key, Alert] = {}
+        for alert, _ in self.left_out(tenure):
+            if not self.is_whole:  # While a block is missing, the next checkpoint may yet go on with it.
+                status.doubtful.add(alert.district)
+            elif alert.id not in status.unsettled:
+                track = tracks.get(key := (alert.rule, alert.district))
+                heir = heirs.setdefault(key, (track and track.alert) or alert)
+                merging = structs.replace(alert, replaced_by=None if heir is alert else heir.id)
+                version = version_of(since_checkpoint(self._states(tenure)))
+                status.twins.append(Track(*key, Phase.OPEN, merging, version=version))
 
     def tracks(self, tenure: Tenure) -> dict[Key, Track]:
         if len(self.heads) != 1:
@@ -220,7 +232,7 @@ class StatusReader:
                 status.unread.append(tenure)
             elif not each.error and (long_over or (ended and each.is_whole)):
                 _retire(status, list(each.tracks(tenure).values()), tenure.end - 1)
-                status.orphans += each.left_out(tenure)
+                status.orphans += itertools.starmap(lifecycle.replaced, each.left_out(tenure))
             else:
                 # A district that returns waits until its earlier tenure has been settled.
                 status.unavailable |= tenure.districts & going if head or each.error else set()

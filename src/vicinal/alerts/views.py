@@ -112,7 +112,7 @@ class AlertView(msgspec.Struct, tag="alert"):
     provisional: bool = False
     """It opened within 30 s of a gap. If a block that is still being decided did too, `opened` may move."""
     replaced_by: str | None = None
-    """The id of the twin that it was merged into. The hazard goes on under that id."""
+    """The id of the twin that it is merged into. Until it is closed, the merge may yet go the other way."""
 
     @property
     def text(self) -> str:
@@ -226,11 +226,8 @@ class Views:
         return f"{self._map_url}/#{urlencode({k: v for k, v in choice.items() if v})}".removesuffix("#")
 
     def record(self, link: Link) -> AlertView | CorrectionView:
-        if not isinstance(record := link.record, Alert):
-            return self.correction(record, link.window)
-        view = self.alert(record)
-        view.version = link.version or view.version
-        return view
+        record = link.record
+        return self.alert(record) if isinstance(record, Alert) else self.correction(record, link.window)
 
     def alert(self, alert: Alert) -> AlertView:
         """An alert as it stood at its last step."""
@@ -255,7 +252,7 @@ class Views:
             link=self.link(alert.district, alert.terms),
             terms=rule_view(alert.terms) if alert.terms else None,
             steps=steps,
-            replaced_by=None if alert.is_open else alert.replaced_by,
+            replaced_by=alert.replaced_by,
         )
 
     def present(self, alert: Alert, track: Track, verdicts: Verdicts | None, stale: bool) -> AlertView:

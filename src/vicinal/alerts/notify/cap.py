@@ -74,7 +74,7 @@ class Writer:
         if earlier:
             references = (f"{self._sender},{record.id}.{window},{self._stamp(window)}" for window in earlier)
             _add(message, references=" ".join(references))
-        twin = record.replaced_by if isinstance(record, Alert) else None
+        twin = record.replaced_by if isinstance(record, Alert) and not record.is_open else None
         _add(message, incidents=" ".join(filter(None, (record.id, twin))))
         self._info(SubElement(message, "info"), link, event)
         return message

@@ -90,7 +90,7 @@ async def alerts(node: ReadNode, request: web.Request) -> web.Response:
 
 def _alerts(reader: AlertReader, status: Status, chosen: "_Chosen", page: Page, with_open: bool) -> Alerts:
     views, undecided = reader.views(), _undecided(reader, status, chosen)
-    present = [(track, alert) for track, alert in status.open if chosen.has(*track.key)]
+    present = [(track, alert) for track, alert in status.listed if chosen.has(*track.key)]
     listed = [reader.view(views, status, *each) for each in present] if with_open else []
     doubts = (chosen.has(None, name) for name in status.stale | status.unavailable | status.doubtful)
     return Alerts(
@@ -144,7 +144,7 @@ async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
     judged_s = 0 if status.as_of is None else views.timing.close_s(status.as_of)
     snapshot = Snapshot(judged_s, status, page.links, views, 0.0)
     past = [link for link in page.links if not _misleads(link, snapshot)][:LIMIT_DEFAULT]
-    links = [*(cap.link_of(alert) for _, alert in status.open), *past]
+    links = [*(cap.link_of(alert) for _, alert in status.listed), *past]
     public, updated = list(filter(cap.is_public, links)), datetime.fromtimestamp(judged_s, UTC)
     key = ("cap", status.edition, frozenset(page.unread))
     return _shared(node, key, ATOM, lambda: reader.cap_writer().feed(public, updated))
@@ -153,7 +153,7 @@ async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
 async def cap_message(node: ReadNode, request: web.Request) -> web.Response:
     reader, wanted = reader_of(node), request.match_info["identifier"]
     window, status = wanted.rpartition(".")[2], await reader.status()
-    links = [*status.orphans, *(cap.link_of(alert) for _, alert in status.open)]
+    links = [*status.orphans, *(cap.link_of(alert) for _, alert in status.listed)]
     if window.isascii() and window.isdigit() and len(window) <= 12:
         for state in (await reader.past.states_at(int(window))).values():
             links += [*state.records, *(cap.link_of(track.alert) for track in state.tracks if track.alert)]

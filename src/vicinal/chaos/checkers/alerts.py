@@ -27,9 +27,8 @@ class Alert(msgspec.Struct, frozen=True):
         return self.type, self.rule, self.district, self.opened, self.closed, self.replaced_by
 
     def agrees_with(self, other: "Alert") -> bool:
-        """Of two records of one ended alert. Only a version can add that it has a twin."""
-        merged = self.version != other.version
-        return self.value[:5] == other.value[:5] and (merged or self.replaced_by == other.replaced_by)
+        """Of two records of one ended alert, of which one may be from a release that had no versions."""
+        return (self.id, self.value) == (other.id, other.value)
 
 
 class _Answer(msgspec.Struct, frozen=True):
@@ -121,5 +120,9 @@ def _contradictions(answer: _Answer, firsts: dict[tuple[object, ...], Alert]) ->
             first = firsts.setdefault(("settled", key), alert)
             if (first.id, first.opened) != (alert.id, alert.opened):
                 yield f"{alert} contradicts {first}"
-    if len({(alert.rule, alert.district) for alert in answer.open}) < len(answer.open):
+    heirs = [alert for alert in answer.open if not alert.replaced_by]
+    if len({(alert.rule, alert.district) for alert in heirs}) < len(heirs):
         yield "one rule has two open alerts in a district"
+    ids = {alert.id for alert in (*heirs, *answer.warnings)}
+    for alert in (alert for alert in answer.open if alert.replaced_by not in (None, *ids)):
+        yield f"{alert} is merging into one that is not open"
