@@ -16,3 +16,4 @@
 - **Test:** `tests/gateway/test_proof.py::test_the_readings_of_a_boot_that_lay_wholly_within_a_shared_leap_get_their_true_time`,
   whose cases `reboots too` are expected failures, and
   `test_a_step_back_to_a_time_that_the_nodes_never_kept_moves_no_earlier_boots_reading`.
+- **Closed:** As a stated limit. The reports are kept and named, and `vicinal release --shift` places them. See [A gateway guesses no time](../gateway-guesses-no-time.md), which also lists the tests that replace those above.

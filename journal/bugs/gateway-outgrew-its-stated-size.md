@@ -21,3 +21,4 @@
 - **Test:** `tests/gateway/test_pole_install.py`, in which `test_it_installs_in_130_mb` is an expected failure.
 - **Expected failure:** `tests/gateway/test_memory.py` gave 50.8 MB. It is not strict, since the page cache can take it
   under 50.
+- **Closed:** The tests now hold today's figures, with a little slack: 55 MB of memory and 155 MB of disk. See [A gateway guesses no time](../gateway-guesses-no-time.md), which also lists the tests that replace those above.

@@ -8,3 +8,4 @@
 - **Fix:** A sensor's readings are not moved if a delivered report that still stands has them.
 - **What is left:** They stay misdated, as an exact result never changes.
 - **Test:** `tests/gateway/test_exactly_once.py::test_over_a_leap_that_the_nodes_share_no_reading_counts_twice`.
+- **Closed:** The gateway's guesses about shared leaps are deleted. It moves only what the operator has retracted. See [A gateway guesses no time](../gateway-guesses-no-time.md), which also lists the tests that replace those above.

@@ -16,3 +16,4 @@
 - **Test:** `tests/gateway/test_proof.py::test_a_leaps_report_that_the_nodes_may_have_stored_counts_once`,
   `test_a_leaps_report_that_every_node_turned_away_gets_its_true_time`, and
   `tests/gateway/test_service.py::test_a_report_whose_receipt_is_late_as_a_leap_ends_is_not_filed_again`.
+- **Closed:** No report is presumed stored any more. One with no receipt is sent again, or withheld if its clock is contradicted. See [A gateway guesses no time](../gateway-guesses-no-time.md), which also lists the tests that replace those above.

@@ -19,3 +19,4 @@
 - **Test:** `tests/gateway/test_proof.py::test_what_a_clock_stamped_after_it_had_drifted_offline_is_withheld`. The open
   case is `test_a_drift_offline_that_ends_in_a_reboot_misdates_nothing`, an expected failure, and the proof is
   `test_a_drift_that_ends_in_a_reboot_leaves_the_same_files_as_a_right_clock`.
+- **Closed:** The raw clock shows a slew, and a proof lapses once 200 ppm could have passed 2.5 s. The proof that no rule could tell the two stories apart held only for the two slewed clocks. See [A gateway guesses no time](../gateway-guesses-no-time.md), which also lists the tests that replace those above.

@@ -9,3 +9,4 @@
 - **Cost:** Two syncs after each change. A change in the last few seconds before a power cut can still be lost, and
   `uptimes` has no such file.
 - **Test:** `tests/gateway/test_memo.py`
+- **Closed:** The synced copy is written before the inputs open, and at each change of clock. If all copies are damaged, every earlier time counts as shown by an unproved clock. See [A gateway guesses no time](../gateway-guesses-no-time.md), which also lists the tests that replace those above.

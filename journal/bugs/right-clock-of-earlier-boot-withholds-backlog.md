@@ -10,3 +10,4 @@
 - **Expected failure:**
   `tests/gateway/test_proof.py::test_a_backlog_that_an_earlier_boots_wrong_clock_stamped_is_not_misdated`.
 - **Script:** `right-clock-of-earlier-boot-withholds-backlog.py`
+- **Closed:** Every boot that reached no node is unproved. A backlog of its times is withheld, unless the input says `stamped_by = "sensor"`. See [A gateway guesses no time](../gateway-guesses-no-time.md), which also lists the tests that replace those above.

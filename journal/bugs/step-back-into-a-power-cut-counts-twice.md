@@ -1,4 +1,4 @@
-# A wrong step back into a power cut counts readings twice (open)
+# A wrong step back into a power cut counts readings twice
 
 - **Found by:** A model tester, on 0.3.2 before its release.
 - **How it showed:** After a power cut, all clocks stepped back into that gap for over ten minutes, and returned. The
@@ -18,3 +18,4 @@
 - **Test:** `tests/gateway/test_step_back.py::test_no_reading_counts_twice_once_a_wrong_step_back_has_ended`, an expected
   failure. The test beside it has the same story up to the return, and needs the move.
 - **Script:** `step-back-into-a-power-cut-still-counts-twice.py`
+- **Closed:** Nodes keep their time and restore nothing, and a gateway moves a proved clock's readings only after the operator's retraction. See [A gateway guesses no time](../gateway-guesses-no-time.md), which also lists the tests that replace those above.

@@ -8,3 +8,4 @@
   files cannot be told from the site's own.
 - **Test:** `tests/gateway/test_trial.py::test_it_is_set_aside_whole_if_a_node_answered_before_the_site_began`.
 - **Script:** `trial-spool-feeds-real-site.py`
+- **Closed:** Every undelivered report of 0.1.0 is withheld until the operator vouches for it. See [A gateway guesses no time](../gateway-guesses-no-time.md), which also lists the tests that replace those above.

@@ -146,6 +146,17 @@ def test_windows_that_a_leap_has_filed_take_their_real_readings(pole, leap_s, re
     assert errors.keys() >= set(range(140 if restarts else 80, 200, 10))
 
 
+@pytest.mark.parametrize("step_s", [-3600, DAY_S])
+def test_a_step_of_the_whole_site_withholds_nothing_of_a_gateway_that_was_in_touch(pole, step_s):
+    live(pole, 200, 0)
+    live(pole, 5)
+    pole.stop()
+    pole.true_s, pole.error_s = pole.true_s + 4000, step_s
+    pole.start()
+    live(pole, 30, step_s)
+    assert pole.result("s001", START + 200) and not pole.core.withheld()
+
+
 def test_a_retraction_is_followed_once_and_takes_nothing_that_came_after_it(pole):
     retract(pole, 0, 4000)
     live(pole, 30, 0)

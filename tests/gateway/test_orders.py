@@ -12,6 +12,7 @@ from tests.site.cities import vicinal
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
 from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.gateway.windowing.quarantine import UNDATED
 
 pytestmark = pytest.mark.live
 
@@ -36,10 +37,14 @@ def test_the_operator_releases_from_the_centre_what_an_earlier_boot_filed(tier):
         Aggregator(file.roster, TIMING, file.kind_table),
     )
     for window in range(first, first + 3):
-        spool.add(window, 7, closer.close(window, np.array([[level(s, window)] for s in sensors], "f4")), b"")
+        report = closer.close(window, np.array([[level(s, window)] for s in sensors], "f4"))
+        spool.add(window, UNDATED if window == first + 1 else 7, report, b"")
     exact_throughout(tier.client(), other[1].roster.sensors[0], first + 3, first + 4)
     tier.start_gateways([name])
-    assert "released 3 reports" in vicinal("release", tier.site.path, "--gateway", name)
+    command = "release", tier.site.path, "--gateway", name
+    printed = vicinal(*command, code=1)
+    assert "released 2 reports" in printed and "no time" in printed and "--shift 0" in printed
+    assert "released 1 reports" in vicinal(*command, "--shift", 0)
     exact_throughout(tier.client(), sensors[0], first, first + 3)
 
 

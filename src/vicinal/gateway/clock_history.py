@@ -19,6 +19,8 @@ UNPROVED_SAVE_S, PROVED_SAVE_S = 5.0, 600.0
 SYNCED_S = 20.0
 """After a power cut, the file knows to within this what time an unproved clock last showed."""
 OUT_OF_TOUCH_S = 60.0
+SLEW_MAX = 0.1
+"""No time service corrects a clock faster than this share without a jump."""
 
 
 class _Saved(NamedTuple):
@@ -146,24 +148,31 @@ class ClockHistory:
             ahead_s = each.basis.ahead_of(self.present.basis)
             if ahead_s is not None and not self._spool.trusts(each.name):
                 each.error_s = ahead_s
-            elif ahead_s is not None and (since_s := self._wrong_since_s(each, ahead_s, now_s)) is not None:
-                self._doubt(each, since_s).error_s = ahead_s
+            elif ahead_s is not None and (span_s := self._wrong_span_s(each, ahead_s, now_s)):
+                each.until_s = span_s[1]
+                self._doubt(each, span_s[0]).error_s = ahead_s
             each.agreed_s = each.proof = None
         self.save(now_s)
 
-    def _wrong_since_s(self, ended: Ended, ahead_s: float, now_s: float) -> float | None:
-        """From when to doubt a proved clock that the present one contradicts.
+    def _wrong_span_s(self, ended: Ended, ahead_s: float, now_s: float) -> tuple[float, float] | None:
+        """The times of those undelivered reports of a proved clock that the present one puts in doubt.
 
-        If nodes agreed with it to its end, both may have been right, with a pause of the machine between.
-        But then it has shown no time that is still to come.
+        One that was behind may have been paused since a node last agreed with it. Without a `Proof`, as from
+        an earlier release, it may have been slewed. Else it was the nodes' time that changed, which is the
+        operator's to mend, but for reports of windows that are still to come.
         """
         if ended.agreed_s is None or abs(ahead_s) <= TOLERANCE_S + CRYSTAL * abs(
             now_s + ahead_s - ended.until_s
         ):
             return None
-        if ended.until_s - ended.agreed_s > self._window_s + OUT_OF_TOUCH_S:
-            return ended.agreed_s
-        return max(now_s, ended.basis.since_s) if ended.until_s > now_s + TOLERANCE_S else None
+        if not (waiting := self._spool.waiting_windows(ended.name)):
+            return None
+        since_s = max(ended.agreed_s, self._timing.start_s(waiting[0]))
+        until_s = min(ended.until_s, self._timing.close_s(waiting[-1]))
+        possible = ahead_s < 0 if ended.proof else abs(ahead_s) <= SLEW_MAX * (until_s - since_s)
+        if possible and until_s - since_s > self._window_s + OUT_OF_TOUCH_S:
+            return since_s, until_s
+        return (now_s, until_s) if until_s > now_s + TOLERANCE_S else None
 
     def _doubt(self, ended: Ended, since_s: float) -> Ended:
         """Makes the rest of a proved clock an unproved one, whose error no later clock can measure."""
