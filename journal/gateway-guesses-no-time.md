@@ -49,6 +49,10 @@ It also deleted undelivered reports past 1 GiB, acknowledged and dropped message
 - **`stamped_by = "gateway"` was taken to settle everything.** It does not say *which* of the gateway's clocks. Over ten of 44
   random stories moved a delayed stamp of the right clock, which the wrong one had shown too. Such stamps are now withheld,
   unless the sensor had nothing on its way when the clock changed.
+- **A prompt stamp was believed at once after a reboot,** if the new clock was proved. Of 150 further stories with reboots, four
+  had a sensor whose delay matched the last boot's error. The first minute's exception is back.
+- **Any contradiction of a proved clock withheld its backlog.** A site that was restarted under another time then needed the
+  operator. Only undelivered reports are doubted now, and only if a pause or a slew can explain the error.
 - **With all files of clocks damaged,** the new clock was compared with slewed ones as if none had been slewed, and readings
   were 20 s off. It now starts a line of its own.
 - **A report that is placed in part** stayed withheld whole, as in 0.3.3, so a release would have counted the moved sensors twice.

@@ -212,7 +212,7 @@ def with_reboots(seed):
     return plot
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", [*range(40), 154, 198, 220, 227])
 @pytest.mark.parametrize("declared", [False, True])
 def test_reboots_misdate_and_lose_nothing(tmp_path, monkeypatch, seed, declared):
     plot = replace(with_reboots(seed), declared=declared)

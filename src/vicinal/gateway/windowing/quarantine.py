@@ -109,7 +109,7 @@ class Quarantine:
         if ago_s > LONG_AGO_S and PROMPT_S[0] <= lag_s <= DELAY_S:
             return False
         if not same_boot:  # Every boot may show the same saved time.
-            return not is_prompt(lag_s) or (ago_s < DELAY_S and not self._spool.trusts(present.origin))
+            return not is_prompt(lag_s) or ago_s < DELAY_S
         if _is_unset(basis, present.basis):
             return piece.time_s < present.basis.since_s
         return not (is_prompt(lag_s) and ago_s > DELAY_S and self._spool.trusts(present.origin))
