@@ -175,9 +175,38 @@ def test_a_sound_site_loses_nothing(receiver):
 
 def test_a_kind_that_comes_in_its_turn_after_all_was_no_loss(receiver):
     taker = receiver(format="json")
-    assert read(taker, uplink("json", {"temperature": 19, "lux": 3}))[1] and dropped(taker)
-    for second, values in enumerate([{"pm25": 8}, {"temperature": 19, "lux": 3}], 1):
+    assert read(taker, uplink("json", {"temperature": 19, "x7": 3}))[1] and dropped(taker)
+    for second, values in enumerate([{"pm25": 8}, {"temperature": 19, "x7": 3}], 1):
         assert not read(taker, uplink("json", values, second))[1] and not dropped(taker)
+
+
+@pytest.mark.parametrize("format_", ["json", "chirpstack", "tts"])
+@pytest.mark.parametrize("first", [{"temperature": 19}, {"pm25": 8}])
+def test_kinds_may_come_in_turns_beside_other_quantities(receiver, format_, first):
+    taker = receiver(format=format_)
+    others = {"pressure": 1013, "CO2": 410, "pm1_0": 4, "gps": {"lat": 50, "lon": 4}, "lux": 3, "type": 2}
+    assert not read(taker, uplink(format_, first | others))[1] and not dropped(taker)
+
+
+@pytest.mark.parametrize("name", ["pm25_count", "dust_signal"])
+def test_a_name_that_has_the_missing_kinds_in_it_is_never_passed_over(receiver, name):
+    assert name in read(receiver(format="json"), uplink("json", {"temperature": 19, name: 8}))[1]
+
+
+@pytest.mark.parametrize("format_", ["json", "chirpstack", "tts"])
+@pytest.mark.parametrize(
+    ("fields", "values"),
+    [
+        (None, {"temperature": 68, "unit": "F"}),
+        (None, {"temperature": 68, "temperature_unit": "°F", "unit": "C"}),
+        (None, {"temperature": 20, "unit": "pole 7"}),
+        ({"t.value": "temperature"}, {"t": {"value": 293.15, "unit": "K"}}),
+        ({"t": {"kind": "temperature", "offset": -273.15}}, {"t": 293.15, "unit": "K"}),
+    ],
+)
+def test_a_unit_beside_a_value_is_converted_unless_the_settings_do_that(receiver, format_, fields, values):
+    found, problems = read(receiver(format=format_, fields=fields), uplink(format_, values))
+    assert found == [(EUI, "temperature", 0, pytest.approx(20))] and not problems
 
 
 @pytest.mark.parametrize(

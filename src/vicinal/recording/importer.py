@@ -18,12 +18,12 @@ from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kind
 from vicinal.core.roster import SENSORS_MAX
+from vicinal.core.units import FAHRENHEIT, SAME, conversion_of, is_by_volume, unit_column, unit_in_name
 from vicinal.recording.conflicts import Conflicts, drop_conflicts, find_conflicts
 from vicinal.recording.rows import Readings
 from vicinal.recording.sensors import SensorRow, city_of, misspelled, parse_sensor, write_sensors
 from vicinal.recording.tables.batches import NO_TIME, TableBatch, header_of, read_batches
 from vicinal.recording.tables.table import Mistakes, column_name, read_rows
-from vicinal.recording.units import FAHRENHEIT, SAME, conversion_of, is_by_volume, unit_column, unit_in_name
 from vicinal.recording.writer import RowWriter, new_recording
 
 DEFAULT_DISTRICT = "city"

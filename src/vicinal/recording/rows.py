@@ -12,9 +12,9 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds
+from vicinal.core.units import SAME, conversion_of, unit_column
 from vicinal.recording.sensors import not_listed, parse_kind
 from vicinal.recording.tables.batches import TableBatch, header_of, read_batches
-from vicinal.recording.units import SAME, conversion_of, unit_column
 
 READING_COLUMNS = ("time", "sensor_id", "value")
 _SEVERAL = -2

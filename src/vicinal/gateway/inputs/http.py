@@ -58,9 +58,8 @@ class _Endpoint:
         parsed = receiver.parse(message, self._shared)
         problems = parsed.problems + receiver.unlisted(parsed, self._shared)
         if parsed.undated:
-            problems.append(
-                f"{len(parsed.undated):,} readings have no time, and waited while the gateway was paused"
-            )
+            why = "inputs.toml asks for one" if self._withholds else "waited while the gateway was paused"
+            problems.append(f"{len(parsed.undated):,} readings have no time, and {why}")
         counted = len(parsed.readings)
         later = {"Retry-After": str(RETRY_AFTER_S)}
         if parsed.readings:

@@ -12,6 +12,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.iso_time import parse_iso
 from vicinal.core.kinds import KIND_NAME, Kinds, KindSpec
 from vicinal.core.timing import TIME_S_MAX
+from vicinal.core.units import SAME, Conversion, conversion_of
 from vicinal.gateway.inputs.frames import Doubt, Frame, Frames
 from vicinal.gateway.inputs.missing_kinds import NAMES_MAX, Contents
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, number_in
@@ -200,6 +201,7 @@ class MappedParser:
         """Adds the present values or, with the path of a `part`, the stored ones. Returns their kinds."""
         paths, listed, found, unread = self._paths, dict[str, KindSpec](), set[str](), dict[str, None]()
         time_path = paths.history_time if part else paths.time
+        has_units = b"nit" in message.payload
         for entry, stamp in entries:
             dated = bool(part) or self._needs_time or stamp is not None
             time_s = _time_s(stamp) if dated else message.received_s
@@ -224,8 +226,8 @@ class MappedParser:
                         "and not a time since 1970, as Unix time or ISO 8601 with a zone"
                     )
                 else:
-                    reading = Reading(device, field.kind, time_s, number * field.scale + field.offset)
-                    parsed.add(reading, message, dated)
+                    scale, offset = _conversion(entry, path, field, has_units)
+                    parsed.add(Reading(device, field.kind, time_s, number * scale + offset), message, dated)
         parsed.contents.append(Contents(device, part, frozenset(listed), frozenset(found), tuple(unread)))
         return listed
 
@@ -282,6 +284,17 @@ def _at(document: Any, path: str, default: Any = None) -> Any:
         if (value := _at(inner, ".".join(keys[count:]), _MISSING)) is not _MISSING:
             return value
     return default
+
+
+def _conversion(entry: Any, path: str, field: Field, has_units: bool) -> Conversion:
+    """That of the settings, or else that of a unit which the message gives beside the value."""
+    given = Conversion(field.scale, field.offset)
+    if given != SAME or not has_units:
+        return given
+    parent = path[: path.rfind(".") + 1]
+    places = f"{path}_unit", f"{path}Unit", f"units.{path}", f"{parent}unit", f"{parent}units", "unit"
+    units = (unit for place in places if isinstance(unit := _at(entry, place), str))
+    return next(filter(None, (conversion_of(field.kind, unit) for unit in units)), SAME)
 
 
 def _other_numbers(document: Any, known: Collection[str]) -> list[str]:

@@ -6,8 +6,23 @@ from typing import NamedTuple
 NAMES_MAX = 256
 """That are remembered for each device."""
 _HOUSEKEEPING = re.compile(
-    r"bat|volt|vdd|vcc|rssi|snr|signal|linkquality|uptime|count|cnt|seq|version|firmware", re.IGNORECASE
+    r"bat|volt|vdd|vcc|rssi|snr|signal|linkquality|uptime|count|cnt|seq|version|firmware|interval|timestamp"
+    r"|latitude|longitude|altitude|hdop|status|error|(?<![a-z])(lat|lon|lng|alt|f?port|type|mode|fw|ts)(?![a-z])"
 )
+_OTHER_QUANTITY = re.compile(
+    r"press|baro|co2|voc|lux|light|illum|wind|rain|dew|motion"
+    r"|(?<![a-z])(uv|co|so2|pm_?[14]([._]0)?)(?![a-z0-9])"
+)
+_BUILT_IN = {
+    "temperature": "temp",
+    "humidity": "hum",
+    "pm25": "pm_?2|dust",
+    "pm10": "pm_?10|dust",
+    "no2": "no2",
+    "ozone": "ozone|o3",
+    "noise": "noise|sound|leq",
+}
+"""What a name may have in it that stands for each. A site's own kind may be any other quantity."""
 
 
 class Contents(NamedTuple):
@@ -42,7 +57,7 @@ class MissingKinds:
         place, texts = (contents.device, contents.part), []
         names = self._names.setdefault(place, {})
         for name in contents.unread:
-            if len(names) < NAMES_MAX and not _HOUSEKEEPING.search(name):
+            if len(names) < NAMES_MAX:
                 names.setdefault(name, len(names))
         for kind in sorted(contents.listed):
             key = *place, kind
@@ -50,9 +65,21 @@ class MissingKinds:
                 self._cleared[key] = len(names)
                 self.doubts.pop(key, None)
             elif new := [
-                name for name in contents.unread if names.get(name, -1) >= self._cleared.get(key, 0)
+                name
+                for name in contents.unread
+                if names.get(name, -1) >= self._cleared.get(key, 0) and _may_be(kind, name)
             ]:
                 where = f" in {contents.part!r}" if contents.part else ""
                 text = f"{contents.device!r} sent no {kind}{where}, and nothing reads its {new!r:.80}"
                 texts.append(self.doubts.setdefault(key, text))
         return texts
+
+
+def _may_be(kind: str, name: str) -> bool:
+    """A name of something else is passed over, unless it also names this kind, as `pm25_count` does."""
+    name = name.lower()
+    if re.search(_BUILT_IN.get(kind, re.escape(kind)), name):
+        return True
+    if own := _HOUSEKEEPING.search(name):
+        return kind not in _BUILT_IN and own[0] in kind
+    return not (kind in _BUILT_IN and _OTHER_QUANTITY.search(name))

@@ -29,6 +29,7 @@ from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.freshness import Freshness, is_datable
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
+from vicinal.gateway.inputs.retained import RetainedCopies
 from vicinal.gateway.inputs.saver import Saver
 from vicinal.gateway.inputs.settings import MqttSettings, broker_of
 from vicinal.gateway.intake import Taken
@@ -48,6 +49,7 @@ HANGUPS_MAX = 2
 PROBE_GAPS_S = 1.0, 10.0
 """The least and the most. Within those it is a tenth of the period."""
 PAUSE_S = 0.1
+ASK_GAP_S = 0.5
 HEAVY_S = 0.005
 """After a message that took longer to parse, the rest of the gateway gets as long."""
 CLOSING_S = 2.0
@@ -57,6 +59,8 @@ CLOSING_S = 2.0
 class _Connection:
     freshness: Freshness
     opened_s: float
+    granted: bool = False
+    """Whether its first subscription has been answered. The client's thread sets it."""
     subscribed: bool = False
     open: bool = True
 
@@ -88,6 +92,7 @@ class Subscriber:
         """Whether a message may lack a time."""
         self._bridges, self._asking, self._hangups = Bridges(), False, 0
         """Whether its request for their states awaits an answer, and how often a connection ended so."""
+        self._copies = RetainedCopies(core.timing.period_s)
         self._probe_gap_s = min(max(core.timing.period_s / 10, PROBE_GAPS_S[0]), PROBE_GAPS_S[1])
         self._room = threading.Semaphore(WAITING_MAX)
         self._events: asyncio.Queue[Callable[[], None]] = asyncio.Queue()
@@ -167,7 +172,7 @@ class Subscriber:
             self._acknowledge(),
             self._receiver.keep_taking_held(),
             self._widen(),
-            *([self._keep_probing()] if self._probes else []),
+            *([self._keep_probing(), self._keep_asking()] if self._probes else []),
         ]
         self._loops = [self._tasks.spawn(each) for each in loops]
         self._connect()
@@ -208,15 +213,20 @@ class Subscriber:
         self._room.release()
 
     def _take(self, connection: _Connection, message: MQTTMessage, came_s: float) -> Taken | None:
-        now_s = time.time()
+        now_s, topic, payload = time.time(), message.topic, bytes(message.payload)
+        if message.retain and self._copies.take_answer(topic, payload):
+            return None
+        copy = not message.retain and self._copies.is_copy(topic, payload, came_s)
+        retained = bool(message.retain) or copy
         received_s = now_s - (elapsed_s() - came_s)
         age_s = came_s - connection.freshness.published_after_s
         if self._may_be_forwarded(came_s):
             age_s = math.inf
         fresh = is_datable(age_s, received_s, self._probe_gap_s + AGE_S_MAX, self._receiver.core.timing)
-        replayed = bool(message.retain or message.dup) or not fresh
-        content = Message(bytes(message.payload), received_s, message.topic, replayed, bool(message.retain))
+        content = Message(payload, received_s, topic, retained or bool(message.dup) or not fresh, retained)
         parsed = self._receiver.parse(content, bool(self._settings.shared))
+        if parsed.lacks_time and not copy and self._settings.undated == "check":
+            self._copies.note(topic, payload, retained, came_s)
         self._receiver.hold(content, parsed)
         found = parsed.readings or parsed.undated
         return self._receiver.take(parsed, now_s, kept=message.qos > 0) if found else None
@@ -264,6 +274,17 @@ class Subscriber:
             if elapsed_s() - self._probed_s >= (2 * PAUSE_S if self._in_doubt else self._probe_gap_s):
                 self._probe()
             await asyncio.sleep(2 * PAUSE_S)
+
+    async def _keep_asking(self) -> None:
+        """Has the broker send the retained message of each topic that falls silent."""
+        while True:
+            await asyncio.sleep(ASK_GAP_S)
+            if self._connection.open and self._connection.subscribed and self._hangups < HANGUPS_MAX:
+                for topic in self._copies.to_ask(elapsed_s()):
+                    own = topic == self._broker.topic
+                    self._client.subscribe(topic, qos=int(own))
+                    if not own:
+                        self._client.unsubscribe(topic)
 
     def _probe(self) -> None:
         connection = self._connection
@@ -313,7 +334,9 @@ class Subscriber:
     ) -> None:
         if self._asking:
             self._asking, self._hangups = False, 0
+        if self._connection.granted:
             return
+        self._connection.granted = True
         if self._probes and self._settings.undated == "check" and self._hangups < HANGUPS_MAX:
             self._asking = True
             client.subscribe(STATES, qos=1)

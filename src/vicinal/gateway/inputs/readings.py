@@ -68,7 +68,11 @@ class Parsed:
     by_arrival: set[int] = field(default_factory=set)
     """The places of the readings that are dated by their arrival, and would count again if sent again."""
 
+    lacks_time: bool = False
+    """Whether any reading came with no time, whatever then became of it."""
+
     def add(self, reading: Reading, message: Message, dated: bool) -> None:
+        self.lacks_time |= not dated
         if dated:
             self.readings.append(reading)
         elif message.replayed:

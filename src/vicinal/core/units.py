@@ -1,4 +1,4 @@
-"""Converts readings from the unit that a publisher's file states to that of their kind."""
+"""Converts readings from the unit that a file or a message states to that of their kind."""
 
 import re
 import unicodedata

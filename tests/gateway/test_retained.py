@@ -1,0 +1,78 @@
+"""A retained message that comes again is no new reading, and a device that retains still counts."""
+
+import asyncio
+
+import pytest
+import uvloop
+
+from tests.gateway.broker import Mosquitto, needs_mosquitto
+from tests.gateway.centre import Centre, until
+from tests.gateway.test_inputs import gateway_of
+from vicinal.core.timing import Timing
+from vicinal.gateway.inputs.retained import RetainedCopies
+
+
+def counted(messages, retains=True):
+    """The times of those that count, on a site with a period of 10 s."""
+    copies, kept, times = RetainedCopies(10), None, []
+    for now_s in range(max(messages) + 1):
+        if copies.to_ask(now_s) and kept:
+            assert copies.take_answer("t", kept)
+        if (payload := messages.get(now_s)) and not copies.is_copy("t", payload, now_s):
+            copies.note("t", payload, False, now_s)
+            kept = payload if retains else None
+            times.append(now_s)
+    return times
+
+
+@pytest.mark.parametrize("replays", [[17], [60, 62, 64, 66], [60, 70, 100, 110], range(100, 1000, 60)])
+def test_a_dead_devices_message_never_counts_again(replays):
+    assert counted(dict.fromkeys([0, *replays], b"150")) == [0]
+
+
+def test_an_outage_is_not_taken_for_the_devices_pace():
+    assert counted({0: b"1", 10: b"2", 20: b"3", 500: b"4", 600: b"4"}) == [0, 10, 20, 500]
+
+
+@pytest.mark.parametrize(
+    ("messages", "retains"),
+    [
+        (dict.fromkeys([0, 10, 22, 30, 31], b"8"), True),
+        (dict.fromkeys([0, 300, 307, 900], b"8"), False),
+        ({0: b"8", 300: b"9", 600: b"8", 900: b"8", 1200: b"8"}, True),
+    ],
+)
+def test_a_live_devices_messages_count(messages, retains):
+    assert counted(messages, retains) == list(messages)
+
+
+def test_a_device_that_is_back_with_its_old_value_counts_once_it_keeps_its_pace():
+    assert counted(dict.fromkeys([0, 100, 110, 120, 130], b"8")) == [0, 120, 130]
+
+
+@needs_mosquitto
+@pytest.mark.parametrize("topic", ["city/g/#", "city/g/a"])
+def test_a_copy_is_known_with_no_word_from_a_bridge(tmp_path, topic):
+    """Publishing it again with the retain flag is all that a bridge does."""
+    centre = Centre(tmp_path, Timing(1, 1))
+
+    async def story(broker):
+        async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/{topic}") as core:
+            async with asyncio.timeout(25):
+                while not core.counters["readings"]:
+                    publish(broker, 33)
+                    await asyncio.sleep(0.5)
+            await asyncio.sleep(4)
+            before = core.counters.copy()
+            publish(broker, 33)
+            await until(lambda: core.counters["undated"] > before["undated"])
+            assert core.counters["readings"] == before["readings"]
+            publish(broker, 34)
+            await until(lambda: core.counters["readings"] > before["readings"])
+
+    with Mosquitto(tmp_path) as broker:
+        uvloop.run(story(broker))
+
+
+def publish(broker, value):
+    broker.publish("city/g/a", [{"n": "s000", "v": value}], retain=True)
