@@ -111,4 +111,5 @@ It runs the real confirmation, and fails any window that is published without a 
 | `test_apply.py::test_it_refuses_a_change_of_sensors_only_in_a_cell_that_it_cannot_reach` | Nodes that the operator cannot reach may now have fetched the edit by the time that `apply` ends |
 | The fault `edit-one-down` | A registrar dies just after an edit, and a second one must be refused. Any other node is down throughout, as before |
 | The fault `restore-all` | It runs `apply`. Nodes under faults no longer have the authority's key, so they wait as real ones do |
+| The checker's rule that no report ends refused | One may, only if it has readings of a sensor that is due in its window and has no row there. It is then held to all that a stored one is. `test_checker.py::test_a_report_may_be_refused_only_for_a_sensor_that_is_due_and_has_no_row` |
 | The script `export-omits-new-sensors` | It edits sensors with a registrar away, which is now refused, so it is inconclusive. A node can no longer miss a confirmed edit unless it loses its disk, and it then serves nothing before its start read |

@@ -793,6 +793,21 @@ def test_an_edited_list_must_hold_in_every_row_of_its_window():
     assert [each.promise for each in verdict.broken] == [Promise.TRUE]
 
 
+@pytest.mark.parametrize(("due", "has_row"), [(True, False), (True, True), (False, False)])
+def test_a_report_may_be_refused_only_for_a_sensor_that_is_due_and_has_no_row(due, has_row):
+    spare, record = int(CITY.members[0][0]), faultless()
+    record.sent = [
+        replace(each, outcome=Outcome.REFUSED)
+        if (each.gateway, each.window) == (CITY.gateway_ids[0], WINDOW)
+        else each
+        for each in record.sent
+    ]
+    for answer in () if has_row else record.find(Ask.FINAL, WINDOW):
+        del answer.body["results"][spare]
+    verdict = record.verdict(spares=[CITY.sensor_ids[spare]], spares_due=lambda _: due)
+    assert (Promise.DELIVERED in {each.promise for each in verdict.broken}) == (has_row or not due)
+
+
 def test_a_page_owes_only_the_alerts_of_its_own_time_and_confirmed_districts():
     record = faultless()
     for page in (alerts(START_S + 40, next_s=START_S + 40), alerts(START_S + 40, unavailable=["d"])):

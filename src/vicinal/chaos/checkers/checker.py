@@ -2,10 +2,10 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import pairwise
+from itertools import chain, pairwise
 from pathlib import Path
 
 import msgspec
@@ -31,7 +31,7 @@ from vicinal.core.arrays import Bools, Floats
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kind
-from vicinal.core.report import Outcome
+from vicinal.core.report import Outcome, decode_report
 from vicinal.live.readers.log import Ask, Read, load_body, load_reads
 from vicinal.live.scenario import Story
 from vicinal.recording.periods import Outage
@@ -72,6 +72,8 @@ class History:
     """The sensors that edits may have retired."""
     additions_s: Sequence[float] = ()
     """The times from which edits brought them back."""
+    spares_due: Callable[[int], bool] = lambda _: False
+    """Whether the list that is due in a window has them. A late edit may have missed that window."""
     outages: Sequence[Outage] = ()
     """Those that the story has, whatever the faults."""
 
@@ -115,6 +117,7 @@ def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence
             for old, new in pairwise(site.configurations)
             if len(new.city) > len(old.city)
         ],
+        spares_due=lambda window: len(site.due(window).city) == len(city),
         outages=late_outages(story, city),
     )
     if silent := set(city.gateway_ids) - set(story.dark) - {each.gateway for each in history.sent}:
@@ -224,19 +227,21 @@ class _Results:
             self._parsed.clear()
             wholes = [self._rows(place) for place in large[window]]
             self._shares = self._microphones.shares(window, truth := self._history.truth(window))
+            listed = self._listed(wholes)
+            sent[window] = [self._as_it_counts(each, listed) for each in sent[window]]
             expected = expect(
                 self._things,
                 truth,
                 sent[window] if window >= live else None,
                 self._counts,
-                self._listed(wholes),
+                listed,
             )
             sums[window - first + 1] = sums[window - first] + np.array(expected)[:, watched]
             at = np.searchsorted(small["start_s"], [timing.start_s(window), timing.close_s(window)])
             self._check_window(window, [small[at[0] : at[1]], *wholes], expected)
             self._count_missed(window, wholes, sent[window], sent[window - 1])
         self._check_spans(spans, columns, sums, first)
-        self._check_deliveries()
+        self._check_deliveries(chain.from_iterable(sent.values()))
         return self._held
 
     def _listed(self, wholes: list[Rows]) -> Bools:
@@ -248,6 +253,18 @@ class _Results:
         listed = ~spare | np.isin(parts, parts[spare & served])
         self._findings.evidence["windows under an edited list"] += not listed.all()
         return np.asarray(listed)
+
+    def _as_it_counts(self, sent: Sent, listed: Bools) -> Sent:
+        """A report with readings that a late edit left no row for is refused, but its others must count."""
+        if sent.outcome is not Outcome.REFUSED or not self._history.spares_due(sent.window):
+            return sent
+        city = self._history.city
+        members = city.members[city.gateway_index[sent.gateway]]
+        heard = np.frombuffer(decode_report(sent.report).counts, "<u2")
+        if len(heard) != len(members) or not heard[~listed[members]].any():
+            return sent
+        self._findings.evidence["reports refused for a late edit"] += 1
+        return msgspec.structs.replace(sent, outcome=Outcome.STORED)
 
     def _count_missed(
         self, window: int, wholes: list[Rows], sent: Sequence[Sent], before: Sequence[Sent]
@@ -345,9 +362,9 @@ class _Results:
         self._checks.against(spans[known], Expected(*(column[known] for column in (readings, *expected[1:]))))
         self._findings.evidence["hours and days"] = len(spans)
 
-    def _check_deliveries(self) -> None:
+    def _check_deliveries(self, sent: Iterable[Sent]) -> None:
         story, unchecked = self._history.story, 0
-        for each in self._history.sent:
+        for each in sent:
             if each.window not in story.measured:
                 continue
             if each.outcome is Outcome.STORED:
