@@ -153,6 +153,15 @@ def test_bounds_hold_through_a_source_in_a_sparse_network(kind, peak):
     assert pooled(*with_source(kind, peak, 12, each=1)) >= 0.93
 
 
+def test_bounds_hold_through_a_source_on_one_small_gateway_whose_neighbours_it_makes_suspect():
+    layout = town(8, 4, kind=Kind.PM25)
+    dark = layout.city.gateway == 27
+    smoke, values = 300 * source_at(layout, layout.city.xy_m[dark].mean(axis=0)), weather(layout, 61)
+    estimator, suspect = taught(layout, values[:60], dark_from(values, dark, 40)), ~dark & (smoke > 10)
+    estimates = estimator.estimate(60, replace(seen(values[60] + smoke, dark | suspect), suspect=suspect))
+    assert judge(layout, estimates, values[60] + smoke).held[dark[estimates.rows]].all()
+
+
 def test_bounds_hold_when_a_sharp_edged_patch_steps_and_is_mostly_silent():
     layout = town(6, 8, kind=Kind.PM25)
     patch = layout.city.district == 0

@@ -23,6 +23,7 @@ from vicinal.core.kinds import KindSpec
 from vicinal.core.spread import CONFIDENCES
 from vicinal.estimator.covariance.geometry import Geometry, shallow_tree
 from vicinal.estimator.covariance.transforms import NEPERS_PER_DB
+from vicinal.estimator.kriging.neighbourhoods import nearest
 from vicinal.estimator.members import Members
 
 MISSES = (1 - np.array(CONFIDENCES)[:, None]).clip(0, 0.2)
@@ -31,8 +32,8 @@ LONE_MISSES = np.array([0.1, 0.08, 0.05, 0.025, 0.01, 0.001])
 """α among sensors far apart. Part of the room is no use there, so each must do up to the next confidence."""
 FEW, COUNTED_MAX, LONE_SLACK = 4, 32, 1.1
 """Sensors stand far apart if n is under the first. Their room is in quadrature with their usual error."""
-LONE_DISTRICTS = 100
-"""With fewer such sensors silent, a district is too much of the run to miss."""
+DISTRICTS_WHOLE = 100
+"""With fewer sensors silent, and these not close together, a district is too much of the run to miss."""
 STRENGTH, LOUD_DB = 2.0, 20.0
 """S: times the kind's `source`, or for decibels that have none."""
 HIDDEN = {"root": 100.0, "linear": 14.0}
@@ -67,6 +68,8 @@ class Exposure:
     """The most that the live sensors point to around it, as in `plume.margin`."""
     lone: Bools
     """Whether sensors stand far apart there."""
+    spaced: Bools
+    """Whether they do, or the network is at least not `is_close`."""
 
     @classmethod
     def of(
@@ -82,16 +85,28 @@ class Exposure:
         """`dark_s` has an entry for each sensor, and is zero for a live one."""
         count, home = len(geometry.clusters), geometry.cluster[targets]
         dark, unit_m = geometry.mostly(np.flatnonzero(dark_s)), geometry.cluster_spacing * geometry.spacing_m
+        if not is_close(geometry, width_m):
+            # A sensor may be far from the others of its live cluster. And the few that a source reaches pass
+            # for faulty, so they show nothing at the rim.
+            heard, xy = np.setdiff1d(np.flatnonzero(dark_s == 0), targets), geometry.sites.xy[targets]
+            live, suspect = (
+                nearest(geometry.tree, some, xy, 1)[0].min(axis=1, initial=geometry.span)
+                for some in (heard, targets[dark_s[targets] == 0])
+            )
+            depth = np.maximum(depth, live / geometry.cluster_spacing)
+            beside = (suspect * geometry.spacing_m < 2 * width_m) & (dark_s[targets] > 0)
+            rim = np.where(beside & (suspect < geometry.span), np.inf, rim)
         since_s, (deepest, shown) = np.full(count, np.inf), np.zeros((2, count))
         np.minimum.at(since_s, geometry.cluster, dark_s)
         np.maximum.at(deepest, home, depth)
         np.maximum.at(shown, home, rim)
         toward = np.array([DIRECTIONS.real, DIRECTIONS.imag], np.float32) * geometry.spacing_m
-        hull = (geometry.clusters.xy[~dark] @ toward).max(
-            axis=0, initial=-1e6
-        ) + unit_m / 2 * geometry.clustered
+        hull = (geometry.clusters.xy[~dark] @ toward).max(axis=0, initial=-1e6)
+        # A cluster reaches beyond its middle. But the first lone sensors that a front meets pass for faulty.
+        hull += unit_m / 2 if geometry.clustered else -unit_m
         touched = 2 * np.pi * width_m**2 * geometry.cluster_size[home] / unit_m**2
-        dark_s = np.where((touched >= FEW) & is_close(geometry, width_m), since_s[home], dark_s[targets])
+        spaced = (touched < FEW) | (not is_close(geometry, width_m))
+        dark_s = np.where(spaced, dark_s[targets], since_s[home])
         return cls(
             dark_s,
             np.minimum(dark_s, overdue_s),
@@ -102,6 +117,7 @@ class Exposure:
             touched,
             shown[geometry.beside].max(axis=1)[home],
             touched < FEW,
+            spaced,
         )
 
 
@@ -144,20 +160,22 @@ def _source(members: Members, exposure: Exposure, district: Ints) -> tuple[Float
     full = peak * (np.exp(-fading / (2 * width_m**2)) - followed).clip(0)
     most = full * (exposure.dark_s / RISE_S).clip(0, 1)
     touched, lone = exposure.touched.clip(1), np.flatnonzero(exposure.lone)
-    of_sensors = np.minimum(most, peak * np.exp(-MISSES * len(district) / touched))
+    # Where sensors are not close, a source may stand on one. And a suspect is published as it read.
+    spared = np.where(exposure.spaced, MISSES * np.count_nonzero(exposure.dark_s) - 1, MISSES * len(district))
+    of_sensors = np.minimum(most, peak * np.exp(-spared.clip(0) / touched))
     if len(lone):
         shares, clump = _clumps(exposure.xy_m / width_m, lone)
         of_sensors[:, lone] = LONE_SLACK * np.minimum(most[lone], peak * shares)
         touched[lone] = np.maximum(touched[lone], clump)
 
-    must_hold = exposure.lone & (len(district) < LONE_DISTRICTS)
-    most = np.where(must_hold, most, full * (exposure.overdue_s / RISE_S).clip(0, 1))
+    few = len(district) < DISTRICTS_WHOLE
+    most = np.where(few & exposure.lone, most, full * (exposure.overdue_s / RISE_S).clip(0, 1))
     gain = np.expm1(NEPERS_PER_DB * most) / (1 + 0.6 * NEPERS_PER_DB * most) if members.is_leq else most
     whole = np.zeros(len(sizes))
     np.maximum.at(whole, district, gain * touched)
     dark = sizes.sum() ** 2 / (sizes @ sizes)
     share = np.exp(-MISSES * dark) * (DISTRICT_SHARE if spec.source else 1)
-    share = np.where(np.bincount(district, must_hold) > 0, LONE_SLACK, share)
+    share = np.where(np.bincount(district, few & exposure.spaced) > 0, LONE_SLACK, share)
     added = share * np.minimum(whole, np.bincount(district, gain))
     return of_sensors, np.log1p(added / sizes) / NEPERS_PER_DB if members.is_leq else added
 
