@@ -10,3 +10,5 @@
   weather. The leap alone missed steps that had been merged into one block.
 - **Test:** `tests/estimator/test_doubts.py::test_a_bound_allows_for_the_level_that_a_sensor_had_newly_taken`.
 - **Script:** `estimates-fall-back-to-replaced-sensors-level.py`
+- **Closed:** The sensor list takes the date of a swap in `swapped_at`, and the old device's past is dropped:
+  `tests/estimator/test_doubts.py::test_a_sensor_whose_swap_is_known_is_estimated_at_its_new_level`.

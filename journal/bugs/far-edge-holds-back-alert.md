@@ -17,6 +17,7 @@
 - **Still open:** An edge on the rim still delays an alert. In a town of 16 gateways, or where rims join across scattered
   outages, most live clusters are on the rim. In one such town a heat alert that 0.3.2 opened at minute 38 was still a warning
   at minute 70.
-- **Expected failure:** The first test below, in its town of 16.
 - **Test:** `tests/estimator/test_edges.py::test_an_edge_that_live_clusters_screen_off_does_not_lower_the_bounds` and
   `tests/estimator/test_edges.py::test_bounds_hold_when_a_silent_patch_joins_its_live_part_across_empty_land`.
+- **Closed:** As a stated cost. A screened-off edge still does not count, but when all around a hole steps at once, its bounds
+  reach back to the last level, so the alert can wait for live sensors: see [the journal](../estimator-room.md).

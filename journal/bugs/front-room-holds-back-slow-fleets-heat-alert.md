@@ -5,5 +5,6 @@
 - **Cause:** A pause counted for at most five minutes, so a slower sensor was in an outage between its readings.
 - **Fix:** A longer pause counts if the one before was as long. After a restart, the history's usual pause stands in.
 - **Attempt that failed:** The history alone leaves out a slow sensor among fast ones, whose readings are too few.
-- **Test:** `tests/estimator/test_room.py::test_sensors_that_send_hourly_get_no_room_between_their_readings`.
+- **Test:** `tests/estimator/test_room.py::test_the_districts_of_a_slow_fleet_get_no_room_between_its_readings`.
 - **Script:** `front-room-holds-back-slow-fleets-heat-alert.py`
+- **Closed:** The exemption now covers only districts. Sensors have room between their readings: see [the journal](../estimator-room.md).

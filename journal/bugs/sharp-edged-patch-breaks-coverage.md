@@ -23,12 +23,13 @@
   alert. With smoke of 200 µg/m³ next door, a clean district's upper bound was 127 in place of 27, which would hold an
   all-clear. The fix stays, since coverage comes first and means do not move. [A far edge](far-edge-holds-back-alert.md)
   no longer counts.
-- **Still open:** Where all of the patch is silent, the live sensors read just what they would if it had moved with them, so
+- **Open after that:** Where all of the patch is silent, the live sensors read just what they would if it had moved with them, so
   only a bound that never trusts its neighbours could hold. Nor does it help if the patch's live part lies beyond the 40
   nearest clusters, or its step is under some eight times the usual range of changes, or the history lacks the time just
   before the outage. The two towns that still missed had 144 gateways of noise, and the worse held 85% at 0.95.
 - **Test:** `tests/estimator/test_room.py::test_bounds_hold_when_a_sharp_edged_patch_steps_and_is_mostly_silent`,
   `tests/estimator/test_room.py::test_bounds_hold_when_such_a_patch_is_live_only_on_its_far_side` and
   `tests/estimator/test_edges.py::test_bounds_hold_when_a_patch_that_follows_no_border_steps`.
-- **Expected failures:** `tests/estimator/test_room.py::test_bounds_hold_when_all_but_a_wholly_silent_patch_steps` and
-  `tests/estimator/test_edges.py::test_bounds_hold_when_a_wide_patch_is_live_only_in_its_far_corner`.
+- **Closed:** The whole rim of a hole counts, and after a step all around, bounds reach back to the last level: see [the journal](../estimator-room.md).
+  `tests/estimator/test_room.py::test_bounds_hold_when_all_but_a_wholly_silent_patch_steps` and
+  `tests/estimator/test_edges.py::test_bounds_hold_when_a_wide_patch_is_live_only_in_its_far_corner` pass.

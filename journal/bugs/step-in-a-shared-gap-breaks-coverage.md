@@ -7,12 +7,11 @@
   stepped, its errors are raised to cover the difference.
 - **Found again:** By a model tester, on the first fix. Where three gateways in four lost the step, the others' average hid
   it (`step-lost-by-most-gateways-breaks-bounds.py`). Those that heard a sensor in full are now also taken on their own.
-- **Still open:** A step at that gateway alone, or in seconds that all gateways lost. The window's reports are then the same
+- **Outside the fault model:** A step at that gateway alone, or in seconds that all gateways lost. The window's reports are then the same
   bytes as without the step, and so is any bound, which would have to reach the kind's range in every shared gap.
-  A report that comes after its window was published is not compared, since the screen remembers only the newest readings.
 - **Test:**
-  `tests/replay/test_shared_gap.py::test_bounds_hold_through_a_step_in_a_gap_that_all_of_a_gateways_sensors_share`, whose
-  last case is an expected failure, and
+  `tests/replay/test_shared_gap.py::test_bounds_hold_through_a_step_in_a_gap_that_all_of_a_gateways_sensors_share`,
+  `tests/replay/test_shared_gap.py::test_a_step_that_no_sensor_anywhere_heard_is_outside_the_bounds_which_are_those_of_a_calm_window` and
   `tests/replay/test_shared_gap.py::test_one_gateway_that_hears_a_step_is_enough_for_all_that_miss_it`.
-- **Expected failure:** For the late report,
+- **Closed:** A late report was compared with no others. A block now keeps its window's steps for it:
   `tests/replay/test_shared_gap.py::test_bounds_hold_through_such_a_step_in_a_report_that_comes_late`.
