@@ -57,3 +57,18 @@ the node does.
   one pointer, `/v1/latest`, would stop the whole map when one cell lacks a majority.
 - **Firefox** is driven over WebDriver BiDi in 60 lines, since Playwright drives only its own build. It trusts the site's
   authority through `certutil`, so a certificate that it rejects fails the test.
+
+## The map says what the API says
+
+A model tester found five places where the page worked something out for itself, or left out what it had been given. Each has a
+test in a real browser, in `tests/web/test_truthfulness.py`.
+
+| It showed | Now |
+|---|---|
+| An exercise as a real alert | Violet and marked, counted apart, and listed after real ones |
+| Every rule as undecided in a district with made-up readings | Each verdict has its own `clear`. Made-up ones go by their verdict, and the headline says that they give no all-clear |
+| No dark districts once they had a warning, and their values as exact | They stay counted and labelled, and an estimate has ≈ |
+| No "In the last day" when that could not be read | It says so, and keeps what it had |
+| A silent gateway's old error as current | It is dated, and no longer red |
+
+An alert that has `replaced_by` is not listed, since its twin stands for it.

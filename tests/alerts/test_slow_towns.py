@@ -52,7 +52,8 @@ def test_known_suspects_lend_no_gateways_to_as_many_new_faults_while_others_stay
 def test_two_quick_sensors_that_break_beside_two_known_suspects_open_nothing():
     town = SlowTown(gateways=12, quick=[0, 12, 24, 44])
     town.read(30, 3000, town.quick[:2])
-    town.read(60, 3000, town.quick)
+    states = town.read(60, 3000, town.quick)
+    assert "over" not in verdicts(states) + verdicts(states, 1)
     assert town.suspects == town.quick and not town.has_opened()
 
 
