@@ -33,7 +33,8 @@ A device may send its kinds in turns, so a missing kind is no fault. Nor is an u
 battery's level. Refusing either alone would answer 422 to sound devices for ever. The rule joins them: a kind is missing,
 beside a number that has only come since that kind was last found. It catches a mistyped path and a field that new firmware
 renames. Its cost is one false 422 after a start, for a device that sends in turns with an unusual extra field. The problem
-in `status` is taken back when the kind comes. Matching names by likeness was rejected, since `dust` is not like `pm25`.
+in `status` is taken back when the kind comes. Names of other quantities, such as a pressure or a position, are passed
+over like a battery's. Matching names by likeness alone was rejected, since `dust` is not like `pm25`.
 
 ## Before a sensor was added
 
@@ -57,6 +58,17 @@ them apart from the message alone.
 Mosquitto publishes the state before the replay, whichever side calls, as a test with two real brokers shows. The setting
 `undated` states the rest. Some brokers are said to hang up on a subscription that they do not allow, so after two such
 ends the gateway stops asking.
+
+A model tester then showed a dead sensor exact again behind a bridge with `notifications false`. The first retained message
+must count, as it is a live device's. But a bridge's copy always has the bytes of the retained message that this broker
+already holds. So the gateway subscribes to a topic that falls silent, which brings that message under MQTT 3.1.1 too, and
+takes the same bytes for a copy. The second row's trouble is avoided by going by the device's pace: only a message after
+one and a half usual gaps is doubted, and two more at the usual gap end the doubt. Copies are dropped with a notice and not
+withheld, or one lost message of a device that retains would make the site unhealthy.
+
+A queue has no such mark. One queued message is the same bytes as a slow device's live one, so the only safe default is to
+withhold all, and the manual's first example would publish nothing. Withholding the rest of a burst was rejected too: the
+first message would still count, and alone it would make the window exact.
 
 ## What makes a site unhealthy
 

@@ -17,9 +17,10 @@ DUBLIN = ZoneInfo("Europe/Dublin")
     "text",
     ["2027", "202701", "270107", "20270107", "07012027", "2099010710", "202701071030", "20270107103000"],
 )
-def test_a_date_that_is_run_together_is_not_taken_for_unix_time(text):
+@pytest.mark.parametrize("form", ["{}", "{}.0", " {}"])
+def test_a_date_that_is_run_together_is_not_taken_for_unix_time(text, form):
     with pytest.raises(InputError, match="run together"):
-        time_s(text, "from", DUBLIN)
+        time_s(form.format(text), "from", DUBLIN)
 
 
 @pytest.mark.parametrize("value", [0, 1701010000, 1701010000_000, 2**31 - 1, 4102444800, 32_000_000_000])

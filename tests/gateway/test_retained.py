@@ -50,6 +50,17 @@ def test_a_device_that_is_back_with_its_old_value_counts_once_it_keeps_its_pace(
     assert counted(dict.fromkeys([0, 100, 110, 120, 130], b"8")) == [0, 120, 130]
 
 
+def test_a_quick_device_that_is_back_counts_too():
+    assert counted(dict.fromkeys([0, 100, 101, 102, 103], b"8")) == [0, 102, 103]
+
+
+def test_what_was_retained_before_the_gateway_started_is_a_copy_at_once():
+    """After a power cut, the bridge connects just after the gateway."""
+    copies = RetainedCopies(300)
+    copies.note("t", b"150", True, 0)
+    assert copies.is_copy("t", b"150", 5) and not copies.is_copy("t", b"151", 6)
+
+
 @needs_mosquitto
 @pytest.mark.parametrize("topic", ["city/g/#", "city/g/a"])
 def test_a_copy_is_known_with_no_word_from_a_bridge(tmp_path, topic):

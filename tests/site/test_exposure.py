@@ -103,6 +103,14 @@ def test_each_gateways_bundle_has_its_own_secrets_and_no_others(site, tmp_path):
     assert len(secrets("first", "g0") | secrets("first", "g1")) == 6
 
 
+def test_a_gateways_secret_stays_out_of_other_bundles_once_the_settings_no_longer_name_it(site, tmp_path):
+    (site.path / paths.INPUTS).write_text("[http]\n")
+    bundle_gateways(site, tmp_path / "first")
+    (site.path / paths.INPUTS).write_text('[udp]\nkey_file = "inputs/{gateway}.key"\n')
+    bundle_gateways(site, tmp_path / "again")
+    assert files_in(tmp_path / "again/g0/inputs") == {"g0.key"}
+
+
 def test_a_site_that_was_made_on_loopback_does_not_open_by_an_edit_of_its_hosts(site, tmp_path):
     site = edit(site, ("127.0.0.1", "n1.invalid"))
     with pytest.raises(InputError, match=r"reader_tls = true and public_reads = false.*open_to_all"):

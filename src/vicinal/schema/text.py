@@ -43,7 +43,8 @@ def time_s(text: str, name: str = "a time", zone: ZoneInfo | None = None) -> flo
         value = float(text)
         value /= 1000 if value >= YEAR_3000_S else 1
         usual = YEAR_2001_S <= value <= time.time() + YEAR_S
-        if not usual and len(text) % 2 == 0 and looks_packed(text):  # No spreadsheet drops a request's zeros.
+        digits = text.strip().removeprefix("+").partition(".")[0]
+        if not usual and len(digits) % 2 == 0 and looks_packed(digits):  # No request has lost a leading zero.
             raise InputError(
                 f"{name} {text} looks like a date run together; write it like 2027-01-05T13:50:00Z"
             )

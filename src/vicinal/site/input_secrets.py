@@ -67,8 +67,18 @@ class InputFiles:
         self._own = [_own_part(pattern) for pattern in named if _is_own_in_site(pattern)]
         wildcards = (glob.escape(pattern).replace(GATEWAY, "*") for pattern in self._own)
         anyones = {file for each in wildcards for path in site_path.glob(each) for file in _files(path)}
+        # A secret that the settings no longer name, or do not yet, is still one gateway's.
+        folder, ids = (
+            site_path / paths.INPUT_FILES,
+            {each.stem for each in site_path.glob(f"{paths.GATEWAYS}/*")},
+        )
+        anyones |= {
+            file
+            for file in _files(folder)
+            if any(part.partition(".")[0] in ids for part in file.relative_to(folder).parts)
+        }
         anyones -= {site_path / path for path in named}
-        self._common = [*_files(site_path / paths.INPUTS), *_files(site_path / paths.INPUT_FILES) - anyones]
+        self._common = [*_files(site_path / paths.INPUTS), *_files(folder) - anyones]
 
     def of(self, gateway: str) -> list[Path]:
         make_secrets(self._site_path, gateway)

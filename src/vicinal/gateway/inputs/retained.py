@@ -12,6 +12,8 @@ TOPICS_MAX = 20_000
 OVERDUE_GAPS = 1.5
 JITTER = 0.25
 """The share by which a device's gaps may differ from its usual one."""
+QUICK_S = 1.5
+"""A bridge takes longer to connect again, so such a gap is usual for a device on any site."""
 REPEATS_MIN = 2
 """After so many usual gaps in a row, the same bytes are those of a device that is back."""
 
@@ -45,7 +47,8 @@ class RetainedCopies:
         elif topic:
             self._topics[name] = _Topic(digest, now_s, (topic.gaps_s[1], now_s - topic.new_s))
         elif len(self._topics) < TOPICS_MAX:
-            self._topics[name] = _Topic(digest, now_s, copy=digest if retained else None, asked=retained)
+            old = _Topic(digest, -math.inf, copy=digest, asked=True)
+            self._topics[name] = old if retained else _Topic(digest, now_s)
 
     def to_ask(self, now_s: float) -> list[str]:
         """The topics that have fallen silent, each once. Subscribing to one brings its retained message."""
@@ -67,7 +70,8 @@ class RetainedCopies:
         topic = self._topics.get(name)
         if topic is None or topic.copy != hash(payload) or not self._is_late(topic, now_s):
             return False
-        usual = abs((now_s - topic.copied_s) / self._gap_s(topic) - 1) <= JITTER
+        gap_s = now_s - topic.copied_s
+        usual = gap_s <= QUICK_S or abs(gap_s / self._gap_s(topic) - 1) <= JITTER
         topic.copied_s, topic.repeats = now_s, (topic.repeats + 1) * usual
         return topic.repeats < REPEATS_MIN
 
