@@ -92,5 +92,7 @@ All are in `tests/gateway/`. "Declared" means the same story and assertions, wit
 | `test_spool.py::test_at_its_limit…`, both | `…sheds_acknowledged_reports_and_no_others`, `test_withheld.py::test_a_full_spool…` |
 | `test_freshness.py::…delay_is_uneven[125]` | The same name, with `test_withheld.py::test_a_message_of_unknown_age…` |
 | `tests/formats`: the drifted backlog, unknown sensors within it, and the spool of 0.1.0 | Each is withheld whole, and then released and checked |
+| `test_orders.py::test_after_all_three_nodes_are_restored…`, where restored nodes went on by themselves | The same, with the `vicinal apply` that they now wait for |
+| The script `leap-loses-acknowledged-readings.py`, which needs running nodes to follow a leap | `test_leaps.py::test_the_readings_of_a_jump…` |
 | The chaos fault `gateway-clocks` | Its gateways are declared |
 | The script `second-release-does-nothing-and-reports-success.py` | Its periods were measured wrong, so they need `--shift 0`. `test_orders.py` gives two orders in a row |

@@ -62,4 +62,5 @@ def test_after_all_three_nodes_are_restored_gateways_send_what_the_backup_lacks(
         vicinal("restore", tier.root / node, backup, "--node", node, "--data", tier.data(node))
     tier.start()
     tier.ready()
+    vicinal("apply", tier.site.path)  # No node kept its disk, so they wait for the operator.
     exact_throughout(tier.client(), sensor, first, end)
