@@ -43,7 +43,8 @@ w may be decided between the building of the checkpoint that skips it and that c
 | Readers hide an opening until its gap has settled | The list would be late after every gap, to hide a rare shift of a few seconds |
 | Wait for as long as the gap can be filled | Under overload, or after an hour's outage, that is minutes again |
 
-So the design makes the race rare, and keeps its harm to a time that is told twice.
+So the design makes the race rare, and keeps its harm to a time that is told twice. Alerts have since been given
+[versions](alert-versions.md), which say when that has happened.
 
 ### What the simulation found
 
