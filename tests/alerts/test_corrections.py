@@ -86,6 +86,20 @@ def test_a_restart_before_an_old_revision_is_noticed_loses_no_correction():
     assert spells(cell) == [(0, 0)]
 
 
+def test_a_restart_loses_no_correction_of_history_that_came_before_a_new_sites_first_look():
+    cell = Cell(window=START + 2000)
+    for window in (cell.window, START):  # The builder is behind, and gets to its reviews only after both.
+        cell.summaries[window], cell.serials[window] = (
+            cell.build(window, mean=100 if window == START else 20),
+            1,
+        )
+        cell.evaluator.note(cell.summaries[window])
+    cell.evaluator.review()
+    cell.evaluator, cell.window = cell.replica(), cell.window + 1
+    cell.run(20)
+    assert spells(cell) == [(0, 0)]
+
+
 @pytest.mark.parametrize("before", [1, 3])
 def test_an_old_revision_that_comes_just_before_a_recut_is_corrected_by_the_heir(before):
     old = Cell()

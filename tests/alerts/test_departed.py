@@ -34,7 +34,8 @@ def test_a_late_spell_in_a_district_that_has_been_renamed_is_named_for_a_day(
     old.revise(window, **late)
     monkeypatch.setattr(Disk, "close", lambda self: None, raising=False)
     monkeypatch.setattr(disk, "LocalHistory", lambda *_: Disk(old))
-    node = Departed(site, tmp_path, lambda: just_after(new))
+    # A node's clock can be read only on its event loop.
+    node = Departed(site, tmp_path, lambda: asyncio.get_running_loop() and just_after(new))
 
     async def commit():
         node.revised(next(iter(cells)), window)

@@ -61,6 +61,7 @@ class Reviews:
         for span, digest in old.items():
             if known is not None and known.get(span) != digest:
                 self.touch(span * SPAN, (span + 1) * SPAN - 1, newest)
-        if old != self._kept and all(first >= followed_from for first, _ in self.unreviewed):
-            self._history.keep_reviewed(old)
-            self._kept = old
+        owing = {span for first, last in self.unreviewed for span in range(first // SPAN, last // SPAN + 1)}
+        if (done := {span: digest for span, digest in old.items() if span not in owing}) != self._kept:
+            self._history.keep_reviewed(done)
+            self._kept = done

@@ -69,7 +69,7 @@ class Departed:
     async def review(self) -> None:
         """Judges again the revised windows whose sensors have since been listed anew."""
         site, revised, self._revised = self._site, self._revised, {}
-        now = site.settings.timing.window_at(self._now_s())
+        now = site.settings.timing.window_at(now_s := self._now_s())
         runs: dict[tuple[str, int], list[int]] = defaultdict(list)
         listed = site.due(now).listed_in
         for (cell, window), at_s in revised.items():
@@ -79,20 +79,22 @@ class Departed:
                 self._revised[cell, window] = at_s
         for (cell, _), windows in runs.items():
             try:
-                await asyncio.to_thread(self._review, cell, range(min(windows), max(windows) + 1), now)
+                await asyncio.to_thread(self._review, cell, range(min(windows), max(windows) + 1), now_s)
             except (VicinalError, OSError) as error:
                 log.warning("cannot yet review late data of cell %s: %s", cell, error)
                 self._revised |= {(cell, window): revised[cell, window] for window in windows}
+            except Exception:  # A report about the past must not stop the node.
+                log.exception("cannot review late data of cell %s", cell)
 
-    def _review(self, cell: str, revised: range, now: int) -> None:
-        if not (gone := self._gone(revised.start, now)):
+    def _review(self, cell: str, revised: range, now_s: float) -> None:
+        if not (gone := self._gone(revised.start, self._site.settings.timing.window_at(now_s))):
             return
         # A node whose districts all stay never pays for these.
         from vicinal.alerts.departed import changed_hazards
         from vicinal.node.alerting.disk import LocalHistory
 
         with closing(LocalHistory(self._site, cell, self._data_dir)) as history:
-            self._record(changed_hazards(history, revised, gone))
+            self._record(changed_hazards(history, revised, gone), now_s)
 
     def _gone(self, first: int, now: int) -> frozenset[str]:
         """The districts that have left the site since that window, even if they have returned."""
@@ -104,8 +106,7 @@ class Departed:
         lists = [self._districts[each.listed_in] for each in chain]
         return frozenset().union(*(earlier - later for earlier, later in pairwise(lists)))
 
-    def _record(self, found: Iterable[tuple[str, int]]) -> None:
-        now_s = self._now_s()
+    def _record(self, found: Iterable[tuple[str, int]], now_s: float) -> None:
         changes = {name: each for name, each in self._changes.items() if now_s < each.found_s + SHOWN_S}
         for name, window in found:
             known = changes.get(name) or Change(window, window, now_s)
