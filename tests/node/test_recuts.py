@@ -114,7 +114,7 @@ def test_nodes_that_missed_or_forgot_a_change_learn_it(make_tier, fenced):
     shutil.rmtree(tier.data("n2"))
     tier.signal("n3", signal.SIGSTOP)
     tier.start("n1", "n2")
-    until(lambda: any("a newer plan exists" in problem for problem in tier.problems("n2")))
+    until(lambda: any("knows of change 2" in problem for problem in tier.problems("n2")))
     time.sleep(6)
     tier.signal("n3", signal.SIGCONT)
 

@@ -282,13 +282,32 @@ def test_another_cell_starts_with_most_registrars_or_else_with_all_its_own_nodes
     play(story, 6)
 
 
-def test_a_gateway_that_names_a_false_edit_stops_no_node_that_has_peers_but_is_named(play):
+def test_an_empty_disk_beside_an_old_copy_stops_on_a_gateways_word_until_the_third_node_is_back(play):
+    async def story(site):
+        await edited(site)
+        await site.stop("n3")
+        await site.lose("copied", "n1")
+        await site.lose("empty", "n2")
+        await site.start("n1")
+        for _ in range(2):
+            await site.start("n2")
+            site.report(2)
+            await asyncio.sleep(70)
+            assert "n2" not in site.acting() and "knows of change 2" in site.problems("n2")
+            await site.stop("n2")
+        await site.start("n2", "n3")
+        assert site.acting() == dict.fromkeys(ALL, 2)
+
+    play(story)
+
+
+def test_a_gateway_that_names_a_false_edit_stops_no_node_that_has_heard_its_peers_but_is_named(play):
     async def story(site):
         await edited(site)
         site.report(9, "g7")
         await site.lose("empty", "n1")
-        await site.stop("n2")
         await site.start("n1")
+        await site.stop("n2")
         site.report(9, "g7")
         await asyncio.sleep(6)
         assert site.acting() == {"n1": 2, "n3": 2}

@@ -74,11 +74,11 @@ async def _news_after_gateways(client: AdminClient, names: list[str]) -> dict[st
 def _lost_change(site: Site, news: dict[str, News], accept_loss: bool) -> int:
     """The newest change that only gateways know of, or zero. Another must not be given its number unawares.
 
-    An absent registrar may have it, and the others then know of it by their votes, unless they are blank.
+    An absent registrar may have it, and the others then know of it by their votes, unless one is blank.
     """
     known = max([site.newest.number, *(len(each.chain) for each in news.values())])
     number, source = max((each.lacking for each in news.values() if each.lacking), default=(0, ""))
-    blank = all(each.disk is not Disk.SOUND for each in news.values())
+    blank = any(each.disk is not Disk.SOUND for each in news.values())
     if number <= known or not (blank or news.keys() >= set(site.registrars)):
         return 0
     if not accept_loss:

@@ -281,15 +281,22 @@ async def _forgetting(world):
         await world.propose(world.an_edit(), 0)
         await asyncio.sleep(1.5)
         world.learn_the_chain()
-    await world.confirm()
+    confirmed = await world.confirm()
     for host in away, forgetful:
         await host.crash()
     forgetful.lose_disk(restore=random.random() < 0.5)
     world.cut.clear()
-    forgetful.boot()
+    if random.random() < 0.5:  # No gateway tells the two of the edit.
+        stale.registry.hear_gateway = lambda _: None
+        forgetful.boot()
+        forgetful.registry.hear_gateway = lambda _: None
+    else:
+        forgetful.boot()
     back = TIMING.window_at(true_s())
     await asyncio.sleep(BLACKOUT_RECOVERY_S)
-    if not any(window > back for judge in world.judges.values() for window in judge.first_commit_s):
+    if confirmed and not any(
+        window > back for judge in world.judges.values() for window in judge.first_commit_s
+    ):
         world.fail("one lost disk stopped two nodes from publishing")
 
 

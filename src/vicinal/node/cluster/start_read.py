@@ -16,6 +16,9 @@ left, only the operator ends the wait.
 `NEW` nodes count for each other, so that a site's first start needs no command. They first give gateways a
 moment to show that it is none.
 
+A read that includes a lost disk has no margin for an edit that was never confirmed, or for a second loss. So
+until it has heard every registrar, such a node also stops if a gateway knows of a change that it lacks.
+
 A site's only node has nobody to ask. It waits a little for nodes that may have joined since its disk was
 copied, and on a bundle for a gateway. It stops if either knows of a change that it lacks, unless the
 operator has been in touch since its start.
@@ -61,6 +64,7 @@ class StartRead:
         self._on_bundle = not (site.path / paths.AUTHORITY_KEY).exists()
         """If not, it runs in the operator's own folder, which every change rewrites."""
         self._disk = datadir.read_disk(data_dir) if self._on_bundle else Disk.SOUND
+        self._started_blank = self._disk is not Disk.SOUND
         self._answers: dict[str, _Answers] = {}
         self._read: dict[Quorum, tuple[Disk, ...]] = {}
         """The quorums that it has read from, and the disks that it took for sound."""
@@ -93,7 +97,7 @@ class StartRead:
     def problem(self, window: int) -> str | None:
         """What keeps the node from acting on this window."""
         alone, stopped = self._site.is_alone(self._name), "publishes and serves nothing until"
-        if alone and self._may_be_outdated and (lacking := self.lacking()):
+        if self._is_outdated() and (lacking := self.lacking()):
             return (
                 f"{lacking[1]} knows of change {lacking[0]}, which {self._name} lacks, so it {stopped} "
                 "it has fetched that, or you run `vicinal apply`"
@@ -149,6 +153,8 @@ class StartRead:
         earlier = self._answers.get(peer)
         first_s = earlier.first_s if earlier and earlier.notes.boot == notes.boot else monotonic_s()
         self._answers[peer] = _Answers(first_s, asked_s, notes)
+        if self._is_outdated():
+            return
         unchanged = self.disk in (Disk.NEW, Disk.EMPTIED)
         if unchanged and notes.standing == Standing(Disk.SOUND, self.standing().founding):
             self._set_disk(Disk.SOUND)
@@ -160,6 +166,8 @@ class StartRead:
         """Notes that a gateway or a node knows of this configuration. Nothing proves that."""
         if number > max(self._claim[0], self._site.newest.number):
             self._claim = number, source, self._claim[2] if self.lacking() else monotonic_s()
+            if self._started_blank and self._is_outdated():
+                self._set_disk(Disk.LOST)
 
     def hear_gateway(self, has_reported: bool) -> bool:
         """Returns whether the gateway has shown that this is the site's first start."""
@@ -176,6 +184,14 @@ class StartRead:
         if written_off > self._written_off:
             self._written_off = written_off
             datadir.keep_written_off(self._data_dir, written_off)
+
+    def _is_outdated(self) -> bool:
+        """Whether another's bare word of a later change counts. It cannot stop a node that has better."""
+        if not (self._may_be_outdated and self.lacking()):
+            return False
+        registrars = self._registrars()
+        unheard = len(self._heard(registrars)) < len(registrars.nodes)
+        return self._site.is_alone(self._name) or (self._started_blank and unheard)
 
     def _registrars(self) -> Quorum:
         return Quorum.of_registrars(self._site.registrars)
