@@ -91,11 +91,15 @@ and a cell in which no replica had anything that new reports the loss.
 
 The model has no recuts, first starts or second way to read. The simulation of changes has those, now on bundles without the authority's key.
 It runs the real confirmation, and fails any window that is published without a confirmed edit. Confirming by a majority is a mutant, and is caught.
-Before the last change to gateways' word, 300 schedules had no violation, with 819 edits, 402 recuts and 151 handovers.
+300 schedules had no violation, with 815 edits, 403 recuts and 151 handovers.
 
 `vicinal chaos --gateways 16 --minutes 5 --window 5 --seed 61`, with the faults `edit-one-down`, `restore-all`, `restore` and
 `blackout-in-edit`, failed once: 40 reports ended refused, most likely for a late edit. With the check changed as below, it passed, but had no
 such refusal, so only a unit test exercises that change.
+
+Two failures on a heavily loaded machine have no established cause, and did not recur. In one run of both cases of
+`test_nodes_that_missed_or_forgot_a_change_learn_it`, a node that had just been resumed did not answer `apply`. And in the script
+`status-healthy-on-readers-bundle-with-added-node-down`, four nodes once were not healthy within 40 s.
 
 ## Tests that pinned a dropped rule
 
@@ -120,6 +124,7 @@ such refusal, so only a unit test exercises that change.
 | `test_apply.py::test_it_refuses_a_change_of_sensors_only_in_a_cell_that_it_cannot_reach` | Nodes that the operator cannot reach may now have fetched the edit by the time that `apply` ends |
 | The fault `edit-one-down` | A registrar dies just after an edit, and a second one must be refused. Any other node is down throughout, as before |
 | The fault `restore-all` | It runs `apply`. Nodes under faults no longer have the authority's key, so they wait as real ones do |
+| The simulation's gateways carried proofs, and a mutant heeded them for edits | They carry bare numbers, and the mutant has every node heed those |
 | `test_recuts.py::test_nodes_that_missed_or_forgot_a_change_learn_it` | Only the text of the problem that it awaits |
 | The checker's rule that no report ends refused | One may, only if it has readings of a sensor that is due in its window and has no row there. It is then held to all that a stored one is. `test_checker.py::test_a_report_may_be_refused_only_for_a_sensor_that_is_due_and_has_no_row` |
 | The script `export-omits-new-sensors` | It edits sensors with a registrar away, which is now refused, so it is inconclusive. A node can no longer miss a confirmed edit unless it loses its disk, and it then serves nothing before its start read |

@@ -17,5 +17,5 @@
 - **Test:** `tests/node/test_edit_check.py::test_a_gateway_that_missed_the_edit_does_not_end_the_wait` and the two
   after it, with the expected failure `test_it_waits_for_gateways_that_come_over_a_minute_after_one_that_missed_the_edit`
 - **Script:** `one-stale-gateway-releases-restored-nodes.py`, `restored-nodes-trust-the-first-gateway.py`
-- **Closed:** No gateway and no timer releases them now, and one empty disk beside a sound peer does not wait at all. See
+- **Closed:** No gateway and no timer releases them now, and one empty disk beside a sound peer does not wait for gateways. See
   [the start read](../start-read.md) and `tests/node/test_start_read.py`.

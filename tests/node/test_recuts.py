@@ -270,7 +270,9 @@ def test_credentials_reach_every_node_without_copying(make_tier):
     tier = make_tier()
     gateway = next(iter(tier.files))
     tier.kill("n3")
-    printed = vicinal("credentials", "rotate", tier.site.path, "--gateway", gateway, "--overlap-hours", 0)
+    printed = vicinal(
+        "credentials", "rotate", tier.site.path, "--gateway", gateway, "--overlap-hours", 0, code=1
+    )
     assert "In force on n1, n2. It will reach n3" in printed
     token = GatewayFile.load(tier.site.path, gateway).token
     assert [tier.post("n1", gateway, [], token=each)[0] for each in (None, token)] == [401, 200]
