@@ -161,6 +161,13 @@ def test_an_old_gateway_shows_a_pause_only_by_a_step_that_it_would_have_told_of(
     assert node.hear(*[step_s] * 3, gateways=[step_s], steady=None, gained_s=later_s) == step_s * taken
 
 
+def test_the_old_gateway_that_confirms_a_start_can_show_a_pause():
+    node = Node((-9 * DAY_S, -DAY_S))
+    node.hear(0, 0, 0)
+    assert node.hear(0, 0, 0, gateways=[0], steady=None) == 0
+    assert node.hear(90, 90, 90, gateways=[90], steady=None) == 90
+
+
 @pytest.mark.parametrize(("slept_s", "taken"), [(HOUR_S, True), (60, False)])
 def test_a_suspension_that_the_kernel_counted_is_no_jump(slept_s, taken):
     node = running()

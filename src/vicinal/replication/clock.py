@@ -184,12 +184,12 @@ class AgreedClock:
         self, gateway: str, sent_s: float, monotonic_s: float, steady: bool | None = None, gained_s: int = 0
     ) -> None:
         offset_s = sent_s - monotonic_s
-        if steady is None:
-            agrees = self.witnessed and _near(offset_s, self._state.offset_s)
-            steady = agrees or self._gateways.stayed_steady(gateway, offset_s, monotonic_s, gained_s)
-        self._gateways.hear(gateway, offset_s, monotonic_s, steady)
+        stayed = steady is None and self._gateways.stayed_steady(gateway, offset_s, monotonic_s, gained_s)
+        self._gateways.hear(gateway, offset_s, monotonic_s, steady or stayed)
         if not self.witnessed and sent_s >= EARLIEST_S:
             self._decide(monotonic_s)
+        if steady is None and not stayed and self.witnessed and _near(offset_s, self._state.offset_s):
+            self._gateways.hear(gateway, offset_s, monotonic_s, True)
 
     def gateways_offset_s(self, monotonic_s: float) -> float | None:
         """The median over the gateways heard lately."""
