@@ -64,6 +64,16 @@ together with a wake-up.
 
 An alert that both opened and was lost with the blocks of a restore stays open at the webhook. No node knows of it.
 
+## Checks
+
+- `python -m tests.alerts.simulation --seeds 100` passed. Before the change, 5 of about 290 seeds failed. Four of those were a
+  late alert in the district whose reports come late, which also came once in an earlier run of 60 seeds on the new code. It
+  did not recur on its seed, and its cause was not found.
+- `vicinal chaos` with 40 gateways, 5 s windows and seed 77 passed 15 faults: restores of all nodes, blackouts, slow disks,
+  pauses and empty disks. Its slowest alert took 9.7 s.
+- On real nodes, the first review of a renamed district stopped all three, by reading the clock outside its event loop. The
+  unit test's clock now has that limit too.
+
 ## Tests that pinned a dropped rule
 
 | Was | Is |
