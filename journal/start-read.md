@@ -125,6 +125,7 @@ Two failures on a heavily loaded machine have no established cause, and did not 
 | The fault `edit-one-down` | A registrar dies just after an edit, and a second one must be refused. Any other node is down throughout, as before |
 | The fault `restore-all` | It runs `apply`. Nodes under faults no longer have the authority's key, so they wait as real ones do |
 | The simulation's gateways carried proofs, and a mutant heeded them for edits | They carry bare numbers, and the mutant has every node heed those |
+| `test_rejoin.py::check_it_counts_again` awaited no problem at all | The loss of a lone node's history is now reported, and is the only one allowed. `test_lone.py` asserts it |
 | `test_recuts.py::test_nodes_that_missed_or_forgot_a_change_learn_it` | Only the text of the problem that it awaits |
 | The checker's rule that no report ends refused | One may, only if it has readings of a sensor that is due in its window and has no row there. It is then held to all that a stored one is. `test_checker.py::test_a_report_may_be_refused_only_for_a_sensor_that_is_due_and_has_no_row` |
 | The script `export-omits-new-sensors` | It edits sensors with a registrar away, which is now refused, so it is inconclusive. A node can no longer miss a confirmed edit unless it loses its disk, and it then serves nothing before its start read |

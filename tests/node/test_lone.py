@@ -74,6 +74,7 @@ def test_one_gateway_that_knows_of_the_change_outweighs_all_that_missed_it(make_
         tier.signal(name, signal.SIGCONT)
     control.resume(tier.root / "gateways" / informed)
     check_it_counts_again(tier, switch)
+    assert "p1-c1: data may be lost" in problems(tier, "n1")
 
 
 def test_on_a_new_disk_it_waits_for_the_operator_and_not_for_gateways_that_knew_the_old_one(make_tier):

@@ -55,7 +55,14 @@ def check_it_counts_again(tier, first):
     if tier.site.plans[0].cells[0].replicas == ("n1",):
         until(lambda: "the bundle of n1 is from before the site grew" in problems(tier, "n1"))
         shutil.copytree(tier.site.path / "plans", tier.root / "n1" / "plans", dirs_exist_ok=True)
-    until(lambda: not problems(tier, "n1"))
+
+    def settled():
+        """The history that a first node had alone went with its disk, and a gateway may have shown that."""
+        with suppress(VicinalError), tier.client("n1") as client:
+            lone = tier.site.cell("p1-c1").replicas == ("n1",)
+            return all(lone and "p1-c1: data may be lost" in each for each in client.status()["problems"])
+
+    until(settled)
     tier.ready()  # Before it had the plan, n1 could be ready in its old cell alone.
     tier.kill("n2")
     exact_throughout(tier.client("n1"), next(iter(tier.rows)), first, now() + 3)
