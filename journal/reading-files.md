@@ -31,6 +31,11 @@ sensor within 500 m is enough. Rings are wound and cut at 180° when they are se
 **Parquet.** Without `BYTE_STREAM_SPLIT`, a replay of 2,000 sensors for six minutes grew from 1.35 to 1.48 MB, in the same time.
 Spark 3.5.3 and fastparquet then read the results, alert levels and recordings with their defaults.
 
+**After a second reading.** A model tester found units ignored in the middle of a heading, under other columns' names and in a
+recording's own table, so they are now looked for by words. One sensor within 500 m also let neighbours' boundaries pass under
+each other's ids. That is refused if a boundary lacks most of its own sensors, and holds most of another district's that is
+likewise astray. [The check](checks/inputs-and-defaults.md) lists the rest.
+
 ## Tests that pinned a dropped rule
 
 `test_unix_times_that_look_like_dates_by_chance_are_taken` is now `test_unix_times_are_taken_once_one_is_no_date_or_the_format_says_so`.

@@ -9,6 +9,7 @@ import pytest
 from tests.recording.folders import START_S, found, write
 from tests.recording.test_importer import run
 from vicinal.core.errors import InputError
+from vicinal.recording.folder import Recording
 from vicinal.recording.importer import Dialect, import_files
 from vicinal.recording.sensors import read_sensor_list, read_sensors
 from vicinal.recording.tables import batches
@@ -124,6 +125,23 @@ def test_the_units_of_a_recording_that_was_made_by_hand_are_converted_or_refused
     write(tmp_path, readings=readings.replace("mg/m3", "ppm"))
     with pytest.raises(InputError, match="row 4: pm25 cannot be converted from 'ppm'"):
         found(tmp_path)
+
+
+def test_every_table_of_a_recording_may_be_gzipped(tmp_path):
+    span = f"{START_S},{START_S + 5}"
+    write(
+        tmp_path,
+        readings=f"time,sensor_id,value\n{START_S},a,50\n",
+        drops=f"time,sensor_id\n{START_S},a\n",
+        outages=f"target,id,start,end,late\ngateway,01,{span},no\n",
+        phases=f"name,start,end\nall,{span}\n",
+    )
+    for path in list(tmp_path.glob("*.csv")):
+        path.with_suffix(".csv.gz").write_bytes(gzip.compress(path.read_bytes()))
+        path.unlink()
+    recording = Recording.open(tmp_path)
+    assert len(recording.outages) == len(recording.phases) == 1 and recording.drops_file
+    assert found(tmp_path) == {("a", 0): 50}
 
 
 def test_a_calibration_that_may_be_thousands_is_refused(tmp_path):

@@ -46,10 +46,10 @@ class Recording:
             raise InputError(f"{path} is not a folder; a recording holds sensors.csv and readings.parquet")
         own_kinds = read_kinds(path / "kinds.toml") if (path / "kinds.toml").exists() else {}
         kinds = DEFAULT_KINDS.changed(own_kinds)
-        city = read_sensors(path / "sensors.csv", kinds)
-        outages = read_outages(path / "outages.csv", city) if (path / "outages.csv").exists() else []
-        phases = read_phases(path / "phases.csv") if (path / "phases.csv").exists() else []
-        readings = _large_table(path, "readings")
+        city = read_sensors(_table(path, "sensors") or path / "sensors.csv", kinds)
+        outages = read_outages(file, city) if (file := _table(path, "outages")) else []
+        phases = read_phases(file) if (file := _table(path, "phases")) else []
+        readings = _table(path, "readings")
         if readings is None:
             raise InputError(f"{path} has neither readings.parquet nor readings.csv")
         span_s = read_span_s(readings)
@@ -60,7 +60,7 @@ class Recording:
                 f"{readings} runs from {format_time(span_s[0])} to {format_time(span_s[1])}; "
                 "remove the readings whose clock was not set"
             )
-        return cls(path, city, outages, phases, *span_s, readings, _large_table(path, "drops"), kinds)
+        return cls(path, city, outages, phases, *span_s, readings, _table(path, "drops"), kinds)
 
     def windows(self, timing: Timing, kinds: Kinds | None = None) -> Iterator[Frame]:
         """Every window in order. Readings outside their kind's range count as missing."""
@@ -111,8 +111,11 @@ class Recording:
         return [text for count, text in zip((later, conflicting), texts, strict=True) if count]
 
 
-def _large_table(folder: Path, name: str) -> Path | None:
-    found = [path for suffix in ("parquet", "csv") if (path := folder / f"{name}.{suffix}").exists()]
+def _table(folder: Path, name: str) -> Path | None:
+    suffixes = ["parquet"] * (name in ("readings", "drops")) + ["csv", "csv.gz"]
+    found = [path for suffix in suffixes if (path := folder / f"{name}.{suffix}").exists()]
     if len(found) > 1:
-        raise InputError(f"{folder} has both {name}.parquet and {name}.csv; keep only the one to be used")
+        raise InputError(
+            f"{folder} has both {found[0].name} and {found[1].name}; keep only the one to be used"
+        )
     return found[0] if found else None
