@@ -1,8 +1,10 @@
 """A result is the average of every reading that has come. One that cannot be counted is refused by name."""
 
 import csv
+import shutil
 import time
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -105,6 +107,34 @@ def test_a_reading_that_was_taken_for_the_next_windows_tick_goes_back_once_that_
     assert street.exact == {0: 30, 1: 50}
 
 
+@pytest.mark.parametrize("lost", [None, 4], ids=["after a full window", "after a gap"])
+def test_a_repeat_of_an_early_tick_is_refused_once_the_window_that_counted_it_has_left_the_disk(
+    tmp_path, lost
+):
+    street, stamps = Street(tmp_path), [k + (-0.02 if k == 10 else 0.02) for k in range(20) if k != lost]
+    street.play([(s, s, 30 if s == 9.98 else 20) for s in stamps if s < 10], 10)
+    # The others begin only now, so the first window is incomplete and keeps its readings.
+    for stamp_s in (k + 0.02 for k in range(10, 20)):
+        street.play([(stamp_s, stamp_s, 20)], stamp_s, [0, 1, 2] if stamp_s > 11 else [0, 2])
+    street.play([], 60)
+    before = dict(street.ranks)
+    assert street.exact[1] == 21
+    shutil.rmtree(tmp_path / "spool" / "recent")
+    street.restart()
+    street.play([(61, 9.98, 30)], 80)
+    assert street.ranks == before and street.core.counters["gone"] == 1
+
+
+def test_a_restamped_copy_across_a_boundary_counts_once_when_both_come_again_after_a_restart(tmp_path):
+    street = Street(tmp_path)
+    readings = [(s, s, 20) for s in np.arange(0.95, 30)] + [(10.01, 10.01, 20)]
+    street.play(readings, 60)
+    before = dict(street.ranks)
+    street.restart()
+    street.play([(61 + came_s / 100, *rest) for came_s, *rest in readings], 80)
+    assert street.ranks == before and not street.core.counters["readings"]
+
+
 @pytest.mark.parametrize("seed", range(30))
 def test_whatever_comes_in_any_order_and_twice_ends_in_the_average_of_its_window(tmp_path, seed):
     rng, street = np.random.default_rng(seed), Street(tmp_path)
@@ -131,6 +161,20 @@ def test_an_extra_reading_that_comes_after_the_stated_time_is_refused_named_and_
     pole.core.tell_troubles(time.time())
     assert "'s001'" in pole.core.notices.current()["gone"] and not pole.core.counters["repeats"]
     assert pole.result("s001", START) == (10, 20) and uncounted(pole) == [("s001", START + 4.75, 130)]
+    assert pole.core.dropped()
+
+
+def test_a_repeat_from_before_the_upgrade_is_named_and_leaves_the_site_healthy(pole):
+    pole.run(10)
+    post(pole, window_of(ROSTER.sensors))
+    spool, origin = pole.core.spool, pole.core.clock.origin
+    as_in_0_3_3 = msgspec.msgpack.encode([b"", b"", {}, [], False, b"", b"", b"\xfc", b"\0", {}])
+    spool.add(START // 10, origin, spool.newest(START // 10, origin).report, as_in_0_3_3)
+    pole.start()  # The log still has the message.
+    assert post(pole, window_of(["s000"])) == {"gone"} and ("s000", START + 0.5, 20) in uncounted(pole)
+    pole.core.tell_troubles(time.time())
+    assert "gone" in pole.core.notices.current() and not pole.core.dropped()
+    assert pole.result("s000", START) == (10, 20)
 
 
 @pytest.mark.parametrize("trace", ["whole", "damaged", "pruned"])

@@ -184,9 +184,7 @@ class ReadingBuffer:
         self.filings += 1
         sheet, column = self._sheet(window), max(stamp, 0) // self._period_ms
         if sheet.gone[row]:
-            if value < math.inf:
-                self._tally.add("gone", self.names[row])
-                self._withhold(self.full_names[row], self._timing.start_s(window) + stamp / 1000, value)
+            self._refuse(sheet, row, window, stamp, value)
             return
         held = sheet.values.item(row, column)
         taken, early = math.isfinite(held), []
@@ -195,6 +193,12 @@ class ReadingBuffer:
                 return
         elif taken or row in sheet.extra or self._may_straddle(stamp) or self._may_be_early(window, stamp):
             if self._is_copy(sheet, row, window, stamp, value, now_s):
+                return
+            if (
+                self._may_have_moved(sheet, row, window, stamp)
+                and (after := self._sheet(window + 1)).gone[row]
+            ):
+                self._refuse(after, row, window, stamp, value)
                 return
             if self._is_early_tick(sheet, row, window, stamp, now_s):
                 self.file(row, window + 1, stamp - self._window_ms, value, now_s, simulated)
@@ -213,6 +217,23 @@ class ReadingBuffer:
         for early_stamp, early_value in early:
             self._tally.counts["readings"] -= 1
             self.file(row, window - 1, early_stamp + self._window_ms, early_value, now_s, sheet.simulated)
+
+    def _refuse(self, emptied: Sheet, row: int, window: int, stamp: int, value: float) -> None:
+        """The readings that it may repeat have left the disk.
+
+        Around an upgrade the log, brokers and senders all repeat such readings, so those are no sign of loss.
+        """
+        if value < math.inf:
+            self._tally.add("gone", self.names[row], lost=not emptied.inherited)
+            self._withhold(self.full_names[row], self._timing.start_s(window) + stamp / 1000, value)
+
+    def _may_have_moved(self, sheet: Sheet, row: int, window: int, stamp: int) -> bool:
+        """Whether an earlier copy of this reading could have been taken for the next window's first tick."""
+        if stamp < self._window_ms - self._jitter_ms or window + 1 not in self.windows:
+            return False
+        stamps = [each for each, _ in sheet.readings(row)]
+        on_beat = row in sheet.handed_back or min(stamps, default=math.inf) <= self._jitter_ms
+        return on_beat or len(stamps) >= self._timing.readings
 
     def _may_hand_back(self, sheet: Sheet, row: int, window: int) -> bool:
         first = min(sheet.stamps.item(row, 0), min(sheet.extra.get(row, ()), default=0))
@@ -239,9 +260,8 @@ class ReadingBuffer:
         sheets = {window: sheet}
         if stamp >= self._window_ms - self._jitter_ms and window + 1 in self.windows:
             sheets[window + 1] = self._sheet(window + 1)  # It may have been taken for an early tick.
-        elif not COPY_MS <= stamp < self._window_ms - COPY_MS:
-            side = window + (-1 if stamp < COPY_MS else 1)
-            sheets |= {side: self.sheets[side]} if side in self.sheets else {}
+        elif stamp < COPY_MS and window - 1 in self.windows:
+            sheets[window - 1] = self._sheet(window - 1)
         near = [
             (at, *found)
             for at, each in sheets.items()
@@ -280,8 +300,7 @@ class ReadingBuffer:
             return False  # This window's first tick stayed in the one before, so it has a reading too many.
         if not is_next_tick([*earlier, *last, *stamps], stamp, period_ms):
             return False
-        after = self._sheet(window + 1)
-        return not (after.gone[row] or after.begins(row, self._first_tick_ms))
+        return not self._sheet(window + 1).begins(row, self._first_tick_ms)
 
     def _follows_complete(self, sheet: Sheet, row: int, window: int, stamp: int, now_s: float) -> bool:
         """Whether it is stamped near the end of a window that has ended with a reading in every period."""

@@ -67,6 +67,8 @@ class Sheet:
     """Rows that were last reported with a reading in every period, and yet not as complete."""
     early_report: bytes = b""
     """A report of it that was spooled before the window had ended."""
+    inherited: bool = False
+    """Whether a release up to 0.3.3 wrote it. Those let a window's readings go once it was complete."""
 
     @classmethod
     def blank(cls, shape: tuple[int, int]) -> "Sheet":
@@ -99,7 +101,7 @@ class Sheet:
         sheet.stampers[:] = np.frombuffer(stored.stampers, np.uint8) if stored.stampers else Stamper.EITHER
         sheet.lags_s = np.frombuffer(stored.lags, "<f8").reshape(-1, 2).copy() if stored.lags else None
         sheet.gone[:] = np.unpackbits(np.frombuffer(stored.gone or b"\0", np.uint8), count=shape[0])
-        sheet.closed = bool(stored.closed) or not stored.values
+        sheet.closed, sheet.inherited = bool(stored.closed) or not stored.values, not packed
         return sheet
 
     def to_bytes(self) -> bytes:
@@ -149,7 +151,7 @@ class Sheet:
         old, new, sheet = list(places), list(places.values()), Sheet.blank((len(rows), self.values.shape[1]))
         sheet.values[new], sheet.stamps[new] = self.values[old], self.stamps[old]
         sheet.gone[new], sheet.simulated, sheet.closed = self.gone[old], self.simulated, self.closed
-        sheet.stampers[new] = self.stampers[old]
+        sheet.stampers[new], sheet.inherited = self.stampers[old], self.inherited
         sheet.early_report = self.early_report if len(places) == len(self.gone) else b""
         sheet.extra = {places[row]: extra for row, extra in self.extra.items() if row in places}
         sheet.beyond = {places[row]: stamps for row, stamps in self.beyond.items() if row in places}
