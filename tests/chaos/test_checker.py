@@ -108,6 +108,11 @@ def raises_a_version_for_a_repeat(record):
     record.add(Ask.WINDOW, "n1", FINAL_S + 9, [each | {"version": 3} for each in rows(WINDOW, True)], WINDOW)
 
 
+def raises_a_version_three_times_for_nothing(record):
+    result = rows(WINDOW, True, sensors=True)[0]
+    record.add(Ask.WINDOW, "n1", FINAL_S + 9, [result | {"version": result["version"] + 3}], WINDOW)
+
+
 def moves_a_mean_with_a_flag(record):
     result = rows(WINDOW, True)[0]
     shift(moved := result | {"version": result["version"] + 1, "suspect": True}, 1e-6)
@@ -542,6 +547,7 @@ SPOILERS = {
         estimates_what_was_exact,
         moves_a_mean_with_a_flag,
         raises_a_version_for_a_repeat,
+        raises_a_version_three_times_for_nothing,
         hears_less_of_an_hour,
     ],
     Promise.TRUE: [is_exact_but_wrong, has_a_wrong_sum],

@@ -52,6 +52,7 @@ DISTRICT = find(scope="district", stat="sum", status="exact", version=1)
 LATE = find(scope="sensor", status="exact", version=2)
 LOST = find(id=SOURCE.city.sensor_ids[40], status="partial")
 ESTIMATE = find(id=LATE["id"], window_start=LATE["window_start"], stat=LATE["stat"], version=1)
+WITNESSED = find(scope="sensor", status="exact", version=1, window_start=LATE["window_start"])
 FAULTS = {
     "a missing result": (without(EXACT), {"complete"}),
     "a missing window": ([r for r in GOOD if r["window_start"] != EXACT["window_start"]], {"complete"}),
@@ -70,6 +71,15 @@ FAULTS = {
         {"revised_for_cause"},
     ),
     "no fault, but an overturned flag": ([*GOOD, EXACT | {"version": 2, "suspect": True}], set()),
+    "two idle revisions": ([*GOOD, EXACT | {"version": 3}], {"revised_for_cause"}),
+    "two idle revisions of a district": ([*GOOD, DISTRICT | {"version": 3}], {"revised_for_cause"}),
+    "three idle revisions beside late data": ([*GOOD, WITNESSED | {"version": 4}], {"revised_for_cause"}),
+    "no fault, but a flag that came and went": ([*GOOD, WITNESSED | {"version": 3}], set()),
+    "two flags in a version": ([*GOOD, EXACT | {"suspect": True}], {"one_value"}),
+    "a reading counted twice in an exact result": (
+        [*GOOD, EXACT | valued(EXACT["mean"] + 0.001) | {"version": 2}],
+        {"revised_for_cause", "exact_is_true"},
+    ),
     "an estimate after the truth": (
         [*GOOD, ESTIMATE | {"version": 3}],
         {"revised_for_cause", "observed_rises", "late_replaces"},

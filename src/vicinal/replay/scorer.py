@@ -118,11 +118,12 @@ class Scorer:
         self._flag(
             "one_value",
             after,
-            (~newer & differ("status", "mean", "observed")) | (repeat & differ("lo", "hi")),
+            (~newer & differ("status", "mean", "observed", "suspect")) | (repeat & differ("lo", "hi")),
         )
         of_sensor = after["slot"] >> 1 < self._catalogue.sensor_rows
-        gained = (after["observed"] > before["observed"]) | only_flag_changed(before, after, of_sensor)
-        self._flag("revised_for_cause", after, newer & ~gained)
+        gained = after["observed"] > before["observed"]
+        flagged = only_flag_changed(before, after, of_sensor, np.asarray(gained.any()))
+        self._flag("revised_for_cause", after, newer & ~(gained | flagged))
         self._flag("observed_rises", after, newer & (after["observed"] < before["observed"]))
         return np.delete(records, at[repeat] + 1) if repeat.any() else records
 

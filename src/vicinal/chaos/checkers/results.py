@@ -73,7 +73,8 @@ class RowChecks:
         grew = ((after["start_s"] < added_s) & (added_s < until_s)).any(axis=0)
         grew &= self._asked_s[before["read"]] < after["end_s"] + PUBLISHED_S
         falls = gain < -1e-12 - grew * self._things.spare_share[after["thing"]] * before["observed"]
-        idle = (gain <= 0) & ~only_flag_changed(before, after, after["thing"] < len(self._things.city))
+        late = np.isin(after["start_s"], after["start_s"][revised & window & (gain > 0)])
+        idle = (gain <= 0) & ~only_flag_changed(before, after, after["thing"] < len(self._things.city), late)
         self._report(Promise.REVISED_FOR_CAUSE, after, revised & np.where(window, idle, falls), before)
         self._findings.evidence["revisions"] += int(revised.sum())
         self._findings.evidence["estimates read twice"] += int((repeat & (after["lo"] < after["hi"])).sum())
