@@ -286,6 +286,10 @@ class Rig:
         for name in nodes:
             self.protocols[name].hints.put_nowait((cell, values[-1].window, values[-1].serial))
 
+    def await_worker(self, node):
+        """Until a node's first worker has started, its status may leave out the silent gateways."""
+        until(lambda: self.get("/v1/status", node)["silent_gateways"] is not None, 120)
+
     def url(self, node):
         return self.site.reader_urls()[self.names.index(node)]
 

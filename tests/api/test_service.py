@@ -208,6 +208,7 @@ def test_metrics_hold_all_that_the_example_rules_and_the_manual_use(town):
 def test_metrics_and_status_answer_without_a_majority(rig):
     rig.publish(W)
     rig.publish([W + 1, W + 2], silent=[DARK])
+    rig.await_worker("n1")
     assert [each["gateway"] for each in rig.get("/v1/status")["silent_gateways"]] == ["g1"]
     rig.publish(W + 4, silent=[DARK, REMOTE])
     rig.cut |= set(rig.names)

@@ -12,6 +12,7 @@ import pytest
 
 from tests.api.rig import DARK, ODD_IDS, REMOTE, START_S, Rig, W, small_city
 from tests.site.cities import vicinal
+from vicinal.api.routes import status
 from vicinal.client.export import Choice, Export
 from vicinal.core.errors import Unavailable
 from vicinal.results.parquet import write_results
@@ -144,6 +145,7 @@ def test_status_shows_nodes_silent_gateways_backlog_and_coverage(tmp_path):
     with Rig(tmp_path / "site", secure=True) as rig:
         ahead = int(time.time()) // 10 + 60
         rig.publish(ahead, silent=[DARK])
+        rig.await_worker("n1")
         rig.stop("n3")
         said = vicinal("status", rig.site.path, code=1)
         for words in (
@@ -161,6 +163,14 @@ def test_status_shows_nodes_silent_gateways_backlog_and_coverage(tmp_path):
         rig.cut |= {"n1", "n2"}
         assert "no majority" in vicinal("status", rig.site.path, code=1)
     assert vicinal("status", rig.site.path, code=1).count("down:") == 3
+
+
+def test_status_does_not_count_zero_silent_gateways_where_no_node_could_look(tmp_path, monkeypatch):
+    monkeypatch.setattr(status, "SILENCE_WAIT_S", 0)
+    monkeypatch.setattr(status, "CROWDED_WAIT_S", 0)
+    with Rig(tmp_path / "site") as rig:
+        rig.publish(W, silent=[DARK])
+        assert f"Silent gateways: not known for {rig.cell}" in vicinal("status", rig.site.path, code=1)
 
 
 def test_an_export_of_a_few_sensors_fetches_no_list_of_all(tmp_path):

@@ -24,7 +24,12 @@ def display(survey: Survey) -> Iterator[RenderableType]:
     yield _table(
         ("Cell", "State", "Newest window closed", "Delay", "Reports to absorb"), map(_cell, survey.cells)
     )
-    yield from _section(f"Silent gateways: {len(survey.silent_gateways):,}", _silent(survey))
+    silent = f"{len(survey.silent_gateways):,}"
+    if cells := ", ".join(survey.silence_unknown):
+        silent = f"not known for {cells}, so ask again" + f"; {silent} elsewhere" * bool(
+            survey.silent_gateways
+        )
+    yield from _section(f"Silent gateways: {silent}", _silent(survey))
     behind = [f"{each.gateway}: {each.backlog:,}" for each in survey.gateways if each.backlog]
     yield from _section(f"Backlog: {survey.backlog:,} reports on {len(behind):,} gateways", behind)
     if notices := [f"{each.gateway}: {notice}" for each in survey.gateways for notice in each.notices]:

@@ -49,6 +49,8 @@ class Survey(msgspec.Struct):
     gateways: list[GatewayStatus]
     """Those with a backlog, a notice or a problem."""
     backlog: int
+    silence_unknown: list[str] = []
+    """The cells whose silent gateways no node could list."""
 
 
 def survey(transport: Transport, names: list[str], endings: tuple[int, str] | None = None) -> Survey:
@@ -110,6 +112,11 @@ def survey(transport: Transport, names: list[str], endings: tuple[int, str] | No
         silent_gateways=sorted(silent.values(), key=lambda each: (each.since, each.gateway)),
         gateways=gateways,
         backlog=sum(gateway.backlog for gateway in gateways),
+        silence_unknown=sorted(
+            name
+            for name, (status, _) in best.items()
+            if status.silent_gateways is None and name in status.current_cells
+        ),
     )
 
 
