@@ -48,6 +48,30 @@ def test_the_operator_releases_from_the_centre_what_an_earlier_boot_filed(tier):
     exact_throughout(tier.client(), sensors[0], first, first + 3)
 
 
+def test_one_command_releases_every_gateway_and_leaves_what_is_in_doubt(tier):
+    *holders, other = tier.files.items()
+    tier.start_gateways([other[0]])
+    tier.ready()
+    first = int(time.time())
+    for number, (name, file) in enumerate(holders):
+        spool = Spool(tier.root / "gateways" / name, Notices(name))
+        values = np.array([[level(s, first)] for s in file.roster.sensors], "f4")
+        report = Aggregator(file.roster, TIMING, file.kind_table).close(first, values)
+        spool.add(first, 7 if number else UNDATED, report, b"")
+    exact_throughout(tier.client(), other[1].roster.sensors[0], first + 1, first + 2)
+    tier.start_gateways([name for name, _ in holders])
+    later = int(time.time()) + 3
+    for _, file in holders:
+        exact_throughout(tier.client(), file.roster.sensors[0], later, later + 2)
+    command = "release", tier.site.path, "--all"
+    assert "--gateway" in vicinal(*command, "--shift", 5, code=2)
+    printed = vicinal(*command, code=1)
+    assert printed.count("released 1 reports") == 2 and f"{holders[0][0]}  not released" in printed
+    assert f"{holders[0][0]} released 1 reports" in vicinal(*command, "--shift", 0)
+    for _, file in holders:
+        exact_throughout(tier.client(), file.roster.sensors[0], first, first + 1)
+
+
 def test_after_all_three_nodes_are_restored_gateways_send_what_the_backup_lacks(tier):
     tier.start_gateways(tier.files)
     tier.ready()

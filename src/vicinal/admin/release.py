@@ -5,26 +5,25 @@ import secrets
 from collections.abc import Sequence
 from typing import Literal
 
-from vicinal.admin.client import connected
+from vicinal.admin.client import AdminClient
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.report import Withheld
 from vicinal.node.messages.cluster import Release, Released
 from vicinal.site import paths
-from vicinal.site.site import Site
 
 PATIENCE_S = 50.0
 POLL_S = 0.5
 Shift = float | Literal["measured", "discard"] | None
 
 
-async def withheld(site: Site, gateway: str) -> list[Withheld] | None:
+async def withheld(nodes: AdminClient, gateway: str) -> list[Withheld] | None:
     """None if its release is too old to say."""
-    return (await _order(site, gateway, {})).periods
+    return (await _order(nodes, gateway, {})).periods
 
 
-async def release(site: Site, gateway: str, shifts_s: dict[str, float | None] | None) -> int:
+async def release(nodes: AdminClient, gateway: str, shifts_s: dict[str, float | None] | None) -> int:
     """Gives the order until those periods are gone, or with None all. Returns how many reports they had."""
-    return (await _order(site, gateway, shifts_s)).reports
+    return (await _order(nodes, gateway, shifts_s)).reports
 
 
 def choose(periods: Sequence[Withheld], names: Sequence[str], shift: Shift) -> dict[str, float | None]:
@@ -43,24 +42,24 @@ def choose(periods: Sequence[Withheld], names: Sequence[str], shift: Shift) -> d
     return {each.name: None if shift == "discard" else shift for each in chosen}
 
 
-async def _order(site: Site, gateway: str, shifts_s: dict[str, float | None] | None) -> Released:
+async def _order(nodes: AdminClient, gateway: str, shifts_s: dict[str, float | None] | None) -> Released:
+    site = nodes.site
     # A retired gateway is in no list, but keeps its file.
     if gateway not in site.newest.city.gateway_index and not paths.gateway_file(site.path, gateway).exists():
         raise InputError(f"{site.path} has no gateway {gateway!r}")
     answers: list[Released] = []
     order = Release(gateway, secrets.token_hex(8), shifts_s)
-    async with connected(site) as nodes:
-        for _ in range(round(PATIENCE_S / POLL_S)):
-            answers = list((await nodes.call_all(order)).values())
-            if not answers:
-                raise Unavailable("no node answers")
-            if done := [answer for answer in answers if answer.done]:
-                return max(done, key=lambda answer: answer.reports)
-            if any(answer.format == 1 for answer in answers):
-                raise InputError(
-                    f"gateway {gateway!r} runs release 0.1: use `vicinal gateway --trust-clock` on it"
-                )
-            await asyncio.sleep(POLL_S)
+    for _ in range(round(PATIENCE_S / POLL_S)):
+        answers = list((await nodes.call_all(order)).values())
+        if not answers:
+            raise Unavailable("no node answers")
+        if done := [answer for answer in answers if answer.done]:
+            return max(done, key=lambda answer: answer.reports)
+        if any(answer.format == 1 for answer in answers):
+            raise InputError(
+                f"gateway {gateway!r} runs release 0.1: use `vicinal gateway --trust-clock` on it"
+            )
+        await asyncio.sleep(POLL_S)
     if any(answer.format for answer in answers):
         causes = "its clock is wrong, it is still at work, or it has no readings left to move"
         raise Unavailable(f"gateway {gateway!r} still withholds those reports: {causes}")

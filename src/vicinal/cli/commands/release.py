@@ -1,23 +1,33 @@
 """`vicinal release`"""
 
 import math
-from typing import TYPE_CHECKING, Annotated
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, NamedTuple
 
 import typer
 
 from vicinal.cli.holder import SiteArgument
-from vicinal.core.errors import InputError
+from vicinal.core.errors import InputError, Unavailable
 
 if TYPE_CHECKING:
+    from vicinal.admin.client import AdminClient
     from vicinal.admin.release import Shift
     from vicinal.core.report import Withheld
 
 _SHIFT = "Add this to the times, or with `measured` take off the clock's error. 0 says that they are right."
+GATEWAYS_AT_ONCE = 256
+
+
+class _Wish(NamedTuple):
+    only_list: bool
+    names: list[str]
+    how: "Shift"
 
 
 def command(
     site: SiteArgument,
-    gateway: Annotated[str, typer.Option(metavar="ID", help="The gateway that withholds reports.")],
+    gateway: Annotated[str, typer.Option(metavar="ID", help="The gateway that withholds reports.")] = "",
+    every: Annotated[bool, typer.Option("--all", help="Every gateway that withholds reports.")] = False,
     only_list: Annotated[bool, typer.Option("--list", help="Only list the periods.")] = False,
     period: Annotated[list[str] | None, typer.Option(metavar="NAME", help="Only this period.")] = None,
     shift: Annotated[str | None, typer.Option(metavar="SECONDS", help=_SHIFT)] = None,
@@ -26,33 +36,90 @@ def command(
     """List a gateway's withheld reports, and have it send them on your word that their times are right."""
     import asyncio
 
-    from vicinal.admin.release import choose, release, withheld
+    from vicinal.admin.client import connected
     from vicinal.site.site import Site
 
-    opened, how = Site.open(site), _shift_of(shift, discard)
-    if (periods := asyncio.run(withheld(opened, gateway))) is None:
-        if only_list or period or how:
-            raise InputError(f"gateway {gateway!r} can only send all that it withholds, until it is upgraded")
-        print(f"Gateway {gateway} released {asyncio.run(release(opened, gateway, None)):,} reports.")
-        return
+    if every == bool(gateway):
+        raise InputError("give --gateway ID or --all")
+    opened, wish = Site.open(site), _Wish(only_list, period or [], _shift_of(shift, discard))
+    if every and isinstance(wish.how, float) and wish.how:
+        raise InputError("one shift seldom suits several gateways: name one with --gateway")
+    gateways = _withholding(site) if every else []
+
+    async def main() -> bool:
+        async with connected(opened) as nodes:
+            return await (_serve_all(nodes, gateways, wish) if every else _serve(nodes, gateway, wish))
+
+    if not asyncio.run(main()):
+        raise typer.Exit(1)
+
+
+def _withholding(site: Path) -> list[str]:
+    """The gateways that `vicinal status` names for it."""
+    from vicinal.client import Client
+    from vicinal.client.survey import survey
+    from vicinal.site.settings import read_settings
+
+    with Client.for_site(site) as client:
+        found = survey(client.transport, [node.name for node in read_settings(site).nodes])
+    if not any(node.status for node in found.nodes):
+        raise Unavailable("no node answers")
+    return sorted(each.gateway for each in found.gateways if each.withheld)
+
+
+async def _serve_all(nodes: "AdminClient", gateways: list[str], wish: _Wish) -> bool:
+    """One gateway's failure stops no other."""
+    import asyncio
+
+    from vicinal.node.messages.cluster import AskNews
+
+    turns = asyncio.Semaphore(GATEWAYS_AT_ONCE)
+
+    async def serve(gateway: str) -> bool:
+        async with turns:
+            try:
+                return await _serve(nodes, gateway, wish, among_others=True)
+            except (InputError, Unavailable) as error:
+                typer.echo(f"vicinal: {gateway}: {error}", err=True)
+                return False
+
+    if not gateways:
+        print("No gateway withholds reports.")
+    await nodes.call_all(AskNews(nodes.access.revision))  # Opens the connections, which they all share.
+    return all(await asyncio.gather(*map(serve, gateways)))
+
+
+async def _serve(nodes: "AdminClient", gateway: str, wish: _Wish, among_others: bool = False) -> bool:
+    """Returns whether it left none of the periods that were asked for."""
+    from vicinal.admin.release import choose, release, withheld
+
+    (only_list, names, how), prefix = wish, f"{gateway}  " * among_others
+    if (periods := await withheld(nodes, gateway)) is None:
+        if only_list or names or how or (among_others and how is None):
+            remedy = "until it is upgraded, give --shift 0 for that"
+            raise InputError(f"gateway {gateway!r} can only send all that it withholds: {remedy}")
+        print(f"Gateway {gateway} released {await release(nodes, gateway, None):,} reports.")
+        return True
     for each in periods:
-        print(_described(each))
+        print(prefix + _described(each))
     if only_list:
-        return
-    shifts_s = choose(periods, period or (), how)
+        return True
+    if among_others and names and not (names := [each.name for each in periods if each.name in names]):
+        return True
+    shifts_s = choose(periods, names, how)
     count = sum(each.reports for each in periods if each.name in shifts_s)
     if shifts_s:
-        asyncio.run(release(opened, gateway, shifts_s))
-    print(f"Gateway {gateway} {'discarded' if discard else 'released'} {count:,} reports.")
-    if left := [
-        each.name for each in periods if each.name not in shifts_s and each.name in (period or [each.name])
-    ]:
+        await release(nodes, gateway, shifts_s)
+    print(f"Gateway {gateway} {'discarded' if how == 'discard' else 'released'} {count:,} reports.")
+    left = [each.name for each in periods if each.name not in shifts_s and (each.name in names or not names)]
+    if left:
         typer.echo(
-            f"vicinal: not released, as their times are in doubt: {', '.join(left)}. Give --shift 0 if the "
-            "sensors' clocks stamped them, --shift measured or SECONDS if the gateway's did, or --discard.",
+            f"vicinal: {prefix}not released, as their times are in doubt: {', '.join(left)}. Give --shift 0 "
+            "if the sensors' clocks stamped them, --shift measured or SECONDS if the gateway's did, or "
+            "--discard.",
             err=True,
         )
-        raise typer.Exit(1)
+    return not left
 
 
 def _shift_of(text: str | None, discard: bool) -> "Shift":
