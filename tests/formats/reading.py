@@ -15,6 +15,7 @@ from vicinal.core.kinds import Kind
 from vicinal.core.report import decode_report
 from vicinal.gateway.config import read_kept
 from vicinal.gateway.notices import Notices
+from vicinal.gateway.spool.records import UNNAMED_MAGIC
 from vicinal.gateway.spool.spool import Spool, read_spool
 from vicinal.node.cluster.fence_file import read_notes
 from vicinal.replication.store import FOREVER
@@ -90,7 +91,12 @@ def gateway_files(path):
     entries = [
         [e.window, e.outcome, e.settled_s, astuple(decode_report(e.report))[:10]] for e in read_spool(data)
     ]
-    due = [entry.window for entry in Spool(data, Notices(GATEWAY)).due(10, FOREVER, ())]
+    spool = Spool(data, Notices(GATEWAY))
+    if any(file.read_bytes().startswith(UNNAMED_MAGIC) for file in data.glob("spool/*.spool")):
+        [origin] = spool.releasable()  # Release 0.1.0 named no site, so its reports wait for the operator.
+        assert not spool.due(10, FOREVER, ())
+        spool.trust(origin)
+    due = [entry.window for entry in spool.due(10, FOREVER, ())]
     return plain([entries, due, read_kept(data)])
 
 

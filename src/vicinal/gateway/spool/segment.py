@@ -61,6 +61,8 @@ class Segment:
         self.extents: dict[int, tuple[int, int]] = {}
         """The first and last window of each origin."""
         self.trusted: set[int] = set()
+        self.unnamed: set[int] = set()
+        """The origins that release 0.1.0 had verified, for a site that it did not name."""
         self.sites: set[str] = set()
         """Those that its reports were made for, as far as they say."""
         self.touched_s = time.monotonic()
@@ -85,10 +87,11 @@ class Segment:
             if record is None:
                 self.damaged_bytes += length
             elif data.startswith(UNNAMED_MAGIC, offset) and isinstance(record, VerifiedRecord):
-                continue
+                self.unnamed.add(record.origin)
             else:
                 if isinstance(record, ReportRecord):
-                    if data.startswith(UNNAMED_MAGIC, offset):
+                    if record.trusted and data.startswith(UNNAMED_MAGIC, offset):
+                        self.unnamed.add(record.origin)
                         record = replace(record, trusted=False)
                     with suppress(InputError):
                         self.sites.add(decode_report(record.report).site)

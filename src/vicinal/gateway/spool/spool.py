@@ -92,6 +92,7 @@ class Spool:
         self._unsaved_serial = self._lost = 0
         self._unsynced = {data_dir, data_dir.parent}
         self._trusted: set[int] = set()
+        self._unnamed: set[int] = set()
         self.recent = RecentReadings(self._folder / "recent", self.sync_again)
         self._departed = Departed(self._folder, self.sync_again)
         self._site, self._shelf = site, Shelf(self._folder / "old", self._departed)
@@ -137,6 +138,7 @@ class Spool:
         self._tell_damage(segment)
         _offer_refused(segment)  # Whatever the operator fixed, a restart is the moment to ask again.
         self._trusted |= segment.trusted
+        self._unnamed |= segment.unnamed
         segment.unload()
 
     def add(self, window: int, origin: int, report: bytes, sheet: bytes, basis: Basis | None = None) -> Entry:
@@ -209,7 +211,7 @@ class Spool:
         def suits(filed_origin: int) -> bool:
             if abs(filed_origin - origin) <= 1:
                 return own
-            return others and self.trusts(filed_origin) and all(abs(filed_origin - o) > 1 for o in barred)
+            return others and self._was_right(filed_origin) and all(abs(filed_origin - o) > 1 for o in barred)
 
         for record in reversed(self._unsaved.values()):
             if record.window == window and suits(record.origin):
@@ -396,7 +398,7 @@ class Spool:
         for number, segment in list(self._segments.items()):
             if any(abs(each - origin) <= 1 for each in +segment.pending):
                 items = self._segment(number).items.values()
-                others = {i.window for i in items if abs(i.origin - origin) > 1 and self.trusts(i.origin)}
+                others = {i.window for i in items if abs(i.origin - origin) > 1 and self._was_right(i.origin)}
                 for item in items:
                     if item.window in others and abs(item.origin - origin) <= 1:
                         found[item.window].append(Entry(item.window, b"", origin=origin, offset=item.offset))
@@ -405,6 +407,10 @@ class Spool:
     def trusts(self, origin: int) -> bool:
         """Origins are rounded, so those of one clock can differ by one."""
         return not self._trusted.isdisjoint((origin - 1, origin, origin + 1))
+
+    def _was_right(self, origin: int) -> bool:
+        """Whether more readings may join its windows. One that this site has readings for is no trial's."""
+        return self.trusts(origin) or not self._unnamed.isdisjoint((origin - 1, origin, origin + 1))
 
     def trust(self, origin: int) -> None:
         self._trusted.add(origin)
