@@ -484,3 +484,13 @@ def test_a_new_gateway_knows_which_of_its_sensors_have_no_past(pole):
     sensors = Sensors(GatewayFile.load(pole.site.path, "late"))
     listed = [[bool(sensors.kinds_at(name, START + each)) for each in (49, 50)] for name in ("s0", "new")]
     assert listed == [[True, True], [False, True]]
+
+
+def test_on_a_shared_input_a_sensor_that_has_left_is_another_gateways(pole):
+    pole.change(1, add=["kept"], retire=["s0"])
+    pole.ask(START + 30)
+    receiver = Receiver(Intake(pole.core, lambda: None), PayloadSettings())
+    pack = [{"n": name, "t": START + 30.4, "v": 20} for name in ("kept", "s0")]
+    parsed = receiver.parse(Message(json.dumps(pack).encode(), START + 31), shared=True)
+    assert not receiver.unlisted(parsed, shared=True)
+    assert (pole.core.counters["not_ours"], pole.core.counters["unknown_sensor"]) == (1, 0)

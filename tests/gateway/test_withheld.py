@@ -12,15 +12,16 @@ from tests.gateway.test_proof import errors_s, exchange, live, settle
 from vicinal.admin.release import choose
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
-from vicinal.core.report import Withheld, decode_report
+from vicinal.core.report import Outcome, Withheld, decode_report
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.settings import PayloadSettings, read_inputs
 from vicinal.gateway.spool.message_log import Readings
-from vicinal.gateway.spool.records import UNNAMED_MAGIC, ReportRecord, VerifiedRecord, pack
+from vicinal.gateway.spool.records import UNNAMED_MAGIC, OutcomeRecord, ReportRecord, VerifiedRecord, pack
 from vicinal.gateway.spool.spool import read_spool
 from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.gateway.windowing.sheet import Sheet
 
 
 @pytest.fixture
@@ -53,6 +54,22 @@ def test_a_message_of_unknown_age_is_withheld_through_a_power_cut_until_it_is_gi
     settle(pole)
     assert pole.result("s001", START + 30) == (1, 33) and not pole.core.withheld()
     assert not (pole.result("s004", START + 30) or pole.result("s004", START + 60))
+
+
+@pytest.mark.parametrize("replayed", [False, True])
+def test_no_message_is_dropped_for_coming_in_the_same_instant_as_another(pole, replayed):
+    """As those do that waited at the broker, or in the socket of a paused gateway."""
+    pole.true_s += 6
+    receiver = Receiver(pole.intake, PayloadSettings())
+    for value in 10, 20, 60:
+        parsed = receiver.parse(Message(b'[{"n": "s004", "v": %d}]' % value, START + 6.0, "up", replayed))
+        asyncio.run(pole.intake.confirm([receiver.take(parsed, time.time(), kept=True)]))
+    settle(pole)
+    pole.core.release({each.name: 0.0 for each in pole.core.periods().values()})
+    settle(pole)
+    assert not pole.core.dropped()
+    sheet = Sheet.from_bytes(pole.core.spool.newest(START // 10, pole.core.clock.origin).sheet, (6, 10))
+    assert [value for _, value in sheet.readings(4)] == [10, 20, 60]
 
 
 def test_the_operator_can_discard_a_period(pole):
@@ -176,6 +193,30 @@ def test_a_spool_that_names_no_site_waits_for_the_operator(pole):
     pole.start()
     pole.run(1)
     assert pole.result("s001", 10 * window) == (10, 50)
+
+
+@pytest.mark.parametrize("stored", [False, True])
+@pytest.mark.parametrize("proved_first", [False, True])
+def test_the_rest_of_a_window_joins_the_part_that_such_a_spool_has(pole, stored, proved_first):
+    """As after any upgrade, since the window that was open is saved in part."""
+    pole.cut_power()
+    window, values = START // 10 - 5, np.full((6, 10), np.nan, "<f4")
+    values[:, :6] = 50
+    report = Aggregator(ROSTER, pole.file.timing, Kinds()).close(window, values)
+    records = [ReportRecord(window, 7, True, report, values.tobytes() + bytes(60))]
+    records += [OutcomeRecord(0, Outcome.STORED, START - 40.0)] * stored
+    (pole.folder / f"spool/{window // 360}.spool").write_bytes(
+        b"".join(UNNAMED_MAGIC + pack(each)[4:] for each in records)
+    )
+    pole.start()
+    if proved_first:
+        pole.prove()
+    pole.post([("s001", 10 * window + second + 0.5, 100) for second in range(6, 10)])
+    pole.run(1)
+    settle(pole)
+    pole.core.release()
+    settle(pole)
+    assert pole.result("s001", 10 * window) == (10, 70) and not pole.core.withheld()
 
 
 @pytest.mark.parametrize(

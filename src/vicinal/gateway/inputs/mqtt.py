@@ -24,6 +24,7 @@ from paho.mqtt.properties import Properties
 from paho.mqtt.reasoncodes import ReasonCode
 
 from vicinal.aio import Background
+from vicinal.core.process import boot_id
 from vicinal.gateway.inputs.bridges import STATES, Bridges
 from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.freshness import Freshness, is_datable
@@ -33,6 +34,7 @@ from vicinal.gateway.inputs.retained import RetainedCopies
 from vicinal.gateway.inputs.saver import Saver
 from vicinal.gateway.inputs.settings import MqttSettings, broker_of
 from vicinal.gateway.intake import Taken
+from vicinal.gateway.memo import Memo
 from vicinal.site.settings import authority
 
 KEEP_ALIVE_S = 10
@@ -63,6 +65,8 @@ class _Connection:
     """Whether its first subscription has been answered. The client's thread sets it."""
     subscribed: bool = False
     open: bool = True
+    stopped_s: float = -math.inf
+    """For the first after a clean stop: what the broker has queued was published after this."""
 
 
 class _Owed(NamedTuple):
@@ -106,6 +110,11 @@ class Subscriber:
         # A new topic gets a new session, as the old one would keep its subscription.
         name = hashlib.sha256(f"{core.site} {core.gateway} {broker.topic}".encode()).hexdigest()
         self._name, self._tls = f"vicinal{name[:16]}", None
+        self._session = f"{boot_id()} {broker.host} {broker.port} {self._name}"
+        self._stop: Memo[dict[str, float]] = Memo(
+            core.spool.data_dir / "mqtt", dict[str, float], core.notices
+        )
+        self._stopped_s = (self._stop.read() or {}).get(self._session, -math.inf)
         if broker.tls:
             files = [settings.ca_file, settings.cert_file, settings.key_file]
             complain = partial(self._notify, "certificate")
@@ -148,6 +157,8 @@ class Subscriber:
         while not self._wide:
             await self._behind.wait()
             text = "the disk is too slow for the broker's usual limit of messages in flight"
+            if self._receiver.core.spool.is_full:
+                text = "the broker must keep what the full spool cannot"
             self._notices.tell("slow_disk", f"{text}: unless it allows more by MQTT 5, it may drop some")
             await self._reconnect(wide=True)
             with contextlib.suppress(TimeoutError):
@@ -184,11 +195,19 @@ class Subscriber:
                 async with asyncio.timeout(0 if failure else CLOSING_S):
                     await self._events.join()
                     await self._owed.join()
+                    self._note_stop()
         finally:
             for task in self._loops:
                 task.cancel()
             self._room.release()
             await self._disconnect()
+
+    def _note_stop(self) -> None:
+        """The next process of this boot can then bound the age of what is queued meanwhile."""
+        after_s = self._connection.freshness.published_after_s
+        known = self._connection.open and math.isfinite(after_s) and not self._may_be_forwarded(elapsed_s())
+        if self._probes:
+            self._stop.write({self._session: after_s} if known else {})
 
     async def _handle_events(self) -> None:
         while True:
@@ -220,9 +239,14 @@ class Subscriber:
         retained = bool(message.retain) or copy
         received_s = now_s - (elapsed_s() - came_s)
         age_s = came_s - connection.freshness.published_after_s
-        if self._may_be_forwarded(came_s):
-            age_s = math.inf
-        fresh = is_datable(age_s, received_s, self._probe_gap_s + AGE_S_MAX, self._receiver.core.timing)
+        core = self._receiver.core
+        fresh = not self._may_be_forwarded(came_s) and (
+            is_datable(age_s, received_s, self._probe_gap_s + AGE_S_MAX, core.timing)
+            or (
+                core.clock_verified
+                and 0 <= came_s - connection.stopped_s <= received_s % core.timing.window_s
+            )
+        )
         content = Message(payload, received_s, topic, retained or bool(message.dup) or not fresh, retained)
         parsed = self._receiver.parse(content, bool(self._settings.shared))
         if parsed.lacks_time and not copy and self._settings.undated == "check":
@@ -314,6 +338,7 @@ class Subscriber:
 
     def _on_connect_fail(self, *_: Any) -> None:
         """Paho passes no cause, but calls this while it handles the exception."""
+        self._stopped_s = -math.inf  # A broker that was down may come back with an older queue.
         self._tell(f"cannot be reached ({sys.exception()}); trying again")
 
     def _on_connect(
@@ -324,7 +349,7 @@ class Subscriber:
             self._tell(f"refuses this gateway: {reason}")
             return
         freshness = Freshness(elapsed_s(), flags.session_present, self._wide)
-        self._connection = _Connection(freshness, elapsed_s())
+        self._connection = _Connection(freshness, elapsed_s(), stopped_s=self._stopped_s)
         self._asking, self._hangups = False, self._hangups + self._asking
         client.subscribe(self._broker.topic, qos=1)
         self._pass(self._attempted.set)
@@ -351,6 +376,7 @@ class Subscriber:
 
     def _on_disconnect(self, *_: Any) -> None:
         connection, refused, self._refused = self._connection, self._refused, False
+        self._stopped_s = -math.inf
         if connection.open:
             connection.open = False
             self._drops = self._drops + 1 if elapsed_s() - connection.opened_s < 2 * RETRY_S_MAX else 0

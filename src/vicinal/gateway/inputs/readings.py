@@ -145,6 +145,10 @@ class Sensors:
         """The id in `ID` or `ID/ANYTHING`, if any of the gateway's lists has it."""
         return self.device(name) or self.device(name.rpartition("/")[0])
 
+    def still_has(self, name: str) -> bool:
+        """Whether the newest list has its `owner`. One that has moved is another gateway's."""
+        return self.owner(name) in self._kinds[-1]
+
     def as_listed(self, name: str) -> str:
         """`ID` or `ID/KIND`, with the id as the list spells it."""
         if sensor := self.device(name):

@@ -19,6 +19,7 @@ from vicinal.gateway.stamper import BY_SETTING, Stamper
 AGE_S_MAX = 2.5
 """A message that is known to have waited no longer than this may be dated by its arrival."""
 HELD_GAP_S = 0.005
+NUDGE_MS_MAX = 1000
 REFUSED = "messages had readings that were refused"
 UNLISTED = "times a message named a sensor that is not on this gateway's list"
 UNREADABLE = "messages could not be read"
@@ -37,6 +38,8 @@ class Receiver:
         )
         self._stamper, self._delay_s = BY_SETTING[settings.stamped_by], settings.delay_s
         self._heard_own, self._missing = False, MissingKinds()
+        self._came_ms: dict[str, int] = {}
+        """By sensor, the arrival that its last message with no time was given."""
         self.strangers: Strangers[Sensors] = Strangers(self.core, source)
         """Messages with unknown sensors or unlisted kinds, whose senders are not told of those."""
         self._unread: Strangers[Sensors] = Strangers(self.core, f"{source}-fields")
@@ -68,7 +71,7 @@ class Receiver:
             if message.retained:  # It was counted when it was new, and comes again with every subscription.
                 parsed.undated = []
         for name in parsed.unknown:
-            others = shared and self._heard_own and not self._sensors.owner(name)
+            others = shared and self._heard_own and not self._sensors.still_has(name)
             core.tally.add("not_ours" if others else "unknown_sensor", name, lost=False)
             if not (shared or self._sensors.owner(name)):
                 core.tally.losses.add(UNLISTED, name)
@@ -102,9 +105,10 @@ class Receiver:
     def unlisted(self, parsed: Parsed, shared: bool) -> list[str]:
         """Says which of its names were not on the list, apart from other gateways' on a `shared` input."""
         return [
-            f"{name!r} is not on this gateway's list" + " at the time of its reading" * bool(owner)
+            f"{name!r} is not on this gateway's list"
+            + " at the time of its reading" * bool(self._sensors.owner(name))
             for name in parsed.unknown
-            if (owner := self._sensors.owner(name)) or not shared
+            if self._sensors.still_has(name) or not shared
         ]
 
     def _follow_file(self) -> None:
@@ -155,7 +159,26 @@ class Receiver:
         Those of unknown age are withheld, as their sender cannot be told that they did not count.
         """
         pairs = self._stamped(parsed) + [(each, Stamper.UNDATED) for each in parsed.undated]
+        if parsed.lacks_time:
+            pairs = self._kept_apart(pairs, round(1000 * parsed.received_s))
         return self.intake.take(self._logged(parsed.received_s, pairs), now_s, kept)
+
+    def _kept_apart(
+        self, pairs: list[tuple[Reading, Stamper]], came_ms: int
+    ) -> list[tuple[Reading, Stamper]]:
+        """Messages that waited come together. Under one stamp, all but a sensor's first would be refused."""
+        timeless, nudges_s = (Stamper.ARRIVAL, Stamper.UNDATED), {}
+        for sensor in {each.sensor for each, stamper in pairs if stamper in timeless}:
+            nudge_ms = self._came_ms.get(sensor, 0) + 1 - came_ms
+            nudge_ms *= 0 < nudge_ms <= NUDGE_MS_MAX
+            self._came_ms[sensor], nudges_s[sensor] = came_ms + nudge_ms, nudge_ms / 1000
+        return [
+            (
+                each._replace(time_s=each.time_s + nudges_s[each.sensor]) if stamper in timeless else each,
+                stamper,
+            )
+            for each, stamper in pairs
+        ]
 
     def readings_of(self, parsed: Parsed) -> Readings:
         """Without those of unknown age."""
