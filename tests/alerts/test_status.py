@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from tests.alerts.site import Reader, heir, just_after, make_site, replan
-from tests.alerts.town import NORTH, events, open_alerts
+from tests.alerts.town import NORTH, START, events, open_alerts
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS, SETTLE_S
 from vicinal.alerts.state import Correction
 from vicinal.core.errors import Unavailable
@@ -17,8 +17,8 @@ def read(site, cells, cell):
     return Reader(site, cells).read(just_after(cell))
 
 
-def burning(path):
-    site, cells = make_site(path)
+def burning(path, **options):
+    site, cells = make_site(path, **options)
     [cell] = cells.values()
     assert open_alerts(cell.run(3, mean=36))
     return site, cells, cell
@@ -155,16 +155,24 @@ def test_late_data_for_an_ended_cell_is_corrected_by_its_heir(tmp_path):
         assert isinstance(record, Correction) and (record.first, record.last) == (window, window)
 
 
-def test_a_new_cell_that_has_yet_to_inherit_leaves_the_old_alert_open_and_withdraws_any_twin(tmp_path):
-    site, cells, old = burning(tmp_path)
-    before = read(site, cells, old).open
+@pytest.mark.parametrize("phase", range(6))
+def test_a_new_cell_that_has_yet_to_inherit_leaves_the_old_alert_open_and_merges_any_twin(tmp_path, phase):
+    """Whether the two cells give one id depends on where their first windows fall."""
+    site, cells, old = burning(tmp_path, start=START // 6 * 6 + phase)
+    [before] = read(site, cells, old).open
     site, new = replan(site, cells, BOTH)
     state = new.run(5, mean=36)
     assert state.missed
-    seen, twins = read(site, cells, new), {track.alert.id for track in state.tracks} - {before[0].id}
-    # An alert of its own may have been told, so that is listed.
-    assert seen.open == before and {link.record.id for link in seen.recent} == twins
-    assert all(link.record.replaced for link in seen.recent)
+    seen, twins = read(site, cells, new), {track.alert.id for track in state.tracks} - {before.id}
+    # An alert of its own may have been told, so that is listed until a checkpoint closes it.
+    assert seen.open[0] == before and not seen.recent
+    assert [(each.id, each.replaced_by) for each in seen.open[1:]] == [(twin, before.id) for twin in twins]
+    new.evaluator = heir(site, cells, list(cells)[1], [old])
+    new.run(2, mean=36)
+    seen = read(site, cells, new)
+    assert [each.id for each in seen.open] == [before.id]
+    ended = [(each.record.id, events(each.record)[-1], each.record.replaced_by) for each in seen.recent]
+    assert ended == [(twin, "replaced", before.id) for twin in twins]
 
 
 def test_an_old_cells_block_that_is_decided_late_makes_a_new_edition(tmp_path):
