@@ -139,7 +139,10 @@ def late_sensors(story: Story, city: City) -> list[str]:
 
 
 class _Radio(Feeder):
-    """Sensors take the time from their gateway, so a wrong clock stamps its readings wrongly too."""
+    """Sensors take the time from their gateway, so a wrong clock stamps its readings wrongly too.
+
+    A reading has the time that the clock showed when it was taken, however late this process sends it.
+    """
 
     def __init__(
         self, site_path: Path, city: City, data_dir: Callable[[str], Path], dial_files: dict[str, str]
@@ -151,7 +154,7 @@ class _Radio(Feeder):
     def _send_instant(self, due_s: float, time_s: int, gateways: list[int], values: Floats) -> None:
         by_error = defaultdict(list)
         for gateway in gateways:
-            by_error[round(self._dials[gateway][fault_shim.CLOCK_S])].append(gateway)
+            by_error[round(fault_shim.error_at(self._dials[gateway], due_s))].append(gateway)
         for error_s, group in by_error.items():
             super()._send_instant(due_s, time_s + error_s, group, values)
 

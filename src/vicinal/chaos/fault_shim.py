@@ -13,18 +13,28 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 VARIABLE = "VICINAL_CHAOS_DIAL"
-CLOCK_S, SYNC_S, SLOWED = range(3)
-"""A dial's numbers: the clock's error, the delay of each commit, and how many commits were delayed."""
+CLOCK_S, SYNC_S, SLOWED, SET_AT_S, EARLIER_S = _NUMBERS = range(5)
+"""A dial's numbers: the clock's error, the delay of each commit, how many commits were delayed, the true
+time of the last `set_clock`, and the error before that."""
 
 
 def open_dial(path: Path | str) -> "memoryview[float]":
     descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
     try:
         if not os.fstat(descriptor).st_size:
-            os.ftruncate(descriptor, 3 * 8)
+            os.ftruncate(descriptor, 8 * len(_NUMBERS))
         return memoryview(mmap.mmap(descriptor, 0)).cast("d")
     finally:
         os.close(descriptor)
+
+
+def set_clock(dial: "memoryview[float]", error_s: float) -> None:
+    dial[EARLIER_S], dial[SET_AT_S] = dial[CLOCK_S], time.time()
+    dial[CLOCK_S] = error_s
+
+
+def error_at(dial: "memoryview[float]", true_s: float) -> float:
+    return dial[CLOCK_S if true_s >= dial[SET_AT_S] else EARLIER_S]
 
 
 def write_hook(folder: Path) -> None:

@@ -89,12 +89,12 @@ def clocks_jump(s: Nemesis) -> Fault:
     sleep_until(int(time.time()) + 1 + QUIET_PHASE_S)
     start_s = time.time()
     for dial in cluster.dials.values():
-        dial[fault_shim.CLOCK_S] = error_s
+        fault_shim.set_clock(dial, error_s)
     time.sleep(s.window_s + TOLD_S)
     silent = asyncio.run(_not_telling(cluster))
     sleep_until(int(time.time()) + 1 + QUIET_PHASE_S)
     for dial in cluster.dials.values():
-        dial[fault_shim.CLOCK_S] = 0
+        fault_shim.set_clock(dial, 0)
     stuck = f"the status of {' and '.join(silent)} did not tell of the jump" * bool(silent)
     return Fault(s.kind, start_s, time.time(), strands=True, stuck=stuck, note=f"by {error_s:+} s")
 
@@ -110,11 +110,11 @@ def gateway_clocks(s: Nemesis) -> Fault:
     """Those of a tenth of the gateways, or of nearly all, and of their sensors with them."""
     group, error_s = s.random.choice((FEW, FEW, MOST)), s.clock_error_s()
     sleep_until(int(time.time()) + 1 + QUIET_PHASE_S)
-    s.cluster.dials[group][fault_shim.CLOCK_S] = error_s
+    fault_shim.set_clock(s.cluster.dials[group], error_s)
     s.length_s = max(round(s.length_s), s.window_s)
     wrong = tuple(name for name in s.cluster.gateways if (name in s.cluster.few) == (group == FEW))
     fault = s.last([], note=f"{group} by {error_s:+} s", strands=True, holds_up=wrong)
-    s.cluster.dials[group][fault_shim.CLOCK_S] = 0
+    fault_shim.set_clock(s.cluster.dials[group], 0)
     return fault
 
 
