@@ -20,6 +20,7 @@ LIVE_S = 12.0
 """For this long after its window's close a report can still meet the deadline, and so is urgent."""
 LIVE_AT_ONCE_MAX = 4
 RETRY_AFTER_S_MAX = 60.0
+SLOWEST_TRY = 10
 HOLD_POLL_S = 0.25
 ORDER_GAP_S, LISTING_S = 1.0, 60.0
 UNJUDGED_S_MAX = 60.0
@@ -99,7 +100,9 @@ class Uplink:
                 failures += 1
                 replicas = len(self.router.order_for_backlog())
                 if self._backlog.should_pause(replicas) or not core.clock_verified:
-                    await self._recovered.wait(retry_s(failures, self._random.random()))
+                    # Asking again soon mends no clock, and a whole city's may have jumped at once.
+                    tries = SLOWEST_TRY if core.clock.error_s else failures
+                    await self._recovered.wait(retry_s(tries, self._random.random()))
 
     def _backlog_pause_s(self) -> float:
         quiet_s = until_quiet_s(time.time(), self._core.timing, self._random.random())
