@@ -247,3 +247,55 @@ def test_over_shared_wrong_times_no_reading_counts_twice_or_is_lost(tmp_path, mo
             for value in values[at, mean]
             if at != START // 10 + value
         }
+
+
+def stall(pole, errors_s):
+    """The sensor goes on while the gateway is paused. Its clock has one of these errors each second."""
+    queued = []
+    for error_s in errors_s:
+        pole.true_s = round(pole.true_s) + 0.3
+        queued.append((pole.true_s + error_s, [round(pole.true_s) - START]))
+        pole.true_s += 0.7
+    pole.error_s = errors_s[-1]
+    for stamp_s, values in queued:
+        pole.send("s001", stamp_s, values)
+
+
+@pytest.mark.parametrize("leap_s", [-25, -25.5, 25, -3600, 3600])
+def test_the_readings_of_a_jump_that_began_and_ended_in_a_stall_are_withheld(pole, leap_s):
+    pole.declare("gateway")
+    live(pole, 40, 0)
+    before = dict(pole.published)
+    stall(pole, [0] * 2 + [leap_s] * 16 + [0] * 2)
+    live(pole, 42, 0)
+    assert {key: pole.published[key] for key in before} == before
+    assert errors_s(pole, -4000, 4000) == dict.fromkeys([*range(0, 40, 10), *range(60, 100, 10)], 0)
+    [period] = pole.core.periods().values()
+    assert period.needs_shift and not pole.core.dropped()
+    pole.core.release({period.name: -leap_s})
+    settle(pole)
+    assert errors_s(pole, -4000, 120) == dict.fromkeys(range(0, 120, 10), 0)
+
+
+@pytest.mark.parametrize("stamped_by", ["gateway", "sensor", None])
+def test_a_stall_alone_withholds_nothing(pole, stamped_by):
+    pole.declare(stamped_by)
+    live(pole, 20, 0)
+    stall(pole, [0] * 40)
+    live(pole, 20, 0)
+    pole.send("s002", START, [50.0] * 10)
+    settle(pole)
+    assert errors_s(pole, 0, 80) == dict.fromkeys(range(0, 80, 10), 0)
+    assert pole.result("s002", START) == (10, 50.0) and not pole.core.withheld()
+
+
+@pytest.mark.parametrize("stamped_by", ["gateway", None])
+def test_a_reading_that_is_handed_over_after_its_jump_is_not_named_as_dropped(pole, stamped_by):
+    pole.declare(stamped_by)
+    live(pole, 20, 0)
+    pole.error_s = 3600
+    live(pole, 17, 0)
+    stall(pole, [3600, 3600, 0])
+    settle(pole)
+    assert errors_s(pole, 0, 50) == dict.fromkeys(range(0, 50, 10), 0)
+    assert not pole.core.dropped() and not pole.core.counters["too_early"]

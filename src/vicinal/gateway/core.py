@@ -519,6 +519,7 @@ class GatewayCore:
     def _follow_clock(self, now_s: float) -> bool:
         """Returns whether the clock has ended."""
         clock = self.clock
+        self._quarantine.watch(clock)
         if not clock.look():
             return False
         known, moved_s, then_s = (

@@ -19,6 +19,8 @@ CONTESTED, UNDATED = -(10**12), -2 * 10**12
 """Origins from each of these down are of no clock, so only the operator can release them."""
 LONG_AGO_S = 3600.0
 """A stamp that is hardly late is not of a clock that ended this long ago, though that one ran ahead to it."""
+STALL_S = 10.0
+"""A gateway that has not read its clock for this long has stalled. It then has as long to empty its queues."""
 
 
 def _is_unset(one: Basis, other: Basis) -> bool:
@@ -41,7 +43,14 @@ class Quarantine:
     ) -> None:
         self._spool, self._history, self._lists_under = spool, history, lists_under
         self._open: dict[Basis, list[OpenWindows]] = {}
+        self._stall_s = -math.inf, -math.inf
+        """The last stall, by the monotonic clock. The wall clock may have been set and set back in it."""
         self.filings = 0
+
+    def watch(self, clock: Clock) -> None:
+        """Call it before each `look` at the clock."""
+        if (unseen_s := clock.unseen_s()) > STALL_S:
+            self._stall_s = time.monotonic() - unseen_s, time.monotonic()
 
     def screen(self, piece: Datagram, now_s: float, among: tuple[int, ...] | None = None) -> list[Datagram]:
         """Takes the readings that an ended clock may have stamped, and returns the rest.
@@ -49,6 +58,9 @@ class Quarantine:
         For a message from the log, `among` are the unproved clocks that had ended when it came.
         """
         trusts, present = self._spool.trusts, self._history.present
+        if piece.stamper is Stamper.GATEWAY and self._is_of_unseen_clock(piece, now_s):
+            self.file_under(self._no_clock(CONTESTED), piece, now_s)
+            return []
         if piece.stamper is Stamper.SENSOR or not self._history.ended:
             return [piece]
         if piece.stamper is Stamper.ARRIVAL and present.basis.since_s <= now_s <= time.time() + EARLY_S:
@@ -84,7 +96,17 @@ class Quarantine:
                     ours.stamper = Stamper.EITHER  # The present clock may have made it, and that is right.
                 self.file_under(basis, ours, then_s)
             parts = [_only(part, ~taken) for part in parts]
-        return parts
+        return [part for part in parts if not np.isnan(part.values).all()]
+
+    def _is_of_unseen_clock(self, piece: Datagram, now_s: float) -> bool:
+        """Whether it waited during a stall, with a stamp that no known clock showed meanwhile."""
+        (from_s, until_s), present = self._stall_s, self._history.present.basis
+        if not -EARLY_S <= (came_s := now_s - present.origin_s) - until_s <= STALL_S:
+            return False
+        ended = (each for each in self._history.ended if each.basis.boot == present.boot)
+        seen = [present, *(each.basis for each in ended if each.until_s - each.basis.origin_s >= from_s)]
+        stamp_s = piece.span_s[1] if piece.span_s else piece.last_s
+        return not any(from_s - TOLERANCE_S <= stamp_s - each.origin_s <= came_s + EARLY_S for each in seen)
 
     def _told_apart(self, piece: Datagram, proved: list[Ended], now_s: float) -> list[Datagram]:
         """A stamp that a proved clock may have made can be right as it stands, just as a sensor's own is.
