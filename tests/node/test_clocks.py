@@ -8,11 +8,15 @@ import threading
 import time
 import urllib.request
 from contextlib import closing, suppress
+from functools import partial
 
 import pytest
 
 from tests.node.tier import Tier, until
+from tests.site.cities import vicinal
+from vicinal.client import Client, NotFound, NotPublished, Unavailable
 from vicinal.node.ingest.resends import PERIODS_MAX
+from vicinal.recording.sensors import write_sensors
 from vicinal.storage.archive import Archive
 
 pytestmark = pytest.mark.live
@@ -94,7 +98,27 @@ def test_nodes_that_start_ahead_of_their_gateways_publish_nothing_until_they_are
     assert until(tier.live_row)["version"] < 10
 
 
-def test_a_site_that_published_the_future_recovers_with_higher_versions_and_keeps_its_past(tier):
+def test_a_site_that_published_the_future_recovers_with_higher_versions_and_keeps_its_past(tier, tmp_path):
+    """All machines boot ahead. Neither a mute nor a reader of that time is left waiting for it."""
+    site, city = tier.site.path, tier.site.plans[0].city
+    heard, client = [], Client.for_site(site)
+
+    def mute(sensor):
+        vicinal("mute", "add", site, "--sensor", sensor, "--hours", 2, "--reason", "broken")
+
+    def row_of(sensor):
+        with suppress(NotFound, NotPublished, Unavailable):
+            return client.sensor(sensor, stat="avg").to_pylist()[0]
+        return {}
+
+    def latest_s():
+        return client.latest(stat="avg")["window_start"][0].as_py().timestamp() - time.time()
+
+    def follow():
+        with suppress(Unavailable):  # The test has ended.
+            for change in Client.for_site(site, timeout_s=60).changes():
+                heard.append(change.window_start.timestamp())
+
     tier.start()
     until(tier.live_row)
     past = until(
@@ -102,16 +126,36 @@ def test_a_site_that_published_the_future_recovers_with_higher_versions_and_keep
             (w for w in range(tier.newest() - 9, tier.newest() - 2) if tier.holds("n1", tier.gateway, w)), 0
         )
     )
+    tier.kill()
     tier.level, tier.gateways_error_s = 50.0, HOUR_S
     tier.set_nodes(HOUR_S)
-    until(lambda: tier.live_row(error_s=HOUR_S))
+    tier.start()
+    until(lambda: all(tier.live_row(node, HOUR_S) for node in NODES))
+    threading.Thread(target=follow, daemon=True).start()
+    mute(city.sensor_ids[0])
+    until(lambda: heard and heard[-1] > time.time() + HOUR_S - 60)
+    assert latest_s() > HOUR_S - 60
+
     tier.kill("n3")
     tier.level, tier.gateways_error_s = 30.0, 0
     tier.set_nodes(0)
-    assert until(tier.live_row)["version"] > 1000
+    until(lambda: "vicinal time accept" in vicinal("status", site, code=1))
+    assert "no answer from n3" in vicinal("time", "accept", site, "--retract-from", "now", code=None)
+    assert latest_s() > HOUR_S - 60
     tier.start("n3")
-    assert until(lambda: tier.live_row("n3"))["version"] > 1000
+    until(lambda: "is in force" in vicinal("time", "accept", site, "--retract-from", "now", code=None))
+    assert all(until(partial(tier.live_row, node))["version"] > 1000 for node in NODES)
     assert all(tier.holds(node, tier.gateway, past) and tier.newest(node) < time.time() for node in NODES)
+    assert -15 < latest_s() < 0
+    until(lambda: -15 < heard[-1] - time.time() < 0, 25)
+
+    mute(city.sensor_ids[1])
+    until(lambda: row_of(city.sensor_ids[1]).get("suspect"), 25)
+    write_sensors(city, listing := tmp_path / "sensors.csv")
+    last = listing.read_text().splitlines()[-1]
+    listing.write_text(f"{listing.read_text()}new,{last.partition(',')[2]}\n")
+    vicinal("apply", site, "--sensors", listing)
+    until(lambda: row_of("new"), 25)
 
 
 def test_nodes_that_boot_a_day_behind_publish_nothing_of_that_day(tier):
