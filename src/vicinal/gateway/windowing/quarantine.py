@@ -20,7 +20,7 @@ CONTESTED, UNDATED = -(10**12), -2 * 10**12
 LONG_AGO_S = 3600.0
 """A stamp that is hardly late is not of a clock that ended this long ago, though that one ran ahead to it."""
 STALL_S = 10.0
-"""A gateway that has not read its clock for this long has stalled. It then has as long to empty its queues."""
+"""A gateway that does not read its clock for this long has stalled. It has as long to empty its queues."""
 
 
 def _is_unset(one: Basis, other: Basis) -> bool:
