@@ -799,19 +799,47 @@ def test_an_edited_list_must_hold_in_every_row_of_its_window():
     assert [each.promise for each in verdict.broken] == [Promise.TRUE]
 
 
-@pytest.mark.parametrize(("due", "has_row"), [(True, False), (True, True), (False, False)])
-def test_a_report_may_be_refused_only_for_a_sensor_that_is_due_and_has_no_row(due, has_row):
-    spare, record = int(CITY.members[0][0]), faultless()
+def broken_by_a_late_edit(record, refused=0, due=True, has_row=False, confirmed_s=CLOSE_S):
+    """A sensor of the first gateway is added for WINDOW, whose report from the gateway `refused` ends so."""
+    spare, gateway = int(CITY.members[0][0]), None if refused is None else CITY.gateway_ids[refused]
+    record.faults.append(Fault("edit", CLOSE_S - 20, CLOSE_S - 19, confirmed_s=confirmed_s))
     record.sent = [
-        replace(each, outcome=Outcome.REFUSED)
-        if (each.gateway, each.window) == (CITY.gateway_ids[0], WINDOW)
-        else each
+        replace(each, outcome=Outcome.REFUSED) if (each.gateway, each.window) == (gateway, WINDOW) else each
         for each in record.sent
     ]
     for answer in () if has_row else record.find(Ask.FINAL, WINDOW):
         del answer.body["results"][spare]
     verdict = record.verdict(spares=[CITY.sensor_ids[spare]], spares_due=lambda _: due)
-    assert (Promise.DELIVERED in {each.promise for each in verdict.broken}) == (has_row or not due)
+    return {each.promise for each in verdict.broken}
+
+
+@pytest.mark.parametrize(
+    "unexcused",
+    [
+        {},
+        {"has_row": True},
+        {"due": False},
+        {"refused": 1},
+        {"confirmed_s": CLOSE_S - 11},
+        {"confirmed_s": None},
+    ],
+)
+def test_a_report_may_be_refused_only_for_a_sensor_that_is_due_and_has_no_row(unexcused):
+    assert (Promise.DELIVERED in broken_by_a_late_edit(faultless(), **unexcused)) == bool(unexcused)
+
+
+@pytest.mark.parametrize("late", [True, False])
+def test_a_window_that_began_after_apply_succeeded_must_have_the_added_sensors(late):
+    found = broken_by_a_late_edit(faultless(), refused=None, confirmed_s=CLOSE_S - (0 if late else 11))
+    assert (Promise.WELL_FORMED in found) != late
+
+
+def test_the_other_sensors_of_a_refused_report_must_count():
+    record, other = faultless(), int(CITY.members[0][1])
+    assert Promise.KEPT not in broken_by_a_late_edit(faultless())
+    for answer in record.find(Ask.FINAL, WINDOW):
+        answer.body["results"][other] |= {"status": "partial", "observed": 0.0, "lo": 0, "hi": 99}
+    assert Promise.KEPT in broken_by_a_late_edit(record)
 
 
 def test_a_page_owes_only_the_alerts_of_its_own_time_and_confirmed_districts():

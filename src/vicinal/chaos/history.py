@@ -50,6 +50,8 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     """When its first step was taken, if that was before `start_s`."""
     undone_s: float | None = None
     """When its last node was started again, if one stayed away after `end_s`."""
+    confirmed_s: float | None = None
+    """If it made an edit, when `apply` succeeded. Later windows are sure to have that edit."""
     recovered_s: float | None = None
     """When every node was caught up again, if that was watched."""
     stuck: str = ""

@@ -228,7 +228,8 @@ class _Results:
             wholes = [self._rows(place) for place in large[window]]
             self._shares = self._microphones.shares(window, truth := self._history.truth(window))
             listed = self._listed(wholes)
-            sent[window] = [self._as_it_counts(each, listed) for each in sent[window]]
+            if self._lacks_a_late_edit(window, listed):
+                sent[window] = [self._as_it_counts(each, listed) for each in sent[window]]
             expected = expect(
                 self._things,
                 truth,
@@ -254,9 +255,23 @@ class _Results:
         self._findings.evidence["windows under an edited list"] += not listed.all()
         return np.asarray(listed)
 
+    def _lacks_a_late_edit(self, window: int, listed: Bools) -> bool:
+        """Whether it lacks sensors that are due. It may only if it began before `apply` had succeeded."""
+        if listed.all() or not self._history.spares_due(window):
+            return False
+        start_s = self._timing.start_s(window)
+        if any(
+            fault.confirmed_s and (fault.began_s or fault.start_s) <= start_s <= fault.confirmed_s
+            for fault in self._history.faults
+        ):
+            return True
+        if window in self._history.story.measured:
+            self._findings.broke(Promise.WELL_FORMED, f"{start_s} lacks sensors that a confirmed edit added")
+        return False
+
     def _as_it_counts(self, sent: Sent, listed: Bools) -> Sent:
         """A report with readings that a late edit left no row for is refused, but its others must count."""
-        if sent.outcome is not Outcome.REFUSED or not self._history.spares_due(sent.window):
+        if sent.outcome is not Outcome.REFUSED:
             return sent
         city = self._history.city
         members = city.members[city.gateway_index[sent.gateway]]

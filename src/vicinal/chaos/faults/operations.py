@@ -139,7 +139,8 @@ def kill_in_change(s: Nemesis) -> Fault:
 def edit(s: Nemesis) -> Fault:
     """The spare sensors are retired or brought back, and another sensor is moved by a metre."""
     start_s = _await_plan(s)
-    return _changed(s, start_s, _apply(s, *_edited_list(s)))
+    fault = _changed(s, start_s, _apply(s, *_edited_list(s)))
+    return replace(fault, confirmed_s=fault.end_s)
 
 
 def edit_one_down(s: Nemesis) -> Fault:
@@ -185,9 +186,9 @@ def blackout_in_edit(s: Nemesis) -> Fault:
         cluster.start_node(s.node)
         fault = replace(fault, undone_s=time.time())
     cluster.wait_ready(cluster.nodes)
-    failure = _apply(s)
+    failure, note = _apply(s), f"{s.node} returned last; {applying.result() or 'applied'}"
     cluster.follow_site()
-    return replace(fault, stuck=failure, note=f"{s.node} returned last; {applying.result() or 'applied'}")
+    return replace(fault, confirmed_s=time.time(), stuck=failure, note=note)
 
 
 def _edited_list(s: Nemesis) -> list[str]:
