@@ -404,6 +404,24 @@ def test_disks_that_are_lost_in_turn_are_no_loss_even_to_a_gateway_that_was_away
     play(story)
 
 
+@pytest.mark.parametrize("disk", ["empty", "copied"])
+def test_nor_are_they_to_a_replica_whose_old_copy_remembers_its_peers_former_disks(disk):
+    async def story(world, *hosts):
+        copies, world.on_commit = [], lambda _: None
+        for host in hosts:
+            copies.append(Platter() if disk == "empty" and host is not hosts[2] else host.platter.copy())
+            shown = dict(host.replica.losses.shown)
+            await asyncio.sleep(30)
+        for host, copy in zip(hosts, copies, strict=True):
+            host.crash()
+            host.platter, world.settings = copy, {"shown": shown} if host is hosts[2] else {}
+            host.boot()
+            await asyncio.sleep(20)
+            assert all(each.replica.voting.caught_up and not each.replica.losses.take() for each in hosts)
+
+    play(story)
+
+
 def test_nodes_that_first_start_one_after_another_have_lost_nothing():
     async def main():
         world = World(0)

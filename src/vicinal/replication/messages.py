@@ -64,6 +64,7 @@ class Heartbeat(Message, frozen=True, tag="Standing"):
     """The `held_window` that it started with."""
     held_window: int = FOREVER
     """The newest window with a value, a vote or a report on this disk."""
+    caught_up_for_s: float = 0.0
 
 
 class Share(Message, frozen=True, tag="Share"):

@@ -249,6 +249,7 @@ class Replica:
             boot=self.proposer.boot,
             loaded_window=self._loaded_window,
             held_window=self._held_window(),
+            caught_up_for_s=max(at_s - self.voting.caught_up_s, 0.0),
         )
 
     def _held_window(self) -> int:

@@ -69,7 +69,9 @@ class LossFinder:
         started_later = monotonic_s() - heartbeat.running_s > self._started_s
         self._held.setdefault(peer, heartbeat.loaded_window if started_later else heartbeat.held_window)
         boot, window = self.shown.get(peer, (heartbeat.boot, -1))
-        if boot != heartbeat.boot and heartbeat.loaded_window < window and not self._is_retracted(window):
+        # If it had caught up before this boot, then this disk is an old copy, and so is what it remembers.
+        unseen = boot != heartbeat.boot and heartbeat.caught_up_for_s <= monotonic_s() - self._started_s
+        if unseen and heartbeat.loaded_window < window and not self._is_retracted(window):
             self._gone_back.add(peer)
         self.shown[peer] = heartbeat.boot, heartbeat.published_window
         if 2 * len(self._gone_back) > len(self._config.replicas):

@@ -6,6 +6,9 @@ that it cannot have voted on: those that close well after it booted. In a cell t
 are none, since an heir answers for the votes of the node whose place it took.
 """
 
+import math
+
+from vicinal import aio
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import ReplicaConfig
@@ -27,13 +30,14 @@ class VotingFloor:
         self._booted_s = booted_s
         self.first = FOREVER if config.peers else 0
         """The first window that this replica is trusted with."""
+        self.caught_up_s = math.inf
 
     @property
     def caught_up(self) -> bool:
         return self.first == 0
 
     def catch_up(self) -> None:
-        self.first = 0
+        self.first, self.caught_up_s = 0, aio.monotonic_s()
 
     def hear_peer(self, peer: Heartbeat, asked_s: float, newest_window: int, monotonic_s: float) -> None:
         """`newest_window` is the newest on either disk, and the peer was asked at `asked_s`.
