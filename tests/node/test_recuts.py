@@ -10,6 +10,8 @@ import pytest
 from tests.node.changing import exact_throughout, history, now, sleep_until, without_a_sensor
 from tests.node.tier import until
 from tests.site.cities import vicinal
+from vicinal.admin.apply import apply
+from vicinal.admin.changes import Request
 from vicinal.admin.client import connected
 from vicinal.gateway import control
 from vicinal.node.cluster.fence_file import write_notes
@@ -121,6 +123,14 @@ def test_nodes_that_missed_or_forgot_a_change_learn_it(make_tier, fenced):
     tier.check_each_window_has_one_plan(began, now() + 3)
     exact_throughout(tier.client(), list(tier.rows)[1], began, now())
     assert tier.seen == sorted(tier.seen)
+
+
+def test_a_change_waits_for_a_node_that_is_slow_to_take_its_call(make_tier):
+    tier = make_tier()
+    tier.signal("n1", signal.SIGSTOP)
+    threading.Timer(4, tier.signal, ["n1", signal.SIGCONT]).start()
+    apply(tier.site, Request(recut=True), print)
+    assert len(tier.site.plans) == 2
 
 
 def test_no_window_has_two_plans_when_neither_a_node_nor_a_gateway_can_tell(make_tier):

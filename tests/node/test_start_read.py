@@ -17,6 +17,8 @@ from vicinal.core.report import Batch
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.replication.reconfiguration.messages import Notes
 from vicinal.replication.reconfiguration.quorums import Quorum, read_quorum, write_quorum
+from vicinal.site.auth import credentials
+from vicinal.site.auth.tokens import Role
 from vicinal.site.site import Site
 from vicinal.storage.datadir import Stamp, write_stamp
 
@@ -316,6 +318,57 @@ def test_a_gateway_that_names_a_false_edit_stops_no_node_that_has_heard_its_peer
     play(story)
 
 
+@pytest.mark.parametrize("down", [(), ("n3",)])
+def test_one_gateways_word_holds_up_no_mute(play, down):
+    async def story(site):
+        await site.start()
+        site.report()
+        await site.stop()
+        await site.start()
+        for name in down:
+            await site.stop(name)
+        site.report(99, "g7")
+        await asyncio.sleep(6)
+        await mute(site)
+        assert site.acting() == dict.fromkeys(set(ALL).difference(down), 2)
+
+    play(story)
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_gateways_word_ends_with_its_token_and_no_others_does(play, count):
+    async def story(site):
+        await site.start()
+        site.report()
+        await site.stop()
+        await site.start()
+        for gateway, number in ("g7", 99), ("g8", 9):
+            site.report(number, gateway)
+        for gateway in "g7", "g8":
+            await asyncio.sleep(6)
+            assert f"{gateway!r} knows of change" in site.problems()
+            credentials.revoke(site.site, Role.GATEWAY, gateway)
+            await site.send_credentials()
+        assert len(site.acting()) == count and "knows of" not in site.problems()
+        await site.calibrate()
+
+    play(story, count)
+
+
+def test_gateways_that_know_of_a_mute_stop_no_node_that_kept_its_disk_while_a_registrar_is_away(play):
+    async def story(site):
+        await site.start()
+        site.report()
+        site.cut_off.add("n3")
+        await mute(site)
+        for gateway in "g0", "g1":
+            site.report(2, gateway)
+        await asyncio.sleep(70)
+        assert site.acting() == {"n1": 2, "n2": 2, "n3": 1}
+
+    play(story)
+
+
 @pytest.mark.parametrize("count", [1, 3])
 @pytest.mark.parametrize("disk", ["empty", "restored", "copied"])
 @pytest.mark.parametrize("newest_copy", ["found", "gone"])
@@ -327,11 +380,16 @@ def test_an_old_copy_of_the_folder_cannot_give_a_lost_edits_number_to_another(pl
         await site.start()
         site.report(2)
         present, site.site = site.site, Site.open(old)
-        for command in mute(site), site.apply(), site.calibrate(5):
+        for command in site.apply(), site.calibrate(5):
             with pytest.raises(InputError, match=r"gateway 'g0' knows of change 2.*--accept-loss"):
                 await command
+        if (count, disk) == (3, "copied"):
+            site.report(2, "g1")
+            await asyncio.sleep(2)
+        with pytest.raises(InputError, match=r"knows of change 2.*--accept-loss"):
+            await mute(site)
         assert {node.newest_configuration() for node in site.nodes.values()} == {1}
-        assert not site.acting() or (count, disk) == (3, "copied")
+        assert not site.acting()
         site.site = present if newest_copy == "found" else site.site
         await site.apply(accept_loss=newest_copy == "gone")
         await site.stop()

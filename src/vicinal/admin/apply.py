@@ -11,7 +11,7 @@ import msgspec
 
 from vicinal.admin import confirmation
 from vicinal.admin.changes import Change, Request
-from vicinal.admin.client import AdminClient, connected
+from vicinal.admin.client import CONNECT_S, PATIENT_CONNECT_S, AdminClient, connected
 from vicinal.admin.dating import check_plan_begun, dated_header, start_text, work_out_in_time
 from vicinal.admin.differences import describe_settings, districts_concerned
 from vicinal.admin.exchange import (
@@ -47,7 +47,7 @@ from vicinal.site.site import Site
 
 def apply(site: Site, request: Request, say: Say) -> None:
     async def run() -> None:
-        async with connected(site) as client:
+        async with connected(site, CONNECT_S if request.mute else PATIENT_CONNECT_S) as client:
             if request.dry_run:
                 await _dry_run(client, request, say)
                 return
@@ -104,7 +104,7 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
 async def _apply(client: AdminClient, request: Request, say: Say) -> None:
     site = client.site
     known = site.newest.number
-    notes = await catch_up(client, say, accept_loss=request.accept_loss)
+    notes = await catch_up(client, say, accept_loss=request.accept_loss, urgent=bool(request.mute))
     if site.newest.number > known:
         say(f"Fetched {title(site.newest).lower()} from the nodes, which this folder lacked.")
     news = await ask_news(client, list(notes))

@@ -25,6 +25,8 @@ from vicinal.site.locks import lock_folder
 from vicinal.site.site import Site
 
 CONNECT_S = 3.0
+PATIENT_CONNECT_S = 10.0
+"""For a command that needs every node. After a stall, one must first get through all who called meanwhile."""
 ASK_S = 5.0
 _REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteReply | TimeView | Done)
 
@@ -32,9 +34,9 @@ Order = SiteRequest | Release | AskTime
 
 
 class AdminClient:
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, connect_s: float = CONNECT_S) -> None:
         require_authority(site)
-        self.site = site
+        self.site, self._connect_s = site, connect_s
         self.authority = Authority.load(site.path)
         self.access = Access(site.path)
         self._context = self.authority.operator_context()
@@ -49,7 +51,7 @@ class AdminClient:
         if name not in self._connections or self._connections[name].closed.is_set():
             node = self.site.node(name)
             try:
-                async with asyncio.timeout(CONNECT_S):
+                async with asyncio.timeout(self._connect_s):
                     transport, connection = await asyncio.get_running_loop().create_connection(
                         lambda: RpcConnection(name, _REPLIES),
                         node.host,
@@ -111,8 +113,8 @@ class AdminClient:
 
 
 @asynccontextmanager
-async def connected(site: Site) -> AsyncIterator[AdminClient]:
-    client = AdminClient(site)
+async def connected(site: Site, connect_s: float = CONNECT_S) -> AsyncIterator[AdminClient]:
+    client = AdminClient(site, connect_s)
     try:
         yield client
     finally:

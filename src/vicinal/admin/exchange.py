@@ -33,9 +33,16 @@ class Overtaken(Unavailable):
 
 
 async def catch_up(
-    client: AdminClient, say: Say, names: list[str] | None = None, accept_loss: bool = False
+    client: AdminClient,
+    say: Say,
+    names: list[str] | None = None,
+    accept_loss: bool = False,
+    urgent: bool = True,
 ) -> dict[str, Notes]:
-    """Brings the folder and the nodes up to each other. Returns the notes of those that answer."""
+    """Brings the folder and the nodes up to each other. Returns the notes of those that answer.
+
+    If it is `urgent`, gateways' word of a lost change holds it up only where nodes wait too.
+    """
     site = client.site
     answered = await client.fetch_credentials(names)
     notes: dict[str, Notes] = await client.call_all(AskNotes(False), answered)
@@ -46,7 +53,8 @@ async def catch_up(
     news = await _news_after_gateways(client, list(notes))
     check_one_chain(site, news)
     await fetch(client, notes, site.path)
-    written_off = _lost_change(site, news, accept_loss)
+    waiting = any(each.outdated or each.disk in (Disk.EMPTIED, Disk.LOST) for each in news.values())
+    written_off = _lost_change(site, news, accept_loss) if waiting or not urgent else 0
     newest = max((site.newest.number, 0), *(each.attempt for each in notes.values()))
     await asyncio.gather(
         *(_pass_on(client, name, each.attempt, newest, written_off) for name, each in notes.items())
@@ -84,7 +92,8 @@ def _lost_change(site: Site, news: dict[str, News], accept_loss: bool) -> int:
     if not accept_loss:
         raise InputError(
             f"{source} knows of change {number}, which neither {site.path} nor any node that answers has; "
-            "use the newest copy of the folder, or if that is gone run `vicinal apply --accept-loss`"
+            "use the newest copy of the folder, or if that is gone run `vicinal apply --accept-loss`. "
+            "If there was no such change, revoke that gateway"
         )
     return number
 

@@ -69,6 +69,8 @@ class ConfigState:
         self._touched = -1
         """The newest window that a cell has stored or voted on since the boot."""
         self._start_read = StartRead(site, name, data_dir)
+        self._claimants: dict[str, list[str]] = {}
+        """The gateways that named a configuration which it lacked, and the proofs of their tokens then."""
         self._installed_s = -math.inf
         self._refused_by: set[str] = set()
         """Peers that do not accept this node's certificate."""
@@ -115,6 +117,7 @@ class ConfigState:
 
     async def _watch_files(self) -> None:
         while True:
+            self._disbelieve_revoked()
             await self.retention.keep()
             self._file_problems = await asyncio.to_thread(file_problems, self._site, self._name)
             self._file_warnings = await asyncio.to_thread(file_warnings, self._site, self._name)
@@ -145,6 +148,7 @@ class ConfigState:
                     self._start_read.disk,
                     self._start_read.lacking(),
                     at_s - self.booted_s,
+                    self._start_read.is_outdated(),
                 )
             case Grants(data):
                 await self.adopt(data, confirms=True)
@@ -235,13 +239,20 @@ class ConfigState:
         return unfenced and plan >= len(self._site.plans) and not self._site.is_alone(self._name)
 
     def hear_gateway(self, batch: Batch) -> None:
-        number = max(batch.plan, batch.schedule or 0)
-        if number > self._site.newest.number:
-            self._start_read.hear_of(number, f"gateway {batch.gateway!r}")
+        number, source = max(batch.plan, batch.schedule or 0), f"gateway {batch.gateway!r}"
+        if number > self._site.newest.number and self._start_read.hear_of(number, source):
+            self._claimants[source] = self._access.gateway_proofs(batch.gateway)
         if self._start_read.hear_gateway(
             has_reported=bool(batch.acknowledged or batch.schedule) or number > 1
         ):
             self._reconfiguration.nudge()
+
+    def _disbelieve_revoked(self) -> None:
+        """A gateway's word ends with its token, which may have been stolen."""
+        for source, proofs in list(self._claimants.items()):
+            if not all(map(self._access.gateway_with, proofs)):
+                self._start_read.disbelieve(source)
+                del self._claimants[source]
 
     def hear_peer(self, plans: int) -> None:
         """Notes how many plans a peer has. The only node makes its own, so it has lost any it lacks."""
@@ -260,6 +271,7 @@ class ConfigState:
             access.adopt(grants)
         access.confirmed |= confirms
         if before != (access.revision, access.confirmed):
+            self._disbelieve_revoked()
             self.on_credentials()
         async with self._adopting:
             if not access.is_kept():

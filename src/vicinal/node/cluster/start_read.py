@@ -18,6 +18,7 @@ moment to show that it is none.
 
 A read that includes a lost disk has no margin for an edit that was never confirmed, or for a second loss. So
 until it has heard every registrar, such a node also stops if a gateway knows of a change that it lacks.
+Any node stops if two gateways know of one that no registrar has, since all were then put back on old copies.
 
 A site's only node has nobody to ask. It waits a little for nodes that may have joined since its disk was
 copied, and on a bundle for a gateway. It stops if either knows of a change that it lacks, unless the
@@ -29,6 +30,7 @@ import logging
 from dataclasses import dataclass
 from functools import lru_cache
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -58,6 +60,14 @@ class _Answers:
     notes: Notes
 
 
+class _Claim(NamedTuple):
+    """Another's word that a configuration exists."""
+
+    number: int
+    since_s: float
+    """When it first named one that this node lacks."""
+
+
 class StartRead:
     def __init__(self, site: Site, name: str, data_dir: Path) -> None:
         self._site, self._name, self._data_dir = site, name, data_dir
@@ -70,8 +80,8 @@ class StartRead:
         """The quorums that it has read from, and the disks that it took for sound."""
         self._awaits_gateway = self._may_be_outdated = self._on_bundle
         self._written_off = datadir.read_written_off(data_dir)
-        self._claim = 0, "", 0.0
-        """The newest configuration that another has named, who did, and when this node began to lack it."""
+        self._claims: dict[str, _Claim] = {}
+        """The two highest, by who made them."""
 
     @property
     def disk(self) -> Disk:
@@ -97,7 +107,7 @@ class StartRead:
     def problem(self, window: int) -> str | None:
         """What keeps the node from acting on this window."""
         alone, stopped = self._site.is_alone(self._name), "publishes and serves nothing until"
-        if self._is_outdated() and (lacking := self.lacking()):
+        if self.is_outdated() and (lacking := self.lacking()):
             return (
                 f"{lacking[1]} knows of change {lacking[0]}, which {self._name} lacks, so it {stopped} "
                 "it has fetched that, or you run `vicinal apply`"
@@ -125,10 +135,10 @@ class StartRead:
     def dangers(self) -> list[str]:
         """Signs that a change is in danger, or lost, which do not stop this node."""
         found, registrars = [], self._registrars()
-        if (lacking := self.lacking()) and monotonic_s() - self._claim[2] > SPREAD_S:
+        if (lacking := self.lacking()) and monotonic_s() - self._claims[lacking[1]].since_s > SPREAD_S:
             found.append(
                 f"{lacking[1]} knows of change {lacking[0]}, which {self._name} lacks; if no node has it, "
-                "run `vicinal apply` from the newest copy of the site's folder"
+                "run `vicinal apply` from the newest copy of the site's folder, or revoke a wrong gateway"
             )
         change = self._site.last_to_alter_results
         behind = [
@@ -145,15 +155,18 @@ class StartRead:
 
     def lacking(self) -> tuple[int, str] | None:
         """A configuration that this node lacks, and who named it."""
-        number, source, _ = self._claim
-        return (number, source) if number > max(self._site.newest.number, self._written_off) else None
+        return max(((claim.number, source) for source, claim in self._open_claims().items()), default=None)
+
+    def _open_claims(self) -> dict[str, _Claim]:
+        known = max(self._site.newest.number, self._written_off)
+        return {source: claim for source, claim in self._claims.items() if claim.number > known}
 
     def hear_peer(self, peer: str, asked_s: float, notes: Notes) -> None:
         """Takes an answer, once every configuration that it names has been fetched."""
         earlier = self._answers.get(peer)
         first_s = earlier.first_s if earlier and earlier.notes.boot == notes.boot else monotonic_s()
         self._answers[peer] = _Answers(first_s, asked_s, notes)
-        if self._is_outdated():
+        if self.is_outdated():
             return
         unchanged = self.disk in (Disk.NEW, Disk.EMPTIED)
         if unchanged and notes.standing == Standing(Disk.SOUND, self.standing().founding):
@@ -162,12 +175,23 @@ class StartRead:
             self._set_disk(Disk.SOUND)
         self._has_read(self._registrars())
 
-    def hear_of(self, number: int, source: str) -> None:
-        """Notes that a gateway or a node knows of this configuration. Nothing proves that."""
-        if number > max(self._claim[0], self._site.newest.number):
-            self._claim = number, source, self._claim[2] if self.lacking() else monotonic_s()
-            if self._started_blank and self._is_outdated():
-                self._set_disk(Disk.LOST)
+    def hear_of(self, number: int, source: str) -> bool:
+        """Notes that a gateway or a node knows of this configuration, and returns whether that is news.
+
+        Nothing proves it.
+        """
+        claims = self._open_claims()
+        earlier = claims.get(source)
+        if number <= (earlier.number if earlier else max(self._site.newest.number, self._written_off)):
+            return False
+        claims[source] = _Claim(number, earlier.since_s if earlier else monotonic_s())
+        self._claims = dict(sorted(claims.items(), key=lambda each: -each[1].number)[:2])
+        if self._started_blank and self.is_outdated():
+            self._set_disk(Disk.LOST)
+        return source in self._claims
+
+    def disbelieve(self, source: str) -> None:
+        self._claims.pop(source, None)
 
     def hear_gateway(self, has_reported: bool) -> bool:
         """Returns whether the gateway has shown that this is the site's first start."""
@@ -185,13 +209,18 @@ class StartRead:
             self._written_off = written_off
             datadir.keep_written_off(self._data_dir, written_off)
 
-    def _is_outdated(self) -> bool:
-        """Whether another's bare word of a later change counts. It cannot stop a node that has better."""
-        if not (self._may_be_outdated and self.lacking()):
+    def is_outdated(self) -> bool:
+        """Whether others' bare word of a later change counts. One cannot stop a node that has better."""
+        if not (self._may_be_outdated and (claims := self._open_claims())):
             return False
         registrars = self._registrars()
-        unheard = len(self._heard(registrars)) < len(registrars.nodes)
-        return self._site.is_alone(self._name) or (self._started_blank and unheard)
+        if self._site.is_alone(self._name):
+            return True
+        if len(self._heard(registrars)) < len(registrars.nodes):
+            return self._started_blank
+        named_s = max(claim.since_s for claim in claims.values())
+        peers = (self._answers[node] for node in registrars.nodes if node != self._name)
+        return len(claims) > 1 and all(each.asked_s > named_s for each in peers)
 
     def _registrars(self) -> Quorum:
         return Quorum.of_registrars(self._site.registrars)

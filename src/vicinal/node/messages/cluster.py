@@ -46,6 +46,8 @@ class News(Message, frozen=True, tag="News"):
     lacking: tuple[int, str] | None = None
     """`StartRead.lacking`"""
     running_s: float = math.inf
+    outdated: bool = False
+    """Whether `lacking` has stopped it."""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):

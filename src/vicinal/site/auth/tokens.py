@@ -92,6 +92,11 @@ class Access:
         """The gateway whose token has this `bearer_proof`."""
         return self._holder(Role.GATEWAY, proof)
 
+    def gateway_proofs(self, gateway: str) -> list[str]:
+        """Those of the tokens that admit it now."""
+        named = [proof for proof, grant in self._grants.items() if grant.name == gateway]
+        return list(filter(self.gateway_with, named))
+
     def reader(self, authorization: str | None) -> bool:
         """Whether a request with this header may read. On a public site, any may."""
         return self._public_reads or self._holder(Role.READER, bearer_proof(authorization)) is not None
