@@ -12,6 +12,7 @@ from vicinal.admin.mutes import added
 from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError
 from vicinal.core.timing import DAY_S, FOREVER
+from vicinal.node.ingest.schedules import Changes
 from vicinal.site.auth.ca import Authority
 from vicinal.site.plan import checked_header, pack_configuration, write_packed
 from vicinal.site.provisioning.create import create_site
@@ -56,6 +57,21 @@ def test_an_edit_made_in_a_leap_holds_up_none_after_the_correction(site):
     assert leapt.earliest_change(NOW_S) == NOW + 2
     later = decide(site, NOW + 2, NOW_S)
     assert [later.due(NOW + at).number for at in (1, 2, 365 * 8640 + 5)] == [1, 3, 3]
+
+
+@pytest.mark.parametrize("running", [False, True])
+def test_gateways_are_told_again_of_an_edit_that_is_brought_forward(site, running):
+    """Or they would drop the readings of a sensor that it added, for as long as the leap was."""
+    leap_s = NOW_S + 365 * DAY_S
+    decide(site, leap_s // 10 + 2, leap_s, lateness_days=20)
+    leapt = decide(site, leap_s // 10 + 4, leap_s + 20, simulated=True)
+    before = Changes.of(leapt)
+    later = decide(site, NOW + 2, NOW_S)
+    if running:
+        leapt.extend(leapt.unread())
+    after = Changes.of(leapt if running else later)
+    assert (before.number, before.configurations[-1].first_window) == (2, leap_s // 10 + 2)
+    assert (after.number, after.configurations[-1].first_window) == (4, NOW + 2)
 
 
 def test_a_leap_brings_forward_no_change_that_was_scheduled_before_it(site):

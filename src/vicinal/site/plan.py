@@ -157,6 +157,8 @@ class Configuration:
     name: Name
     path: Path = field(repr=False)
     parts: Mapping[str, _Part] = field(repr=False)
+    moved_by: int = 0
+    """The later one that has brought `first_window` forward, if any."""
 
     @classmethod
     def read(cls, path: Path, previous: "Configuration | None" = None) -> "Configuration":

@@ -418,10 +418,11 @@ def _in_order(chain: list[Configuration]) -> list[Configuration]:
 
     Only a plan does that to a plan, which is then left with no window.
     """
-    recut = FOREVER
+    recut = None
     for at in range(len(chain) - 2, 0, -1):
         each, following = chain[at], chain[at + 1]
-        recut = recut if following.edit else following.first_window
-        if (first := following.first_window if each.edit else recut) < each.first_window:
-            chain[at] = dataclasses.replace(each, first_window=first)
+        recut = recut if following.edit else following
+        if (later := following if each.edit else recut) and later.first_window < each.first_window:
+            moved_by = later.moved_by or later.number
+            chain[at] = dataclasses.replace(each, first_window=later.first_window, moved_by=moved_by)
     return chain

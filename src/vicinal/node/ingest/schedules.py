@@ -34,9 +34,9 @@ class Changes(NamedTuple):
                 kept.append(each)
             before = changes.configurations
             if kept != before and list(map(_dated, kept)) != list(map(_dated, before)):
-                changes = cls(each.number, kept)
+                changes = cls(max(changes.number, each.number, each.moved_by), kept)
             if corrections is not (corrections := each.parts.get("corrections")):
-                changes = changes._replace(number=each.number)
+                changes = changes._replace(number=max(changes.number, each.number))
         return changes
 
     def within_lateness(self, site: Site, now_s: float) -> list[Configuration]:
