@@ -34,7 +34,8 @@ def pole(request, tmp_path, monkeypatch):
 def test_the_drifted_backlog_is_withheld(pole):
     settle(pole)
     assert set(errors_s(pole, 100, 500).values()) <= {0} and pole.core.withheld() > 30
-    [period] = pole.core.periods().values()
+    period, live = sorted(pole.core.periods().values(), key=lambda each: each.start_s)
+    assert live.reports <= 3 and live.ahead_s is None, "live readings of the 20 s that both clocks showed"
     assert period.needs_shift and period.ahead_s == pytest.approx(20, abs=0.1)
     pole.core.release({period.name: 0.0})
     settle(pole)

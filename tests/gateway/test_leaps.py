@@ -144,6 +144,11 @@ def test_windows_that_a_leap_has_filed_take_their_real_readings(pole, leap_s, re
     assert set(errors.values()) == {0} and pole.core.withheld()
     # After a restart it cannot know that the sensor has none of the wrong clock's stamps left to hand over.
     assert errors.keys() >= set(range(140 if restarts else 80, 200, 10))
+    sheets = [Sheet.from_bytes(record.sheet, (6, 10)) for _, record in pole.core.spool.withheld()]
+    kept = {value for sheet in sheets for _, value in sheet.readings(1)}
+    for at_s in set(range(80, 200, 10)) - errors.keys():
+        sent = (pole.result("s001", START + at_s) or [0])[0]
+        assert sent + len(kept & set(range(at_s, at_s + 10))) == 10
 
 
 @pytest.mark.parametrize("step_s", [-3600, DAY_S])

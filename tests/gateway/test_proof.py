@@ -502,3 +502,19 @@ def test_a_clock_is_steady_until_it_is_set_or_slewed_whatever_the_nodes_say(pole
         assert not pole.core.clock_steady
     pole.cut_power()
     assert not pole.core.clock_steady
+
+
+@pytest.mark.parametrize("stamped_by", [None, "gateway"])
+def test_live_readings_are_kept_apart_from_those_that_an_earlier_boot_gave_the_same_stamps(pole, stamped_by):
+    pole.declare(stamped_by)
+    pole.cut_power(20, 60)
+    live(pole, 40)
+    pole.stop()
+    pole.cut_power(20)
+    live(pole, 60, 0)
+    settle(pole)
+    assert not pole.core.counters["conflicts"]
+    periods = pole.core.periods().values()
+    pole.core.release({each.name: 0.0 if "either" in each.cause else -60.0 for each in periods})
+    settle(pole)
+    assert errors_s(pole, 20, 140) == dict.fromkeys([*range(20, 60, 10), *range(80, 140, 10)], 0)

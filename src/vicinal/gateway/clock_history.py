@@ -58,6 +58,11 @@ class Ended:
     def showed(self, first_s: float, last_s: float) -> bool:
         return self.basis.since_s - EARLY_S <= last_s and first_s <= self.until_s + EARLY_S
 
+    def ran_into(self, later: Basis) -> bool:
+        """Whether its own readings may have the stamps that a clock which it cannot be measured by makes."""
+        overlaps = abs(self.error_s) > TOLERANCE_S or self.until_s - SYNCED_S > later.since_s + TOLERANCE_S
+        return overlaps and self.basis.ahead_of(later) is None
+
 
 class ClockHistory:
     """It is kept in `DATA/clocks`. Whether a clock is proved is the spool's to say."""

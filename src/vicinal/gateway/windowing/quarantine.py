@@ -82,6 +82,9 @@ class Quarantine:
                 if not _is_unset(each, present.basis)
             )
         )
+        contested |= shown and any(
+            each.ran_into(present.basis) and not _is_unset(each.basis, present.basis) for each in takers
+        )
         parts = self._told_apart(piece, [each for each in earlier if trusts(each.name)], now_s)
         for ended in takers:
             stamps_s = (first_s + piece.step_s * np.arange(piece.values.shape[1])).tolist()
