@@ -111,6 +111,7 @@ class Machine:
         access = SimpleNamespace(
             revision=0, confirmed=True, damage={}, reload=lambda: None, is_kept=lambda: True
         )
+        access.gateway_proofs, access.gateway_with = lambda gateway: [gateway], str
         self.registry = ConfigState(
             self.site,
             self.name,
