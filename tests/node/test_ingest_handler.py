@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import shutil
 import time
+from contextlib import closing
 from random import Random
 
 import msgspec
@@ -18,13 +19,17 @@ from vicinal.core.errors import Unavailable
 from vicinal.core.report import Batch, Outcome, Receipt, decode_report
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node import upkeep
+from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import Value
+from vicinal.results import codec
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning import enrolment
 from vicinal.site.settings import write_settings
+from vicinal.site.site import Site
+from vicinal.storage.archive import Archive
 from vicinal.storage.store import SqliteStore
 
 pytestmark = pytest.mark.live
@@ -232,17 +237,48 @@ def test_readings_that_a_late_edit_came_too_late_for_are_not_acknowledged(tmp_pa
             if (receipt := msgspec.msgpack.decode(answer, type=Receipt)).outcomes != [Outcome.RETRY]:
                 return receipt
 
+    def others_count(window):
+        with closing(Archive(lone.data, lone.cell)) as archive:
+            value = archive.value(window)
+        city, counts = (
+            lone.site.layout(lone.cell, None).city,
+            codec.decode(value.summary, value.detail).sensors.count,
+        )
+        return counts[: len(city)][city.gateway == city.gateway_index[gateway]].all()
+
     async def story():
         async with lone.running():
             await lone.publishes()
             assert (await post(new, lone.extent()[1] - 1)).outcomes == [Outcome.STORED]
-            assert (await post(old, published)).outcomes == [Outcome.STORED]
+            assert not others_count(published)
             assert not any("added" in each for each in lone.node._status().problems)
             receipt = await post(new, published)
             assert receipt.outcomes == [Outcome.REFUSED] and "added sensor 'added'" in receipt.detail
             await lone.until(lambda: any("such as 'added'" in each for each in lone.node._status().problems))
+            await lone.until(lambda: others_count(published))
+            assert (await post(old, published)).outcomes == [Outcome.STORED]
 
     asyncio.run(asyncio.wait_for(story(), 120))
+
+
+@pytest.mark.parametrize("plan", [1, 2])
+def test_a_node_with_peers_looks_for_a_lost_report_only_once_it_has_the_gateways_plan(
+    tmp_path, monkeypatch, plan
+):
+    """Until then it would look in the ended cell, where no replica has that window."""
+    lone, sought = Lone(tmp_path / "site", monkeypatch), []
+    file = GatewayFile.load(lone.site.path, lone.site.plans[0].cells[0].gateways[0])
+    monkeypatch.setattr(Forwarder, "hear_acknowledged", lambda *given: sought.append(given))
+
+    async def story():
+        async with lone.running():
+            await lone.publishes()
+            monkeypatch.setattr(Site, "is_alone", lambda *_: False)
+            batch = Batch(file.roster.gateway, time.time(), [], plan=plan, acknowledged=(5, 60.0))
+            await lone.node._ingest.submit(f"Bearer {file.token}", encode(batch))
+
+    asyncio.run(asyncio.wait_for(story(), 120))
+    assert bool(sought) == (plan == 1)
 
 
 @pytest.mark.parametrize("emptied", [False, True])

@@ -56,6 +56,7 @@ def test_one_gateway_that_knows_of_the_change_outweighs_all_that_missed_it(make_
     tier = make_tier(nodes=1)
     informed = next(iter(tier.rows.values()))[0]
     others = [tier.root / "gateways" / name for name in tier.gateways if name != informed]
+    until(lambda: all(each._core and each._core.spool.acknowledged for each in tier.gateways.values()))
     for folder in others:
         control.hold(folder)
     switch = grow(tier)

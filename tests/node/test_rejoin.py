@@ -50,6 +50,7 @@ def grow(tier):
 
 
 def check_it_counts_again(tier, first):
+    """Call it after n1 has lost its disk."""
     tier.ready()
     tier.check_each_window_has_one_plan(first, now())
     if tier.site.plans[0].cells[0].replicas == ("n1",):

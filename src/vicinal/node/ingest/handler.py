@@ -191,8 +191,12 @@ class Ingest:
         self._answer([submission for submission in submissions if not submission.writes])
 
     def _look_for_losses(self, submissions: list[_Submission], booted_s: float) -> None:
-        """What was acknowledged before this node started must be on some replica's disk."""
-        for batch in (submission.batch for submission in submissions):
+        """What was acknowledged before this node started must be on some replica's disk.
+
+        A node that lacks a recut cannot tell which cell had it, unless it was the site's only node.
+        """
+        alone = self._site.is_alone(self._forwarder.node)
+        for batch in (each.batch for each in submissions if each.current or alone):
             if batch.acknowledged and batch.acknowledged[1] < booted_s:
                 self._forwarder.hear_acknowledged(batch.gateway, *batch.acknowledged)
 
