@@ -57,6 +57,12 @@ It also deleted undelivered reports past 1 GiB, acknowledged and dropped message
   were 20 s off. It now starts a line of its own.
 - **A report that is placed in part** stayed withheld whole, as in 0.3.3, so a release would have counted the moved sensors twice.
   The rest is now spooled again without them.
+- **Withheld readings of two clocks shared one period,** where neither could be measured against the other. Live readings
+  with the stamps of an earlier, fast boot were then dropped as conflicts. They now get a period of their own.
+- **Undated messages that had waited came in one millisecond,** and all but the first were refused as conflicts. Each now
+  gets the next millisecond. A clean stop also notes when the broker's queue was last empty, so a quick restart withholds nothing.
+- **Withholding a spool of 0.1.0 parted its windows from their late readings,** so only one part counted. Those windows
+  are joined again. A trial's window can so reach a site, but only one for which that site has readings of its own.
 
 ## What is still believed
 

@@ -65,6 +65,7 @@ def test_one_command_releases_every_gateway_and_leaves_what_is_in_doubt(tier):
         exact_throughout(tier.client(), file.roster.sensors[0], later, later + 2)
     command = "release", tier.site.path, "--all"
     assert "--gateway" in vicinal(*command, "--shift", 5, code=2)
+    assert "no gateway withholds" in vicinal(*command, "--period", "typo", "--discard", code=2)
     printed = vicinal(*command, code=1)
     assert printed.count("released 1 reports") == 2 and f"{holders[0][0]}  not released" in printed
     assert f"{holders[0][0]} released 1 reports" in vicinal(*command, "--shift", 0)

@@ -48,7 +48,9 @@ def command(
 
     async def main() -> bool:
         async with connected(opened) as nodes:
-            return await (_serve_all(nodes, gateways, wish) if every else _serve(nodes, gateway, wish))
+            if every:
+                return await _serve_all(nodes, gateways, wish)
+            return bool(await _serve(nodes, gateway, wish))
 
     if not asyncio.run(main()):
         raise typer.Exit(1)
@@ -75,7 +77,7 @@ async def _serve_all(nodes: "AdminClient", gateways: list[str], wish: _Wish) -> 
 
     turns = asyncio.Semaphore(GATEWAYS_AT_ONCE)
 
-    async def serve(gateway: str) -> bool:
+    async def serve(gateway: str) -> bool | None:
         async with turns:
             try:
                 return await _serve(nodes, gateway, wish, among_others=True)
@@ -86,11 +88,14 @@ async def _serve_all(nodes: "AdminClient", gateways: list[str], wish: _Wish) -> 
     if not gateways:
         print("No gateway withholds reports.")
     await nodes.call_all(AskNews(nodes.access.revision))  # Opens the connections, which they all share.
-    return all(await asyncio.gather(*map(serve, gateways)))
+    results = await asyncio.gather(*map(serve, gateways))
+    if wish.names and set(results) <= {None}:
+        raise InputError(f"no gateway withholds a period {min(wish.names)!r}")
+    return False not in results
 
 
-async def _serve(nodes: "AdminClient", gateway: str, wish: _Wish, among_others: bool = False) -> bool:
-    """Returns whether it left none of the periods that were asked for."""
+async def _serve(nodes: "AdminClient", gateway: str, wish: _Wish, among_others: bool = False) -> bool | None:
+    """Returns whether it left none of the periods that were asked for, or None if it has none so named."""
     from vicinal.admin.release import choose, release, withheld
 
     (only_list, names, how), prefix = wish, f"{gateway}  " * among_others
@@ -105,7 +110,7 @@ async def _serve(nodes: "AdminClient", gateway: str, wish: _Wish, among_others: 
     if only_list:
         return True
     if among_others and names and not (names := [each.name for each in periods if each.name in names]):
-        return True
+        return None
     shifts_s = choose(periods, names, how)
     count = sum(each.reports for each in periods if each.name in shifts_s)
     if shifts_s:
