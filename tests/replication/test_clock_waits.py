@@ -57,3 +57,27 @@ def test_a_period_that_holds_the_start_of_a_leap_is_readable_whenever_its_window
     answers = set()
     clocks.run(0, story)
     assert (True, True) in answers and (True, False) not in answers
+
+
+def test_a_block_that_is_being_built_as_its_window_is_retracted_gets_no_vote():
+    """It would have a serial above the void ones, and so outlive the retraction."""
+
+    def hold_builds(host):
+        async def held(*arguments):
+            host.build = build
+            while not host.clock.restart_due:
+                await asyncio.sleep(0.01)
+            return await build(*arguments)
+
+        build, host.build = host.build, held
+
+    async def story(faults):
+        await faults.shutdown(5, 900)
+        await asyncio.sleep(60)
+        faults.world.set_clocks(0)
+        for host in faults.hosts:
+            hold_builds(host)
+        await asyncio.sleep(clocks.TIMING.window_s + 4)
+        await faults.world.accept()
+
+    assert clocks.run(0, story).violations == ()

@@ -213,6 +213,8 @@ class ClockWorld(World):
             values = host.platter.values
             if not current - 2 <= max(values, default=0) < current:
                 return f"the newest window is {max(values, default=0) - current} from the present"
+            if any(window > current for window, _ in host.platter.votes):
+                return "a vote on a window of the future has outlived its retraction"
             if any(not self.misdated.keys().isdisjoint(value.used_ids()) for value in values.values()):
                 return "a report that a wrong clock dated is still published"
             if lost := [

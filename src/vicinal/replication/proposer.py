@@ -136,6 +136,8 @@ class Proposer:
         Our vote is on disk before a peer hears of it. A peer that answers, loses its disk and catches up
         therefore finds its own vote again on ours.
         """
+        # Again, since the window may have been retracted while its block was built.
+        self.check(request.window if isinstance(request, Prepare) else request.value.window)
         ours = await self._state.vote(request)
         if isinstance(ours, Nack | Decided) or not self._config.peers:
             return [ours]

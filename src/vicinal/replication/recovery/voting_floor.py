@@ -57,7 +57,7 @@ class VotingFloor:
         self.first = min(self.first, self._config.end_window if self._config.handed_over else fresh)
 
     def check_vote(self, window: int, monotonic_s: float) -> None:
-        now_s = self._clock.witnessed_s(monotonic_s)
+        now_s = self._clock.vouched_s(monotonic_s)
         config = self._config
         if window < self.first:
             raise Unavailable(f"{config.node} is still catching up")
