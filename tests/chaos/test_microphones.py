@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 
-from tests.chaos.histories import CITY, TIMING
+from tests.chaos import test_checker
+from tests.chaos.histories import CITY, FINAL_S, START_S, TIMING, faultless
 from vicinal.chaos.checkers.deliveries import Bound
 from vicinal.chaos.checkers.microphones import Microphones, room_db
+from vicinal.chaos.checkers.verdict import Promise
 from vicinal.core.kinds import Kind
 
 
@@ -21,7 +23,34 @@ def test_only_the_loudest_of_those_that_stand_apart_is_left_out_and_only_for_a_m
     assert microphones.shares(9, calm) == {}
 
 
-def test_that_room_excuses_neither_a_warning_nor_an_end():
-    assert [Bound(62, 62, 62, room).side(60) for room in (1, 3)] == [1, 0]
-    assert Bound(62, 62, 62, 3).likely_over(60) and Bound(58, 58, 58, 3).side(60) == -1
+def test_the_room_is_the_fall_without_that_share():
+    assert [Bound(62, 62, 62, room).holds(60) for room in (1, 3)] == [True, False]
     assert [round(room_db(*each), 1) for each in ((0, 0), (0.5, 1), (0.25, 0.5))] == [0, 3, 3]
+
+
+def corrects_it_to_under(record):
+    test_checker.never_corrects_a_spell(record)
+    record.correct("under", START_S + 20, START_S + 50, FINAL_S)
+
+
+def corrects_it_to_undecided(record):
+    test_checker.never_corrects_a_spell(record)
+    record.correct("undecided", START_S + 20, START_S + 50, FINAL_S)
+
+
+@pytest.mark.parametrize(
+    ("spoil", "promises"),
+    [
+        (test_checker.never_alerts, set()),
+        (corrects_it_to_undecided, set()),
+        (test_checker.never_warns, {Promise.TOLD}),
+        (test_checker.sends_an_old_all_clear, {Promise.TOLD_TRULY}),
+        (test_checker.never_clears, {Promise.TOLD_TRULY}),
+        (corrects_it_to_under, {Promise.CORRECTED}),
+    ],
+)
+def test_one_microphone_excuses_a_missing_alert_and_nothing_else(monkeypatch, spoil, promises):
+    spoil(record := faultless())
+    assert test_checker.broken(record)
+    monkeypatch.setattr(Microphones, "shares", lambda *_: {CITY.district_ids[0]: 0.99})
+    assert test_checker.broken(record) == promises

@@ -38,7 +38,11 @@ class Bound(NamedTuple):
     def side(self, threshold: float) -> int:
         """1 if it is surely over, -1 if surely under, and else 0."""
         margin = MARGIN + (self.hi - self.lo) / 2
-        return (self.lo - self.room >= threshold + margin) - (self.hi < threshold - margin)
+        return (self.lo >= threshold + margin) - (self.hi < threshold - margin)
+
+    def holds(self, threshold: float) -> bool:
+        """Whether it is surely over without that microphone too."""
+        return self.side(threshold + self.room) > 0
 
     def likely_over(self, threshold: float) -> bool:
         return self.mean >= threshold + MARGIN + (self.hi - self.lo) / 4
@@ -233,7 +237,8 @@ class _Series:
             said = [each.now for each in corrections if each.start_s < close_s <= each.end_s][-1:]
             self.findings.evidence["final verdicts"] += abs(side)
             if said:
-                wrong = side != 0 and said != ["over" if side > 0 else "under"]
+                truths = ["under"] if side < 0 else ["over"] if self._holds(window) else ["over", "undecided"]
+                wrong = side != 0 and said[0] not in truths
             else:
                 wrong = self._is_held(window) and not any(
                     e.covered_from_s <= close_s < e.end_s for e in told.episodes
@@ -247,7 +252,10 @@ class _Series:
                 )
 
     def _is_held(self, window: int) -> bool:
-        return all(self._side(window - back) > 0 for back in range(self._hold))
+        return all(self._holds(window - back) for back in range(self._hold))
+
+    def _holds(self, window: int) -> bool:
+        return window in self.bounds and self.bounds[window].holds(self.rule.threshold)
 
     def _is_broken(self, window: int) -> bool:
         """Whether an earlier window of this hold was under, even one that was missed and filled in."""
