@@ -45,13 +45,43 @@ def test_gateways_that_leap_in_turn_open_nothing_and_are_not_under(
 
 
 def test_an_update_that_goes_on_to_a_gateway_with_no_others_near_takes_it_in():
-    fleet = Fleet(SMOKE, gateways=24, each=6, district=np.arange(144) // 138)
-    fleet.run(5, 12)
-    level = np.where((fleet.gateway[:, None] < 12) | (fleet.gateway[:, None] == 23), 12.0, np.nan)
+    fleet, level = village()
     for gateway in (0, 1, 2, 3, 4, 23):
         level[fleet.gateway == gateway] = 400
         fleet.run(2, level)
     assert set(verdicts(fleet.run(8, level), 1)) == {"undecided"} and "opened" not in fleet.story("d1")
+
+
+def village(rule=SMOKE):
+    """Gateway 23 is d1, and no sensor near it is heard."""
+    fleet = Fleet(rule, gateways=24, each=6, district=np.arange(144) // 138)
+    level = np.where((fleet.gateway < 12) | (fleet.gateway == 23), 12.0, np.nan)
+    fleet.run(5, 12)
+    fleet.run(2, level)
+    return fleet, level
+
+
+@pytest.mark.parametrize("order", [(23, 0, 1, 2, 3, 4), (0, 23, 1, 2, 3, 4)])
+def test_an_update_that_begins_at_a_gateway_with_no_others_near_opens_nothing_there(order):
+    """The next gateway follows within the hold, but only after the village's average is over."""
+    fleet, level = village(edit(HAZE, duration_s=50))
+    for gateway in order:
+        level[fleet.gateway == gateway] = 999
+        fleet.run(3, level)
+    assert set(verdicts(fleet.run(12, level), 1)) == {"undecided"} and fleet.story("d1") == ["warned"]
+    assert verdicts(fleet.run(18, 12), 1)[-1] == "under" and not fleet.publisher.screen.memory.doubt.any()
+
+
+@pytest.mark.parametrize(
+    ("before", "after"), [(12, 12), (400, 400), (12, 0.5)], ids=["sound", "broken before", "falling"]
+)
+def test_sudden_smoke_at_a_gateway_with_no_others_near_opens_an_alert_at_once(before, after):
+    """Whatever else gateway 0 reads, unless it leaps the same way just afterwards."""
+    fleet, level = village()
+    for gateway, value in ((0, before), (23, 400), (0, after)):
+        level[fleet.gateway == gateway] = value
+        fleet.run(1, level)
+    assert "opened" in fleet.story("d1")
 
 
 def test_the_doubt_outlasts_a_silence_and_a_change_of_publisher():

@@ -49,11 +49,14 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
     current, current_mean = _means(indices, used | held, linear) if held.any() else (sensors, mean)
     oddest, odd = _oddest(indices, (used | held) & (strikes[sensor] > 0), linear, current, current_mean)
     doubt, instead = block.standing.doubts(len(read))
-    if (doubted := (doubt > 0) & (cause == 0) & (read | awaited)).any():
-        doubt, value = doubt * doubted, np.where(read, received.mean, memory.value)
+    doubt, remote = doubt * ((cause == 0) & (read | awaited)), np.zeros_like(odd)
+    doubted = (doubt > 0) & (doubt != Doubt.REMOTE)
+    if doubt.any():
+        value = np.where(read, received.mean, memory.value)
         current_mean = _means(indices, used | held, _overruled(indices, linear, held, doubt, value))[1]
         believed = _narrowest(block.summary.view(View.SCREENED), _levels(indices, current_mean))
         odd = np.maximum(odd, _doubted(indices, believed, used | held, linear, doubted, value, instead))
+        remote = _doubted(indices, believed, used | held, linear, doubt == Doubt.REMOTE, value, instead)
     slow = _slow(
         indices, used, np.where(oddest | doubted[sensor], 0, memory.stands_for(window)[sensor]), linear
     )
@@ -81,6 +84,7 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
         _missing(received, memory, window, sound & (~read & (age > 0) & (age <= due))[sensor]),
         gateways if gateways.any() else None,
         tainted if tainted.any() else None,
+        remote.astype(np.float32) if remote.any() else None,
     )
 
 

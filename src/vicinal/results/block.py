@@ -54,6 +54,8 @@ class Doubt(IntEnum):
     """It is a quick sensor's, and the last readings of slow ones say otherwise."""
     REWIRED = 3
     """It leapt with all its gateway's sensors, and with no others."""
+    REMOTE = 4
+    """The same, with none near enough to tell. It may open an alert, until it turns `REWIRED`."""
 
 
 @dataclass(frozen=True)
@@ -182,6 +184,8 @@ class Heard:
     """For each gateway of the layout: whether it gave made-up readings."""
     tainted: Bools | None = None
     """Whether the result of a row that is not `simulated` may owe something to made-up readings."""
+    remote: Floats | None = None
+    """As `odd`, for the sensors that are `Doubt.REMOTE`. It counts only if they come to be doubted."""
 
 
 @dataclass(frozen=True)

@@ -66,7 +66,9 @@ class Doubts:
         moved = quick & (np.abs(x - np.median(x[old])) > self._check.margin)
         return np.where(moved & (outvoted & quick).any(), np.median(values[old]), np.nan)
 
-    def rewired(self, values: Floats, last: Floats, odd: Bools, before: Floats) -> Floats:
+    def rewired(
+        self, values: Floats, last: Floats, odd: Bools, before: Floats, remote: Bools
+    ) -> tuple[Floats, Bools]:
         """Gateways whose sensors all leapt in one window, while other gateways' sensors among them stayed.
 
         Air does not follow a gateway's wiring, but a bad update does. The first such gateways are odd,
@@ -74,6 +76,9 @@ class Doubts:
         those that follow a few at a time, and lasts until the gateway reads as its sound peers do.
         `values` has only this window's readings, `last` those before, and `before` the doubts so far.
         With no sound peers left, `instead` follows the sensor's own small changes.
+
+        The leap of a gateway with no others near is only kept in mind, as `remote`, and counts once another
+        gateway is seen to leap the same way. Also returns the sensors that are still so.
         """
         check, gateway, heard = self._check, self._gateway, values == values
         x, instead = check.compared(values), before.copy()
@@ -82,42 +87,45 @@ class Doubts:
         alike = np.maximum(self._count(leap > least), self._count(leap < -least))
         whole = (alike >= WHOLE_MIN) & (alike >= 0.9 * size)
         if not (whole.any() or np.isfinite(before).any()):
-            return instead
-        doubted = self._count(np.isfinite(before)) > 0
+            return instead, remote
+        doubted, waiting = self._count(np.isfinite(before)) > 0, self._count(remote) > 0
         # One that has most of its leap in this window was only a second or two ahead of the rest.
         earlier, now = (np.bincount(gateway, np.nan_to_num(each)) for each in (last - before, values - last))
         ahead = doubted & ~(whole & (STILL * np.abs(now) > np.abs(earlier)))
         alone = whole.sum() == 1 and size[whole].sum() < SMALL_SHARE * size.sum()
         few = alone or (ahead.any() and (whole & ~doubted).sum() < WHOLE_GATEWAYS)
+        under_way, sides = (ahead & ~waiting).sum() > 1, []
         carried = np.abs(leap) <= STILL * least
         instead[carried] += (values - last)[carried]
         leap[doubted[gateway]] = 0  # The rest of an earlier gateway's leap is no skirt.
         for members in (np.flatnonzero((gateway == each) & heard) for each in np.flatnonzero(whole)):
             if not (few or odd[members].any()):
                 instead[members] = np.nan
-            elif not doubted[gateway[members[0]]] and self._ends_sharply(
-                members, leap, whole, ahead.sum() > 1
-            ):
+            elif not doubted[gateway[members[0]]]:
+                moved = self._skirt(members, leap, whole)
+                if moved.sum() > len(moved) // 10:
+                    continue
                 instead[members] = last[members]
+                if len(moved) >= 2 or under_way:
+                    sides.append(np.sign(np.nanmedian(leap[members])))
+                else:
+                    waiting[gateway[members[0]]] = True
+        waiting &= ~np.isin(np.sign(np.bincount(gateway, np.nan_to_num(values - instead))), sides)
         leaping = whole[gateway] & np.isfinite(instead)
-        return np.where(leaping, instead, self._beside_peers(values, instead, odd))
+        return np.where(leaping, instead, self._beside_peers(values, instead, odd)), waiting[gateway]
 
     @cached_property
     def _tree(self) -> KDTree:
         return KDTree(self._xy_m)
 
-    def _ends_sharply(self, members: Ints, leap: Floats, whole: Bools, under_way: bool) -> bool:
-        """Whether nine tenths of the sensors near a gateway's stayed.
-
-        With none near enough to tell, as for a remote gateway, it goes by whether an update is `under_way`.
-        """
+    def _skirt(self, members: Ints, leap: Floats, whole: Bools) -> Bools:
+        """For each of the other sensors near a gateway's, whether it moved with them."""
         xy_m = self._xy_m[members]
         reach_m = REACH * np.hypot(*np.ptp(xy_m, axis=0))
         near = self._tree.query(xy_m, len(members) + 4 * WITNESSES, distance_upper_bound=reach_m)[1]
         near = np.unique(near[near < len(leap)])
         near = near[~whole[self._gateway[near]] & np.isfinite(leap[near])]
-        moved = leap[near] / np.nanmedian(leap[members]) > STILL
-        return bool((len(near) >= 2 or under_way) and moved.sum() <= len(near) // 10)
+        return np.asarray(leap[near] / np.nanmedian(leap[members]) > STILL)
 
     def _beside_peers(self, values: Floats, instead: Floats, odd: Bools) -> Floats:
         """Sets `instead` to what the nearest sound gateways read, and ends the doubt where that agrees."""

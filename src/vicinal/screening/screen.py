@@ -121,20 +121,26 @@ class Screen:
                 continue
             own, was, held = current[sensors], doubt[sensors], instead[sensors]
             last = np.where(news[sensors], memory.value[sensors], np.nan)
-            earlier = np.where(was == Doubt.REWIRED, held, np.nan)
-            rewired = doubts.rewired(
-                np.where(heard[sensors], own, np.nan), last, strikes[sensors] > 0, earlier
+            earlier = np.where((was == Doubt.REWIRED) | (was == Doubt.REMOTE), held, np.nan)
+            rewired, remote = doubts.rewired(
+                np.where(heard[sensors], own, np.nan),
+                last,
+                strikes[sensors] > 0,
+                earlier,
+                was == Doubt.REMOTE,
             )
             standing = ~judged[sensors] & (was == Doubt.OVERRULING), ~heard[sensors] & (was == Doubt.LONE)
             found = (
-                rewired,
+                np.where(remote, np.nan, rewired),
                 np.where(standing[0], held, overruled[sensors]),
                 np.where(standing[1], held, doubts.lone(own, suspect[sensors])),
+                rewired,
             )
             chosen = [np.isfinite(each) for each in found]
             if not (was.any() or np.any(chosen)):
                 continue
-            doubt[sensors] = np.select(chosen, [Doubt.REWIRED, Doubt.OVERRULING, Doubt.LONE], Doubt.NONE)
+            sorts = [Doubt.REWIRED, Doubt.OVERRULING, Doubt.LONE, Doubt.REMOTE]
+            doubt[sensors] = np.select(chosen, sorts, Doubt.NONE)
             instead[sensors] = np.select(chosen, found, np.nan)
         doubt[cause == Cause.MUTED] = Doubt.NONE
         return doubt, instead

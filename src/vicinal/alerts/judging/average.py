@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from vicinal.alerts.judging.samples import MUTED, SIMULATED, TERMS, Sample, without_muted
+from vicinal.alerts.judging.samples import MUTED, SIMULATED, TERMS, Sample, with_remote, without_muted
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.results.rollup import COUNT, VERSION, WINDOWS
 
@@ -88,8 +88,9 @@ class Average:
                 sums[late], extremes[late] = (each[late] for each in self._span(earlier, None, simulated))
                 spans[1:] = [(sums, extremes)]
             unread &= terms[:, COUNT] == 0
-        if last[:, MUTED].any():
-            for sums, _ in spans:
+        for sums, _ in spans:
+            with_remote(sums, last)
+            if last[:, MUTED].any():
                 without_muted(sums, last)
         return spans
 

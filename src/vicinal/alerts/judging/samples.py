@@ -30,8 +30,8 @@ SEEN, GLIMPSED, SIMULATED, READ_KNOWN, READ_TOTAL = range(rollup.TERMS, rollup.T
 HEARD, HEARD_TOTAL, HELD, SUSPECTS_HEARD, MUTED = range(READ_TOTAL + 1, READ_TOTAL + 6)
 """The sound sensors that gave a reading, the sum of those, the slow ones whose last reading stands in, the
 suspects that gave one, and the muted."""
-ODD = slice(MUTED + 1, MUTED + 3)
-PULL, FRESH_PULL = slice(ODD.stop, ODD.stop + 2), slice(ODD.stop + 2, ODD.stop + 4)
+ODD, REMOTE = slice(MUTED + 1, MUTED + 3), slice(MUTED + 3, MUTED + 5)
+PULL, FRESH_PULL = slice(REMOTE.stop, REMOTE.stop + 2), slice(REMOTE.stop + 2, REMOTE.stop + 4)
 """How far the suspects would lower and raise the sum of the row's sensors; and those that gave a reading."""
 POLL = slice(FRESH_PULL.stop, FRESH_PULL.stop + 4)
 """Sums over the readings of w, w times the value, w times its square, and w squared, where w is the number
@@ -199,6 +199,7 @@ def _terms(
     terms[:, HELD] = current - sensors
     _add_suspects(terms, summary, heard, layout, rows, samples.mean)
     terms[:, ODD] = 0 if heard.odd is None else heard.odd[rows]
+    terms[:, REMOTE] = 0 if heard.remote is None else heard.remote[rows]
     terms[:, POLL] = _poll_terms(sensors, np.nan_to_num(heard.mean[rows].astype(np.float64)), 1.0)
     return terms, samples.extremes()
 
@@ -239,6 +240,11 @@ def without_muted(sums: Floats, last: Floats) -> None:
     begun = np.flatnonzero(last[:, MUTED] * sums[:, rollup.WINDOWS] > sums[:, MUTED])
     for columns in (PULL, FRESH_PULL):
         sums[begun, columns] = last[begun, columns] * sums[begun, rollup.WINDOWS, None]
+
+
+def with_remote(sums: Floats, last: Floats) -> None:
+    """Once a remote gateway's leap is doubted, as the `last` window says, so is all that it has read since."""
+    sums[:, ODD] += sums[:, REMOTE] * (last[:, ODD] > last[:, REMOTE])
 
 
 def suspects_pull(sums: Floats, size: Ints) -> Floats:
