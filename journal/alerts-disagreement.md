@@ -85,9 +85,10 @@ not the gain. It ran before the last change to the oddest sensor's room.
 - A front that crosses one row of whole gateways in each window, and leaves the next row untouched, follows the wiring. It
   gets only a warning until sound gateways agree.
 - An update cannot be told from air on gateways with under three sensors of a kind, or whose sensors huddle far from others'.
-  Nor can the first gateway, if it is remote.
-- When only a slow district's newest readings keep it from being under, nobody is told until more have come. A warning would
-  recur with each reading of a hot spot.
+  Nor can the first gateway, if it is remote and the second follows only after its alert has opened.
+- A slow sensor at a hot spot warns with each reading, since it looks like the first to meet a hazard.
+
+[A later check](checks/verdicts-and-map.md) added that warning, and the memory of a remote gateway's leap.
 
 ## Tests that pinned a dropped rule
 
@@ -99,7 +100,7 @@ All are in `tests/alerts`, unless a path is given. No shared script needed a cha
 | `test_old_readings_do_not_outvote_the_sensors_that_are_heard` | The same name. Never `under` on two gateways either; a warning before the next round, and the alert after it |
 | `test_a_loud_sound_at_one_microphone_counts_until_that_is_found_out` | `..._gives_a_warning_and_then_a_notice`, and `test_a_loud_sound_that_two_microphones_hear_opens_an_alert` |
 | `test_sensors_that_turn_suspect_during_an_alert_keep_it_open_until_muted` | `test_suspects_that_lift_a_district_over_keep_its_alert_open_until_muted`. An older suspect now holds it too, unless it is too low to matter |
-| The history check: an alert is due whenever a district's noise is over | It is due if that holds without the loudest microphone that stood 8 dB apart in the last minute. The warning is due as before. `tests/chaos/test_microphones.py` tests that excuse |
+| The history check: an alert is due whenever a district's noise is over | It is due if that holds without the loudest microphone that stood 8 dB apart in the last minute. The warning is due as before, and an all-clear or a correction to `under` is as false as before. `tests/chaos/test_microphones.py` tests that excuse |
 
 These expected failures asked the screen to tell a fault from a hazard:
 

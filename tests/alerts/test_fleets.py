@@ -111,6 +111,16 @@ def test_a_few_sensors_that_send_every_half_hour_open_and_clear_an_alert(togethe
     assert fleet.story(rule="dark")[-1] == "opened"
 
 
+def test_the_first_slow_reading_that_is_over_gives_a_warning_though_the_older_ones_are_under():
+    fleet, beat = thermometers(1800)
+    states = fleet.run(100, 36, **beat)
+    undecided = [state for state, each in zip(states, verdicts(states), strict=True) if each == "undecided"]
+    assert undecided[0].judged["mean"][0] < 35 and "opened" not in fleet.story()
+    assert all(
+        any(track.alert for track in each.tracks if track.district == "d0") for each in undecided[3:20]
+    )
+
+
 def test_a_rule_that_hourly_sensors_cannot_decide_is_never_under_in_heat_and_the_operator_is_told():
     fleet, beat = thermometers(3600)
     [warning] = fleet.publisher.warnings()

@@ -183,13 +183,16 @@ class Assessment:
         to_clear, unread = windows_in(judge.layout, terms.clear_s or 0), int(sight.unread[row])
         began = track.alert.steps[0].known.window if track.alert else self._window
         relapsed = track.closed_at is not None and began - track.closed_at <= self._relapse
+        to_recede = to_clear if relapsed else min(self._recede, to_clear)
+        if not sight.lacking[row]:  # Between slow readings, the one that warned may merely have aged.
+            to_recede = max(to_recede, unread + 1)
         return Evidence(
             terms,
             partial(self._known, series),
             bool(self._simulated[series]),
             Event.OPENED if sure else Event.WARNED if likely else None,
             pending=runs["over"][series] > 0,
-            receded=runs["unlikely"][series] >= (to_clear if relapsed else min(self._recede, to_clear)),
+            receded=runs["unlikely"][series] >= to_recede,
             clearing=runs["clear"][series] > 0,
             # Only windows with readings finish the count.
             clear=runs["clear"][series] >= to_clear + unread,

@@ -115,6 +115,8 @@ class _Rolled(NamedTuple):
     """With `results`: the average of the district's results, which a poll may have replaced as `mean`."""
     suspects_room: Floats
     """(rows, 2)"""
+    newest: Floats
+    """The mean of the span's readings, where `mean` mostly rests on older ones. Otherwise NaN."""
 
 
 class Judge:
@@ -174,9 +176,9 @@ class Judge:
         count = len(self.keys)
         judged, (gapped, simulated) = np.empty(count, JUDGED), np.empty((2, count), bool)
         bounds, flags = np.empty((2, count, 2, KNOTS)), np.empty((2, count), bool)
-        mean, observed, as_read, results = np.empty((4, count))
+        (mean, observed, as_read, results, newest), room = np.empty((5, count)), np.empty((count, 2))
         whole = _Rolled(
-            mean, bounds[0], observed, as_read, flags[0], flags[1], results, bounds[1], np.empty((count, 2))
+            mean, bounds[0], observed, as_read, flags[0], flags[1], results, bounds[1], room, newest
         )
         for (average, series, places), (sums, extremes) in zip(self._averages, spans, strict=True):
             gapped[series] = sums[places, rollup.WINDOWS] < average.windows
@@ -197,7 +199,10 @@ class Judge:
         under = sound & (-excess > up + pull)
         disputed = sound & ~under | (excess < 0) & (excess + pull >= 0)
         judged["verdict"] = Verdict.UNDECIDED.value + over.astype(int) - under
-        judged["probability"] = probability_over(excess, offsets)
+        # Newer readings that are over may be a hot spot or the first of a hazard, so the odds are even.
+        # But they may be those of sensors that have since turned suspect, of which a notice tells.
+        even = (self.excess(newest) >= 0) & ~disputed
+        judged["probability"] = np.maximum(probability_over(excess, offsets), even / 2)
         worst = value + self.side * (offsets * self._clear_weights).sum(-1)[:, 1]
         return Judgement(judged, as_read, worst, pull, gapped, simulated, disputed)
 
@@ -244,16 +249,25 @@ class Judge:
                 offsets + _room(mean, odd / np.maximum(seen + glimpsed, 1)[:, None], channel)[:, :, None]
             )
         results, results_offsets = np.where(void, np.nan, mean), offsets
-        newest = np.nan_to_num(samples.newest(sums, size, channel) - mean)[:, None] * rollup.SIDES
-        offsets = np.maximum(offsets, newest[:, :, None])
+        newest = samples.newest(sums, size, channel)
+        offsets = np.maximum(offsets, (np.nan_to_num(newest - mean)[:, None] * rollup.SIDES)[:, :, None])
         if (sums[:, samples.POLL.start] > sums[:, samples.HEARD]).any():
             poll, *polled = samples.polled(sums, span, size, channel, mean, results_offsets)
             mean[poll], offsets[poll] = polled
-            void[poll], may_be_under[poll], may_be_over[poll] = False, True, True
+            void[poll], may_be_under[poll], may_be_over[poll], newest[poll] = False, True, True, np.nan
         room = _room(mean, samples.suspects_pull(sums, size), channel)
         mean = np.where(void, np.nan, mean)
         return _Rolled(
-            mean, offsets, observed, as_read, may_be_under, may_be_over, results, results_offsets, room
+            mean,
+            offsets,
+            observed,
+            as_read,
+            may_be_under,
+            may_be_over,
+            results,
+            results_offsets,
+            room,
+            newest,
         )
 
     def _possible(self, rolled: rollup.Rolled, sums: Floats, windows: Floats, channel: Ints) -> Floats:
