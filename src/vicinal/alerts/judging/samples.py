@@ -243,7 +243,7 @@ def without_muted(sums: Floats, last: Floats) -> None:
 
 
 def with_remote(sums: Floats, last: Floats) -> None:
-    """Once a remote gateway's leap is doubted, as the `last` window says, so is all that it has read since."""
+    """Once the `last` window doubts a remote gateway's leap, all that it has read since is doubted."""
     sums[:, ODD] += sums[:, REMOTE] * (last[:, ODD] > last[:, REMOTE])
 
 
