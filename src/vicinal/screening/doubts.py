@@ -105,11 +105,11 @@ class Doubts:
                 moved = self._skirt(members, leap, whole)
                 if moved.sum() > len(moved) // 10:
                     continue
-                instead[members] = last[members]
                 if len(moved) >= 2 or under_way:
+                    instead[members] = last[members]
                     sides.append(np.sign(np.nanmedian(leap[members])))
-                else:
-                    waiting[gateway[members[0]]] = True
+                elif not waiting.any():  # Only one, as air crosses many scattered gateways in just this way.
+                    instead[members], waiting[gateway[members[0]]] = last[members], True
         waiting &= ~np.isin(np.sign(np.bincount(gateway, np.nan_to_num(values - instead))), sides)
         leaping = whole[gateway] & np.isfinite(instead)
         return np.where(leaping, instead, self._beside_peers(values, instead, odd)), waiting[gateway]
