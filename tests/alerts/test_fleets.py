@@ -64,13 +64,13 @@ def test_a_fleet_that_is_up_to_30_s_late_lacks_no_data_and_clears(late):
     assert lacking(fleet.run(late + 4, np.nan, late=late))[-1]
 
 
-@pytest.mark.parametrize("every_s", [300, 420, 480, 900])
-def test_a_fleet_that_sends_all_at_once_lacks_no_data_and_clears_by_its_third_clean_round(every_s):
+@pytest.mark.parametrize(("every_s", "rounds"), [(300, 3), (420, 3), (480, 2), (900, 2)])
+def test_a_fleet_that_sends_all_at_once_lacks_no_data_and_clears_by_its_third_clean_round(every_s, rounds):
     """Its results lag behind the first clean round, and they must be under too."""
     fleet = Fleet(SMOKE)
     beat = {"every_s": every_s, "phase_s": 10 * fleet.window}
     fleet.run(every_s // 10, 100, **beat)
-    fleet.run(2 * every_s // 10 + 1, 10, **beat)
+    fleet.run((rounds - 1) * every_s // 10 + 1, 10, **beat)
     assert fleet.story() == ["warned", "opened", "cleared"] and not fleet.story(rule="dark")
     assert "under" not in verdicts(fleet.run(130, np.nan)[-10:])
     assert fleet.story(rule="dark") == ["opened"]
@@ -243,6 +243,7 @@ def test_old_readings_do_not_outvote_the_sensors_that_are_heard(gateways):
     fleet.run(190, 12, **beat)
     states = fleet.run(160, 400, **beat)
     assert "under" not in verdicts(states[3:])
+    assert all(any(each.alert for each in state.tracks if each.district == "d0") for state in states[6:])
     if gateways == 8:
         assert fleet.story() == ["warned"]
         fleet.run(25, 400, **beat)

@@ -93,6 +93,11 @@ class Assessment:
         suspect = judgement.disputed.copy()
         for series in np.flatnonzero((judge.excess(judgement.as_read) >= 0) & np.isnan(mean)).tolist():
             suspect[series] = self._over_if_believed(series, judgement.as_read[series], -1)
+        for series in np.flatnonzero(np.isnan(mean) & ~suspect).tolist() if self._suspects else ():
+            # With no value to refute them, a notice lasts while its suspects lean toward the hazard.
+            told = self._tracks.get(self._notice_key(series))
+            if told and told.alert and told.alert.terms == judge.keys[series][0]:
+                suspect[series] = self._over_if_believed(series, judge.threshold[series], -1)
         for key, track in self._tracks.items() if self._suspects else ():
             if (
                 track.alert
