@@ -9,6 +9,8 @@ from tests.alerts.town import NORTH, START, events, open_alerts
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS, SETTLE_S
 from vicinal.alerts.state import Correction
 from vicinal.core.errors import Unavailable
+from vicinal.core.timing import Timing
+from vicinal.replay.alert_levels import level_table
 
 BOTH = ("north", "south")
 
@@ -173,6 +175,34 @@ def test_a_new_cell_that_has_yet_to_inherit_leaves_the_old_alert_open_and_merges
     assert [each.id for each in seen.open] == [before.id]
     ended = [(each.record.id, events(each.record)[-1], each.record.replaced_by) for each in seen.recent]
     assert ended == [(twin, "replaced", before.id) for twin in twins]
+
+
+@pytest.mark.parametrize(("window_s", "held"), [(10, True), (60, True), (120, False), (3600, False)])
+def test_an_ending_waits_for_the_next_window_only_if_that_is_within_a_minute(tmp_path, window_s, held):
+    site, cells = make_site(tmp_path, timing=Timing(window_s, 1), windows_ago=20)
+    [cell] = cells.values()
+    cell.run(6, mean=36)
+    while open_alerts(state := cell.run(1)):
+        pass
+    seen, levels = read(site, cells, cell), level_table(state, site.settings.timing)["level"].to_pylist()
+    assert (len(seen.open), len(seen.recent), levels.count("alert")) == (held, not held, held)
+    cell.run(1)
+    assert endings(read(site, cells, cell)) == [("north", "cleared")]
+
+
+def test_on_long_windows_an_ending_stands_though_the_next_two_builders_lack_it(tmp_path):
+    site, cells = make_site(tmp_path, timing=Timing(3600, 1), windows_ago=20)
+    [cell] = cells.values()
+    cell.run(4, mean=36)
+    behind = cell.replica(hidden=range(cell.window, cell.window + 1))
+    behind.review()
+    cell.run(1)
+    for _ in range(3):
+        seen = read(site, cells, cell)
+        assert not seen.open and endings(seen) == [("north", "cleared")]
+        summary = cell.build(cell.window, behind, mean=34.9, sd=5, observed=0.5)
+        cell.commit(summary)
+        behind.note(summary)
 
 
 def test_an_old_cells_block_that_is_decided_late_makes_a_new_edition(tmp_path):

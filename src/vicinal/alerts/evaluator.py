@@ -67,6 +67,7 @@ class Evaluator:
         )
         holds = (max(2 * rule.duration_s, 2 * rule.clear_s) for rule in rules)
         self._settle = windows_in(layout, SETTLE_S)
+        self._holds_endings = layout.timing.window_s <= settling.HOLD_S_MAX
         length = max(windows_in(layout, max([MEMORY_S, *holds])), LOOK_BACK_WINDOWS + self._settle) + 2
         self._recent = Recent(judge, length, history)
         self.reach = max(length, judge.reach)
@@ -200,7 +201,7 @@ class Evaluator:
             each for _, each in sorted(tracks.items()) if each.phase != Phase.QUIET or merge.is_lasting(each)
         ]
         state = replace(state, tracks=tuple(kept), records=tuple(records), missed=missed)
-        state = replace(state, epoch=epoch, gaps=gaps, resumed=resumed, holds_endings=True)
+        state = replace(state, epoch=epoch, gaps=gaps, resumed=resumed, holds_endings=self._holds_endings)
         triggers = ((each.key, each.trigger) for each in kept if each.trigger)
         openings = {key: trigger for key, trigger in triggers if trigger.step.event == Event.OPENED}
         self._proposed[window] = _Proposal(now.firm_verdicts(), openings, epoch, gaps)
@@ -284,11 +285,16 @@ class Evaluator:
         return replace(track, alert=replace(alert, steps=steps))
 
     def _missed(self, window: int) -> bool:
-        """Whether a block for it would be no checkpoint. A new cell waits longer for what it inherits."""
+        """Whether a block for it would be no checkpoint. A new cell waits longer for what it inherits.
+
+        Where endings are shown at once, one that this builder lacks may have been told. So it goes on without
+        a window only after two more, which leaves that one at least a whole window in which to arrive.
+        """
         begins = self._history.first_window if self._history else 0
         inheriting = 0 < begins < window < begins + LOOK_BACK_WINDOWS
         lacks = self._recent.lacks
-        return lacks(window, self._settle) or (inheriting and lacks(begins, self._settle))
+        needed = self._settle if self._holds_endings or self._merger.checkpoint < 0 else 2
+        return lacks(window, needed) or (inheriting and lacks(begins, self._settle))
 
     def _salt(self, district: str) -> str:
         return f"{history.site_id} {history.since.get(district)}" if (history := self._history) else ""

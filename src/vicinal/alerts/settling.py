@@ -12,6 +12,9 @@ from msgspec.structs import replace
 from vicinal.alerts.merge import checkpoint_of, merged, since_checkpoint
 from vicinal.alerts.state import LEVELS, Alert, Key, Phase, State, Track, version_at
 
+HOLD_S_MAX = 60
+"""On longer windows the wait would be too long, so endings are shown at once, and builders wait instead."""
+
 
 @dataclass
 class Shown:

@@ -372,7 +372,7 @@ class State(msgspec.Struct, frozen=True, array_like=True):
     resumed: int = 0
     """The end of the last gap, however short. Formats before 4 have none."""
     holds_endings: bool = False
-    """Whether they wait for a later block. Those of formats before 4 were told at once, and so stand."""
+    """Whether they wait for a later block. Those of long windows, and of formats before 4, do not."""
 
     @property
     def is_checkpoint(self) -> bool:
