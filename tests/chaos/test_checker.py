@@ -1,7 +1,9 @@
 """Each way of breaking a promise must be caught under its own name, and nothing else with it."""
 
 import dataclasses
+import json
 import random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -20,8 +22,10 @@ from tests.chaos.histories import (
     rows,
     stamp,
 )
-from vicinal.chaos.checkers.verdict import Promise
-from vicinal.chaos.history import Fault, Rule, Watch, load_faults
+from vicinal.chaos.checkers.alerts import alerts_tell_one_story
+from vicinal.chaos.checkers.pages import no_alert_vanishes
+from vicinal.chaos.checkers.verdict import Findings, Promise
+from vicinal.chaos.history import Fault, Received, Rule, Watch, load_faults
 from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome
 from vicinal.live.readers.log import Ask
@@ -386,6 +390,53 @@ def lists_twins(record, **more):
 def restates_an_opening_with_no_restore(record):
     loud_spell(record)
     record.tell("opened", START_S + 40, 2, key="restored", restated=True)
+
+
+def restates_an_opening(record, *after_s):
+    loud_spell(record)
+    record.faults.append(Fault("restore-all", START_S + 41.5, START_S + 41.6, NODES, majority=False))
+    for each_s in after_s:
+        record.tell("opened", START_S + 40, each_s, key=f"restored.{each_s}", restated=True)
+    record.received.sort(key=lambda each: each.time_s)
+
+
+def tells_of_a_restore(record, *open_ids):
+    restates_an_opening(record)
+    message = {"key": "r", "event": "restored", "time": stamp(START_S + 42), "open": open_ids}
+    message["district"] = CITY.district_ids[0]
+    record.received.append(Received(START_S + 43, json.dumps(message)))
+    record.received.sort(key=lambda each: each.time_s)
+
+
+def test_after_a_restore_an_opening_may_be_restated_once_and_a_due_alert_is_not_left_out():
+    for story, expected in (
+        (lambda record: restates_an_opening(record, 2), set()),
+        (lambda record: restates_an_opening(record, 2, 3), {Promise.ALERTS}),
+        (lambda record: tells_of_a_restore(record, "a"), set()),
+        (tells_of_a_restore, {Promise.TOLD}),
+    ):
+        story(record := faultless())
+        assert broken(record) == expected
+
+
+@pytest.mark.parametrize(
+    ("twin", "asked_s", "sound"),
+    [
+        ({}, 1, True),
+        ({}, 9, False),
+        ({"district": "other"}, 1, False),
+        ({"replaced_by": "twin"}, 1, False),
+        ({"replaced_by": "gone"}, 1, False),
+    ],
+)
+def test_an_open_twin_names_an_open_alert_of_its_district_and_is_closed_in_the_end(twin, asked_s, sound):
+    page, findings = alerts(START_S + 20, open_ids=["a", "twin"]), Findings()
+    page["open"][1] |= {"version": 5, "replaced_by": "a", **twin}
+    read = SimpleNamespace(node="n1", asked_s=asked_s, done_s=asked_s, path="/v1/alerts")
+    answers = [(read, json.dumps(page).encode())]
+    alerts_tell_one_story(answers, findings)
+    no_alert_vanishes(answers, [], 5, findings)
+    assert bool(findings.examples) != sound
 
 
 def test_a_higher_version_may_revise_an_opening_or_merge_a_twin():

@@ -123,6 +123,14 @@ def _contradictions(answer: _Answer, firsts: dict[tuple[object, ...], Alert]) ->
     heirs = [alert for alert in answer.open if not alert.replaced_by]
     if len({(alert.rule, alert.district) for alert in heirs}) < len(heirs):
         yield "one rule has two open alerts in a district"
-    ids = {alert.id for alert in (*heirs, *answer.warnings)}
-    for alert in (alert for alert in answer.open if alert.replaced_by not in (None, *ids)):
-        yield f"{alert} is merging into one that is not open"
+    standing = {
+        (each.id, each.rule, each.district) for each in (*heirs, *answer.warnings) if not each.replaced_by
+    }
+    for alert in (alert for alert in answer.open + answer.warnings if alert.replaced_by):
+        if (alert.replaced_by, alert.rule, alert.district) not in standing:
+            yield f"{alert} is merging into one that is not open for its rule and district"
+    places = {each.id: (each.rule, each.district) for each in answer.open + answer.warnings + answer.past}
+    for alert in (alert for alert in answer.past if alert.replaced_by):
+        ours = alert.rule, alert.district
+        if alert.replaced_by == alert.id or places.get(alert.replaced_by or "", ours) != ours:
+            yield f"{alert} was replaced by one that is not its twin"

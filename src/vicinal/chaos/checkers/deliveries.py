@@ -71,7 +71,7 @@ def alerts_reach_the_receivers(
 
     `clearing` has the first results at the 99% confidence that an all-clear needs, if they differ.
     """
-    webhook = messages.webhook_knowledge(received, findings, times.restored_s)
+    webhook = messages.webhook_knowledge(received, findings, times.restores_s)
     alertmanager = messages.alertmanager_knowledge(received, findings)
     by_name, has_alertmanager = {rule.name: rule for rule in rules}, bool(alertmanager)
     if by_name.pop(liars.RULE, None):

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import NamedTuple, TypeVar
@@ -91,6 +91,8 @@ class _Message(msgspec.Struct):
     alert: _Alert | None = None
     correction: _Correction | None = None
     restated: bool = False
+    district: str | None = None
+    open: list[str] | None = None
 
 
 class _Post(msgspec.Struct, rename="camel"):
@@ -100,14 +102,16 @@ class _Post(msgspec.Struct, rename="camel"):
 
 
 def webhook_knowledge(
-    received: Iterable[Received], findings: Findings, restored_s: float = math.inf
+    received: Iterable[Received], findings: Findings, restores_s: Sequence[float] = ()
 ) -> Knowledge:
     """Repeats of a key are dropped, as receivers are told to.
 
-    An id is warned of, opened and ended at most once each, and is not used again. From `restored_s`, when
-    all nodes lost their receipts, one that is open may be restated.
+    An id is warned of, opened and ended at most once each, and is not used again. After each of
+    `restores_s`, when all nodes lost their receipts, a step that was told before may be restated once, if its
+    alert is open. A `restored` message ends those that it leaves out.
     """
     knowledge, by_id, keys = Knowledge(Told), dict[str, Episode](), set[str]()
+    told_s: dict[tuple[str, str], float] = {}
     for got_s, message in _decoded((each for each in received if not each.alertmanager), _Message, findings):
         if message.key in keys:
             continue
@@ -116,12 +120,15 @@ def webhook_knowledge(
         if news := message.correction:
             correction = Correction(news.start.timestamp(), news.end.timestamp(), news.now, time_s, got_s)
             knowledge[news.rule, news.district].corrections.append(correction)
+        _end_others(knowledge, message, got_s)
         if not (alert := message.alert):
             continue
-        episode = by_id.get(alert.id)
-        if episode and message.restated and got_s > restored_s and message.event in episode.steps:
+        episode, before_s = by_id.get(alert.id), told_s.get((alert.id, message.event), math.inf)
+        told_s[alert.id, message.event] = got_s
+        if episode and message.restated and any(before_s < at_s < got_s for at_s in restores_s):
             if episode.ended_s <= got_s:
                 findings.broke(Promise.ALERTS, f"{alert.id} had ended, and was restated as {message.key}")
+            _note_opening(episode, alert, findings)
             continue
         if episode and message.event in (WARNED, OPENED) and time_s > episode.end_s:
             what = f"{alert.id} ended at {episode.end_s:.0f}, and was {message.event} at {time_s:.0f}"
@@ -139,8 +146,18 @@ def webhook_knowledge(
         episode.steps.setdefault(message.event, Step(time_s, got_s))
         _note_opening(episode, alert, findings)
         if message.event in ENDINGS:
-            episode.end_s, episode.ended_s = time_s, min(episode.ended_s, got_s)
+            episode.end_s, episode.ended_s = min(episode.end_s, time_s), min(episode.ended_s, got_s)
     return knowledge
+
+
+def _end_others(knowledge: Knowledge, message: _Message, got_s: float) -> None:
+    if message.open is None:
+        return
+    ours = (told for (_, district), told in knowledge.items() if district == message.district)
+    for episode in (each for told in ours for each in told.episodes if math.isinf(each.ended_s)):
+        began_s = min(step.time_s for step in episode.steps.values())
+        if began_s <= message.time.timestamp() and episode.name not in message.open:
+            episode.end_s = episode.ended_s = got_s
 
 
 def _note_opening(episode: Episode, alert: _Alert, findings: Findings) -> None:

@@ -52,6 +52,8 @@ def no_alert_vanishes(
             findings.evidence["provisional alerts read"] += 1
             if read.asked_s >= final_s:
                 findings.broke(Promise.ALERTS, f"{read}: {alert.id} is still provisional in the end")
+        for alert in (alert for alert in page.open if alert.replaced_by and read.asked_s >= final_s):
+            findings.broke(Promise.ALERTS, f"{read}: the twin {alert.id} is still open in the end")
     findings.evidence["reads of alerts"] = len(pages)
     whole = {r.node for r, page in pages if r.asked_s >= final_s and not (page.next or page.unavailable)}
     if lacking := sorted(set(nodes) - whole):

@@ -39,9 +39,9 @@ class Times:
         self.measured, self.timing, self.close_s = story.measured, story.timing, story.timing.close_s
 
     @property
-    def restored_s(self) -> float:
-        """When all nodes were first restored, which loses their record of what webhooks have accepted."""
-        return min((fault.start_s for fault in self._faults if fault.kind == "restore-all"), default=math.inf)
+    def restores_s(self) -> list[float]:
+        """When all nodes were restored, which loses their record of what webhooks have accepted."""
+        return [fault.end_s for fault in self._faults if fault.kind == "restore-all"]
 
     def alert_due_s(self, window: int) -> float:
         """When its alerts must have been received: 15 s after its close, or 30 s after a majority returns.
