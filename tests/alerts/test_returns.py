@@ -3,12 +3,14 @@
 import asyncio
 import shutil
 from pathlib import Path
+from unittest import mock
 
 import pytest
+from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reads
-from tests.alerts.test_delivery import Nodes
-from tests.alerts.town import WARY
+from tests.alerts.test_delivery import Nodes, alertmanagers, all_firing
+from tests.alerts.town import WARY, open_alerts
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import monotonic_s
 from vicinal.alerts.notify import alertmanager, webhook
@@ -16,6 +18,8 @@ from vicinal.alerts.notify.context import Intervals
 from vicinal.alerts.notify.dispatcher import Dispatcher, Host
 from vicinal.alerts.notify.progress import SILENCE
 from vicinal.alerts.notify.receiver import Receiver
+from vicinal.alerts.state import decode
+from vicinal.storage.maintenance import restoration
 
 
 class Inbox(list):
@@ -80,6 +84,113 @@ def test_an_alert_that_is_open_again_after_all_nodes_are_restored_comes_under_a_
     play(story())
     assert inbox.events == ["warned", "opened", "cleared", "opened"]
     assert inbox[-1].restated and inbox[-1].alert.id == inbox[0].alert.id
+
+
+def restore(nodes, backup_s, *ranks):
+    for rank in ranks:
+        shutil.rmtree(folder := nodes.path / str(rank))
+        folder.mkdir()
+        with mock.patch.object(restoration.time, "time", nodes.now_s):
+            restoration.note_restoration(folder, backup_s)
+
+
+def go_back(nodes, backup):
+    nodes.cell.summaries, nodes.cell.window = backup, nodes.cell.window + 20
+    nodes.cell.evaluator = nodes.cell.replica()
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_a_webhook_can_end_an_alert_that_opened_after_the_backup_of_all_nodes(tmp_path, inbox, goes_on):
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+    cell = nodes.cell
+
+    async def story():
+        nodes.start(0, 1, 2)
+        await publish(cell, 4, mean=36, only="south")
+        backup, backup_s = dict(cell.summaries), nodes.now_s()
+        await publish(cell, 4, mean=36, only=None)
+        await nodes.stop()
+        go_back(nodes, backup)
+        restore(nodes, backup_s, 0, 1, 2)
+        nodes.start(0, 1, 2)
+        await asyncio.sleep(20)
+        assert "restored" not in inbox.events  # The backup's blocks are too old to speak for the present.
+        for windows in (1, 8):
+            await publish(cell, windows, mean=36, only=None if goes_on else "south")
+        await nodes.stop()
+        nodes.start(0, 1, 2)
+        await publish(cell, 1, mean=36, only=None if goes_on else "south")
+        await nodes.stop()
+
+    play(story())
+    held = {}
+    for each in inbox:
+        if each.event == "restored":
+            others = [a for a in held.values() if a.district == each.district and a.opened <= each.time]
+            held = {name: a for name, a in held.items() if name in each.open or a not in others}
+        elif each.alert:
+            held[each.alert.id] = each.alert
+    [*_, state] = (decode(cell.summaries[at].alerts) for at in sorted(cell.summaries))
+    assert set(held) == {alert.id for alert in open_alerts(state).values()} and len(held) == 1 + goes_on
+    assert sorted(each.district for each in inbox if each.event == "restored") == ["north", "south"]
+
+
+def test_one_restored_node_tells_of_no_restore(tmp_path, inbox):
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+
+    async def story():
+        nodes.start(0, 1)
+        await publish(nodes.cell, 2)
+        await publish(nodes.cell, 4, mean=36)
+        await nodes.stop(0)
+        restore(nodes, nodes.now_s() - 20, 0)
+        nodes.start(0)
+        await publish(nodes.cell, 4, mean=36)
+        await nodes.stop()
+
+    play(story())
+    assert [each.event for each in inbox] == ["warned", "opened"]
+
+
+def test_alertmanager_is_told_the_end_of_an_alert_that_opened_after_the_backup_of_all_nodes(tmp_path):
+    async def story():
+        async with alertmanagers(tmp_path, 1) as (urls, _):
+            nodes = Nodes(tmp_path, alertmanagers=tuple(urls), windows_ago=300)
+            nodes.cell.run(4, mean=36, only="south")
+            backup, backup_s = dict(nodes.cell.summaries), nodes.now_s()
+            nodes.cell.run(4, mean=36, only=None)
+            nodes.start(0)
+            await all_firing(urls, "north", "south", label="district")
+            await nodes.stop()
+            go_back(nodes, backup)
+            restore(nodes, backup_s, 0)
+            nodes.cell.run(4, mean=36, only="south")
+            nodes.start(0)
+            resolved = asyncio.create_task(all_firing(urls, "south", label="district"))
+            while not (await asyncio.wait([resolved], timeout=0.3))[0]:
+                nodes.cell.run(1, mean=36, only="south")
+            await resolved
+            await nodes.stop()
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("before", [0, 8])
+def test_a_warning_that_is_sent_with_its_opening_has_the_lower_version(tmp_path, inbox, before):
+    """With no checkpoint yet, or none since a gap."""
+    nodes = Nodes(tmp_path, edit(WARY, duration_s=20), webhooks=("http://hook",))
+
+    async def story():
+        if before:
+            nodes.cell.run(before)
+            nodes.cell.miss(1)
+        nodes.cell.run(2, mean=36)
+        nodes.start(0)
+        await asyncio.sleep(10)
+        await nodes.stop()
+
+    play(story())
+    assert inbox.events == ["warned", "opened"] and 0 < inbox[0].alert.version < inbox[1].alert.version
 
 
 def test_a_node_on_an_empty_disk_restates_nothing_that_a_peer_has_told(tmp_path, inbox):

@@ -215,8 +215,11 @@ class Views:
     def place(self, record: Alert | Correction) -> wording.Place:
         """Its district as that was named when it began, so that a later edit rewords no message."""
         window = record.steps[0].known.window if isinstance(record, Alert) else record.first
-        named = self._site.due(window).districts.get(record.district) if self._site else None
-        return wording.Place(named.name if named and named.name else record.district, self.timing.window_s)
+        return wording.Place(self.name(record.district, window), self.timing.window_s)
+
+    def name(self, district: str, window: int) -> str:
+        named = self._site.due(window).districts.get(district) if self._site else None
+        return named.name if named and named.name else district
 
     def time(self, window: int) -> datetime:
         return datetime.fromtimestamp(self.timing.close_s(window), UTC)

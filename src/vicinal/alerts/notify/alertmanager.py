@@ -9,6 +9,7 @@ watchdog is left to expire.
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 from datetime import UTC, datetime
 from typing import Any
 
@@ -22,6 +23,7 @@ from vicinal.alerts.state import Alert, Correction, Level, Link
 from vicinal.alerts.status import Head
 from vicinal.alerts.views import AlertView, NoticeView, WarningView
 from vicinal.core.rules import CORRECTION, WATCHDOG
+from vicinal.storage.maintenance.restoration import restored_s
 
 RESOLVED_RESEND_S = 300
 CORRECTION_SHOWN_S = 3600
@@ -39,7 +41,7 @@ class Post(msgspec.Struct, rename="camel"):
     starts_at: datetime
     """Never after `ends_at`, or Alertmanager refuses the request."""
     ends_at: datetime
-    generator_url: str = msgspec.field(name="generatorURL")
+    generator_url: str = msgspec.field(name="generatorURL", default="")
 
     @property
     def identity(self) -> str:
@@ -68,10 +70,30 @@ class AlertmanagerSender:
         self._firing = recall(self._path, dict[str, _Firing]) or {}
         self._kept = set(self._firing)
         """Those of them that are on disk."""
+        self._found: list[Post] = []
+        """What Alertmanager has listed, until the next round takes it over."""
         self._posted: dict[str | None, tuple[int, float]] = {}
         """For each district, the number of the head that was last accepted, and when."""
         self._logged: LRUCache[str, str | None] = LRUCache(LOGGED_MAX)
         """The outcome of each recent message."""
+
+    async def adopt(self) -> None:
+        """After a restore, takes over what is firing there, since no node may know of it any more."""
+        context, restore_s = self._context, restored_s(self._context.data_dir)
+        while context.now_s() < restore_s + RECENT_S:
+            if (body := await self.receiver.get(context.session)) is not None:
+                with suppress(msgspec.DecodeError):
+                    self._found = msgspec.json.decode(body, type=list[Post])
+                return
+            await asyncio.sleep(context.intervals.resend_s)
+
+    def _take_over(self) -> None:
+        for post in (each for each in self._found if "id" in each.annotations):
+            rule, district = post.labels.get("alertname", CORRECTION), post.labels.get("district")
+            if post.labels.get("sender") == self._context.settings.sender and district and rule != CORRECTION:
+                is_alert = post.labels.get("severity") != "warning"
+                self._firing.setdefault(post.identity, _Firing(rule, district, is_alert, post))
+        self._found = []
 
     def close(self) -> None:
         if self._firing.keys() != self._kept:
@@ -80,6 +102,7 @@ class AlertmanagerSender:
     async def send(self) -> float | None:
         """One round. Returns how soon it wants the next, if it has not failed."""
         snapshot, intervals = await self._context.snapshot(), self._context.intervals
+        self._take_over()
         wanted = self._due(snapshot)
         due, firing = await self._confirmed(wanted, snapshot), dict(self._firing)
         posts: dict[str, tuple[Post, About]] = {}

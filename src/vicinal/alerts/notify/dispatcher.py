@@ -92,10 +92,13 @@ class Dispatcher:
                 host.ask,
             )
             for receiver, waker in zip(self.receivers, self._wakers, strict=True):
+                sender: WebhookSender | AlertmanagerSender
                 if receiver.kind == "webhook":
-                    self._webhooks[receiver.id] = WebhookSender(receiver, context)
-                    tasks.create_task(self._webhooks[receiver.id].survey(waker.set))
-                sender = self._webhooks.get(receiver.id) or AlertmanagerSender(receiver, context)
+                    sender = self._webhooks[receiver.id] = WebhookSender(receiver, context)
+                    tasks.create_task(sender.survey(waker.set))
+                else:
+                    sender = AlertmanagerSender(receiver, context)
+                    tasks.create_task(sender.adopt())
                 senders.callback(sender.close)
                 tasks.create_task(self._repeat(sender.send, receiver, waker))
 

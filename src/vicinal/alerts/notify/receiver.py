@@ -63,6 +63,15 @@ class Receiver:
             )
         return error
 
+    async def get(self, session: aiohttp.ClientSession) -> bytes | None:
+        """None if it is worth asking again, and nothing if it refuses."""
+        with suppress(aiohttp.ClientError, TimeoutError, ValueError):
+            async with session.get(
+                self._url, headers=self._headers, proxy=self._proxy, allow_redirects=False
+            ) as answer:
+                return await answer.read() if answer.ok else None if 501 < answer.status < 505 else b""
+        return None
+
     def fail(self, error: str) -> None:
         if error != self.error:
             log.warning("retrying the %s at %s: %s", self.kind, self.host, error)

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from vicinal.alerts.notify.progress import Progress
+from vicinal.alerts.settling import HOLD_S_MAX, version_of
 from vicinal.alerts.state import Alert, Event, Key, Link, Step, Track
 from vicinal.alerts.status import STALE_AFTER_S, Head, Status
 from vicinal.alerts.views import AlertView, Verdicts, Views
@@ -48,7 +49,8 @@ class Snapshot:
 
     def has_every_ending(self, district: str) -> bool:
         """Whether it is too soon for a later block to have ended an alert, and another to settle that."""
-        return self._overdue_s(district) < self.views.timing.window_s
+        window_s = self.views.timing.window_s
+        return self._overdue_s(district) < (window_s if window_s <= HOLD_S_MAX else 0)
 
     def is_quiet(self, key: Key) -> bool:
         return self.is_fresh(key[1]) and self.track(key).alert is None
@@ -89,6 +91,14 @@ class Snapshot:
         view = self.views.present(alert, track, self.verdicts(alert.district), stale=False)
         head = self.status.heads.get(alert.district)
         view.provisional = head is not None and head.is_provisional(alert)
+        if (
+            head
+            and alert.is_open
+            and alert != track.alert
+            and (at := alert.steps[-1].window) > head.checkpoint
+        ):
+            # No checkpoint has that step. It must not outrank a later one, which no checkpoint has either.
+            view.version = version_of([state for state in head.chain if state.window <= at]) or at
         return view
 
     @property

@@ -4,7 +4,8 @@ A district's replicas send in order of rank: each waits its time, asks the other
 and sends the rest. So a message is normally sent once, and whatever fails, at least once.
 
 Where no node has receipts, as after all were restored, nobody knows what the webhook has been told. It then
-gets the present first, and what had already ended after that.
+gets the present first, and what had already ended after that. It may also hold alerts that the restored nodes
+have never heard of, so it is told which are open in each district, and ends the others.
 """
 
 import asyncio
@@ -14,6 +15,7 @@ from collections import Counter
 from collections.abc import Callable, Container, Iterable, Iterator
 from datetime import UTC, datetime
 from typing import Literal, NamedTuple
+from urllib.parse import quote
 
 import msgspec
 from msgspec.structs import replace
@@ -25,6 +27,7 @@ from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, is_behind
 from vicinal.alerts.state import ENDINGS, Alert, Correction, Event, Key, Link, public_rule
 from vicinal.alerts.views import AlertView, CorrectionView
 from vicinal.core.rules import CORRECTION, WATCHDOG
+from vicinal.storage.maintenance.restoration import backed_up_s, restored_s
 
 BACKLOG_S = 3600
 """A node that has never used a webhook tells it of alerts that ended up to this long ago."""
@@ -36,6 +39,7 @@ ROUND_S = 1.0
 """A round waits this long for answers. Slower ones come during later rounds."""
 PROBES = 3
 """While a webhook refuses everything, a round tries only this many tracks again."""
+RESTORED = "restored"
 _HEARTBEAT: Key = (WATCHDOG, "")
 _ENDING_KEY = re.compile(rf"(.+)\.(?:{'|'.join(ENDINGS)})\.(\d+)")
 
@@ -53,6 +57,9 @@ class Message(msgspec.Struct, omit_defaults=True):
     correction: CorrectionView | None = None
     restated: bool = False
     """The alert is open, whatever was told of it before the nodes lost their receipts."""
+    district: str | None = None
+    open: list[str] | None = None
+    """With `RESTORED`, the district's open ids. Any other that began by `time` is no longer followed."""
 
 
 class Receipts(msgspec.Struct):
@@ -121,6 +128,8 @@ class _Item(NamedTuple):
         """Whether it may go now. An ending waits while it would mislead, and holds up no other message."""
         if isinstance(self.record, Alert) and self.event in (Event.CLEARED, Event.WARNING_ENDED):
             return snapshot.is_true(self.record)
+        if self.event == RESTORED:
+            return snapshot.is_fresh(self.track[1])
         return self.record is None or snapshot.is_current(self.track[1])
 
 
@@ -129,6 +138,8 @@ class WebhookSender:
         self.receiver, self._context = receiver, context
         self._path = context.data_dir / f"webhook-{receiver.id}.json"
         self._receipts = recall(self._path, Receipts) or Receipts(math.inf)
+        self._lost_s = backed_up_s(context.data_dir), restored_s(context.data_dir)
+        """What happened between these times is not on this disk. Both are zero unless it was restored."""
         self._ours_s: dict[str, float] = {}
         """When each owed message falls to this node, by the monotonic clock."""
         self._failures: Counter[str] = Counter()
@@ -193,6 +204,7 @@ class WebhookSender:
         self._go_back_to(now_s - BACKLOG_S)
         items = list(_items(snapshot, receipts, self._context.settings.webhook_watchdog_s))
         items += _reopenings(snapshot, items, receipts.keys)
+        items += self._restorations(snapshot)
         wanted = {item.key for item in items}
         receipts.renew(wanted, now_s)
         known = {item.replaced for item in items if item.replaced and item.key in receipts.keys}
@@ -207,6 +219,18 @@ class WebhookSender:
         owed = [i for i in owed if i.track not in unsure and not (i.is_old and i.track in present)]
         return sorted(owed, key=lambda item: item.turn_s)
 
+    def _restorations(self, snapshot: Snapshot) -> Iterator[_Item]:
+        """One for each district, if this disk was restored and no node has receipts as old as its backup."""
+        began_s, (backup_s, restore_s) = self._receipts.began_s, self._lost_s
+        if (
+            self._surveyed
+            and backup_s < began_s < restore_s + RECENT_S
+            and snapshot.now_s < began_s + RECENT_S
+        ):
+            for name in snapshot.status.heads:
+                key = f"{RESTORED}.{quote(name, safe='')}.{began_s:.0f}"
+                yield _Item(("", name), key, RESTORED, began_s, began_s)
+
     def _is_inherited(self, item: _Item) -> bool:
         """Whether it raises an open alert whose end may have been told before the receipts began."""
         return item.raises and item.time_s < self._receipts.began_s
@@ -220,7 +244,7 @@ class WebhookSender:
         )
 
     def _replicas(self, item: _Item) -> list[str]:
-        return list(self._context.replicas(item.track[1] if item.record else None))
+        return list(self._context.replicas(item.track[1] or None))
 
     def _rank(self, item: _Item) -> int:
         return [*self._replicas(item), self._context.node].index(self._context.node)
@@ -228,7 +252,7 @@ class WebhookSender:
     def _delay_s(self, item: _Item) -> float:
         """How long to leave it to earlier replicas. A heartbeat must reach the last before it is replaced."""
         rank_s = self._context.intervals.rank_s
-        most_s = rank_s if item.record else self._context.settings.webhook_watchdog_s / 4
+        most_s = rank_s if item.track[1] else self._context.settings.webhook_watchdog_s / 4
         return self._rank(item) * min(rank_s, most_s)
 
     async def _left_to_us(self, due: list[_Item], snapshot: Snapshot) -> list[_Item]:
@@ -244,11 +268,14 @@ class WebhookSender:
         theirs = {key for answer in answers for key in answer.keys}
         self._receipts.keys |= dict.fromkeys(theirs, snapshot.now_s)
         self._changes += len(theirs)
+        outdated = self._go_back_to(min((each.since_s or math.inf for each in answers), default=math.inf))
         busy = {self._replicas(item)[0] for item in due if item.key in theirs and self._rank(item)}
         left = []
         for item in (item for item in due if item.key not in theirs):
             head = snapshot.status.heads.get(item.track[1])
-            unconfirmed = item.event in ENDINGS and not context.is_confirmed(item.track[1], snapshot, answers)
+            ends = item.event in (*ENDINGS, RESTORED)
+            unconfirmed = ends and not context.is_confirmed(item.track[1], snapshot, answers)
+            unconfirmed |= outdated and item.event == RESTORED
             if unconfirmed or (head and not head.is_checkpoint and is_behind(head, answers)):
                 self._ours_s[item.key] = monotonic_s() + context.intervals.retry_s
             elif self._rank(item) and self._replicas(item)[0] in busy:
@@ -305,7 +332,7 @@ class WebhookSender:
             # Its end may have been told from blocks that are lost, and then its own key would be dropped.
             message.key, message.restated = f"{item.key}.restored.{resumed}", True
         error = await self.receiver.post(context.session, message, message.key)
-        if item.record and not (error and self._failures[item.key]):
+        if item.track[1] and not (error and self._failures[item.key]):
             about = (message.key, item.event, public_rule(item.track[0]), item.track[1])
             context.log.add(self.receiver, about, message.text, error)
         if error:
@@ -366,6 +393,16 @@ def _message(item: _Item, snapshot: Snapshot, context: SenderContext) -> Message
     views, record = snapshot.views, item.record
     head = (item.key, item.event, context.settings.sender)
     at = datetime.fromtimestamp(item.time_s, UTC)
+    if item.event == RESTORED:
+        name, status = item.track[1], snapshot.status
+        alerts = (*(alert for _, alert in status.listed), *status.successors)
+        ids = sorted({alert.id for alert in alerts if alert.district == name})
+        place = views.name(name, views.timing.window_at(item.time_s))
+        text = (
+            f"The nodes were restored from a backup. Open in {place}: {', '.join(ids) or 'nothing'}. "
+            "Any other warning or alert from before is withdrawn. This is not an all-clear."
+        )
+        return Message(*head, views.simulated, at, text, views.link(), district=name, open=ids)
     if record is None:
         every_s = context.settings.webhook_watchdog_s
         text = f"Vicinal is publishing. If this does not come every {every_s} s, silence is not an all-clear."

@@ -40,6 +40,12 @@ def read_restoration(data_dir: Path) -> tuple[float, float] | None:
         return 0.0, path.stat().st_mtime + SLACK_S
 
 
+def backed_up_s(data_dir: Path) -> float:
+    """When the backup was taken from which the folder was restored, or zero."""
+    span_s = read_restoration(data_dir)
+    return span_s[0] + SLACK_S if span_s else 0.0
+
+
 def restored_s(data_dir: Path) -> float:
     """When the folder was restored, or zero."""
     span_s = read_restoration(data_dir)
