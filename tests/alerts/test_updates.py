@@ -6,6 +6,7 @@ from msgspec.structs import replace as edit
 
 from tests.alerts.fleet import HAZE, Fleet, verdicts
 from vicinal.core.rules import DEFAULT_RULES
+from vicinal.results.block import Doubt
 
 HEAT, SMOKE = edit(DEFAULT_RULES[0], average_s=30, duration_s=30, clear_s=20), edit(HAZE, average_s=30)
 
@@ -82,6 +83,16 @@ def test_sudden_smoke_at_a_gateway_with_no_others_near_opens_an_alert_at_once(be
         level[fleet.gateway == gateway] = value
         fleet.run(1, level)
     assert "opened" in fleet.story("d1")
+
+
+def test_no_doubt_begins_on_the_word_of_a_few_neighbours_while_the_rest_are_late():
+    """The late ones smell the same source."""
+    fleet = Fleet(SMOKE, gateways=16, each=6)
+    fleet.run(5, 12)
+    fleet.run(
+        1, np.select([fleet.gateway == 6, np.isin(fleet.gateway, [2, 3, 4, 5, 8, 9])], [400, np.nan], 12)
+    )
+    assert Doubt.REWIRED not in fleet.publisher.screen.memory.doubt
 
 
 def test_the_doubt_outlasts_a_silence_and_a_change_of_publisher():

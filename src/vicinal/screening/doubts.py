@@ -21,6 +21,8 @@ STILL = 1 / 3
 """A witness that moves by less than this share of a leap has stayed."""
 REACH = 2.0
 """Air that crosses a gateway's sensors within a window soon reaches those within this many of its widths."""
+HEARD_SHARE = 0.75
+"""Of the sensors within that reach. So many must be on gateways that are heard, to show a sharp end."""
 SMALL_SHARE = 0.15
 """Of the network. A gateway that is less than this, and leaps alone, begins a doubt even if it is not odd."""
 PEERS = 3
@@ -119,12 +121,17 @@ class Doubts:
         return KDTree(self._xy_m)
 
     def _skirt(self, members: Ints, leap: Floats, whole: Bools) -> Bools:
-        """For each of the other sensors near a gateway's, whether it moved with them."""
+        """For each of the other sensors near a gateway's, whether it moved with them.
+
+        Empty if too few of their gateways are heard, as in a backlog: the skirt may lie among the rest.
+        """
         xy_m = self._xy_m[members]
         reach_m = REACH * np.hypot(*np.ptp(xy_m, axis=0))
         near = self._tree.query(xy_m, len(members) + 4 * WITNESSES, distance_upper_bound=reach_m)[1]
         near = np.unique(near[near < len(leap)])
-        near = near[~whole[self._gateway[near]] & np.isfinite(leap[near])]
+        near = near[~whole[self._gateway[near]]]
+        heard = self._count(np.isfinite(leap))[self._gateway[near]] > 0
+        near = near[np.isfinite(leap[near]) & (heard.sum() >= HEARD_SHARE * len(near))]
         return np.asarray(leap[near] / np.nanmedian(leap[members]) > STILL)
 
     def _beside_peers(self, values: Floats, instead: Floats, odd: Bools) -> Floats:
