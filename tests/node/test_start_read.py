@@ -147,7 +147,9 @@ def test_an_edit_that_misses_a_registrar_fails_and_is_a_problem_until_that_has_i
         await asyncio.sleep(6)
         assert "change 2 is not yet on n3" in site.problems()
         site.cut_off.clear()
+        await asyncio.sleep(60)
         await site.apply()
+        assert "Edit 2 applies from" in site.said[-1] and "It was due at" in site.said[-1]
         assert not site.problems()
         await site.stop("n3")
         await site.apply()

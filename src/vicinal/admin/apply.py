@@ -111,8 +111,8 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
     change = _describe(site, request, news, say)
     if change is not None:
         await _make(client, request, change, notes, news, say)
-    if not request.mute:
-        await confirmation.confirm(client, list(notes))
+    if not request.mute and (number := await confirmation.confirm(client, list(notes))):
+        say(_start_of_edit(site, site.configurations[number - 1], await ask_news(client, list(notes))))
 
 
 async def _make(

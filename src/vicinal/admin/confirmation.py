@@ -52,15 +52,15 @@ def forget(site_path: Path) -> None:
     (site_path / paths.UNCONFIRMED).unlink(missing_ok=True)
 
 
-async def confirm(client: AdminClient, names: list[str]) -> None:
-    """Raises `Unavailable` unless the change that `expect` noted, if it was made, is on its quorums.
+async def confirm(client: AdminClient, names: list[str]) -> int | None:
+    """The number of the change that `expect` noted, if it was made. `Unavailable` unless its quorums have it.
 
     Each node is asked twice, and counts only if one boot gave both answers. So all held it at one moment,
     and one that then loses its disk finds it again on another's.
     """
     owed = _read(client.site.path)
     if owed is None or owed.number > client.site.newest.number:
-        return
+        return None
     once: dict[str, Notes] = await client.call_all(AskNotes(False), names)
     twice: dict[str, Notes] = await client.call_all(AskNotes(False), list(once))
     holders = {
@@ -73,6 +73,7 @@ async def confirm(client: AdminClient, names: list[str]) -> None:
             "replace that node, and run this command again"
         )
     forget(client.site.path)
+    return owed.number
 
 
 def _first_unmet(quorums: Sequence[Quorum], nodes: Collection[str]) -> Quorum | None:
