@@ -48,7 +48,8 @@ fix, and passed. None pins a dropped rule.
 `vicinal chaos --gateways 24 --minutes 4 --seed 3` passed, and its record passes the tightened check. It had 34 noise alerts
 due at the webhook, and would have had 67 with no room for a microphone, under which it fails. The check excuses a microphone
 that stands 8 dB apart, where the screen needs 11.7. At 11 dB that record had 41 due and passed, but one record is too few to
-narrow it by. The check does not forbid an alert that one microphone makes: `tests/alerts/test_fleets.py` does.
+narrow it by. The check does not forbid an alert that one microphone makes: `tests/alerts/test_fleets.py` does. Seed 4, for three
+minutes and with all fixes but the backlog's, passed with 11 faults and 23 alerts due. The run of 800 gateways was not repeated.
 
 I read the changes to `test_fleets.py`, `test_slow_towns.py`, `test_updates.py`, `test_truthfulness.py`, `test_microphones.py`
 and `tests/screening`, and tightened two. Fleets on a beat of 8 or 15 minutes must again clear by their second round. And
