@@ -123,6 +123,7 @@ class Scorer:
         of_sensor = after["slot"] >> 1 < self._catalogue.sensor_rows
         gained = after["observed"] > before["observed"]
         flagged = only_flag_changed(before, after, of_sensor, np.asarray(gained.any()))
+        flagged &= gained.any() or self._partial  # Only late readings overturn a flag.
         self._flag("revised_for_cause", after, newer & ~(gained | flagged))
         self._flag("observed_rises", after, newer & (after["observed"] < before["observed"]))
         return np.delete(records, at[repeat] + 1) if repeat.any() else records
