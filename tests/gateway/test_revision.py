@@ -135,6 +135,50 @@ def test_a_restamped_copy_across_a_boundary_counts_once_when_both_come_again_aft
     assert street.ranks == before and not street.core.counters["readings"]
 
 
+def ticks(phase_s, seconds):
+    return [(k + phase_s, k + phase_s, 20 + k) for k in seconds]
+
+
+@pytest.mark.parametrize("rows", [[1], [0, 1, 2]])
+@pytest.mark.parametrize("lost", [4, 10], ids=["within a window", "across windows"])
+def test_a_restamped_copy_in_a_free_period_counts_once_after_a_restart(tmp_path, lost, rows):
+    street = Street(tmp_path)
+    street.play(ticks(0.95, [k for k in range(20) if k != lost]), 100, rows)
+    before = dict(street.ranks)
+    street.restart()
+    street.play([(101, lost + 0.01, 19 + lost)], 130, rows)
+    assert street.ranks == before and street.core.counters["repeats"] == len(rows)
+
+
+@pytest.mark.parametrize(
+    "readings, copy",
+    [
+        (ticks(0.95, range(15)), (10.01, 29)),
+        (ticks(0.95, range(10)), (10.01, 29)),
+        (ticks(0.02, [*range(1, 9), *range(10, 20)]), (9.96, 30)),
+    ],
+    ids=["after it", "in an empty window", "before it"],
+)
+def test_a_restamped_copy_is_refused_once_its_original_has_left_the_disk(tmp_path, readings, copy):
+    street = Street(tmp_path)
+    street.play(readings, 100, [0, 1, 2])
+    before = dict(street.ranks)
+    shutil.rmtree(tmp_path / "spool" / "recent")
+    street.restart()
+    street.play([(101, *copy)], 130, [0, 1, 2])
+    assert street.ranks == before and street.core.counters["gone"] == 3
+
+
+@pytest.mark.parametrize("phase_s", [0, 0.05, 0.5])
+def test_a_backlog_counts_whole_between_windows_whose_readings_have_left_the_disk(tmp_path, phase_s):
+    street = Street(tmp_path)
+    street.play(ticks(phase_s, [*range(10), *range(20, 30)]), 100, [0, 1, 2])
+    shutil.rmtree(tmp_path / "spool" / "recent")
+    street.restart()
+    street.play([(101, *rest) for _, *rest in ticks(phase_s, range(10, 20))], 130, [0, 1, 2])
+    assert street.exact == {0: 24.5, 1: 34.5, 2: 44.5} and not street.core.counters["gone"]
+
+
 @pytest.mark.parametrize("seed", range(30))
 def test_whatever_comes_in_any_order_and_twice_ends_in_the_average_of_its_window(tmp_path, seed):
     rng, street = np.random.default_rng(seed), Street(tmp_path)

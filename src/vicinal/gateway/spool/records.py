@@ -25,6 +25,8 @@ class ReportRecord(msgspec.Struct, array_like=True, frozen=True, tag=0):
     """The readings, so that late ones can be added. A complete window's are in `RecentReadings`."""
     basis: Basis | None = None
     """If the clock had not been verified."""
+    endings: tuple[int, ...] = ()
+    """For a complete window, what `Sheet.endings` must be once its readings have left the disk."""
 
 
 class OutcomeRecord(msgspec.Struct, array_like=True, frozen=True, tag=1):

@@ -141,9 +141,17 @@ class Spool:
         self._unnamed |= segment.unnamed
         segment.unload()
 
-    def add(self, window: int, origin: int, report: bytes, sheet: bytes, basis: Basis | None = None) -> Entry:
+    def add(
+        self,
+        window: int,
+        origin: int,
+        report: bytes,
+        sheet: bytes,
+        basis: Basis | None = None,
+        endings: tuple[int, ...] = (),
+    ) -> Entry:
         """Appends a report. To make it durable, call `sync` on `take_unsynced()`."""
-        record = ReportRecord(window, origin, self.trusts(origin), report, sheet, basis)
+        record = ReportRecord(window, origin, self.trusts(origin), report, sheet, basis, endings)
         try:
             self.save_unsaved()
             return Entry(window, report, origin=origin, offset=self._write(record))

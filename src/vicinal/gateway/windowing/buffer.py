@@ -69,7 +69,6 @@ class ReadingBuffer:
         self.stamper: int = Stamper.EITHER
         """Of the readings that are being filed."""
         self._extras = 0
-        self._endings_seen = False
 
     def crowded(self) -> bool:
         """Whether old windows should be reported and forgotten before more are opened."""
@@ -139,7 +138,8 @@ class ReadingBuffer:
         last = stamp + self._period_ms * (instants - 1)
         where = rows, slice(first, first + instants)
         stamps = stamp if instants == 1 else stamp + self._period_ms * np.arange(instants)
-        plain = distinct and not (np.count_nonzero(sheet.gone) or sheet.extra or self._may_straddle(stamp))
+        plain = distinct and not (np.count_nonzero(sheet.gone) or sheet.extra)
+        plain = plain and not self._may_straddle(sheet, rows, window, stamp)
         if plain and last >= self._window_ms - self._early_ms:
             plain = not (
                 np.isfinite(sheet.values[rows, 0]) & (sheet.stamps[rows, 0] <= self._jitter_ms)
@@ -191,14 +191,16 @@ class ReadingBuffer:
         if value == math.inf:
             if held == held:
                 return
-        elif taken or row in sheet.extra or self._may_straddle(stamp) or self._may_be_early(window, stamp):
+        elif (
+            taken
+            or row in sheet.extra
+            or self._may_straddle(sheet, row, window, stamp)
+            or self._may_be_early(window, stamp)
+        ):
             if self._is_copy(sheet, row, window, stamp, value, now_s):
                 return
-            if (
-                self._may_have_moved(sheet, row, window, stamp)
-                and (after := self._sheet(window + 1)).gone[row]
-            ):
-                self._refuse(after, row, window, stamp, value)
+            if emptied := self._emptied_neighbour(sheet, row, window, stamp):
+                self._refuse(emptied, row, window, stamp, value)
                 return
             if self._is_early_tick(sheet, row, window, stamp, now_s):
                 self.file(row, window + 1, stamp - self._window_ms, value, now_s, simulated)
@@ -227,9 +229,19 @@ class ReadingBuffer:
             self._tally.add("gone", self.names[row], lost=not emptied.inherited)
             self._withhold(self.full_names[row], self._timing.start_s(window) + stamp / 1000, value)
 
-    def _may_have_moved(self, sheet: Sheet, row: int, window: int, stamp: int) -> bool:
+    def _emptied_neighbour(self, sheet: Sheet, row: int, window: int, stamp: int) -> Sheet | None:
+        """The window next to this one, if it may have counted this reading and can no longer say."""
+        if stamp < COPY_MS and window - 1 in self.windows:
+            return before if row in (before := self._sheet(window - 1)).endings else None
+        if window + 1 in self.windows and (
+            stamp >= self._window_ms - COPY_MS or self._may_have_moved(sheet, row, stamp)
+        ):
+            return after if (after := self._sheet(window + 1)).gone[row] else None
+        return None
+
+    def _may_have_moved(self, sheet: Sheet, row: int, stamp: int) -> bool:
         """Whether an earlier copy of this reading could have been taken for the next window's first tick."""
-        if stamp < self._window_ms - self._jitter_ms or window + 1 not in self.windows:
+        if stamp < self._window_ms - self._jitter_ms:
             return False
         stamps = [each for each, _ in sheet.readings(row)]
         on_beat = row in sheet.handed_back or min(stamps, default=math.inf) <= self._jitter_ms
@@ -239,13 +251,18 @@ class ReadingBuffer:
         first = min(sheet.stamps.item(row, 0), min(sheet.extra.get(row, ()), default=0))
         return first < 0 and window - 1 in self.windows and not self._sheet(window - 1).gone[row]
 
-    def _may_straddle(self, stamp: int) -> bool:
+    def _may_straddle(self, sheet: Sheet, rows: Ints | slice | int, window: int, stamp: int) -> bool:
         """Whether a copy of a reading with this stamp could be in the period before or after."""
-        phase = stamp % self._period_ms
-        if phase >= self._period_ms - COPY_MS:
-            self._endings_seen = True
-            return True
-        return phase < COPY_MS and self._endings_seen
+        column, phase = divmod(stamp, self._period_ms)
+        if phase >= COPY_MS:
+            return phase >= self._period_ms - COPY_MS
+        if not column:
+            if window - 1 not in self.windows:
+                return False
+            sheet, stamp = self._sheet(window - 1), stamp + self._window_ms
+            if sheet.extra or sheet.endings:
+                return True
+        return bool(np.count_nonzero(sheet.stamps[rows, column - 1] >= stamp - COPY_MS))
 
     def _may_be_early(self, window: int, stamp: int) -> bool:
         return stamp >= self._window_ms - self._early_ms and window + 1 in self.windows

@@ -159,7 +159,9 @@ class OpenWindows:
     def _file(self, window: int, report: bytes, sheet: bytes) -> None:
         clock = self._clock
         basis = None if self._spool.trusts(clock.origin) else clock.basis
-        self._made.append(self._spool.add(window, clock.origin, report, sheet, basis))
+        held = None if sheet else self.buffer.sheets.get(window)
+        endings = held.rows_that_end(1000 * self._timing.window_s) if held else ()
+        self._made.append(self._spool.add(window, clock.origin, report, sheet, basis, endings))
         self._tally.counts["reports"] += 1
 
     def rejoin(self, window: int) -> Sheet | None:
@@ -194,10 +196,13 @@ class OpenWindows:
             sheet = Sheet.blank(self.shape)
             sheet.lags_s = None if verified else np.full((self.shape[0], 2), np.nan)
             sheet.gone |= self._departed(window)
+            sheet.endings = set(np.flatnonzero(sheet.gone).tolist())
             return sheet
         shape = len(roster.sensors), self.shape[1]
         kept = record.sheet or self._spool.recent.find(window, shape[1], record.report)
         sheet = Sheet.from_bytes(kept, shape)
+        if not kept:
+            sheet.endings = set(record.endings)
         sheet.simulated |= report.simulated
         if not sheet.closed:
             sheet.early_report = record.report

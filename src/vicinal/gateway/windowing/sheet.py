@@ -31,7 +31,7 @@ class _Stored(msgspec.Struct, array_like=True):
     closed: bytes
     """Anything, if it is."""
     gone: bytes = b""
-    unused: bytes = b""
+    endings: bytes = b""
     beyond: dict[int, tuple[int | None, int | None]] = {}
     stampers: bytes = b""
     handed_back: dict[int, int] = {}
@@ -51,6 +51,8 @@ class Sheet:
     """For each row, the bits of every `Stamper` of its readings."""
     extra: dict[int, dict[int, float]] = field(default_factory=dict)
     """By row and stamp: readings that found their period taken, through jitter or a faster rate."""
+    endings: set[int] = field(default_factory=set)
+    """Those of the `gone` rows that may have had a reading within `COPY_MS` of the window's end."""
     doubtful: set[int] = field(default_factory=set)
     """Rows that had a reading which could not be kept. They are never called complete."""
     handed_back: dict[int, int] = field(default_factory=dict)
@@ -101,6 +103,7 @@ class Sheet:
         sheet.stampers[:] = np.frombuffer(stored.stampers, np.uint8) if stored.stampers else Stamper.EITHER
         sheet.lags_s = np.frombuffer(stored.lags, "<f8").reshape(-1, 2).copy() if stored.lags else None
         sheet.gone[:] = np.unpackbits(np.frombuffer(stored.gone or b"\0", np.uint8), count=shape[0])
+        sheet.endings = set(np.flatnonzero(np.unpackbits(np.frombuffer(stored.endings, np.uint8))).tolist())
         sheet.closed, sheet.inherited = bool(stored.closed) or not stored.values, not packed
         return sheet
 
@@ -116,6 +119,9 @@ class Sheet:
             b"" if self.lags_s is None else self.lags_s.tobytes(),
             bytes(self.closed),
             np.packbits(self.gone).tobytes(),
+            np.packbits([row in self.endings for row in range(len(self.gone))]).tobytes()
+            if self.endings
+            else b"",
             beyond=self.beyond,
             stampers=self.stampers.tobytes(),
             handed_back=self.handed_back,
@@ -131,6 +137,13 @@ class Sheet:
         """Whether the row may have a reading in about the last half of its last period."""
         since = self.values.shape[1] * period_ms - period_ms // 2 - COPY_MS
         return bool(self.gone[row]) or any(at >= since or at == UNDATED for at, _ in self.readings(row))
+
+    def rows_that_end(self, window_ms: int) -> tuple[int, ...]:
+        """Those whose last reading may have a restamped copy in the next window."""
+        since = window_ms - COPY_MS
+        last = np.isfinite(self.values[:, -1]) & (self.stamps[:, -1] >= since)
+        extra = {row for row, stamps in self.extra.items() if max(stamps, default=0) >= since}
+        return tuple(sorted({*np.flatnonzero(last).tolist(), *extra, *self.endings}))
 
     def hand_back(self, row: int) -> list[tuple[int, float]]:
         """Removes the row's readings that are stamped before the window, and returns them."""
@@ -156,6 +169,7 @@ class Sheet:
         sheet.extra = {places[row]: extra for row, extra in self.extra.items() if row in places}
         sheet.beyond = {places[row]: stamps for row, stamps in self.beyond.items() if row in places}
         sheet.handed_back = {places[row]: count for row, count in self.handed_back.items() if row in places}
+        sheet.endings = {places[row] for row in self.endings if row in places}
         sheet.short = {places[row] for row in self.short if row in places}
         sheet.doubtful = {places[row] for row in self.doubtful if row in places}
         if self.lags_s is not None:

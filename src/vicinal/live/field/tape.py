@@ -44,7 +44,15 @@ class Made(NamedTuple):
 
 
 class _NoDisk(Spool):
-    def add(self, window: int, origin: int, report: bytes, sheet: bytes, basis: Basis | None = None) -> Entry:
+    def add(
+        self,
+        window: int,
+        origin: int,
+        report: bytes,
+        sheet: bytes,
+        basis: Basis | None = None,
+        endings: tuple[int, ...] = (),
+    ) -> Entry:
         return Entry(window, report)
 
 
