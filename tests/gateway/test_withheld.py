@@ -233,3 +233,14 @@ def test_a_sensor_that_is_steadily_late_is_suspect_unless_its_input_allows_that(
     reports = [decode_report(entry.report) for entry in read_spool(pole.folder)]
     exact = [each for each in reports if np.frombuffer(each.counts, "<u2")[1] == 10]
     assert len(exact) >= 4 and {each.suspects for each in exact} == {b"\1\0" if suspect else b""}
+
+
+def test_a_reading_whose_stamp_a_clock_showed_twice_is_kept_for_the_operator(pole):
+    """A backlog from before a step back, and a live reading after it."""
+    live(pole, 40, 0)
+    pole.error_s = -25
+    pole.run(1, online=False)
+    pole.post([("s004", START + 16, 11)])
+    pole.post([("s004", START + 16, 22)])
+    assert (pole.folder / "uncounted.csv").read_text().splitlines()[1:] == [f"{START + 16}.000,s004,pm25,22"]
+    assert pole.core.dropped()

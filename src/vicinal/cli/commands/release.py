@@ -108,6 +108,8 @@ async def _serve(nodes: "AdminClient", gateway: str, wish: _Wish, among_others: 
     for each in periods:
         print(prefix + _described(each))
     if only_list:
+        if not periods:
+            print(f"Gateway {gateway} withholds no reports.")
         return True
     if among_others and names and not (names := [each.name for each in periods if each.name in names]):
         return None

@@ -1,4 +1,7 @@
-"""Keeps, for the operator, the readings that came after the rest of their window had left the disk."""
+"""Keeps, for the operator, readings that may be right and cannot be counted.
+
+The rest of their window has left the disk, or an unproved clock gave their stamp to another too.
+"""
 
 import csv
 from collections.abc import Callable

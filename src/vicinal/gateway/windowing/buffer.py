@@ -28,7 +28,7 @@ class ReadingBuffer:
     """The windows that are in memory.
 
     `recall` gives what was already reported of one that is not: a blank sheet if nothing was.
-    `withhold` is given the name, time and value of a reading whose window's earlier ones are gone.
+    `withhold` is given the name, time and value of a reading that may be right, and cannot be counted.
     """
 
     def __init__(
@@ -290,6 +290,8 @@ class ReadingBuffer:
         for at, distance, _ in near:
             if distance == 0:
                 self._tally.add("conflicts", self.names[row])
+                if sheet.lags_s is not None:  # An unproved clock may have shown this time twice.
+                    self._withhold(self.full_names[row], self._timing.start_s(window) + stamp / 1000, value)
                 self._doubt(sheets[at], row, at, now_s)
                 return True
         return False
