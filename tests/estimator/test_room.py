@@ -153,11 +153,17 @@ def test_bounds_hold_through_a_source_in_a_sparse_network(kind, peak):
     assert pooled(*with_source(kind, peak, 12, each=1)) >= 0.93
 
 
-def test_bounds_hold_through_a_source_on_one_small_gateway_whose_neighbours_it_makes_suspect():
-    layout = town(8, 4, kind=Kind.PM25)
-    dark = layout.city.gateway == 27
-    smoke, values = 300 * source_at(layout, layout.city.xy_m[dark].mean(axis=0)), weather(layout, 61)
-    estimator, suspect = taught(layout, values[:60], dark_from(values, dark, 40)), ~dark & (smoke > 10)
+@pytest.mark.parametrize(
+    ("side", "block_m", "kind", "peak", "gateway"),
+    [(8, 300, Kind.PM25, 300, 27), (4, 180, Kind.TEMPERATURE, 7, 5)],
+)
+def test_bounds_hold_through_a_source_on_one_small_gateway_whose_neighbours_it_makes_suspect(
+    side, block_m, kind, peak, gateway
+):
+    layout = town(side, 4, kind=kind, block_m=block_m)
+    dark = layout.city.gateway == gateway
+    smoke, values = peak * source_at(layout, layout.city.xy_m[dark].mean(axis=0)), weather(layout, 61)
+    estimator, suspect = taught(layout, values[:60], dark_from(values, dark, 40)), ~dark & (smoke > peak / 30)
     estimates = estimator.estimate(60, replace(seen(values[60] + smoke, dark | suspect), suspect=suspect))
     assert judge(layout, estimates, values[60] + smoke).held[dark[estimates.rows]].all()
 

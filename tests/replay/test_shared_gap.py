@@ -21,8 +21,8 @@ class WithGap(Memory):
         return iter([*earlier, last])
 
 
-def with_step(step, where, outages=()):
-    """The last window's rows and their truth, for sensors and then districts, at 95%."""
+def with_step(step, where, outages=(), confidence=0.95):
+    """The last window's rows and their truth, for sensors and then districts."""
     town = Town(side=4, each=8)
     stepped = {"town": town.gateway >= 0, "district": town.district == 0, "gateway": town.gateway == 0}[where]
     air = town.air(40)[:, None] + town.rng.normal(0, 0.3, (128, 200))
@@ -31,8 +31,11 @@ def with_step(step, where, outages=()):
     *_, last = replay
     layout, truth = replay.layouts[0], air[:, 190:].mean(axis=1)
     return [
-        (sensor_values(layout, last.block.sensors, 0.95), truth),
-        (district_values(layout, last.block.summary.districts, 0.95), truth.reshape(2, -1).mean(axis=1)),
+        (sensor_values(layout, last.block.sensors, confidence), truth),
+        (
+            district_values(layout, last.block.summary.districts, confidence),
+            truth.reshape(2, -1).mean(axis=1),
+        ),
     ]
 
 
@@ -44,6 +47,16 @@ def test_bounds_hold_through_a_step_in_a_gap_that_all_of_a_gateways_sensors_shar
     for (values, truth), rows in zip(with_step(step, where), (8, 1), strict=True):
         gappy = values.observed < 1
         assert gappy.sum() == rows and ((values.lo <= truth) & (truth <= values.hi))[gappy].all()
+
+
+@pytest.mark.parametrize("late", [False, True])
+def test_they_hold_at_the_lowest_confidence_too_since_all_who_miss_a_step_miss_it_alike(late):
+    outage = Outage(
+        "gateway", Town(side=4, each=8).layout.city.gateway_ids[0], START_S + 190, START_S + 225, True
+    )
+    for values, truth in with_step(25, "town", [outage] * late, 0.5):
+        gappy = values.observed < 1
+        assert gappy.any() and ((values.lo <= truth) & (truth <= values.hi))[gappy].all()
 
 
 def test_a_step_that_no_sensor_anywhere_heard_is_outside_the_bounds_which_are_those_of_a_calm_window():

@@ -16,8 +16,11 @@ from vicinal.screening.memory import Memory
 
 SUDDEN = 2.0
 """Sensors have stepped if on average they move by this many of their usual steps."""
-DOUBTED = 0.8
-"""The deviation of the error, as a share of how far a gateway's move differs from the step."""
+DOUBTED = 1.6
+"""The deviation of the error, over how far a gateway's move differs from the step.
+
+All who missed a step miss it alike, so even a bound at 0.5, which is 0.7 deviations wide, must reach it.
+"""
 
 
 def steps_in(received: Received, memory: Memory, window: int) -> Floats | None:

@@ -69,7 +69,9 @@ class Exposure:
     lone: Bools
     """Whether sensors stand far apart there."""
     spaced: Bools
-    """Whether they do, or the network is at least not `is_close`."""
+    """Whether they do, or the network is at least not `is_close`, or is small and has a suspect there."""
+    reached: Bools
+    """Whether it is a suspect that a source on a silent sensor would reach, unless sensors stand close."""
 
     @classmethod
     def of(
@@ -81,21 +83,27 @@ class Exposure:
         depth: Floats,
         rim: Floats,
         overdue_s: Floats,
+        blind: bool,
     ) -> "Exposure":
-        """`dark_s` has an entry for each sensor, and is zero for a live one."""
+        """`dark_s` has an entry for each sensor, and is zero for a live one.
+
+        `rim` is `blind` if too few live sensors stand around the hole to point to anything.
+        """
         count, home = len(geometry.clusters), geometry.cluster[targets]
         dark, unit_m = geometry.mostly(np.flatnonzero(dark_s)), geometry.cluster_spacing * geometry.spacing_m
-        if not is_close(geometry, width_m):
+        close, (beside, reached) = is_close(geometry, width_m), np.zeros((2, len(targets)), bool)
+        if not (close and geometry.clustered):
             # A sensor may be far from the others of its live cluster. And the few that a source reaches pass
             # for faulty, so they show nothing at the rim.
             heard, xy = np.setdiff1d(np.flatnonzero(dark_s == 0), targets), geometry.sites.xy[targets]
-            live, suspect = (
+            silent, reach = dark_s[targets] > 0, min(2 * width_m / geometry.spacing_m, geometry.span)
+            to_live, to_suspect, to_silent = (
                 nearest(geometry.tree, some, xy, 1)[0].min(axis=1, initial=geometry.span)
-                for some in (heard, targets[dark_s[targets] == 0])
+                for some in (heard, targets[~silent], targets[silent])
             )
-            depth = np.maximum(depth, live / geometry.cluster_spacing)
-            beside = (suspect * geometry.spacing_m < 2 * width_m) & (dark_s[targets] > 0)
-            rim = np.where(beside & (suspect < geometry.span), np.inf, rim)
+            depth = np.maximum(depth, to_live / geometry.cluster_spacing)
+            beside, reached = silent & (to_suspect < reach), ~silent & (to_silent < reach)
+            rim = np.where(beside | (blind and not close), np.inf, rim)
         since_s, (deepest, shown) = np.full(count, np.inf), np.zeros((2, count))
         np.minimum.at(since_s, geometry.cluster, dark_s)
         np.maximum.at(deepest, home, depth)
@@ -105,7 +113,7 @@ class Exposure:
         # A cluster reaches beyond its middle. But the first lone sensors that a front meets pass for faulty.
         hull += unit_m / 2 if geometry.clustered else -unit_m
         touched = 2 * np.pi * width_m**2 * geometry.cluster_size[home] / unit_m**2
-        spaced = (touched < FEW) | (not is_close(geometry, width_m))
+        spaced = (touched < FEW) | (not close) | beside
         dark_s = np.where(spaced, dark_s[targets], since_s[home])
         return cls(
             dark_s,
@@ -118,6 +126,7 @@ class Exposure:
             shown[geometry.beside].max(axis=1)[home],
             touched < FEW,
             spaced,
+            reached,
         )
 
 
@@ -156,7 +165,8 @@ def _source(members: Members, exposure: Exposure, district: Ints) -> tuple[Float
     hides_m = width_m * np.sqrt(2 * (alarm * np.log(SHOWN) + (1 - alarm) * np.log(HIDDEN[spec.transform])))
     at_m = np.minimum(np.maximum(exposure.depth_m, hides_m), exposure.deepest_m)
     fading = (hides_m**2 - at_m**2).clip(0) + (at_m - exposure.depth_m) ** 2
-    followed = 0 if spec.has_leq else ~exposure.lone / HIDDEN[spec.transform]  # What live sensors pass on.
+    # Live sensors pass some of it on, unless they are far off, few or set aside.
+    followed = 0 if spec.has_leq else ~(exposure.lone | np.isinf(exposure.rim)) / HIDDEN[spec.transform]
     full = peak * (np.exp(-fading / (2 * width_m**2)) - followed).clip(0)
     most = full * (exposure.dark_s / RISE_S).clip(0, 1)
     touched, lone = exposure.touched.clip(1), np.flatnonzero(exposure.lone)
@@ -170,13 +180,16 @@ def _source(members: Members, exposure: Exposure, district: Ints) -> tuple[Float
 
     few = len(district) < DISTRICTS_WHOLE
     most = np.where(few & exposure.lone, most, full * (exposure.overdue_s / RISE_S).clip(0, 1))
-    gain = np.expm1(NEPERS_PER_DB * most) / (1 + 0.6 * NEPERS_PER_DB * most) if members.is_leq else most
-    whole = np.zeros(len(sizes))
-    np.maximum.at(whole, district, gain * touched)
+    top = np.expm1(NEPERS_PER_DB * most) if members.is_leq else most
+    usual = top / (1 + 0.6 * NEPERS_PER_DB * most) if members.is_leq else most
+    gain, whole = np.where(few & exposure.spaced, top, usual), np.zeros(len(sizes))
+    np.maximum.at(whole, district, np.maximum(usual * touched, gain))
     dark = sizes.sum() ** 2 / (sizes @ sizes)
     share = np.exp(-MISSES * dark) * (DISTRICT_SHARE if spec.source else 1)
     share = np.where(np.bincount(district, few & exposure.spaced) > 0, LONE_SLACK, share)
     added = share * np.minimum(whole, np.bincount(district, gain))
+    # Suspects are published as they read, and take their share of the district's bound with them.
+    added *= sizes / (sizes - np.bincount(district, few & exposure.reached)).clip(1)
     return of_sensors, np.log1p(added / sizes) / NEPERS_PER_DB if members.is_leq else added
 
 

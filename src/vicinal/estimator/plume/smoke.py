@@ -4,6 +4,8 @@ Smoke stands far further above clean air than a fire's heat does above the weath
 shows it much sooner. The reverse does not hold: most of what looks like heat is a gap in the clouds.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from vicinal.core.arrays import Ints
@@ -41,4 +43,4 @@ class Smoke:
         else:
             sensors[:, RIM] = np.maximum(sensors[:, RIM], SHARED * source * self._gateways[gateway])
             totals[:, RIM] = np.maximum(totals[:, RIM], SHARED * source * self._districts[districts] * sizes)
-        return PlumeRisk(sensors, totals)
+        return replace(risk, sensors=sensors, districts=totals)

@@ -63,7 +63,9 @@ class UnseenEvents:
             )
             risk = replace(risk, districts=risk.districts * counted[:, None])
         width_m, rim = members.spec.source_width_m, risk.sensors[:, RIM]
-        exposure = Exposure.of(self._geometry, width_m, dark_s, targets, field.depth, rim, overdue_s)
+        exposure = Exposure.of(
+            self._geometry, width_m, dark_s, targets, field.depth, rim, overdue_s, risk.blind
+        )
         return replace(risk, exposure=exposure)
 
     def _usual_pauses_s(self, window: int, targets: Ints, age: Floats) -> Floats:
