@@ -50,9 +50,11 @@ The first build let it stop no node that has peers. A live test then showed a gu
 node paused, published under an ended plan, where gateways' signatures had stopped them. That is two lost disks, but the evidence was there.
 So a node that started blank heeds the word until it has heard every registrar, and marks its disk as lost again.
 
-It is unsigned, so it never stops a node that has peers and kept its disk. It makes `status` unhealthy, stops a site's only node, and has
+It is unsigned, so one gateway's word never stops a node that has peers and kept its disk. Two gateways' does, if every registrar, asked since,
+lacks the change: all were then put back on plain copies. One gateway's word makes `status` unhealthy, stops a site's only node, and has
 `apply` refuse a folder that lacks the number. `--accept-loss` overrides that, and nodes keep the number that was given up, or each
-restart would ask again. A stolen gateway token can so hold up `apply` and `mute` until it is revoked. The message names the gateway.
+restart would ask again. A stolen gateway token can so hold up `apply` until it is revoked, which also ends its word. It holds up `mute` only
+while nodes wait too. The message names the gateway.
 
 ## The first rules
 
@@ -95,10 +97,10 @@ It runs the real confirmation, and fails any window that is published without a 
 
 `vicinal chaos --gateways 16 --minutes 5 --window 5 --seed 61`, with the faults `edit-one-down`, `restore-all`, `restore` and
 `blackout-in-edit`, failed once: 40 reports ended refused, most likely for a late edit. With the check changed as below, it passed, but had no
-such refusal, so only a unit test exercises that change.
+such refusal. A tester then made one on real nodes, and narrowed the change: see [the check](checks/start-read.md).
 
-Two failures on a heavily loaded machine have no established cause, and did not recur. In one run of both cases of
-`test_nodes_that_missed_or_forgot_a_change_learn_it`, a node that had just been resumed did not answer `apply`. And in the script
+On a heavily loaded machine, a node that had just been resumed did not answer `apply` within 3 s, so `apply` now waits 10 s.
+One failure there has no established cause, and did not recur: in the script
 `status-healthy-on-readers-bundle-with-added-node-down`, four nodes once were not healthy within 40 s.
 
 ## Tests that pinned a dropped rule
@@ -113,7 +115,7 @@ Two failures on a heavily loaded machine have no established cause, and did not 
 | `test_edit_check.py::test_a_node_in_the_operators_own_folder_does_not_wait` | `start::test_nodes_in_the_operators_own_folder_never_wait_for_apply` |
 | `test_emptied.py::test_they_publish_nothing_until_the_node_that_has_the_edit_is_back` | `test_an_edit_that_a_node_has_missed_is_not_confirmed` and `test_they_publish_under_a_confirmed_edit_at_once_and_with_no_gateways_word` there, `start::test_an_edit_is_refused_while_a_registrar_is_away_but_a_mute_and_a_rule_are_not` |
 | `test_emptied.py`: a block built before the edit was fetched | The same name. The edit now arrives during the build, since no node waits for it |
-| `test_emptied.py`: a false edit; `test_plan_authority.py::test_a_gateway_stops_a_node_only_with_a_proof` | `start::test_a_gateway_that_names_a_false_edit_stops_no_node_that_has_heard_its_peers_but_is_named`. **Weaker:** an unsigned word now stops a site's only node, and a signed one no longer stops three copied disks |
+| `test_emptied.py`: a false edit; `test_plan_authority.py::test_a_gateway_stops_a_node_only_with_a_proof` | `start::test_a_gateway_that_names_a_false_edit_stops_no_node_that_has_heard_its_peers_but_is_named`. **Weaker:** an unsigned word now stops a site's only node, and three copied disks stop on two gateways' word, not on one signature |
 | `test_plan_authority.py::test_a_gateway_does_not_confirm_a_lone_node_on_an_earlier_copy_of_its_disk`, `test_plan_check.py` | `start::test_a_gateway_is_enough_for_a_lone_node_on_a_bundle_only_if_it_kept_its_disk`, and the problem that `test_rejoin.py::check_it_counts_again` awaits. **Weaker:** a copy is found only by a gateway that knows a later change |
 | `test_recovery.py`: two tests of `emptied` | `start::test_a_new_site_starts_on_any_two_nodes_with_no_command_and_no_gateway`, `test_one_lost_disk_with_a_peer_down_acts_at_once_and_has_the_edit` |
 | `test_settings.py::test_nodes_whose_first_files_differ_judge_by_the_same_rules` | The same name in `start` |
@@ -127,5 +129,5 @@ Two failures on a heavily loaded machine have no established cause, and did not 
 | The simulation's gateways carried proofs, and a mutant heeded them for edits | They carry bare numbers, and the mutant has every node heed those |
 | `test_rejoin.py::check_it_counts_again` awaited no problem at all | The loss of a lone node's history is now reported, and is the only one allowed. `test_lone.py` asserts it |
 | `test_recuts.py::test_nodes_that_missed_or_forgot_a_change_learn_it` | Only the text of the problem that it awaits |
-| The checker's rule that no report ends refused | One may, only if it has readings of a sensor that is due in its window and has no row there. It is then held to all that a stored one is. `test_checker.py::test_a_report_may_be_refused_only_for_a_sensor_that_is_due_and_has_no_row` |
+| The checker's rule that no report ends refused | One may, only if it has readings of a sensor that is due in its window and has no row there, and the window began before `apply` succeeded. It is then held to all that a stored one is. `test_checker.py::test_a_report_may_be_refused_only_for_a_sensor_that_is_due_and_has_no_row` |
 | The script `export-omits-new-sensors` | It edits sensors with a registrar away, which is now refused, so it is inconclusive. A node can no longer miss a confirmed edit unless it loses its disk, and it then serves nothing before its start read |
