@@ -41,12 +41,28 @@ failed 10 of its seeds 40 to 159.
 The last four rows were not each run on all the seeds. Calling a twin's district unconfirmed was
 [tried before](bugs/opening-moves-in-a-race.md), and left districts so after the faults had ended.
 
-The wait costs one window for each ending, which is an hour on hourly windows. It is evidence and not a proof: builders that
+The wait costs one window for each ending, so it applies only to [windows of up to a minute](#long-windows). It is evidence and not a proof: builders that
 lack both the ending and the block after it can still go on with the alert. A read confirms that two nodes hold those blocks,
 so that takes a build that began before both and is decided after them, or two copies out of reach.
 
 If the district is over again before an ending is settled, the list shows the old alert as going on, and the webhook gets the
 new one at once. Endings in blocks of earlier formats are not held, since they have been told.
+
+### Long windows
+
+On hourly windows the wait made every all-clear and withdrawal an hour late, and added an hour to each warning, in
+`replay --alerts` too. It also bought less: there one window was enough for a checkpoint, so two builders in a row could undo an
+ending. On windows of over a minute, endings are now shown at once, and a checkpoint needs the two windows before it. That takes
+three builders in a row, and costs a window only after a gap.
+
+| Schedules on 120 s windows, seeds 0 to 39 | Failed |
+|---|---|
+| The ending waits | 9, 11, 20, 32, 38 |
+| The checkpoint waits (built) | 20, 32, 38 |
+
+In those three, an alert that a block after a gap had raised leaves the list at a recut, whose first checkpoint needs only one
+of the old cell's windows. Asking for more was not built: a recut in a site's first hours would then
+[hold up all-clears for 30 windows](bugs/district-added-after-a-recut-holds-up-all-clears.md).
 
 ## Delivery
 
@@ -62,7 +78,12 @@ A webhook's openings need no peer's word. Their keys make a repeat harmless, and
 The tests also showed that a dispatcher could not always be stopped: `asyncio.wait_for` swallows a cancellation that comes
 together with a wake-up.
 
-An alert that both opened and was lost with the blocks of a restore stays open at the webhook. No node knows of it.
+No restored node knows of an alert that began after the backup. So a webhook is told each district's open ids, and
+Alertmanager is asked what is firing. Withdrawing the ids that might have been used, or resolving every possible set of labels,
+would have been guesses, and were not built. Nodes that all start on empty disks do neither, since they look like a new site.
+
+An earlier step's message took the version that a checkpoint would have given it. With no checkpoint since, that was above the
+next step's, so a receiver that keeps the highest kept the warning and not the alert. It now goes by the blocks up to that step.
 
 ## Checks
 
@@ -78,10 +99,10 @@ An alert that both opened and was lost with the blocks of a restore stays open a
 
 | Was | Is |
 |---|---|
-| `Promise.PROVISIONAL`: an alert keeps the id and opening that it had while provisional | One version has one value, and versions never fall, for warnings too, and in a webhook's messages. Records with no version keep the old rule for settled openings |
+| `Promise.PROVISIONAL`: an alert keeps the id and opening that it had while provisional | One version has one value, in a webhook's messages too, and in reads versions never fall, for warnings too. Records with no version keep the old rule for settled openings |
 | The check: an opening has one id, ever | In each answer, unless one names the other in `replaced_by`. An ended record still never changes |
-| The check: one open alert for a rule and district | Besides twins, each of which must name one that is open |
-| The check: a step is never sent under two keys | Unless it is `restated`, follows `restore-all`, and its alert has not ended |
+| The check: one open alert for a rule and district | Besides twins, each of which must name one that is open for its rule and district, and be closed in the end |
+| The check: a step is never sent under two keys | Unless it is `restated`, a `restore-all` came since it was last sent, and its alert has not ended |
 | The check: the opening that was sent covers the spell | Or that of the highest version that was sent |
 | `test_checker.py`: `moves_a_provisional_opening` | `moves_an_opening_under_one_version`, `lowers_an_alerts_version`, `tells_two_openings_under_one_version`, `lists_twins`, `restates_an_opening_with_no_restore` |
 | `pytest.xfail` in `tests/chaos/test_runs.py` and `tests/live/test_upgrade.py` | Gone. Both need a pass |
