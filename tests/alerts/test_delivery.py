@@ -34,6 +34,7 @@ from vicinal.alerts.state import decode
 from vicinal.site.alerts_file import AlertSettings
 from vicinal.storage.datadir import claim
 from vicinal.storage.maintenance.backup import back_up, restore
+from vicinal.storage.maintenance.restoration import backed_up_s, restored_s
 
 INTERVALS = Intervals(resend_s=0.3, rank_s=0.5, retry_s=0.02, retry_s_max=0.1, post_s_max=5)
 ALERTMANAGER = shutil.which("prometheus-alertmanager") or shutil.which("alertmanager")
@@ -100,6 +101,7 @@ class Nodes:
             host = Host(
                 self.site, self.names[rank], data_dir, Reads(self.cells), self.now_s, ask, self.newest
             )
+            host = replace(host, lost_s=(backed_up_s(data_dir), restored_s(data_dir)))
             each = Dispatcher(host, self.settings, self.intervals)
             self.running[rank] = each, asyncio.create_task(each.run())
 

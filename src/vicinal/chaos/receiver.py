@@ -20,6 +20,8 @@ async def receiving(site_path: Path, folder: Path) -> AsyncIterator[None]:
 
         async def take(request: web.BaseRequest) -> web.Response:
             body, alertmanager = (await request.content.read()).decode(), request.path == "/api/v2/alerts"
+            if alertmanager and request.method == "GET":  # A restored node asks what is firing.
+                return web.json_response([])
             file.write(msgspec.json.encode(Received(time.time(), body, alertmanager)) + b"\n")
             return web.Response(status=204)
 

@@ -23,7 +23,6 @@ from vicinal.alerts.state import Alert, Correction, Level, Link
 from vicinal.alerts.status import Head
 from vicinal.alerts.views import AlertView, NoticeView, WarningView
 from vicinal.core.rules import CORRECTION, WATCHDOG
-from vicinal.storage.maintenance.restoration import restored_s
 
 RESOLVED_RESEND_S = 300
 CORRECTION_SHOWN_S = 3600
@@ -79,7 +78,7 @@ class AlertmanagerSender:
 
     async def adopt(self) -> None:
         """After a restore, takes over what is firing there, since no node may know of it any more."""
-        context, restore_s = self._context, restored_s(self._context.data_dir)
+        context, (_, restore_s) = self._context, self._context.lost_s
         while context.now_s() < restore_s + RECENT_S:
             if (body := await self.receiver.get(context.session)) is not None:
                 with suppress(msgspec.DecodeError):

@@ -41,6 +41,8 @@ class SenderContext:
     """Every node that has spoken for a district in the last day."""
     ask: Callable[[str, str, list[str]], Awaitable[Progress]]
     """Takes a node, a receiver and keys. It gives `SILENCE` if the node does not answer."""
+    lost_s: tuple[float, float]
+    """The times of the backup and of the restore, if this disk was restored. Otherwise zeros."""
 
     async def ask_all(self, nodes: Iterable[str], receiver: str, keys: list[str]) -> list[Progress]:
         peers = sorted(set(nodes) - {self.node})

@@ -41,6 +41,8 @@ class Host:
     """As `SenderContext.ask`."""
     newest: Callable[[], Mapping[str, int]]
     """The newest window of each cell, as far as this node has heard."""
+    lost_s: tuple[float, float] = (0.0, 0.0)
+    """As `SenderContext.lost_s`."""
 
 
 class Dispatcher:
@@ -90,6 +92,7 @@ class Dispatcher:
                 self._replicas_at,
                 self._senders,
                 host.ask,
+                host.lost_s,
             )
             for receiver, waker in zip(self.receivers, self._wakers, strict=True):
                 sender: WebhookSender | AlertmanagerSender

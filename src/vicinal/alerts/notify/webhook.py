@@ -27,7 +27,6 @@ from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, is_behind
 from vicinal.alerts.state import ENDINGS, Alert, Correction, Event, Key, Link, public_rule
 from vicinal.alerts.views import AlertView, CorrectionView
 from vicinal.core.rules import CORRECTION, WATCHDOG
-from vicinal.storage.maintenance.restoration import backed_up_s, restored_s
 
 BACKLOG_S = 3600
 """A node that has never used a webhook tells it of alerts that ended up to this long ago."""
@@ -138,8 +137,6 @@ class WebhookSender:
         self.receiver, self._context = receiver, context
         self._path = context.data_dir / f"webhook-{receiver.id}.json"
         self._receipts = recall(self._path, Receipts) or Receipts(math.inf)
-        self._lost_s = backed_up_s(context.data_dir), restored_s(context.data_dir)
-        """What happened between these times is not on this disk. Both are zero unless it was restored."""
         self._ours_s: dict[str, float] = {}
         """When each owed message falls to this node, by the monotonic clock."""
         self._failures: Counter[str] = Counter()
@@ -221,7 +218,7 @@ class WebhookSender:
 
     def _restorations(self, snapshot: Snapshot) -> Iterator[_Item]:
         """One for each district, if this disk was restored and no node has receipts as old as its backup."""
-        began_s, (backup_s, restore_s) = self._receipts.began_s, self._lost_s
+        began_s, (backup_s, restore_s) = self._receipts.began_s, self._context.lost_s
         if (
             self._surveyed
             and backup_s < began_s < restore_s + RECENT_S

@@ -31,6 +31,7 @@ from vicinal.replication.store import Value
 from vicinal.schema.upstream import ReceiverStatus
 from vicinal.site import alerts_file, paths
 from vicinal.site.site import Site
+from vicinal.storage.maintenance.restoration import backed_up_s, restored_s
 
 if TYPE_CHECKING:
     from vicinal.alerts.notify.dispatcher import Dispatcher
@@ -143,7 +144,9 @@ class Notifier:
             from vicinal.node.alerting.disk import LocalReads
 
             with closing(LocalReads(self._data_dir, lambda: self._own, fetch)) as reads:
-                host = Host(self._site, self._name, self._data_dir, reads, self._now_s, ask, self._heard)
+                folder = self._data_dir
+                lost_s = backed_up_s(folder), restored_s(folder)
+                host = Host(self._site, self._name, folder, reads, self._now_s, ask, self._heard, lost_s)
                 self._running = loop, Dispatcher(host, self._settings)
                 await self._running[1].run()
 
