@@ -46,9 +46,11 @@ Three cores of a busy machine ran the nodes, the gateways and the readers.
 | Run of `vicinal chaos`, with faults of clocks | Result |
 |---|---|
 | 16 gateways, seed 71, 8 faults | Passed. Worst wait in a jump: 3.4 s |
-| 800 gateways, seed 3354, 5 faults | Failed. Two windows and nine warnings were late in `clocks-jump`, by up to 12 s. Two closes during `clocks-leap` lacked a correction of their alert, which is not diagnosed |
+| 800 gateways, seed 3354, 5 faults | Failed. Two windows and nine warnings were late in `clocks-jump`, by up to 12 s. Two closes during `clocks-leap` lacked a correction of their alert |
 | The same seed with `clocks-jump` alone, sampling the processes | Failed, at 15.2 s. For about 14 s after each step, the gateways and sensors took 2.5 of the 3 cores, and the nodes waited for them |
-| The same with the gateways kept to one core, to test that cause | Worst wait 5.0 s, but it failed otherwise. The starved gateways were over a minute late, and 850 exact results became partial after a step of -25 s. That is not diagnosed |
+| The same with the gateways kept to one core, to test that cause | Worst wait 5.0 s, but it failed otherwise. The starved gateways were over a minute late, and 850 exact results became partial after a step of -25 s |
+
+[The check](checks/clocks.md) found the causes of all three.
 
 ## What is left
 
@@ -80,4 +82,4 @@ Three cores of a busy machine ran the nodes, the gateways and the readers.
 | `test_disk.py`: three on `reinstate` | None. That code is gone |
 | `test_apply.py::test_a_plan_is_passed_unasked_only_if…` | `test_clocks.py::test_nodes_that_start_in_the_sites_past_date_no_change` |
 | The fault `clocks-leap` | Unchanged, as its gateways never leap. `clocks-jump` is new: all clocks jump, no node is excused, and each must say so |
-| The scripts `leap-loses-acknowledged-readings`, `change-in-a-leap-blocks-all-changes`, `late-retraction-erases-acknowledged-reports` and `latest-sticks-to-retracted-window` | They need a leap to be followed, and now end as inconclusive. `clocks-jump` and `Episodes.late_entry` replace the first and third. The other two should boot in the leap, and then run the command |
+| The scripts `leap-loses-acknowledged-readings`, `change-in-a-leap-blocks-all-changes`, `late-retraction-erases-acknowledged-reports` and `latest-sticks-to-retracted-window` | They need a leap to be followed, and now end as inconclusive. `clocks-jump` and `Episodes.late_entry` replace the first and third. `test_a_site_that_published_the_future…` in `tests/node/test_clocks.py` replaces the other two |
