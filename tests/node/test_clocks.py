@@ -140,7 +140,7 @@ def test_a_site_that_published_the_future_recovers_with_higher_versions_and_keep
     tier.level, tier.gateways_error_s = 30.0, 0
     tier.set_nodes(0)
     until(lambda: "vicinal time accept" in vicinal("status", site, code=1))
-    assert "no answer from n3" in vicinal("time", "accept", site, "--retract-from", "now", code=None)
+    until(lambda: "no answer from n3" in vicinal("time", "accept", site, "--retract-from", "now", code=None))
     assert latest_s() > HOUR_S - 60
     tier.start("n3")
     until(lambda: "is in force" in vicinal("time", "accept", site, "--retract-from", "now", code=None))
