@@ -16,7 +16,7 @@ three busy cores. The fixes below are the tester's own. A second model read the 
 | 64 gateways, beside the scripts | Stopped before its first fault, as the cores were full |
 | 800 gateways, seed 3354, two of `clocks-jump` | Failed once: one node's status did not tell of a jump, most likely as it took over 2 s. No result was revised wrongly. Worst wait 13.6 s |
 | 200 gateways, seed 52817, 10 faults | Passed. Worst wait 3.2 s |
-| 800 gateways, seed 3354, the author's four kinds, 6 faults | **Failed.** None of the three failures came back, and the worst wait was 14.1 s. But 624 times a `dark` alert had "vanished from its page". The one that was traced closed after the last full listing, and 406 corrections then filled the first page. The check takes an alert that no read saw end for open, so it seems to be the check's error. It is not fixed here |
+| 800 gateways, seed 3354, the author's four kinds, 6 faults | **Failed.** None of the three failures came back, and the worst wait was 14.1 s. But 624 times a `dark` alert had "vanished from its page". The one that was traced closed after the last full listing, and 406 corrections then filled the first page. The check takes an alert that no read saw end for open, so it seems to be the check's error. The recorder now lists all pages once more after its other reads have stopped; the check is unchanged |
 
 ## On real nodes
 

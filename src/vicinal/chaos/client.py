@@ -66,6 +66,9 @@ class _Recorder:
         with self._writer:
             async with self._background:
                 await together(self._follow_story(reads_per_s), self._background.crash())
+            # An alert that has ended since the last listing may be past the first page, which is all that the
+            # other reads see. The judge would take it for open.
+            await asyncio.gather(*map(self._list_alerts, self._urls))
 
     async def _follow_story(self, reads_per_s: float) -> None:
         story = self._story
