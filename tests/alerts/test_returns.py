@@ -135,6 +135,33 @@ def test_a_webhook_can_end_an_alert_that_opened_after_the_backup_of_all_nodes(tm
     assert sorted(each.district for each in inbox if each.event == "restored") == ["north", "south"]
 
 
+@pytest.mark.parametrize("ends_after_s", [0.1, 0.4, 0.7, 1.2, 2, 30])
+def test_no_alert_is_restated_after_a_restore_has_left_it_out(tmp_path, inbox, ends_after_s):
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+    cell = nodes.cell
+
+    async def story():
+        nodes.start(0, 1, 2)
+        await publish(cell, 4, mean=36, only="south")
+        backup, backup_s = dict(cell.summaries), nodes.now_s()
+        await nodes.stop()
+        go_back(nodes, backup)
+        restore(nodes, backup_s, 0, 1, 2)
+        nodes.start(0, 1, 2)
+        await asyncio.sleep(20)
+        cell.run(1, mean=36, only="south")
+        await asyncio.sleep(ends_after_s)
+        cell.run(12)
+        for _ in range(3):
+            await publish(cell, 1)
+        await nodes.stop()
+
+    play(story())
+    south = [each for each in inbox if (each.alert or each).district == "south"]
+    after = south[[each.event for each in south].index("restored") :]
+    assert any(each.restated for each in south) and not any(each.restated for each in after)
+
+
 def test_one_restored_node_tells_of_no_restore(tmp_path, inbox):
     nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
 

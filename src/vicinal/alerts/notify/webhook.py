@@ -184,7 +184,7 @@ class WebhookSender:
         self._failures = Counter({key: count for key, count in self._failures.items() if key in self._ours_s})
         due = [item for item in owed if self._ours_s[item.key] <= now_s and item.lane not in self._sending]
         if due:
-            self._begin(await self._left_to_us(due, snapshot))
+            self._begin(self._without_early_lists(await self._left_to_us(due, snapshot), owed))
         failed = await self._await_answers()
         if (changes := self._changes) != self._saved_changes:
             await asyncio.to_thread(remember, self._path, msgspec.json.encode(self._receipts))
@@ -250,7 +250,8 @@ class WebhookSender:
         """How long to leave it to earlier replicas. A heartbeat must reach the last before it is replaced."""
         rank_s = self._context.intervals.rank_s
         most_s = rank_s if item.track[1] else self._context.settings.webhook_watchdog_s / 4
-        return self._rank(item) * min(rank_s, most_s)
+        turns = 4 if item.event == RESTORED else 1  # It follows a warning and an opening, in a later round.
+        return self._rank(item) * min(rank_s, most_s) * turns
 
     async def _left_to_us(self, due: list[_Item], snapshot: Snapshot) -> list[_Item]:
         """A replica that is ahead of us and is getting through its share has another turn.
@@ -281,6 +282,15 @@ class WebhookSender:
                 left.append(item)
         self._keep_order([item for item in due if item.key not in theirs])
         return [item for item in left if self._ours_s[item.key] <= monotonic_s()]
+
+    def _without_early_lists(self, items: list[_Item], owed: list[_Item]) -> list[_Item]:
+        """A district's `RESTORED` waits for its openings, so that none follows a list that leaves it out."""
+        raising = {item.track[1] for item in owed if item.raises and item.key not in self._receipts.keys}
+        raising |= {district for (rule, district), is_old in self._sending if rule and not is_old}
+        early = {item.key: item for item in items if item.event == RESTORED and item.track[1] in raising}
+        for key, item in early.items():
+            self._ours_s[key] = monotonic_s() + self._context.intervals.retry_s + self._delay_s(item)
+        return [item for item in items if item.key not in early]
 
     def _keep_order(self, items: list[_Item]) -> None:
         """No message falls to this node before an earlier one of its track does."""
