@@ -123,6 +123,23 @@ def moves_a_mean_with_a_flag(record):
     record.add(Ask.WINDOW, "n1", FINAL_S + 9, [moved], WINDOW)
 
 
+def flags_a_sensor(record, late=False):
+    """After the last reads. The first versions show whether its window ever had `late` readings."""
+    results = rows(WINDOW, True, sensors=True)
+    for answer in () if late else record.answers:
+        if any(each["window_start"] == results[0]["window_start"] for each in answer.body.get("results", ())):
+            exact = rows(WINDOW, True, sensors=answer.ask is Ask.FINAL)
+            answer.body["results"] = [each | {"version": 1} for each in exact]
+    first = [each | {"version": 1} for each in rows(WINDOW, not late)]
+    record.add(Ask.FIRST, "n1", FINAL_S + 5, first, WINDOW)
+    record.add(Ask.WINDOW, "n1", FINAL_S + 9, [results[0] | {"version": 2, "suspect": True}], WINDOW)
+
+
+def test_late_readings_may_change_a_flag():
+    flags_a_sensor(record := faultless(), late=True)
+    assert broken(record) == set()
+
+
 def is_exact_but_wrong(record):
     for answer in record.find(Ask.FINAL, WINDOW):
         shift(answer.body["results"][0], 0.001)
@@ -408,6 +425,27 @@ def tells_of_a_restore(record, *open_ids):
     record.received.sort(key=lambda each: each.time_s)
 
 
+def ends_an_alert_by_a_restore_that_never_was(record):
+    never_clears(record)
+    message = {"key": "r", "event": "restored", "time": stamp(START_S + 30), "open": []}
+    record.received.append(Received(START_S + 31, json.dumps(message | {"district": CITY.district_ids[0]})))
+
+
+def test_two_ended_alerts_share_no_opening_even_on_different_pages():
+    read, findings = SimpleNamespace(asked_s=1, done_s=1), Findings()
+    pages = [alerts(START_S + 40, closed_ids=[name], next_s=START_S + 30) for name in "ab"]
+    for page in pages:
+        page["past"][0]["version"] = 5
+    alerts_tell_one_story([(read, json.dumps(page).encode()) for page in pages], findings)
+    assert set(findings.counts) == {Promise.ALERTS}
+
+
+def test_an_ending_does_not_stand_in_for_an_opening_that_was_never_told():
+    never_corrects_a_spell(record := faultless())
+    record.tell("cleared", START_S + 60, version=6, opened=stamp(START_S + 10))
+    assert Promise.PROVISIONAL in broken(record)
+
+
 def test_after_a_restore_an_opening_may_be_restated_once_and_a_due_alert_is_not_left_out():
     for story, expected in (
         (lambda record: restates_an_opening(record, 2), set()),
@@ -596,6 +634,7 @@ SPOILERS = {
     Promise.ONE_VALUE: [gives_a_version_two_estimates, gives_a_version_two_bounds],
     Promise.REVISED_FOR_CAUSE: [
         estimates_what_was_exact,
+        flags_a_sensor,
         moves_a_mean_with_a_flag,
         raises_a_version_for_a_repeat,
         raises_a_version_three_times_for_nothing,
@@ -619,6 +658,7 @@ SPOILERS = {
         ends_an_alert_twice,
         repeats_an_opening_under_another_key,
         never_settles_an_opening,
+        ends_an_alert_by_a_restore_that_never_was,
         lists_twins,
         restates_an_opening_with_no_restore,
         moves_a_settled_opening_that_was_once_provisional,

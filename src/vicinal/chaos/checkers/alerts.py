@@ -114,7 +114,8 @@ def _contradictions(answer: _Answer, firsts: dict[tuple[object, ...], Alert]) ->
         if alert.closed and not (first := firsts.setdefault(("closed", alert.id), alert)).agrees_with(alert):
             yield f"{alert} contradicts {first}"
         opening = (alert.rule, alert.district, alert.opened)
-        if not alert.replaced_by and (first := openings.setdefault(opening, alert)) is not alert:
+        first = alert if alert.replaced_by else openings.setdefault(opening, alert)
+        if first is not alert or (first := _first_ended(alert, firsts)).id != alert.id:
             yield f"{alert} shares its opening with {first}"
         for key in (alert.id, opening) if alert.version is None and not alert.provisional else ():
             first = firsts.setdefault(("settled", key), alert)
@@ -134,3 +135,9 @@ def _contradictions(answer: _Answer, firsts: dict[tuple[object, ...], Alert]) ->
         ours = alert.rule, alert.district
         if alert.replaced_by == alert.id or places.get(alert.replaced_by or "", ours) != ours:
             yield f"{alert} was replaced by one that is not its twin"
+
+
+def _first_ended(alert: Alert, firsts: dict[tuple[object, ...], Alert]) -> Alert:
+    """An ended alert's opening is final, so no other may end with it, on any page."""
+    key = "ended", alert.rule, alert.district, alert.opened
+    return firsts.setdefault(key, alert) if alert.closed and not alert.replaced_by else alert

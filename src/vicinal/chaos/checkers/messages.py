@@ -44,6 +44,8 @@ class Episode:
     @property
     def covered_from_s(self) -> float:
         """Its opening, or the earlier one to which its highest version has revised that."""
+        if OPENED not in self.steps:
+            return math.inf
         return min(self.opened_s, self.openings_s[max(self.openings_s)] if self.openings_s else math.inf)
 
 
@@ -120,7 +122,7 @@ def webhook_knowledge(
         if news := message.correction:
             correction = Correction(news.start.timestamp(), news.end.timestamp(), news.now, time_s, got_s)
             knowledge[news.rule, news.district].corrections.append(correction)
-        _end_others(knowledge, message, got_s)
+        _end_others(knowledge, message, got_s, any(at_s < got_s for at_s in restores_s), findings)
         if not (alert := message.alert):
             continue
         episode, before_s = by_id.get(alert.id), told_s.get((alert.id, message.event), math.inf)
@@ -150,7 +152,9 @@ def webhook_knowledge(
     return knowledge
 
 
-def _end_others(knowledge: Knowledge, message: _Message, got_s: float) -> None:
+def _end_others(
+    knowledge: Knowledge, message: _Message, got_s: float, restored: bool, findings: Findings
+) -> None:
     if message.open is None:
         return
     ours = (told for (_, district), told in knowledge.items() if district == message.district)
@@ -158,6 +162,8 @@ def _end_others(knowledge: Knowledge, message: _Message, got_s: float) -> None:
         began_s = min(step.time_s for step in episode.steps.values())
         if began_s <= message.time.timestamp() and episode.name not in message.open:
             episode.end_s = episode.ended_s = got_s
+            if not restored:
+                findings.broke(Promise.ALERTS, f"{message.key} ended {episode.name}, with no restore")
 
 
 def _note_opening(episode: Episode, alert: _Alert, findings: Findings) -> None:

@@ -74,7 +74,10 @@ class RowChecks:
         grew &= self._asked_s[before["read"]] < after["end_s"] + PUBLISHED_S
         falls = gain < -1e-12 - grew * self._things.spare_share[after["thing"]] * before["observed"]
         late = np.isin(after["start_s"], after["start_s"][revised & window & (gain > 0)])
-        idle = (gain <= 0) & ~only_flag_changed(before, after, after["thing"] < len(self._things.city), late)
+        flagged = only_flag_changed(before, after, after["thing"] < len(self._things.city), late)
+        # Only late readings overturn a flag. They show if the window's first and last versions were read.
+        both = np.intersect1d(*(rows["start_s"][asks[rows["read"]]] for asks in (self._first, self._final)))
+        idle = (gain <= 0) & ~(flagged & (late | ~np.isin(after["start_s"], both)))
         self._report(Promise.REVISED_FOR_CAUSE, after, revised & np.where(window, idle, falls), before)
         self._findings.evidence["revisions"] += int(revised.sum())
         self._findings.evidence["estimates read twice"] += int((repeat & (after["lo"] < after["hi"])).sum())
