@@ -492,3 +492,18 @@ shared their cores with other sites, had late windows. Both seeds passed on core
 
 At `9c9ec10`, sites of 0.1.0, 0.2.0 and 0.3.2 were upgraded under load with their old gateways, and their backups restored.
 Nothing was lost.
+
+## After 0.3.3
+
+Every run of `vicinal chaos --gateways 800 --minutes 10` with all kinds of fault, each on six to nine cores of a busy machine. Smaller and
+narrower runs, some of which failed, are in [checks/](checks).
+
+| Seed | Commit | Options | Faults | Worst wait | Slowest alert | Verdict |
+|---|---|---|---|---|---|---|
+| 12701 | `dc80c0e` | | 26 | 6.7 s | 7.5 s | Passed |
+| 12702 | `8168924` | `--cells 3` | 22 | 5.2 s | 9.2 s | Failed after `restore-all`. Two ended alerts were restated as open, which `deb30a8` fixes. Six violations were the stand-in for Alertmanager's, fixed in `b0f5e78`. Not run again |
+| 12703 | `b0f5e78` | `--nodes 4 --cells 3 --recuts` | 31 | 7.5 s | 9.7 s | Passed |
+| 12704 | `c25f1c3` | `--cells 3` | 23 | 5.0 s | 29.6 s | Failed: [a warning that a filled gap split was late](bugs/warning-split-by-a-filled-gap-is-late.md) |
+| 12705 | `c25f1c3` | | 25 | 6.6 s | 7.2 s | Failed: [windows lacked a confirmed edit, and a spell got no correction](bugs/chaos-seed-12705.md) |
+
+That is 127 faults. No run lost an acknowledged report, sent a version back or missed a window's deadline.

@@ -4,6 +4,18 @@ The manual gives what was measured. This file sets those figures against the tar
 a miss is on record. The methods are in the manual of each release: `git show 08ca50a:docs/performance.md` gives that of
 0.1.0. The baseline is commit 11cb09f ([baseline.md](baseline.md)).
 
+## After 0.3.3: known losses and wrong answers
+
+| | Result | Target |
+|---|---|---|
+| Expected failures for lost data, wrong answers or security | None of the listed ones. [Rarer wrong answers](../docs/guarantees.md#known-exceptions) remain, with no test | None |
+| Campaign runs whose bounds hold over all estimates | 330 of 330, from 0.5 to 0.99 | Every run |
+| For each kind and scope | 324 of 330, where 0.3.2 had 325 on other seeds | |
+| `vicinal chaos --gateways 800` on fresh seeds | 2 of 5 passed, and neither of the two on the last source | Two: **missed** |
+| Bytes that a calm gateway writes, over those of 0.3.3 | 3.1 to 4.5 times | 3: **missed** |
+| Interval score for sensors, over that of 0.3.3 | 1.003 in dense cities, 4.7 on AQI-36 | |
+| Words of known issues in the README | 242 | 250 |
+
 ## 0.3.0
 
 Most figures are single runs.

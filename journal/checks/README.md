@@ -1,0 +1,10 @@
+# Checks of the fixes to known losses and wrong answers
+
+Each file here is by a model tester who did not write the change. They name the outside scripts that pin a dropped rule, and the tests
+that replace them. The scripts were run at the commit that each file names, and not again at the last one. The fixes that the testers made
+themselves have tests, but mostly no second reader. [judges.md](judges.md) covers their changes to the checkers.
+
+## Wrong answers that remain
+
+[The guarantees](../../docs/guarantees.md#known-exceptions) list them. None has an expected failure yet. The bounds also exempt more than the
+rule "no kind, spacing or pace" allows: see [room-for-unseen-events.md](room-for-unseen-events.md).
