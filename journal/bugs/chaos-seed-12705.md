@@ -1,14 +1,14 @@
-# Windows lack a confirmed edit, and a loud spell gets no correction (open)
+# `apply` succeeds before an interrupted edit is decided, and a loud spell gets no correction (open)
 
-`vicinal chaos --gateways 800 --seed 12705`, at c25f1c3, had ten violations of two sorts. Neither cause is established, and neither has a test.
-Treat both as wrong answers until shown otherwise.
+`vicinal chaos --gateways 800 --seed 12705`, at c25f1c3, had ten violations of two sorts. Neither has a test.
 
-## Five windows lack the sensors that a confirmed edit added
+## `apply` succeeds while an edit is undecided
 
-In `blackout-in-edit`, the first `apply` failed, and the second succeeded 3.6 s after the last node returned. That node logged the edit 1.8 s
-later, with a first window that had passed. Five windows lacked the added sensors, the first beginning 2 s after the success. The check
-excuses only windows that began before it. Either `apply` succeeds before the edit is sure to be used, or the check takes the wrong moment
-for its success: it does not go by the window that `apply` prints.
+In `blackout-in-edit`, the first `apply` failed. A second, with no list, exited 0 once all nodes were back. The nodes decided the interrupted
+edit, which retired five sensors, 1.8 s after that. So the operator's folder lacked it, and the check, which goes by that folder, reported
+five windows as lacking sensors. Those windows are right. `apply` should wait for the decision, or fail.
+
+A first guess, that a node had published without an edit that added sensors, was wrong.
 
 ## A district's loud spell is left with a warning
 
