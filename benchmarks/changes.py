@@ -22,8 +22,7 @@ from tests.node.changing import ChangingTier
 from tests.node.tier import until
 from vicinal.admin.changes import Request, work_out
 from vicinal.client import Client
-from vicinal.live.bench import share_cores
-from vicinal.live.harness import LiveCity, prepare, usable_cores
+from vicinal.live.harness import prepare, usable_cores
 from vicinal.node.ingest.routing_table import routes_of
 from vicinal.recording.sensors import write_sensors
 from vicinal.site.auth.ca import Authority
@@ -32,12 +31,14 @@ from vicinal.site.provisioning import enrolment
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
 from vicinal.synth import make_city
+from vicinal.testing.bench.city import MeasuredCity
+from vicinal.testing.bench.run import share_cores
 
 
 def switch(root, gateways, recut):
     """100 sensors move, during the substation outage of `vicinal bench --light`."""
     prepare(root, gateways, minutes=3)
-    with LiveCity(root) as live, Client.for_site(live.site.path) as client:
+    with MeasuredCity(root) as live, Client.for_site(live.site.path) as client:
         story, waits, city = live.story, {}, live.site.newest.city
         write_sensors(replace(city, lat=city.lat + 0.0002 * (np.arange(len(city)) < 100)), root / "list.csv")
         node_cores, load_cores = share_cores(live.nodes, 2, usable_cores())

@@ -29,7 +29,7 @@ LAYERS = [
     "admin",
     "replay",
     "live",
-    "chaos",
+    "testing",
     "cli",
 ]
 ROOT = Path(vicinal.__file__).parent

@@ -23,11 +23,11 @@ import numpy as np
 import psutil
 import uvloop
 
-from vicinal.live.readers.load_generator import arrivals, skewed
-from vicinal.live.readers.raw_http import Wire
 from vicinal.site.auth.tls import client_context
 from vicinal.site.auth.tokens import reader_token
 from vicinal.site.site import Site
+from vicinal.testing.readers.load_generator import arrivals, skewed
+from vicinal.testing.readers.raw_http import Wire
 
 PATIENCE_S = 2.0
 

@@ -10,8 +10,9 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from vicinal.live import bench, harness
-from vicinal.live.readers import load_generator
+from vicinal.live import harness
+from vicinal.testing.bench import run as bench
+from vicinal.testing.readers import load_generator
 
 PHASES_S = [0, 0.1, 0.2, 0.3, 0.4, 0.6, 0.8, 1, 1.5, 2, 2.5, 3, 4, 6, 8, 10]
 

@@ -10,12 +10,12 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 import msgspec
 import typer
 
-from vicinal.chaos import city, roles
-from vicinal.chaos.checkers.checker import judge as judge_record
-from vicinal.chaos.cluster import Field
 from vicinal.core.timing import Timing
 from vicinal.live.harness import BOOT_S, LiveCity
 from vicinal.live.schedule import sleep_until
+from vicinal.testing.chaos import city, roles
+from vicinal.testing.chaos.checkers.checker import judge as judge_record
+from vicinal.testing.chaos.cluster import Field
 
 app = roles.new_app(__doc__)
 

@@ -18,11 +18,6 @@ import psutil
 import pyarrow as pa
 import typer
 
-from vicinal.chaos import city
-from vicinal.chaos import history as record
-from vicinal.chaos.checkers import checker
-from vicinal.chaos.checkers.verdict import Verdict
-from vicinal.chaos.cluster import Field
 from vicinal.client import Client
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import Timing
@@ -39,6 +34,11 @@ from vicinal.replication.store import Value
 from vicinal.site import paths
 from vicinal.site.site import Site
 from vicinal.storage.store import SqliteStore
+from vicinal.testing.chaos import city
+from vicinal.testing.chaos import history as record
+from vicinal.testing.chaos.checkers import checker
+from vicinal.testing.chaos.checkers.verdict import Verdict
+from vicinal.testing.chaos.cluster import Field
 
 SET_UP_S = 10
 SPOOL_S = 0.00025

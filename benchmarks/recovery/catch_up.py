@@ -21,16 +21,10 @@ import msgspec
 import psutil
 import typer
 
-from vicinal.chaos import city, health
-from vicinal.chaos import history as record
-from vicinal.chaos.checkers import checker
-from vicinal.chaos.checkers.verdict import Verdict
-from vicinal.chaos.cluster import Field
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.live import warm
 from vicinal.live.harness import BOOT_S
-from vicinal.live.readers.http import node_urls, open_session
 from vicinal.live.scenario import Scene, Story
 from vicinal.live.schedule import sleep_until
 from vicinal.publisher.publisher import Publisher
@@ -38,6 +32,12 @@ from vicinal.replication.store import Value
 from vicinal.results import codec
 from vicinal.site.site import Site
 from vicinal.storage.store import SqliteStore
+from vicinal.testing.chaos import city, health
+from vicinal.testing.chaos import history as record
+from vicinal.testing.chaos.checkers import checker
+from vicinal.testing.chaos.checkers.verdict import Verdict
+from vicinal.testing.chaos.cluster import Field
+from vicinal.testing.readers.http import node_urls, open_session
 
 SAMPLES = 300
 BATCH = 120

@@ -24,22 +24,22 @@ from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.live import harness
-from vicinal.live.bench import LOSS, share_cores
-from vicinal.live.harness import LiveCity
-from vicinal.live.measures.costs import Costs
-from vicinal.live.measures.outcome import Records, gather
 from vicinal.live.scenario import Scene
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import SPAN, Value
 from vicinal.results import codec
 from vicinal.storage.archive import Archive
 from vicinal.storage.store import SqliteStore
+from vicinal.testing.bench.city import MeasuredCity
+from vicinal.testing.bench.costs import Costs
+from vicinal.testing.bench.outcome import Records, gather
+from vicinal.testing.bench.run import LOSS, share_cores
 
 HISTORY, LEARNING_WINDOWS = 20, 8
 SET_UP_S, SET_UP_WINDOW_S = 40, 0.006
 
 
-def publish_without(live: LiveCity, returning: list[str], owed: range) -> None:
+def publish_without(live: MeasuredCity, returning: list[str], owed: range) -> None:
     """Writes the blocks that the nodes published meanwhile, and the returning gateways' spools."""
     cell = live.cells[0].id
     layout = live.site.layout(cell, None)
@@ -72,7 +72,7 @@ def publish_without(live: LiveCity, returning: list[str], owed: range) -> None:
             )
 
 
-async def commit(live: LiveCity, values: list[Value]) -> None:
+async def commit(live: MeasuredCity, values: list[Value]) -> None:
     for node in live.nodes:
         store = await SqliteStore.open(live.node_data(node), live.cells[0].id)
         for at in range(0, len(values), SPAN):
@@ -80,7 +80,7 @@ async def commit(live: LiveCity, values: list[Value]) -> None:
         await store.close()
 
 
-def inexact(live: LiveCity, owed: list[int]) -> list[int]:
+def inexact(live: MeasuredCity, owed: list[int]) -> list[int]:
     """Those from the first window on that still has a silent gateway, on the last node."""
     with closing(Archive(live.node_data(live.nodes[-1]), live.cells[0].id)) as archive:
         for at, window in enumerate(owed):
@@ -96,7 +96,7 @@ def measure(
     story = harness.prepare(folder, gateways, minutes, history=HISTORY, loss=LOSS)
     away, backlog = list(story.dark[:returning]), round(3600 * hours / story.timing.window_s)
     msgspec.structs.replace(story, dark=(), late=()).save(folder)
-    with LiveCity(folder, time.time() + SET_UP_S + SET_UP_WINDOW_S * backlog + harness.LEAD_IN_S) as live:
+    with MeasuredCity(folder, time.time() + SET_UP_S + SET_UP_WINDOW_S * backlog + harness.LEAD_IN_S) as live:
         story, drained_s = live.story, []
         end = story.timing.window_at(story.live_s) - HISTORY
         publish_without(live, away, range(end - backlog, end))

@@ -20,12 +20,13 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 import msgspec
 import typer
 
-from vicinal.chaos import fault_shim
 from vicinal.live import harness
-from vicinal.live.bench import LOSS, share_cores
-from vicinal.live.measures.outcome import Records, gather
 from vicinal.live.scenario import PEAK_S
 from vicinal.site.cells import CELL_SENSORS
+from vicinal.testing.bench.city import MeasuredCity
+from vicinal.testing.bench.outcome import Records, gather
+from vicinal.testing.bench.run import LOSS, share_cores
+from vicinal.testing.chaos import fault_shim
 
 WINDOWS, FIRST, LAST = 10, 3, 5
 """The fault lasts from the close of the `FIRST` window until after that of the `LAST`."""
@@ -89,7 +90,7 @@ def throttle(pid: int, stop: threading.Event) -> None:
 
 
 class Injector:
-    def __init__(self, live: harness.LiveCity, fault: Fault, dial: Path) -> None:
+    def __init__(self, live: MeasuredCity, fault: Fault, dial: Path) -> None:
         self._live, self._fault, self._dial = live, fault, fault_shim.open_dial(dial)
         self._stop = threading.Event()
 
@@ -122,7 +123,7 @@ def measure(folder: Path, fault: Fault, gateways: int, cores: int, cell_sensors:
     harness.prepare(
         folder, gateways, WINDOWS / 6, nodes=nodes, history=10, loss=LOSS, cell_sensors=cell_sensors
     )
-    with harness.LiveCity(folder) as live:
+    with MeasuredCity(folder) as live:
         story, hook, dial = live.story, folder / "hook", folder / "dial"
         node_cores, load_cores = share_cores(live.nodes, cores, sorted(os.sched_getaffinity(0)))
         live.warm(live.nodes)
@@ -134,7 +135,7 @@ def measure(folder: Path, fault: Fault, gateways: int, cores: int, cell_sensors:
                 f"['nsenter', '--net=/run/netns/{node}', sys.executable, '-m', 'vicinal', *sys.argv[1:]]"
             )
             start = f"fault_shim.run_node({command}, '{hook}', '{dial}-{node}')"
-            launcher = "-c", f"import sys; from vicinal.chaos import fault_shim; {start}"
+            launcher = "-c", f"import sys; from vicinal.testing.chaos import fault_shim; {start}"
             live.start_node(node, node_cores[node], launcher)
         live.start_clients(0, load_cores)
         injector = Injector(live, fault, folder / "dial-n1")

@@ -15,16 +15,16 @@ import msgspec
 import psutil
 import typer
 
-from vicinal.chaos import city
-from vicinal.chaos import history as record
-from vicinal.chaos.checkers import checker
-from vicinal.chaos.checkers.verdict import Verdict
-from vicinal.chaos.cluster import Field
 from vicinal.core.timing import Timing
 from vicinal.live import warm
 from vicinal.live.harness import BOOT_S
 from vicinal.site.site import Site
 from vicinal.storage.archive import Archive
+from vicinal.testing.chaos import city
+from vicinal.testing.chaos import history as record
+from vicinal.testing.chaos.checkers import checker
+from vicinal.testing.chaos.checkers.verdict import Verdict
+from vicinal.testing.chaos.cluster import Field
 
 SET_UP_S = 10
 POLL_S = 2

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.chaos.checkers.verdict import Verdict
+from vicinal.testing.chaos.checkers.verdict import Verdict
 
 
 def main() -> None:

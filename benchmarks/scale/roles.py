@@ -11,16 +11,8 @@ import msgspec
 import psutil
 import typer
 
-from vicinal.chaos import roles
 from vicinal.core.errors import InputError
 from vicinal.live import harness
-from vicinal.live.bench import LOSS, plan_fault
-from vicinal.live.display import measurements, verdict
-from vicinal.live.fault import Fault
-from vicinal.live.field import tape
-from vicinal.live.harness import LiveCity
-from vicinal.live.measures.costs import Costs
-from vicinal.live.measures.outcome import Records, gather, gather_fed, gather_stored
 from vicinal.live.scenario import Story
 from vicinal.live.schedule import sleep_until
 from vicinal.site import paths
@@ -29,6 +21,14 @@ from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning.port_allocation import PORTS
 from vicinal.site.site import Site
 from vicinal.synth.stage import SUBSTATION_SHARE
+from vicinal.testing.bench import tape
+from vicinal.testing.bench.city import MeasuredCity
+from vicinal.testing.bench.costs import Costs
+from vicinal.testing.bench.display import measurements, verdict
+from vicinal.testing.bench.fault import Fault
+from vicinal.testing.bench.outcome import Records, gather, gather_fed, gather_stored
+from vicinal.testing.bench.run import LOSS, plan_fault
+from vicinal.testing.chaos import roles
 
 app = roles.new_app(__doc__)
 
@@ -100,7 +100,7 @@ def central(
     linger: roles.Linger = 240,
 ) -> None:
     """Warm one node and run it. Started again on the same data, it goes straight to running."""
-    with LiveCity(site, start, data) as live:
+    with MeasuredCity(site, start, data) as live:
         rejoined = time.time() > live.boot_s
         warmed = {} if rejoined else live.warm([node])
         live.start_nodes([node])
@@ -139,7 +139,7 @@ def gateways(
     linger: roles.Linger = 30,
 ) -> None:
     """Run every `of`th gateway with its sensors, and kill or cut off those that the story names."""
-    with LiveCity(site, start, data) as live:
+    with MeasuredCity(site, start, data) as live:
         own = live.gateways[share::of]
         if not own or not 0 <= share < of:
             raise InputError(f"share {share} of {of} holds none of the {len(live.gateways)} gateways")
@@ -169,7 +169,7 @@ def observe(
     of: Annotated[int, typer.Option(min=1, help="How many machines share the cells and the reads.")] = 1,
 ) -> None:
     """Read, time and score every window of every sensor and district. Exits 1 if a promise is broken."""
-    with LiveCity(site, start, data) as live:
+    with MeasuredCity(site, start, data) as live:
         cells, live.cells = live.cells, live.cells[share::of]
         live.start_clients(reads / of)
         live.play()

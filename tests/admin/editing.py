@@ -7,8 +7,8 @@ from vicinal.site.settings import read_settings
 from vicinal.site.shared import wanted_settings
 
 
-def proposed(site, city=None, corrections=(), now_s=1.8e9, **options):
-    listing = None if city is None else lambda _: Contents(city, corrections=corrections)
+def proposed(site, city=None, calibrations=(), now_s=1.8e9, **options):
+    listing = None if city is None else lambda _: Contents(city, calibrations=calibrations)
     wanted = wanted_settings(site.path, read_settings(site.path), site.shared)
     return work_out(site, Request(listing, **options), site.shared, wanted, now_s)
 

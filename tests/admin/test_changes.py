@@ -11,7 +11,7 @@ from tests.site.cities import files_in, grid_city, vicinal
 from vicinal.admin.apply import _founding
 from vicinal.admin.changes import Request
 from vicinal.admin.dating import dated_header, work_out_in_time
-from vicinal.core.configuration import Correction, District
+from vicinal.core.configuration import District, SensorCalibration
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import Kind
 from vicinal.core.rules import DEFAULT_RULES
@@ -165,52 +165,52 @@ def test_a_kind_keeps_its_unit_after_its_sensors_are_retired(site):
 
 def test_a_swap_is_a_change_of_its_own_and_counts_from_its_date(site):
     city = city_of(rows(site))
-    swap = Correction("s1", int(rows(site)["s1"][2]), 0, swapped_s=1000)
+    swap = SensorCalibration("s1", int(rows(site)["s1"][2]), 0, swapped_s=1000)
     (line,) = proposed(site, city, (swap,)).lines
     assert line.startswith("Swaps of devices") and "s1" in line
-    decide(site, 1, city, corrections=(swap,))
+    decide(site, 1, city, calibrations=(swap,))
     configuration = site.of_cell(site.homes("sensor", "s1")[0], site.newest.name)
     assert configuration.swapped_s(99) is None
     assert configuration.swapped_s(100).nonzero()[0].tolist() == configuration.layout.city.places("s1")
 
 
-def test_a_correction_holds_until_the_date_of_the_next(site):
+def test_a_calibration_holds_until_the_date_of_the_next(site):
     cell = site.homes("sensor", "s1")[0]
     city = city_of(rows(site) | {"s1": [*rows(site)["s1"][:2], Kind.PM25, *rows(site)["s1"][3:]]})
-    decide(site, 1, city, corrections=(Correction("s1", Kind.PM25, 0, 0.5, 1),))
-    decide(site, 2, city, corrections=(Correction("s1", Kind.PM25, 1000, 0.7, 2),))
+    decide(site, 1, city, calibrations=(SensorCalibration("s1", Kind.PM25, 0, 0.5, 1),))
+    decide(site, 2, city, calibrations=(SensorCalibration("s1", Kind.PM25, 1000, 0.7, 2),))
     configuration = site.of_cell(cell, site.newest.name)
     (at,) = configuration.layout.city.places("s1")
-    assert [[each[at] for each in configuration.correction(w)] for w in (99, 100)] == [[0.5, 1], [0.7, 2]]
-    assert np.count_nonzero(configuration.correction(100)[1]) == 1
-    assert site.of_cell(cell, None).correction(100) is None
-    assert proposed(site, city, (Correction("s1", Kind.PM25, 1000, 0.7, 2),)).lines == []
+    assert [[each[at] for each in configuration.calibration(w)] for w in (99, 100)] == [[0.5, 1], [0.7, 2]]
+    assert np.count_nonzero(configuration.calibration(100)[1]) == 1
+    assert site.of_cell(cell, None).calibration(100) is None
+    assert proposed(site, city, (SensorCalibration("s1", Kind.PM25, 1000, 0.7, 2),)).lines == []
     with pytest.raises(InputError, match="no gain"):
-        proposed(site, city, (Correction("s1", Kind.NOISE, 0, 2),))
+        proposed(site, city, (SensorCalibration("s1", Kind.NOISE, 0, 2),))
 
 
-def test_a_correction_that_has_not_begun_goes_with_its_date(site):
+def test_a_calibration_that_has_not_begun_goes_with_its_date(site):
     city = city_of(rows(site) | {"s1": [*rows(site)["s1"][:2], Kind.PM25, *rows(site)["s1"][3:]]})
-    present, early, postponed = (Correction("s1", Kind.PM25, at, 2 + at) for at in (0, 2000, 3000))
-    decide(site, 1, city, corrections=(present,), now_s=1000)
-    decide(site, 2, city, corrections=(early,), now_s=1000)
-    assert proposed(site, city, (postponed,), now_s=1500).contents.corrections == (present, postponed)
-    assert proposed(site, city, (postponed,), now_s=2500).contents.corrections == (present, early, postponed)
+    present, early, postponed = (SensorCalibration("s1", Kind.PM25, at, 2 + at) for at in (0, 2000, 3000))
+    decide(site, 1, city, calibrations=(present,), now_s=1000)
+    decide(site, 2, city, calibrations=(early,), now_s=1000)
+    assert proposed(site, city, (postponed,), now_s=1500).contents.calibrations == (present, postponed)
+    assert proposed(site, city, (postponed,), now_s=2500).contents.calibrations == (present, early, postponed)
 
 
-def test_a_correction_that_begins_while_a_change_waits_goes_on(site):
+def test_a_calibration_that_begins_while_a_change_waits_goes_on(site):
     city = city_of(rows(site) | {"s1": [*rows(site)["s1"][:2], Kind.PM25, *rows(site)["s1"][3:]]})
-    early, later = (Correction("s1", Kind.PM25, at, 2 + at) for at in (2000, 9000))
-    decide(site, 1, city, corrections=(early,), now_s=1000)
+    early, later = (SensorCalibration("s1", Kind.PM25, at, 2 + at) for at in (2000, 9000))
+    decide(site, 1, city, calibrations=(early,), now_s=1000)
     for lead_s, kept in (100, (later,)), (900, (early, later)):
-        request = Request(lambda _: Contents(city, corrections=(later,)), lead_s=lead_s)
-        assert work_out_in_time(site, request, site.shared, site.shared, 1500).contents.corrections == kept
+        request = Request(lambda _: Contents(city, calibrations=(later,)), lead_s=lead_s)
+        assert work_out_in_time(site, request, site.shared, site.shared, 1500).contents.calibrations == kept
 
 
-def test_a_change_that_is_held_up_until_such_a_correction_has_begun_is_not_made(site):
+def test_a_change_that_is_held_up_until_such_a_calibration_has_begun_is_not_made(site):
     city = city_of(rows(site) | {"s1": [*rows(site)["s1"][:2], Kind.PM25, *rows(site)["s1"][3:]]})
-    early, later = (Correction("s1", Kind.PM25, at, 2 + at) for at in (2000, 9000))
-    decide(site, 1, city, corrections=(early,), now_s=1000)
+    early, later = (SensorCalibration("s1", Kind.PM25, at, 2 + at) for at in (2000, 9000))
+    decide(site, 1, city, calibrations=(early,), now_s=1000)
     change = proposed(site, city, (later,), now_s=1980)
     assert dated_header(site, change, 0, 1990).first_window == 199
     with pytest.raises(Unavailable, match="a calibration that it drops had begun"):

@@ -14,7 +14,6 @@ from tests.ports import VICINAL
 from tests.site.cities import grid_city, vicinal
 from vicinal.admin import clocks
 from vicinal.admin.exchange import agreed_now_s
-from vicinal.chaos import fault_shim
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import DAY_S, FOREVER, Timing
 from vicinal.node.messages.cluster import News
@@ -23,6 +22,7 @@ from vicinal.replication.timeline import Retraction, Stretch, Timeline
 from vicinal.schema.text import time_s
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.provisioning.port_allocation import loopback_addresses
+from vicinal.testing.chaos import fault_shim
 
 NOW_S, TIMING = 1_800_000_000, Timing()
 

@@ -51,7 +51,7 @@ def test_a_mute_begins_and_ends_while_an_earlier_change_waits_for_its_date(site,
     assert later.retention_days(NOW_S) > 40
 
 
-def test_an_edit_made_in_a_leap_holds_up_none_after_the_correction(site):
+def test_an_edit_made_in_a_leap_holds_up_none_after_the_calibration(site):
     leap_s = NOW_S + 365 * DAY_S
     leapt = decide(site, leap_s // 10 + 2, leap_s, simulated=True)
     assert leapt.earliest_change(NOW_S) == NOW + 2
@@ -109,7 +109,7 @@ def next_header(site, **asked):
 
 
 @pytest.mark.parametrize("muted_since", [False, True])
-def test_a_recut_made_in_a_leap_holds_up_no_change_after_the_correction(site, muted_since):
+def test_a_recut_made_in_a_leap_holds_up_no_change_after_the_calibration(site, muted_since):
     leap_s = NOW_S + 365 * DAY_S
     leapt = decide(site, leap_s // 10 + 6, leap_s, recut=True)
     if muted_since:

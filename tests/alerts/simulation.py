@@ -36,17 +36,17 @@ from vicinal.alerts.records import RecordReader
 from vicinal.alerts.state import ENDED, Alert, decode, version_at
 from vicinal.alerts.status import StatusReader
 from vicinal.alerts.views import Views
-from vicinal.chaos import history
-from vicinal.chaos.checkers.alerts import alerts_tell_one_story
-from vicinal.chaos.checkers.deliveries import Bound, alerts_reach_the_receivers
-from vicinal.chaos.checkers.times import Times
-from vicinal.chaos.checkers.verdict import Findings
 from vicinal.core.errors import Unavailable
 from vicinal.core.rules import Rule
 from vicinal.core.timing import FOREVER, SPAN, Timing
 from vicinal.replication.store import Claim, StoredReport, digest_of
 from vicinal.site.alerts_file import AlertSettings
 from vicinal.site.provisioning.create import create_site
+from vicinal.testing.chaos import history
+from vicinal.testing.chaos.checkers.alerts import alerts_tell_one_story
+from vicinal.testing.chaos.checkers.deliveries import Bound, alerts_reach_the_receivers
+from vicinal.testing.chaos.checkers.times import Times
+from vicinal.testing.chaos.checkers.verdict import Findings
 
 DISTRICTS = ("north", "south", "east", "west")
 THRESHOLD, QUIET, LOUD, SD = 60.0, 50.0, 70.0, 6.0

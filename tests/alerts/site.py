@@ -56,20 +56,22 @@ def add_plan(site, districts, first_window, **options):
     return Site(site.path, site.settings, read_configurations(site.path))
 
 
-def replan(site, cells, districts, *forebears):
+def replan(site, cells, districts, *predecessors):
     """The site with a new plan from the next window, and that plan's publisher, which reads these cells."""
     old = list(cells.values())[-1]
     site = add_plan(site, districts, old.window)
     [cell] = site.plans[-1].cells
     cells[cell.id] = Cell(old.rules, site.layout(cell.id, None), old.window)
-    cells[cell.id].evaluator = heir(site, cells, cell.id, forebears)
+    cells[cell.id].evaluator = heir(site, cells, cell.id, predecessors)
     return site, cells[cell.id]
 
 
-def heir(site, cells, name, forebears=(), **disk):
+def heir(site, cells, name, predecessors=(), **disk):
     """The cell's evaluator, as a node's worker makes it."""
     since = since_by_district(tenures_by_cell(site)[name])
-    return cells[name].replica(forebears=forebears, first_window=site.span(name)[0], since=since, **disk)
+    return cells[name].replica(
+        predecessors=predecessors, first_window=site.span(name)[0], since=since, **disk
+    )
 
 
 class Reader:

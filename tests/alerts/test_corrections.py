@@ -106,7 +106,7 @@ def test_an_old_revision_that_comes_just_before_a_recut_is_corrected_by_the_heir
     old.run(1, **VAGUE)
     old.run(800)
     new = Cell(window=old.window + before)
-    new.evaluator = new.replica(forebears=[old], first_window=new.window)
+    new.evaluator = new.replica(predecessors=[old], first_window=new.window)
     old.revise(START, mean=100)
     old.run(before)
     new.run(12)

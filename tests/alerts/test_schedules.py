@@ -18,9 +18,9 @@ from tests.alerts.site import Reader, add_plan, heir, make_site
 from tests.alerts.town import HEAT, Cell, events
 from vicinal.alerts.state import Alert, decode
 from vicinal.alerts.views import Views
-from vicinal.chaos.checkers.alerts import alerts_tell_one_story
-from vicinal.chaos.checkers.verdict import Findings
 from vicinal.core.errors import Unavailable
+from vicinal.testing.chaos.checkers.alerts import alerts_tell_one_story
+from vicinal.testing.chaos.checkers.verdict import Findings
 
 RULES = (edit(HEAT, duration_s=10, clear_s=20),)
 DISTRICTS = ("north", "south", "east", "west")

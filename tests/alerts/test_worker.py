@@ -24,8 +24,8 @@ from vicinal.node.alerting.disk import LocalHistory, LocalReads
 from vicinal.node.alerting.notifier import Notifier
 from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import Inheritance
-from vicinal.node.workers import forebears, handover
-from vicinal.node.workers.handover import InheritingBuilder
+from vicinal.node.workers import inheritance, predecessors
+from vicinal.node.workers.inheritance import InheritingBuilder
 from vicinal.node.workers.main import CellState
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.messages import AskSpans, Spans
@@ -160,7 +160,7 @@ def test_a_disk_keeps_which_spans_were_reviewed(tmp_path):
 
 
 @pytest.mark.parametrize("age", [8, 38])
-def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_late(tmp_path, age):
+def test_a_new_cells_worker_asks_again_for_a_window_that_its_predecessor_decides_late(tmp_path, age):
     """In a site's first half minute no block is whole, since it lacks the windows from before the site."""
     site = create_site(tmp_path / "site", town().city, timing=Timing(1, 1))
     [old], begins, late = site.plans[0].cells, WINDOW + age, WINDOW + age - 3
@@ -214,7 +214,7 @@ class Newcomer:
     """A node that takes a cell's districts over from others, and the worker that it starts."""
 
     def __init__(self, path, monkeypatch, site, cells):
-        monkeypatch.setattr(handover, "LATE_POLL_S", 0)
+        monkeypatch.setattr(inheritance, "LATE_POLL_S", 0)
         [(self.name, self.old)], self.path = cells.items(), path
         self.site, self.new = replan(site, cells, ("north", "south"))
         self.cell, self.polled = list(cells)[1], asyncio.Event()
@@ -353,7 +353,7 @@ def test_an_earlier_cell_is_followed_to_the_nodes_that_it_is_handed_over_to(tmp_
 
 
 def test_a_long_backlog_of_an_earlier_cell_is_held_a_few_spans_at_a_time(tmp_path, monkeypatch):
-    monkeypatch.setattr(forebears, "SPANS_MAX", 1)
+    monkeypatch.setattr(predecessors, "SPANS_MAX", 1)
     site, cells, late = doubtful_windows(tmp_path, 4000, 4000, 4000)
     node = Newcomer(tmp_path / "data", monkeypatch, site, cells)
 

@@ -92,8 +92,8 @@ class Disk:
 
     site_id, lateness_windows = "site", 8640
 
-    def __init__(self, cell, hidden=(), forebears=(), first_window=0, since=None):
-        self.cells, self.hidden, self.first_window = [*forebears, cell], copy(hidden), first_window
+    def __init__(self, cell, hidden=(), predecessors=(), first_window=0, since=None):
+        self.cells, self.hidden, self.first_window = [*predecessors, cell], copy(hidden), first_window
         self.since = since or dict.fromkeys(cell.layout.city.district_ids, 0)
 
     def reports(self, window):

@@ -6,15 +6,15 @@ from datetime import UTC, datetime
 import msgspec
 import numpy as np
 
-from vicinal.chaos.checkers.checker import History, check
-from vicinal.chaos.history import Fault, Received, Rule, Sent, Watch
 from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.report import Outcome
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
-from vicinal.live.readers.log import Ask, Read
 from vicinal.live.scenario import Story
 from vicinal.synth.city import make_city
+from vicinal.testing.chaos.checkers.checker import History, check
+from vicinal.testing.chaos.history import Fault, Received, Rule, Sent, Watch
+from vicinal.testing.readers.log import Ask, Read
 
 NODES = ("n1", "n2", "n3")
 TIMING = Timing()

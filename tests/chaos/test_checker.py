@@ -22,14 +22,14 @@ from tests.chaos.histories import (
     rows,
     stamp,
 )
-from vicinal.chaos.checkers.alerts import alerts_tell_one_story
-from vicinal.chaos.checkers.pages import no_alert_vanishes
-from vicinal.chaos.checkers.verdict import Findings, Promise
-from vicinal.chaos.history import Fault, Received, Rule, Watch, load_faults
 from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome
-from vicinal.live.readers.log import Ask
 from vicinal.recording.periods import Outage
+from vicinal.testing.chaos.checkers.alerts import alerts_tell_one_story
+from vicinal.testing.chaos.checkers.pages import no_alert_vanishes
+from vicinal.testing.chaos.checkers.verdict import Findings, Promise
+from vicinal.testing.chaos.history import Fault, Received, Rule, Watch, load_faults
+from vicinal.testing.readers.log import Ask
 
 WINDOW = FIRST + 5
 CLOSE_S = START_S + 60

@@ -8,9 +8,9 @@ import time
 
 import pytest
 
-from vicinal.chaos import fault_shim
-from vicinal.chaos.network import Condition, Network
 from vicinal.site.provisioning.port_allocation import LOOPBACK
+from vicinal.testing.chaos import fault_shim
+from vicinal.testing.chaos.network import Condition, Network
 
 
 @pytest.fixture
@@ -65,7 +65,7 @@ def test_a_nodes_children_get_its_clock_and_its_slow_disk(tmp_path):
     child = "import sqlite3, time; sqlite3.connect(':memory:').commit(); print(time.time())"
     node = f"import subprocess, sys; subprocess.run([sys.executable, '-P', '-c', {child!r}])"
     arguments = ([sys.executable, "-c", node], str(tmp_path / "hook"), str(tmp_path / "dial"))
-    launch = f"from vicinal.chaos import fault_shim; fault_shim.run_node(*{arguments!r})"
+    launch = f"from vicinal.testing.chaos import fault_shim; fault_shim.run_node(*{arguments!r})"
     before_s = time.time()
     told_s = float(subprocess.check_output([sys.executable, "-c", launch], env=os.environ))
     assert before_s <= told_s + 86_400 <= time.time()

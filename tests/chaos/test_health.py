@@ -1,7 +1,7 @@
 import msgspec
 import pytest
 
-from vicinal.chaos.health import Status, _trouble
+from vicinal.testing.chaos.health import Status, _trouble
 
 
 def cell(name, **changes):

@@ -5,10 +5,10 @@ import pytest
 
 from tests.chaos import test_checker
 from tests.chaos.histories import CITY, FINAL_S, START_S, TIMING, faultless
-from vicinal.chaos.checkers.deliveries import Bound
-from vicinal.chaos.checkers.microphones import Microphones, room_db
-from vicinal.chaos.checkers.verdict import Promise
 from vicinal.core.kinds import Kind
+from vicinal.testing.chaos.checkers.deliveries import Bound
+from vicinal.testing.chaos.checkers.microphones import Microphones, room_db
+from vicinal.testing.chaos.checkers.verdict import Promise
 
 
 def test_only_the_loudest_of_those_that_stand_apart_is_left_out_and_only_for_a_minute():

@@ -3,9 +3,9 @@
 import time
 from types import SimpleNamespace
 
-from vicinal.chaos import run
-from vicinal.chaos.faults import catalog
-from vicinal.chaos.history import Fault
+from vicinal.testing.chaos import run
+from vicinal.testing.chaos.faults import catalog
+from vicinal.testing.chaos.history import Fault
 
 
 def test_a_fault_may_follow_a_majoritys_return_before_any_window_is_published(monkeypatch):

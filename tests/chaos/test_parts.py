@@ -3,8 +3,8 @@
 import pytest
 
 from tests.chaos.histories import CITY, FIRST, START_S, WINDOWS, Answer, alerts, faultless, rows
-from vicinal.chaos.checkers.verdict import Promise
-from vicinal.live.readers.log import Ask
+from vicinal.testing.chaos.checkers.verdict import Promise
+from vicinal.testing.readers.log import Ask
 
 WINDOW = FIRST + 5
 CLOSE_S = START_S + 60

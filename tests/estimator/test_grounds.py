@@ -167,10 +167,10 @@ def test_bounds_hold_after_a_calibration_whether_or_not_it_stands_for_a_new_devi
     layout = town(side=6)
     values, dark, changed = weather(layout, 110), hole(layout, 1), hole(layout, gateways)
     values[80:] += 3 * changed * (not swapped)
-    correction, estimator = (np.ones(len(dark)), 3.0 * changed), taught(layout, values[:80])
+    calibration, estimator = (np.ones(len(dark)), 3.0 * changed), taught(layout, values[:80])
     early = dark & (gateways > 1)  # These are never heard in the new calibration.
     for window in range(80, 110):
-        heard = replace(seen(values[window], dark if window >= 83 else early), correction=correction)
+        heard = replace(seen(values[window], dark if window >= 83 else early), calibration=calibration)
         if window >= 83:
             estimates = estimator.estimate(window, heard)
             assert (judge(layout, estimates, values[window]).held | (estimates.reason > 0)).mean() >= 0.85

@@ -11,7 +11,7 @@ import pytest
 from tests.gateway.pole import ROSTER, START, Pole
 from tests.gateway.test_completeness import Street
 from vicinal.core.timing import Timing
-from vicinal.gateway.spool import departed, recent, shelf
+from vicinal.gateway.spool import departed, old_segments, recent
 from vicinal.gateway.spool.spool import KEEP_S
 
 
@@ -223,7 +223,7 @@ def test_a_repeat_from_before_the_upgrade_is_named_and_leaves_the_site_healthy(p
 
 @pytest.mark.parametrize("trace", ["whole", "damaged", "pruned"])
 def test_the_rest_of_a_window_whose_first_part_has_left_the_shelf_is_refused(pole, monkeypatch, trace):
-    monkeypatch.setattr(shelf, "BYTES_MAX", 0)
+    monkeypatch.setattr(old_segments, "BYTES_MAX", 0)
     monkeypatch.setattr(departed, "FILES_MAX", 1 if trace == "pruned" else 9)
     pole.run(10)
     post(pole, window_of(["s000"], range(4)))

@@ -212,7 +212,7 @@ def test_a_file_that_was_acknowledged_long_ago_comes_back_for_late_readings(tmp_
     spool, _ = open_spool(tmp_path)
     entries = [spool.add(window, ORIGIN, b"report", b"sheet") for window in (0, 400, 800)]
     spool.settle([(entry, Outcome.STORED) for entry in entries], 0)
-    monkeypatch.setattr("vicinal.gateway.spool.shelf.BYTES_MAX", spool.size() - 1)
+    monkeypatch.setattr("vicinal.gateway.spool.old_segments.BYTES_MAX", spool.size() - 1)
     let_pass(monkeypatch, KEEP_S + 1)
     spool.tidy()
     spool = Spool(tmp_path, Notices("g"))

@@ -11,13 +11,14 @@ import pytest
 from tests.live.test_supervisor import eventually, gone
 from vicinal.client import Client
 from vicinal.core.timing import Timing
-from vicinal.live import bench, demo
-from vicinal.live.display import describe
-from vicinal.live.fault import Fault
+from vicinal.live import demo
 from vicinal.recording.folder import Recording
 from vicinal.replay.scorer import Scorer
 from vicinal.site.provisioning.create import create_site
 from vicinal.synth import make_city
+from vicinal.testing.bench import run as bench
+from vicinal.testing.bench.display import describe
+from vicinal.testing.bench.fault import Fault
 
 pytestmark = pytest.mark.live
 VICINAL = [sys.executable, "-m", "vicinal"]

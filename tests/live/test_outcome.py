@@ -7,10 +7,6 @@ import pytest
 
 from vicinal.core.timing import Timing
 from vicinal.live.harness import prepare
-from vicinal.live.measures import judge
-from vicinal.live.measures.outcome import Records, Spread, count_overdue, gather, merge_scores, recovery_s
-from vicinal.live.readers import observer
-from vicinal.live.readers.log import Ask, Read, ReadLog
 from vicinal.live.scenario import Scene
 from vicinal.replay.run import Replay
 from vicinal.replay.trial import score_replay
@@ -18,6 +14,10 @@ from vicinal.results import codec
 from vicinal.results.table import ResultTable
 from vicinal.site.site import Site
 from vicinal.synth import scenarios
+from vicinal.testing.bench import judge
+from vicinal.testing.bench.outcome import Records, Spread, count_overdue, gather, merge_scores, recovery_s
+from vicinal.testing.readers import observer
+from vicinal.testing.readers.log import Ask, Read, ReadLog
 
 
 @pytest.fixture(scope="module")

@@ -3,9 +3,9 @@ import pytest
 
 from vicinal.core.errors import InputError
 from vicinal.core.timing import Timing
-from vicinal.live.bench import share_cores
 from vicinal.live.scenario import Scene, substation
 from vicinal.synth import make_city
+from vicinal.testing.bench.run import share_cores
 
 
 def test_harbourview_loses_sixty_gateways_and_others_deliver_late():

@@ -6,11 +6,11 @@ import pytest
 
 from vicinal.core.report import decode_report
 from vicinal.gateway.windowing.arrivals import WAIT_S_MAX
-from vicinal.live.field import tape
 from vicinal.live.harness import prepare
 from vicinal.live.scenario import Scene
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.site import Site
+from vicinal.testing.bench import tape
 
 
 @pytest.fixture

@@ -13,12 +13,12 @@ from pathlib import Path
 import pytest
 
 from tests.ports import TURNS
-from vicinal.chaos.checkers import checker
-from vicinal.chaos.cluster import VICINAL, Field
-from vicinal.chaos.history import FAULTS, Fault, add_fault, sent_by
-from vicinal.live.readers.log import Ask
 from vicinal.live.schedule import sleep_until
 from vicinal.site.provisioning.port_allocation import loopback_addresses
+from vicinal.testing.chaos.checkers import checker
+from vicinal.testing.chaos.cluster import VICINAL, Field
+from vicinal.testing.chaos.history import FAULTS, Fault, add_fault, sent_by
+from vicinal.testing.readers.log import Ask
 
 pytestmark = [pytest.mark.live, pytest.mark.loaded]
 RELEASE = "08ca50a"

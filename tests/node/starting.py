@@ -11,7 +11,7 @@ from vicinal.admin import apply
 from vicinal.admin.changes import Request
 from vicinal.admin.client import AdminClient
 from vicinal.aio import Background, monotonic_s
-from vicinal.core.configuration import Correction
+from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import Batch
 from vicinal.node.cluster.config_state import ConfigState
@@ -108,8 +108,8 @@ class Starting(AdminClient):
 
     async def calibrate(self, offset=2, from_s=0):
         city = self.site.newest.city
-        correction = Correction(city.sensor_ids[0], int(city.kind[0]), from_s, 1, offset)
-        await self.apply(sensors=lambda _: Contents(city, corrections=(correction,)))
+        calibration = SensorCalibration(city.sensor_ids[0], int(city.kind[0]), from_s, 1, offset)
+        await self.apply(sensors=lambda _: Contents(city, calibrations=(calibration,)))
 
     def acting(self):
         """The nodes that would store, vote and confirm reads, each with its newest configuration."""

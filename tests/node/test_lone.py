@@ -11,9 +11,9 @@ from tests.node.changing import exact_throughout, now
 from tests.node.test_rejoin import check_it_counts_again, grow, lose_disk, problems
 from tests.node.tier import until
 from tests.site.cities import vicinal
-from vicinal.chaos import fault_shim
 from vicinal.gateway import control
 from vicinal.site.provisioning.port_allocation import loopback_addresses
+from vicinal.testing.chaos import fault_shim
 
 pytestmark = pytest.mark.live
 

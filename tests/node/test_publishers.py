@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from tests.admin.editing import decide, write
 from tests.node.changing import city_of, rows_of
 from vicinal.admin.changes import Request, work_out
-from vicinal.core.configuration import Correction, Mute
+from vicinal.core.configuration import Mute, SensorCalibration
 from vicinal.core.errors import Unavailable
 from vicinal.core.estimates import Reason
 from vicinal.core.kinds import Kind
@@ -212,11 +212,13 @@ class Outage:
         return self.node.row(window, self.sensor)
 
     def calibrate(self, gain=1.0, offset=0.0, swapped_s=0.0):
-        corrections = tuple(
-            Correction(name, Kind.TEMPERATURE, 0, gain, offset, swapped_s) for name in self.warm
+        calibrations = tuple(
+            SensorCalibration(name, Kind.TEMPERATURE, 0, gain, offset, swapped_s) for name in self.warm
         )
         node = self.node
-        decide(node.site, self.window, city_of(node.rows), node.data / paths.LEARNED, corrections=corrections)
+        decide(
+            node.site, self.window, city_of(node.rows), node.data / paths.LEARNED, calibrations=calibrations
+        )
 
     def restart(self, snapshot):
         node = self.node

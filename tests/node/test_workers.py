@@ -16,7 +16,7 @@ from vicinal.node.cell import replica_config
 from vicinal.node.messages import worker as jobs
 from vicinal.node.node import Node
 from vicinal.node.rpc.peers import Inheritance
-from vicinal.node.workers import handover, pool
+from vicinal.node.workers import inheritance, pool
 from vicinal.node.workers.pool import JobQueue, Urgency
 from vicinal.node.workers.supervisor import WorkerBuilder
 from vicinal.replication.messages import Heartbeat
@@ -134,7 +134,7 @@ def test_a_recut_into_many_cells_starts_no_more_workers_than_cores(tmp_path, mon
 def test_a_first_window_takes_the_model_but_does_not_wait_for_a_late_older_cell(
     tmp_path, monkeypatch, promised
 ):
-    monkeypatch.setattr(handover, "PATIENCE_S", 600)
+    monkeypatch.setattr(inheritance, "PATIENCE_S", 600)
     site, done = recut(tmp_path / "site", 1000), []
 
     class Worker:
@@ -150,7 +150,7 @@ def test_a_first_window_takes_the_model_but_does_not_wait_for_a_late_older_cell(
         return Inheritance([], b"model" if request.model else None, 997, True)
 
     async def story():
-        heir, background = handover.InheritingBuilder(Worker(), site, tmp_path, ask, bool), Background()
+        heir, background = inheritance.InheritingBuilder(Worker(), site, tmp_path, ask, bool), Background()
         heard = {"n2": Heartbeat(0.0, promised, 0, able=False, busy=False, attending={})}
         state, peers = SimpleNamespace(newest_window=-1), SimpleNamespace(heard=lambda: heard)
         background.spawn(

@@ -12,7 +12,7 @@ import pytest
 
 from tests.publisher.test_revision import random_reports
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, reports
-from vicinal.core.configuration import CellConfiguration, Correction, Mute, SharedSettings
+from vicinal.core.configuration import CellConfiguration, Mute, SensorCalibration, SharedSettings
 from vicinal.core.estimates import Reason
 from vicinal.core.report import decode_report
 from vicinal.results import codec
@@ -94,7 +94,9 @@ def test_a_calibration_moves_the_limits_only_while_its_sensor_has_a_bound(silent
     layout = make_layout(each=24)
     publisher, city = make_publisher(layout), layout.city
     sensor = city.sensor_ids[np.flatnonzero((city.gateway == 0) & (city.kind == 0))[0]]
-    publisher.configuration = CellConfiguration(layout, corrections=(Correction(sensor, 0, 0, 1, 20),))
+    publisher.configuration = CellConfiguration(
+        layout, calibrations=(SensorCalibration(sensor, 0, 0, 1, 20),)
+    )
     readings = make_readings(layout)
     readings[city.places(sensor)] -= 20
     block = codec.decode(*publisher.build(WINDOW, None, reports(layout, readings, without=[silent * 5]), []))
@@ -120,8 +122,8 @@ def vague_block(publisher):
 def test_a_calibrated_sensors_bound_does_not_let_the_others_pass_the_range():
     layout = make_layout()
     publisher, thermometers = make_publisher(layout), np.flatnonzero(layout.city.kind == 0)
-    correction = Correction(layout.city.sensor_ids[thermometers[0]], 0, 0, 1, 20)
-    publisher.configuration = CellConfiguration(layout, corrections=(correction,))
+    calibration = SensorCalibration(layout.city.sensor_ids[thermometers[0]], 0, 0, 1, 20)
+    publisher.configuration = CellConfiguration(layout, calibrations=(calibration,))
     assert sensor_values(layout, vague_block(publisher).sensors, 0.95, thermometers[1:]).hi.max() == 70
 
 

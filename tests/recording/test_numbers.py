@@ -147,7 +147,7 @@ def test_every_table_of_a_recording_may_be_gzipped(tmp_path):
 def test_a_calibration_that_may_be_thousands_is_refused(tmp_path):
     text = "sensor_id;gateway_id;district_id;kind;lat;lon;offset\na;g;d;pm25;47,2;15,6;{}\n"
     (path := tmp_path / "list.csv").write_text(text.format("1,250"))
-    assert read_sensor_list(path).corrections[0].offset == 1.25
+    assert read_sensor_list(path).calibrations[0].offset == 1.25
     path.write_text(text.format("1.250"))
     with pytest.raises(InputError, match=r"row 2: offset '1.250' could be thousands"):
         read_sensor_list(path)

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from tests.recording.folders import HEADER, SENSORS, write
 from tests.site.cities import vicinal
-from vicinal.core.configuration import Correction
+from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import InputError
 from vicinal.recording.list_columns import ListFormat
 from vicinal.recording.sensors import city_of, read_sensor_list, read_sensors, write_sensors
@@ -171,13 +171,13 @@ def test_a_gateway_of_long_range_and_one_on_the_180th_meridian_are_believed(tmp_
 def test_a_dated_end_of_a_calibration_is_kept(tmp_path, since):
     rows = f"a,g,d,pm25,45,-8,1,0,{since}\nb,g,d,pm25,45,-8,1,0,\n"
     found = listed(tmp_path, HEADER.strip() + ",gain,offset,calibrated_from\n" + rows)
-    assert found.corrections == (Correction("a", 1, 1_767_225_600, 1, 0),)
+    assert found.calibrations == (SensorCalibration("a", 1, 1_767_225_600, 1, 0),)
 
 
 def test_a_swap_needs_no_calibration(tmp_path):
     rows = "a,g,d,pm25,45,-8,2026-01-01\nb,g,d,pm25,45,-8,\n"
     found = listed(tmp_path, HEADER.strip() + ",swapped_at\n" + rows)
-    assert found.corrections == (Correction("a", 1, 0, swapped_s=1_767_225_600),)
+    assert found.calibrations == (SensorCalibration("a", 1, 0, swapped_s=1_767_225_600),)
 
 
 @pytest.mark.parametrize("heads", ["Gain,note", "note,OFFSET", "gain,since", "offset,Valid from"])
@@ -205,15 +205,18 @@ def test_init_says_what_it_makes_of_each_column(tmp_path):
     assert (
         "not used: gain, owner." in said and "Calibrated as gain × reading + offset: 1, such as 'a'" in said
     )
-    assert read_sensor_list(path).corrections == (Correction("a", 1, 0, 0.5, 0),)
+    assert read_sensor_list(path).calibrations == (SensorCalibration("a", 1, 0, 0.5, 0),)
 
 
 def test_gains_and_offsets_are_dated(tmp_path):
     header = HEADER.strip() + ",gain,offset,calibrated_from\n"
     rows = "a,g,d,pm25,45,-8,0.52,5.7,\na,g,d,pm25,45,-8,1,0,2026-01-01\nb,g,d,noise,45,-8,,,\n"
-    city, corrections, columns = listed(tmp_path, header + rows)
+    city, calibrations, columns = listed(tmp_path, header + rows)
     assert (len(city), columns.unused) == (2, [])
-    assert corrections == (Correction("a", 1, 0, 0.52, 5.7), Correction("a", 1, 1_767_225_600, 1, 0))
+    assert calibrations == (
+        SensorCalibration("a", 1, 0, 0.52, 5.7),
+        SensorCalibration("a", 1, 1_767_225_600, 1, 0),
+    )
     for row, message in [
         ("a,g,d,pm25,45,-8,2,0,2026-01-01", "already on row 2"),
         ("a,h,d,pm25,45,-8,2,0,2026-02-01", "already on row 2"),

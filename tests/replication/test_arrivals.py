@@ -78,8 +78,8 @@ def test_a_silent_gateway_that_connects_is_waited_for_once():
     arrivals, live = settled(), dict.fromkeys(GATEWAYS[60:], 0.05)
     play(arrivals, 10, live)
     play(arrivals, 11, live)
-    arrivals.stir(GATEWAYS[:1])
-    arrivals.stir([GATEWAYS[1], "of another cell"], elsewhere=True)
+    arrivals.note_return(GATEWAYS[:1])
+    arrivals.note_return([GATEWAYS[1], "of another cell"], elsewhere=True)
     play(arrivals, 12, live)
     assert arrivals.missing(12) == set(GATEWAYS[:2])
     assert play(arrivals, 13, live) == (0.05, 0)
@@ -88,8 +88,8 @@ def test_a_silent_gateway_that_connects_is_waited_for_once():
 def test_a_gateway_that_connects_after_missing_one_window_is_waited_for():
     arrivals, live = settled(), dict.fromkeys(GATEWAYS[60:], 0.05)
     play(arrivals, 10, live)
-    arrivals.stir([GATEWAYS[0], GATEWAYS[60]])
-    assert arrivals.stirring == {GATEWAYS[0]}
+    arrivals.note_return([GATEWAYS[0], GATEWAYS[60]])
+    assert arrivals.returning == {GATEWAYS[0]}
     play(arrivals, 11, live)
     assert arrivals.missing(11) == {GATEWAYS[0]}
 

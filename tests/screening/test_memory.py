@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.screening.town import START, Town, causes
-from vicinal.core.configuration import CellConfiguration, Correction, Mute, SharedSettings
+from vicinal.core.configuration import CellConfiguration, Mute, SensorCalibration, SharedSettings
 from vicinal.core.estimates import Reason
 from vicinal.core.layout import Layout
 from vicinal.publisher.publisher import Publisher
@@ -144,10 +144,10 @@ def test_a_muted_sensor_is_published_as_read_and_estimated_in_the_screened_view_
     assert (summary.suspects.since.tolist(), summary.configuration) == ([START + 1], (4, b"d"))
 
 
-def test_a_correction_applies_from_its_time_and_before_screening():
+def test_a_calibration_applies_from_its_time_and_before_screening():
     town = Town()
-    correction = Correction("s0007", town.spec.code, town.layout.timing.start_s(START + 2), 0.01, 3.0)
-    town.publisher.configuration = CellConfiguration(town.layout, corrections=(correction,))
+    calibration = SensorCalibration("s0007", town.spec.code, town.layout.timing.start_s(START + 2), 0.01, 3.0)
+    town.publisher.configuration = CellConfiguration(town.layout, calibrations=(calibration,))
     before = town.publish(np.where(town.x == town.x[7], np.nan, town.air()))
     after = town.publish(np.where(town.x == town.x[7], 900, town.air()))
     assert (after.sensors.mean[7], causes(after)) == (12, {})

@@ -3,7 +3,7 @@ import numpy as np
 import pytest
 
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, report, reports
-from vicinal.core.configuration import CellConfiguration, Correction
+from vicinal.core.configuration import CellConfiguration, SensorCalibration
 from vicinal.core.report import decode_report
 from vicinal.results.table import district_values
 
@@ -16,10 +16,10 @@ def scaled(body, scale):
     return msgspec.msgpack.encode(msgspec.structs.replace(sent, covariance=covariance))
 
 
-def published(scale=1.0, corrections=()):
+def published(scale=1.0, calibrations=()):
     """Gateway 0 misses half of its readings, and multiplies their covariances by `scale`."""
     publisher = make_publisher(LAYOUT)
-    publisher.configuration = CellConfiguration(LAYOUT, corrections=corrections)
+    publisher.configuration = CellConfiguration(LAYOUT, calibrations=calibrations)
     for window in range(WINDOW - 30, WINDOW):
         bodies = reports(LAYOUT, make_readings(LAYOUT, window), window=window)
         publisher.absorb_block(publisher.first(window, bodies, []), [])
@@ -42,8 +42,12 @@ def test_an_absurd_covariance_gives_way_to_the_centres_own_and_the_operator_is_t
 
 def test_a_gain_scales_the_errors_too():
     city = LAYOUT.city
-    gains = sorted(Correction(city.sensor_ids[i], 1, 0, 1.25) for i in range(len(city)) if city.kind[i] == 1)
-    assert published(corrections=tuple(gains))[0] / published()[0] == pytest.approx([1, 1.25, 1, 1], rel=0.01)
+    gains = sorted(
+        SensorCalibration(city.sensor_ids[i], 1, 0, 1.25) for i in range(len(city)) if city.kind[i] == 1
+    )
+    assert published(calibrations=tuple(gains))[0] / published()[0] == pytest.approx(
+        [1, 1.25, 1, 1], rel=0.01
+    )
 
 
 def test_sensors_that_sit_at_their_floor_may_be_sure_of_it():

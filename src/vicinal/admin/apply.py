@@ -228,7 +228,7 @@ def _start_of_edit(site: Site, made: Configuration, news: dict[str, News]) -> st
 
 def _alters_results(site: Site, change: Change) -> bool:
     new = change.contents
-    return new.city is not None or new.corrections is not None or change.settings.kinds != site.shared.kinds
+    return new.city is not None or new.calibrations is not None or change.settings.kinds != site.shared.kinds
 
 
 def _quorums(site: Site, change: Change) -> list[Quorum]:
@@ -248,8 +248,8 @@ def _concerned(site: Site, change: Change) -> list[Cell]:
     old, new = site.newest, change.contents
     if change.settings.kinds != site.shared.kinds:
         return change.cells
-    corrections = old.corrections if new.corrections is None else new.corrections
-    districts = districts_concerned(old.city, new.city or old.city, old.corrections, corrections)
+    calibrations = old.calibrations if new.calibrations is None else new.calibrations
+    districts = districts_concerned(old.city, new.city or old.city, old.calibrations, calibrations)
     return [cell for cell in change.cells if districts.intersection(cell.districts)]
 
 

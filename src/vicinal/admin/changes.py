@@ -8,7 +8,7 @@ from functools import partial
 
 from vicinal.admin import differences
 from vicinal.core.city import City
-from vicinal.core.configuration import Correction, District, Mute, SharedSettings
+from vicinal.core.configuration import District, Mute, SensorCalibration, SharedSettings
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.rules import check_districts
@@ -28,7 +28,7 @@ class Request:
     """What the operator asks for. Whatever it leaves out stays as it is."""
 
     sensors: Callable[[Kinds], Contents] | None = None
-    """Reads the whole new list, with its corrections, against the new table of kinds."""
+    """Reads the whole new list, with its calibrations, against the new table of kinds."""
     districts: dict[str, District] | None = None
     add_nodes: tuple[str, ...] = ()
     """Each is HOST:PORT."""
@@ -91,12 +91,15 @@ def work_out(
     """The change from the site's newest configuration. Raises `InputError` if it cannot be made."""
     old = site.newest
     sensors_max = request.sensors_max or old.sensors_max or CELL_SENSORS
-    given = request.sensors(settings.kinds) if request.sensors else Contents(corrections=old.corrections)
-    city, corrections = given.city or old.city, _with_earlier(old.corrections, given.corrections or (), now_s)
+    given = request.sensors(settings.kinds) if request.sensors else Contents(calibrations=old.calibrations)
+    city, calibrations = (
+        given.city or old.city,
+        _with_earlier(old.calibrations, given.calibrations or (), now_s),
+    )
     districts = old.districts if request.districts is None else request.districts
     nodes = _chosen_nodes(site, request.add_nodes, request.retire_nodes)
     listed = _checked_list(old.city, city, request, sensors_max) if given.city else {}
-    check_contents(Contents(city, None, corrections, request.districts), settings.kinds)
+    check_contents(Contents(city, None, calibrations, request.districts), settings.kinds)
     ending = set(old.city.district_ids) - set(city.district_ids)
     touched = (rule for rule in settings.rules if rule not in in_force.rules or ending & set(rule.districts))
     check_districts(touched, city.district_ids)
@@ -104,12 +107,12 @@ def work_out(
 
     names, relisted = [node.name for node in nodes], any(listed.values())
     found = listed | differences.of_members("Nodes", [node.name for node in site.placed_on()], names)
-    found |= differences.of_corrections(old.corrections, corrections)
+    found |= differences.of_calibrations(old.calibrations, calibrations)
     found |= differences.of_mappings("District names and boundaries", old.districts, districts)
     lines = differences.lines_of(found) + differences.describe_settings(in_force, settings)
 
     if back_dated := {
-        each.sensor for each in set(corrections) - set(old.corrections) if 0 < each.from_s < now_s
+        each.sensor for each in set(calibrations) - set(old.calibrations) if 0 < each.from_s < now_s
     }:
         what = "Calibrations dated in the past, which apply only from now on, as history is not rewritten"
         lines += differences.lines_of({what: back_dated})
@@ -145,10 +148,10 @@ def work_out(
     contents = Contents(
         city if because or relisted else None,
         retired if retired != old.retired else None,
-        corrections if corrections != old.corrections else None,
+        calibrations if calibrations != old.calibrations else None,
         districts if districts != old.districts else None,
     )
-    called_off = [each.from_s for each in set(old.corrections) - set(corrections) if each.from_s > now_s]
+    called_off = [each.from_s for each in set(old.calibrations) - set(calibrations) if each.from_s > now_s]
     stale_s = min(called_off, default=math.inf)
     return Change(cells, nodes, sensors_max, settings, contents, because, handed_over, lines, stale_s=stale_s)
 
@@ -234,9 +237,9 @@ def _heirs(site: Site, retired: str) -> dict[str, tuple[str, ...]]:
 
 
 def _with_earlier(
-    old: Sequence[Correction], new: Sequence[Correction], now_s: float
-) -> tuple[Correction, ...]:
-    """The new corrections, plus each sensor's old ones that have begun, and come before its first new one."""
+    old: Sequence[SensorCalibration], new: Sequence[SensorCalibration], now_s: float
+) -> tuple[SensorCalibration, ...]:
+    """The new calibrations, plus each sensor's old ones that have begun and precede its first new one."""
     begins: dict[tuple[str, int], float] = {}
     for each in sorted(new):
         begins.setdefault((each.sensor, each.kind), each.from_s)

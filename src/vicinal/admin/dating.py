@@ -42,7 +42,7 @@ def work_out_in_time(
         site.earliest_change(now_s, bool(change.recut_because)),
     )
     last_s = site.settings.timing.start_s(first - 1)
-    if any(now_s < each.from_s <= last_s for each in site.newest.corrections):
+    if any(now_s < each.from_s <= last_s for each in site.newest.calibrations):
         return work_out(site, request, old, new, last_s)
     return change
 

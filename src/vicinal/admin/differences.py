@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from vicinal.core.city import City
-from vicinal.core.configuration import Correction, SharedSettings
+from vicinal.core.configuration import SensorCalibration, SharedSettings
 
 NAMED_MAX = 5
 Found = dict[str, Collection[str]]
@@ -49,7 +49,7 @@ def of_cities(old_city: City, new_city: City) -> Found:
     return found
 
 
-def of_corrections(old: Sequence[Correction], new: Sequence[Correction]) -> Found:
+def of_calibrations(old: Sequence[SensorCalibration], new: Sequence[SensorCalibration]) -> Found:
     calibrations = (
         _by_sensor([plain for each in some if (plain := _calibration(each))]) for some in (old, new)
     )
@@ -57,17 +57,22 @@ def of_corrections(old: Sequence[Correction], new: Sequence[Correction]) -> Foun
     return of_mappings("Gains and offsets", *calibrations) | of_mappings("Swaps of devices", *swaps)
 
 
-def _calibration(correction: Correction) -> Correction | None:
-    """The correction without its swap, unless that is all that it says."""
-    plain = msgspec.structs.replace(correction, swapped_s=0.0)
-    return None if correction.swapped_s and plain == Correction(plain.sensor, plain.kind, 0) else plain
+def _calibration(calibration: SensorCalibration) -> SensorCalibration | None:
+    """The calibration without its swap, unless that is all that it says."""
+    plain = msgspec.structs.replace(calibration, swapped_s=0.0)
+    return (
+        None if calibration.swapped_s and plain == SensorCalibration(plain.sensor, plain.kind, 0) else plain
+    )
 
 
 def districts_concerned(
-    old: City, new: City, old_corrections: Sequence[Correction], new_corrections: Sequence[Correction]
+    old: City,
+    new: City,
+    old_calibrations: Sequence[SensorCalibration],
+    new_calibrations: Sequence[SensorCalibration],
 ) -> set[str]:
     """Those that gain or lose a sensor, or in which one is calibrated otherwise."""
-    recalibrated = {each.sensor for each in set(old_corrections).symmetric_difference(new_corrections)}
+    recalibrated = {each.sensor for each in set(old_calibrations).symmetric_difference(new_calibrations)}
     if old is new and not recalibrated:
         return set()
     before, after = ({(row[0], row[1], row[3]) for row in _rows(city)} for city in (old, new))
@@ -106,8 +111,8 @@ def _sensors(city: City, ids: set[str]) -> dict[str, set[tuple[Any, ...]]]:
     return rows
 
 
-def _by_sensor(corrections: Sequence[Correction]) -> dict[str, list[Correction]]:
-    found: dict[str, list[Correction]] = {}
-    for each in corrections:
+def _by_sensor(calibrations: Sequence[SensorCalibration]) -> dict[str, list[SensorCalibration]]:
+    found: dict[str, list[SensorCalibration]] = {}
+    for each in calibrations:
         found.setdefault(each.sensor, []).append(each)
     return found

@@ -60,6 +60,6 @@ def read_listing(
     print(f"These columns of {path} are used: {', '.join(listed.columns.meanings())}.")
     if listed.columns.unused:
         print(f"These columns of {path} are not used: {', '.join(listed.columns.unused)}.")
-    if calibrated := {each.sensor for each in listed.corrections if (each.gain, each.offset) != (1, 0)}:
+    if calibrated := {each.sensor for each in listed.calibrations if (each.gain, each.offset) != (1, 0)}:
         print(f"Calibrated as gain × reading + offset: {len(calibrated):,}, such as {min(calibrated)!r}.")
-    return Contents(listed.city, corrections=listed.corrections)
+    return Contents(listed.city, calibrations=listed.calibrations)

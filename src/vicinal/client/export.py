@@ -25,7 +25,7 @@ from vicinal.client.client import Client, Step, named, path_with
 from vicinal.client.transport import Answer
 from vicinal.core.arrays import Ints
 from vicinal.core.city import City
-from vicinal.core.configuration import CellConfiguration, Correction
+from vicinal.core.configuration import CellConfiguration, SensorCalibration
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import CODES, LEQ, Kinds
 from vicinal.core.layout import Layout
@@ -80,7 +80,7 @@ class Export:
     def __init__(self, client: Client, start_s: float | None, end_s: float | None, choice: Choice) -> None:
         self._client, self._choice = client, choice
         self._index = cache(self._fetch_index)
-        self._corrections = cache(self._fetch_corrections)
+        self._calibrations = cache(self._fetch_calibrations)
         site = msgspec.json.decode(client.transport.get("/v1/cells", _check_confirmed).body, type=Cells)
         self.timing = Timing(site.window_s, site.period_s)
         for kind in choice.selection.kinds:
@@ -187,8 +187,8 @@ class Export:
             return [self._index(cell.id, number, tuple(ids)) for number in cell.sensor_lists]
         return [self._index(cell.id, number) for number in cell.sensor_lists]
 
-    def _fetch_corrections(self, cell: str, configuration: int) -> tuple[Correction, ...]:
-        return tuple(self._get(f"/v1/cells/{cell}?configuration={configuration}", CellSensors).corrections)
+    def _fetch_calibrations(self, cell: str, configuration: int) -> tuple[SensorCalibration, ...]:
+        return tuple(self._get(f"/v1/cells/{cell}?configuration={configuration}", CellSensors).calibrations)
 
     def _parts_of(self, cell: CellInfo, first: int, end: int) -> Iterator[_Part]:
         first, end, choice = max(first, cell.first_window), min(end, cell.end_window or FOREVER), self._choice
@@ -280,8 +280,8 @@ class Export:
                 if self._choice.ids
                 else index.rows_in(part.scope, selection)
             )
-            undone = self._corrections(part.cell.id, number) if self._choice.raw else ()
-            configuration = CellConfiguration(index.layout, corrections=undone)
+            undone = self._calibrations(part.cell.id, number) if self._choice.raw else ()
+            configuration = CellConfiguration(index.layout, calibrations=undone)
             for window, _, summary, detail in run:
                 how = selection.confidence, rows
                 if part.scope == "sensor":

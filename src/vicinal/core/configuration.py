@@ -43,7 +43,7 @@ class TimeEntry(msgspec.Struct, frozen=True):
     """Their serials up to this one are void. It outweighs them all in the version of an hour or a day."""
 
 
-class Correction(msgspec.Struct, frozen=True, array_like=True, order=True):
+class SensorCalibration(msgspec.Struct, frozen=True, array_like=True, order=True):
     """A sensor's calibration. In windows from `from_s` on, its value is `gain * reading + offset`."""
 
     sensor: str
@@ -89,7 +89,7 @@ class CellConfiguration:
 
     layout: Layout
     settings: SharedSettings = field(default_factory=SharedSettings)
-    corrections: tuple[Correction, ...] = ()
+    calibrations: tuple[SensorCalibration, ...] = ()
     """Sorted."""
     name: Name | None = None
     later_mutes: Callable[[], Iterable[Mute]] = tuple
@@ -109,9 +109,9 @@ class CellConfiguration:
                 muted |= city.gateway == city.gateway_index[mute.id]
         return muted
 
-    def correction(self, window: int) -> tuple[Floats, Floats] | None:
+    def calibration(self, window: int) -> tuple[Floats, Floats] | None:
         """Each sensor's gain and offset, or None if no sensor has any."""
-        places, from_s, gains, offsets, _ = self._correction_columns
+        places, from_s, gains, offsets, _ = self._calibration_columns
         due = from_s <= self.layout.timing.start_s(window)
         if not due.any():
             return None
@@ -122,7 +122,7 @@ class CellConfiguration:
 
     def swapped_s(self, window: int) -> Floats | None:
         """When each sensor's device was last swapped before this window, or zero. None if none was."""
-        places, *_, dates_s = self._correction_columns
+        places, *_, dates_s = self._calibration_columns
         due = (dates_s > 0) & (dates_s <= self.layout.timing.start_s(window))
         if not due.any():
             return None
@@ -131,11 +131,11 @@ class CellConfiguration:
         return swapped_s
 
     @cached_property
-    def _correction_columns(self) -> tuple[Ints, Floats, Floats, Floats, Floats]:
-        index = self.layout.city.key_index if self.corrections else {}
+    def _calibration_columns(self) -> tuple[Ints, Floats, Floats, Floats, Floats]:
+        index = self.layout.city.key_index if self.calibrations else {}
         rows = [
             (index[each.sensor, each.kind], each.from_s, each.gain, each.offset, each.swapped_s)
-            for each in self.corrections
+            for each in self.calibrations
             if (each.sensor, each.kind) in index
         ]
         places, from_s, gains, offsets, swapped_s = np.array(rows, np.float64).reshape(-1, 5).T

@@ -44,7 +44,7 @@ class Observations:
     """Whether its gateway refused a reading for its value. It is known only when a block is first built."""
     faulty: Bools | None = None
     """Whether it is suspect or muted, heard or not. What is estimated is then a sound sensor in its place."""
-    correction: tuple[Floats, Floats] | None = None
+    calibration: tuple[Floats, Floats] | None = None
     """The gain and offset that its figures have been calibrated with. None if no sensor has any."""
     apart: tuple[Ints, Floats, Ints] | None = None
     """The heard sensors that are suspect only for standing apart, their means, and since which window."""

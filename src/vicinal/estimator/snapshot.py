@@ -10,11 +10,11 @@ from vicinal.core.city import EARTH_RADIUS_M
 from vicinal.core.errors import Damaged
 from vicinal.core.kinds import Transform
 from vicinal.core.layout import Layout
-from vicinal.estimator.corrections import Corrections
 from vicinal.estimator.intervals.grounds import LONG_AGO
 from vicinal.estimator.model import KindModel
 from vicinal.estimator.parameters import UNREADABLE, Fitted, SavedArray, adopt, fitted
 from vicinal.estimator.quantity import LeqQuantity
+from vicinal.estimator.recalibration import AppliedCalibrations
 from vicinal.estimator.small_network.kalman import Belief, KalmanFilter
 from vicinal.estimator.small_network.var import Autoregression
 
@@ -51,8 +51,10 @@ class Saved(Fitted, kw_only=True):
     """(2, sensors): latitudes and longitudes."""
     transform: Transform | None = None
     # Format 2 lacks these.
-    corrections: tuple[int, SavedArray, SavedArray] | None = None
-    """Since when they are applied, `Corrections.applied`, and the doubts. Format 3 has no swaps."""
+    applied_calibrations: tuple[int, SavedArray, SavedArray] | None = msgspec.field(
+        default=None, name="corrections"
+    )
+    """Since when they are applied, `AppliedCalibrations.applied`, and the doubts. Format 3 has no swaps."""
     glimpses: SavedArray | None = None
 
 
@@ -79,7 +81,7 @@ def dump(layout: Layout, models: list[KindModel]) -> bytes:
             tracker=_dump_tracker(model.by_pairs.tracker) if model.by_pairs.tracker else None,
             places=SavedArray.of(_places(layout, model)),
             transform=model.members.spec.transform,
-            corrections=_dump_corrections(model.corrections),
+            applied_calibrations=_dump_calibrations(model.applied_calibrations),
             glimpses=SavedArray.of(model.glimpses.sums, "<f4"),
         )
     return msgspec.msgpack.encode(SavedEstimator(FORMAT, layout.timing.window_s, kinds))
@@ -124,8 +126,10 @@ def _sources(saved: Saved, layout: Layout, model: KindModel) -> Ints:
 def _load(saved: Saved, layout: Layout, model: KindModel) -> None:
     source, history = _sources(saved, layout, model), model.by_kernel.history
     lacking = (source >= 0) & ~history.holds(before=max(saved.edges, default=0))
-    if saved.corrections:  # What has been heard since must be in the same calibration.
-        alike = (_applied(saved.corrections[1])[:, source] == model.corrections.applied).all(axis=0)
+    if saved.applied_calibrations:  # What has been heard since must be in the same calibration.
+        alike = (
+            _applied(saved.applied_calibrations[1])[:, source] == model.applied_calibrations.applied
+        ).all(axis=0)
         lacking &= alike | ~history.holds()
     wanted = np.flatnonzero(lacking)
 
@@ -140,11 +144,11 @@ def _load(saved: Saved, layout: Layout, model: KindModel) -> None:
     model.last_heard[wanted] = np.maximum(
         carried(saved.last_heard, "<f8"), np.where(heard > LONG_AGO, heard, -np.inf)
     )
-    if saved.corrections:
-        corrections, (since, applied, doubt) = model.corrections, saved.corrections
-        corrections.since = max(corrections.since, since)
-        corrections.applied[:, wanted] = _applied(applied)[:, source[wanted]]
-        corrections.doubt[wanted] = carried(doubt)
+    if saved.applied_calibrations:
+        calibrations, (since, applied, doubt) = model.applied_calibrations, saved.applied_calibrations
+        calibrations.since = max(calibrations.since, since)
+        calibrations.applied[:, wanted] = _applied(applied)[:, source[wanted]]
+        calibrations.doubt[wanted] = carried(doubt)
     if saved.glimpses:
         model.glimpses.sums[:, wanted] = carried(saved.glimpses)
     if saved.lifts and isinstance(last := model.channels[-1], LeqQuantity):
@@ -159,8 +163,8 @@ def _applied(saved: SavedArray) -> Floats:
     return np.pad(rows, ((0, 3 - len(rows)), (0, 0)))
 
 
-def _dump_corrections(corrections: Corrections) -> tuple[int, SavedArray, SavedArray]:
-    return corrections.since, SavedArray.of(corrections.applied), SavedArray.of(corrections.doubt, "<f4")
+def _dump_calibrations(calibrations: AppliedCalibrations) -> tuple[int, SavedArray, SavedArray]:
+    return calibrations.since, SavedArray.of(calibrations.applied), SavedArray.of(calibrations.doubt, "<f4")
 
 
 def _dump_tracker(tracker: KalmanFilter) -> SavedTracker:

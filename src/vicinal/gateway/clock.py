@@ -34,7 +34,7 @@ _ORIGINS = 1 << 36
 _RAW = getattr(time, "CLOCK_MONOTONIC_RAW", time.CLOCK_MONOTONIC)
 
 
-class Basis(NamedTuple):
+class TimeBase(NamedTuple):
     """Clocks with the same `boot` share a monotonic clock."""
 
     boot: str
@@ -63,11 +63,11 @@ class Basis(NamedTuple):
         return self.origin_s + self.drift_s
 
     @property
-    def aside(self) -> "Basis":
+    def aside(self) -> "TimeBase":
         """The same clock under a name that its proof does not cover."""
         return self._replace(epoch=-1 - abs(self.epoch))
 
-    def ahead_of(self, other: "Basis") -> float | None:
+    def ahead_of(self, other: "TimeBase") -> float | None:
         """By how much, if the monotonic clock can say."""
         return self.offset_s - other.offset_s if (self.boot, self.line) == (other.boot, other.line) else None
 
@@ -123,9 +123,9 @@ class Clock:
     The gateway never adopts the central clock: it stays an independent witness of the time.
     """
 
-    def __init__(self, basis: Basis | None = None, watch: Watch | None = None) -> None:
+    def __init__(self, basis: TimeBase | None = None, watch: Watch | None = None) -> None:
         wall_s, monotonic_s, raw_s = _read_clocks()
-        self.basis = basis or Basis(f"{_boot_id()} {_suspended_s():.0f}", wall_s - monotonic_s, epoch=1)
+        self.basis = basis or TimeBase(f"{_boot_id()} {_suspended_s():.0f}", wall_s - monotonic_s, epoch=1)
         self.origin = self.basis.name
         self._raw_s, self._lead_s, self.proof = watch or Watch(raw_s, monotonic_s - raw_s, None)
         self.jump_s = self.slew_s = self._moved_s = 0.0
@@ -136,7 +136,7 @@ class Clock:
         """How far ahead it seems to be, by a central node or by the verified clock before it."""
         self.began_s = math.inf
         """When this process took it up."""
-        self.overtaken: list[Basis] = []
+        self.overtaken: list[TimeBase] = []
         """The proved clocks of this boot that were ahead of it. Their windows are not continued."""
         self.slip: Slip | None = None
         """What the last exchange showed, against the first."""

@@ -9,7 +9,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from vicinal.core.timing import Timing
-from vicinal.gateway.clock import CRYSTAL, EARLY_S, JUMP_S, SLEW_S, TOLERANCE_S, Basis, Clock, Proof, Watch
+from vicinal.gateway.clock import CRYSTAL, EARLY_S, JUMP_S, SLEW_S, TOLERANCE_S, Clock, Proof, TimeBase, Watch
 from vicinal.gateway.memo import Memo
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
@@ -24,7 +24,7 @@ SLEW_MAX = 0.1
 
 
 class _Saved(NamedTuple):
-    basis: Basis
+    basis: TimeBase
     until_s: float | None
     """None for the clock that was in use."""
     seen_s: float = 0.0
@@ -39,7 +39,7 @@ class _Saved(NamedTuple):
 
 @dataclass(slots=True, eq=False)
 class Ended:
-    basis: Basis
+    basis: TimeBase
     until_s: float
     """The latest time that it can have shown."""
     error_s: float = 0.0
@@ -58,7 +58,7 @@ class Ended:
     def showed(self, first_s: float, last_s: float) -> bool:
         return self.basis.since_s - EARLY_S <= last_s and first_s <= self.until_s + EARLY_S
 
-    def ran_into(self, later: Basis) -> bool:
+    def ran_into(self, later: TimeBase) -> bool:
         """Whether its own readings may have the stamps that a clock which it cannot be measured by makes."""
         overlaps = abs(self.error_s) > TOLERANCE_S or self.until_s - SYNCED_S > later.since_s + TOLERANCE_S
         return overlaps and self.basis.ahead_of(later) is None
@@ -75,7 +75,7 @@ class ClockHistory:
         self._saved_s = -math.inf
         saved, fresh = self._memo.read() or [], Clock()
         if self._memo.lost:
-            self.ended.append(Ended(Basis("lost", 0.0, 0.0, epoch=1), now_s))
+            self.ended.append(Ended(TimeBase("lost", 0.0, 0.0, epoch=1), now_s))
             epoch = CLOCKS_MAX + time.monotonic_ns()  # No earlier clock can be measured against it.
             fresh = Clock(fresh.basis._replace(epoch=epoch, line=epoch))
         self._adopt_stamper(notices)
@@ -96,7 +96,7 @@ class ClockHistory:
     def _adopt_stamper(self, notices: Notices) -> None:
         """Releases up to 0.3.3 kept their last proved clock in a file of its own."""
         folder = self._spool.data_dir
-        basis = Memo[Basis | None](folder / "stamper", Basis | None, notices).read()
+        basis = Memo[TimeBase | None](folder / "stamper", TimeBase | None, notices).read()
         if basis and (waiting := self._spool.waiting_windows(basis.name)):
             since_s, until_s = (self._window_s * window for window in (waiting[0], waiting[-1] + 1))
             self.ended.append(Ended(basis, until_s, agreed_s=since_s))
@@ -214,7 +214,7 @@ class ClockHistory:
         self.ended.append(Ended(clock.basis, until_s, clock.error_s, agreed_s, clock.proof))
         return self.ended[-1]
 
-    def _successor(self, origin_s: float) -> Basis:
+    def _successor(self, origin_s: float) -> TimeBase:
         before = self.present
         left_s = before.basis.offset_s if self._spool.trusts(before.origin) else before.basis.left_s
         drift_s = before.basis.drift_s + before.slew_s
@@ -223,7 +223,7 @@ class ClockHistory:
     def _new_epoch(self) -> int:
         return max(self.present.basis.epoch, *(each.basis.epoch for each in self.ended)) + 1
 
-    def _begin(self, basis: Basis, since_s: float, now_s: float, proof: Proof | None = None) -> None:
+    def _begin(self, basis: TimeBase, since_s: float, now_s: float, proof: Proof | None = None) -> None:
         """An unproved clock that comes back is the same one, and keeps its first start."""
         same = [each for each in self.ended if abs(each.name - basis.name) <= 1]
         since_s = min((each.basis.since_s for each in same), default=since_s)
@@ -243,7 +243,7 @@ class ClockHistory:
             return
         by_time = sorted((each for each in older if not trusts(each.name)), key=lambda e: e.basis.since_s)
         one, other = min(pairwise(by_time), key=lambda pair: pair[1].basis.since_s - pair[0].until_s)
-        basis = Basis(f"joined {one.name}", 0.0, one.basis.since_s, epoch=1)
+        basis = TimeBase(f"joined {one.name}", 0.0, one.basis.since_s, epoch=1)
         joined = Ended(basis, max(one.until_s, other.until_s), one.error_s or other.error_s)
         self.ended = [joined, *(each for each in self.ended if each is not one and each is not other)]
 

@@ -13,7 +13,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.report import Assignment, Outcome, Receipt, Withheld
 from vicinal.core.schedule import Schedule
 from vicinal.gateway import datagram
-from vicinal.gateway.clock import JUMP_S, TOLERANCE_S, Basis, Clock
+from vicinal.gateway.clock import JUMP_S, TOLERANCE_S, Clock, TimeBase
 from vicinal.gateway.clock_history import ClockHistory
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import DROPS, Notices, Tally, listed
@@ -134,7 +134,7 @@ class GatewayCore:
 
     def withhold_again(self, record: ReportRecord, origin: int, digest: int, sheet: Sheet) -> None:
         """Spools what is left of a withheld report."""
-        lists = self._quarantine.lists_under(record.basis or Basis("", 0.0), origin)
+        lists = self._quarantine.lists_under(record.basis or TimeBase("", 0.0), origin)
         windows = next(each for each in lists if each.digest == digest)
         windows.buffer.sheets[record.window], windows.buffer.changed[record.window] = sheet, 0.0
         windows.report(record.window, self.timing.close_s(record.window))

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 
 from vicinal.core.errors import VicinalError
 from vicinal.gateway import datagram, draft
-from vicinal.gateway.clock import Basis
+from vicinal.gateway.clock import TimeBase
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.datagram_names import DatagramNames
 from vicinal.gateway.inputs.frames import Frames
@@ -37,7 +37,7 @@ OPEN_BYTES_MAX = 8 << 20
 class Taken(NamedTuple):
     job: Job
     message: Logged
-    basis: Basis
+    basis: TimeBase
     """Of the clock that timed it."""
     losses: int
     """Those of the spool, before any report held it."""
@@ -48,7 +48,7 @@ class _Progress:
     """How far the messages of one file of the log have come."""
 
     jobs: list[Job] = field(default_factory=list)
-    unproved: set[Basis] = field(default_factory=set)
+    unproved: set[TimeBase] = field(default_factory=set)
     """The clocks that the file does not yet know to be right."""
     unreported: set[Hashable] | None = None
     """Once all are filed: the changes to windows that were then in no report, and still are not."""
@@ -68,8 +68,8 @@ class Intake:
         self._log = MessageLog(core.spool.data_dir, core.site, core.notices)
         self._unread = list(self._log.found)
         self._files: dict[LogFile, _Progress] = {}
-        self._proved: set[Basis] = set()
-        self._parked: list[tuple[Job, Basis]] = []
+        self._proved: set[TimeBase] = set()
+        self._parked: list[tuple[Job, TimeBase]] = []
         """Messages of an earlier, proved clock, which wait until the present one is proved too."""
         self._unlogged: list[Taken] = []
         self._unlogged_bytes = 0
@@ -184,7 +184,7 @@ class Intake:
                 self.core.spool.making_room(self.frames.save)
         self._written += 1
 
-    def _append(self, basis: Basis, messages: list[Taken]) -> None:
+    def _append(self, basis: TimeBase, messages: list[Taken]) -> None:
         spool, logged = self.core.spool, [each.message for each in messages]
         proved, ended = self._is_proved(basis), self.core.ended_clocks()
         try:
@@ -220,7 +220,7 @@ class Intake:
         core, path = self.core, self.core.spool.data_dir / draft.NAME
         try:
             origin, messages = draft.read_draft(path, core.file)
-            basis = core.clock.basis if abs(origin - core.clock.basis.origin_s) <= 1 else Basis("", origin)
+            basis = core.clock.basis if abs(origin - core.clock.basis.origin_s) <= 1 else TimeBase("", origin)
             self._unread.append(self._log.append(basis, self._is_proved(basis), None, messages))
             self._log.seal()
             sync(self._log.take_unsynced())
@@ -259,13 +259,13 @@ class Intake:
                     self._written += 1
                 progress.unproved.remove(basis)
 
-    def _is_proved(self, basis: Basis) -> bool:
+    def _is_proved(self, basis: TimeBase) -> bool:
         return basis in self._proved or self.core.spool.trusts(basis.name)
 
     def _resume_parked(self, now_s: float) -> None:
         self._parked = [(job, basis) for job, basis in self._parked if not self._resume(job, basis, now_s)]
 
-    def _resume(self, job: Job, basis: Basis, now_s: float) -> bool:
+    def _resume(self, job: Job, basis: TimeBase, now_s: float) -> bool:
         """Two proved clocks share their windows. An unproved one has its own, whose reports are withheld."""
         core, present = self.core, self.core.clock.basis
         if basis.boot != present.boot or abs(basis.name - present.name) > 1:

@@ -13,7 +13,7 @@ import numpy as np
 
 from vicinal.core.report import SKEW_S_MAX, decode_report
 from vicinal.core.timing import DAY_S
-from vicinal.gateway.clock import CRYSTAL, DOUBT_S, EARLY_S, TOLERANCE_S, Basis
+from vicinal.gateway.clock import CRYSTAL, DOUBT_S, EARLY_S, TOLERANCE_S, TimeBase
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.records import ReportRecord
 from vicinal.gateway.spool.segment import is_misdated
@@ -76,7 +76,7 @@ class _Error(NamedTuple):
     """How far the crystal may have drifted between the stamp and the measurement."""
 
 
-def _error_of(core: GatewayCore, basis: Basis | None, window: int, now_s: float) -> _Error | None:
+def _error_of(core: GatewayCore, basis: TimeBase | None, window: int, now_s: float) -> _Error | None:
     """That of an earlier clock when it showed this window. A crystal is taken to keep its rate."""
     present = core.clock.basis
     if not (basis and basis.boot) or (ahead_s := basis.ahead_of(present)) is None:

@@ -4,7 +4,7 @@ import zlib
 
 from vicinal.core.report import WITHHELD_PERIODS_MAX, Withheld
 from vicinal.core.timing import Timing
-from vicinal.gateway.clock import TOLERANCE_S, Basis
+from vicinal.gateway.clock import TOLERANCE_S, TimeBase
 from vicinal.gateway.clock_history import ClockHistory, Ended
 from vicinal.gateway.memo import Memo
 from vicinal.gateway.notices import Notices
@@ -79,7 +79,7 @@ class Retractions:
     def _withhold(self, origin: int, windows: range) -> None:
         history, timing = self._history, self._timing
         known = history.named(origin)
-        basis = (known.basis if known else Basis(f"{origin} retracted", 0.0)).aside
+        basis = (known.basis if known else TimeBase(f"{origin} retracted", 0.0)).aside
         basis = basis._replace(since_s=timing.start_s(windows.start), left_s=None)
         ended = Ended(basis, timing.start_s(windows.stop), basis.ahead_of(history.present.basis) or 0.0)
         ended.caught_up = known.caught_up if known else set()

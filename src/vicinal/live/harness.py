@@ -23,8 +23,7 @@ from vicinal.core.process import raise_file_limit
 from vicinal.core.timing import Timing
 from vicinal.live import warm
 from vicinal.live.deployment import Deployment, in_groups
-from vicinal.live.field import light, sensor_feed, tape
-from vicinal.live.readers import load_generator
+from vicinal.live.field import sensor_feed
 from vicinal.live.scenario import STALL_S, Story, substation
 from vicinal.live.schedule import Agenda, sleep_until
 from vicinal.site.cells import CELL_SENSORS
@@ -156,7 +155,7 @@ class LiveCity(Deployment):
                 stores = folders if cell.replicas[0] in nodes else []
                 jobs.append(f"warm-{cell.id}")
                 records[cell.id] = warm.record(Path(folders[0]), cell.id)
-                self._call(jobs[-1], "warm:warm_cell", cell.id, stores, folders, deadline_s)
+                self._call(jobs[-1], "vicinal.live.warm:warm_cell", cell.id, stores, folders, deadline_s)
         self.join(jobs)
         return {cell: int(record.read_text()) for cell, record in records.items()}
 
@@ -176,7 +175,7 @@ class LiveCity(Deployment):
             data = {gateway: str(self.gateway_data(gateway)) for gateway in group}
             self._call(
                 f"radio{number}",
-                "field.sensor_feed:feed",
+                "vicinal.live.field.sensor_feed:feed",
                 str(self.records),
                 data,
                 f"radio{number}",
@@ -193,35 +192,6 @@ class LiveCity(Deployment):
             self.agenda.add(first_s + 0.7 * story.timing.window_s, self.kill_gateways, dark)
             self.agenda.add(end_s - GATEWAY_START_S, self.restart_gateways, dark)
 
-    def start_light(self, gateways: Sequence[str], cores: Sequence[int] = ()) -> None:
-        """Starts these gateways in a few processes, which play their part in the outage by themselves."""
-        count = light.processes_for(len(gateways), len(cores or usable_cores()))
-        for number in range(count):
-            name = f"light{number}"
-            group = [gateway for reel in tape.reels(gateways)[number::count] for gateway in reel]
-            data = {gateway: str(self.gateway_data(gateway)) for gateway in group}
-            self._call(name, "field.light:run", str(self.records), data, name, cores=cores)
-            self._hosts.update(dict.fromkeys(group, name))
-
-    def start_clients(self, reads: float = 0, cores: Sequence[int] = ()) -> None:
-        """The observer, and a crowd that makes `reads` more a second. They write to `records`."""
-        for number, cells in enumerate(in_groups([cell.id for cell in self.cells], 2)):
-            name = f"observer{number}"
-            self._call(name, "readers.observer:observe", str(self.records), cells, cores=cores)
-            self._tasks.append(name)
-        processes = math.ceil(reads / load_generator.RATE_PER_PROCESS)
-        for number in range(processes):
-            self._call(
-                f"crowd{number}",
-                "readers.load_generator:read",
-                str(self.records),
-                reads / processes,
-                number,
-                [cell.id for cell in self.cells],
-                cores=cores,
-            )
-            self._tasks.append(f"crowd{number}")
-
     def play(self) -> None:
         """Carries out the agenda, and returns once the sensors and the clients have finished."""
         for second in range(int(time.time()), self.story.end_s):
@@ -237,17 +207,6 @@ class LiveCity(Deployment):
         while self._unfinished(jobs):
             time.sleep(0.1)
 
-    def score(self) -> None:
-        """Checks every answer that the clients got, and writes each cell's findings to `records`."""
-        crowds = list(self.records.glob("crowd*/"))
-        for crowd in crowds:
-            self.start(f"tabulate-{crowd.name}", "vicinal.live.measures.judge:tabulate", str(crowd))
-        self.join([f"tabulate-{crowd.name}" for crowd in crowds])
-        for cells in in_groups([cell.id for cell in self.cells], 2 * len(usable_cores())):
-            for cell in cells:
-                self._call(f"score-{cell}", "measures.judge:score_cell", str(self.records), cell)
-            self.join([f"score-{cell}" for cell in cells])
-
     def _unfinished(self, jobs: Sequence[str]) -> bool:
         exits = self.supervisor.census().exits
         for job in jobs:
@@ -256,4 +215,4 @@ class LiveCity(Deployment):
         return any(job not in exits for job in jobs)
 
     def _call(self, name: str, function: str, *arguments: object, **options: Any) -> None:
-        self.start(name, f"vicinal.live.{function}", str(self.site.path), self.story, *arguments, **options)
+        self.start(name, function, str(self.site.path), self.story, *arguments, **options)

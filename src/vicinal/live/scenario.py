@@ -19,7 +19,7 @@ from vicinal.core.kinds import Kind
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase
 from vicinal.recording.source import Frame, window_range
-from vicinal.synth.noise import key_of, stir, uniform
+from vicinal.synth.noise import key_of, mix, uniform
 from vicinal.synth.scenarios import FIRST_DAY_S
 from vicinal.synth.stage import SUBSTATION_SHARE, adjacent_gateways
 from vicinal.synth.weather import Spell
@@ -182,7 +182,7 @@ class Scene:
         """(sensors, readings). Any reading may begin a burst, which is longer the lower its draw."""
         story, size = self.story, self.story.timing.readings
         slots = (window - story.measured.start) * size + np.arange(1 - BURST_MAX, size)
-        draws = uniform(stir(stir(self._world.keys, key_of("bursts"))[:, None], slots))
+        draws = uniform(mix(mix(self._world.keys, key_of("bursts"))[:, None], slots))
         begins = story.loss * 2 / (BURST_MAX + 1)
         lost = [draws[:, at : at + size] < begins * (at + 1) / BURST_MAX for at in range(BURST_MAX)]
         return np.asarray(np.any(lost, axis=0))

@@ -15,7 +15,7 @@ from vicinal.core.timing import DAY_S
 from vicinal.node.messages.worker import Fit
 from vicinal.node.rpc.peers import AskInheritance, AskModel, CellRequest, Forward, Inheritance, Mesh, Model
 from vicinal.node.upkeep import keep_history
-from vicinal.node.workers.handover import IDLE_WINDOWS, Ask, InheritingBuilder
+from vicinal.node.workers.inheritance import IDLE_WINDOWS, Ask, InheritingBuilder
 from vicinal.node.workers.pool import Pool
 from vicinal.node.workers.supervisor import WorkerBuilder
 from vicinal.replication.clock import AgreedClock

@@ -11,25 +11,25 @@ import numpy as np
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.channels import limits_of
 from vicinal.core.layout import Layout
-from vicinal.publisher.observations import Correction, sums
+from vicinal.publisher.observations import GainsAndOffsets, sums
 from vicinal.results.block import Block, View
 
 
-def of_rows(layout: Layout, correction: Correction | None, rows: Ints) -> Floats:
+def of_rows(layout: Layout, calibration: GainsAndOffsets | None, rows: Ints) -> Floats:
     """(rows, 2), for sensor rows."""
     limits = limits_of(layout.kinds)[layout.row_channel[rows]]
-    if correction is None:
+    if calibration is None:
         return limits
-    gain, offset = (each[layout.row_sensor[rows], None] for each in correction)
+    gain, offset = (each[layout.row_sensor[rows], None] for each in calibration)
     return np.asarray(gain * limits + offset)
 
 
-def with_calibrated_limits(layout: Layout, block: Block, correction: Correction | None) -> Block:
+def with_calibrated_limits(layout: Layout, block: Block, calibration: GainsAndOffsets | None) -> Block:
     """For a window's first block. Its revisions keep them."""
-    if correction is None:
+    if calibration is None:
         return block
     sensors, summary, totals = block.view(View.SCREENED), block.summary, len(layout.total_size)
-    own = of_rows(layout, correction, np.arange(len(layout.row_sensor)))
+    own = of_rows(layout, calibration, np.arange(len(layout.row_sensor)))
     means = (
         np.column_stack([sums(layout.row_total, end, totals) for end in own.T]) / layout.total_size[:, None]
     )

@@ -19,7 +19,7 @@ LEQ_OVER_PLAIN = 2.0
 INDEPENDENT_SHARE_MIN = 0.25
 """However a gateway's errors are said to cancel, their sum keeps this share of independent ones' variance."""
 
-Correction = tuple[Floats, Floats]
+GainsAndOffsets = tuple[Floats, Floats]
 """Each sensor's gain and offset."""
 
 
@@ -135,7 +135,7 @@ class Received:
         self,
         window: int,
         bodies: Iterable[bytes],
-        correction: Correction | None = None,
+        calibration: GainsAndOffsets | None = None,
         *,
         halo: bool = False,
     ) -> int:
@@ -160,13 +160,13 @@ class Received:
         if found:
             gateways, _, reports = zip(*found, strict=True)
             if len(set(gateways)) == len(gateways):
-                self._merge(np.array(gateways), reports, correction, halo)
+                self._merge(np.array(gateways), reports, calibration, halo)
             else:
-                self._merge_in_rounds(found, correction, halo)
+                self._merge_in_rounds(found, calibration, halo)
         return skipped
 
     def _merge_in_rounds(
-        self, found: list[tuple[int, bytes, Report]], correction: Correction | None, halo: bool
+        self, found: list[tuple[int, bytes, Report]], calibration: GainsAndOffsets | None, halo: bool
     ) -> None:
         """Merges each gateway's first report, then each one's second, and so on."""
         found.sort(key=itemgetter(0, 1))
@@ -174,10 +174,10 @@ class Received:
         rank = np.arange(len(found)) - np.searchsorted(gateways, gateways)
         for number in range(rank.max() + 1):
             chosen = np.flatnonzero(rank == number)
-            self._merge(gateways[chosen], [found[at][2] for at in chosen.tolist()], correction, halo)
+            self._merge(gateways[chosen], [found[at][2] for at in chosen.tolist()], calibration, halo)
 
     def _merge(
-        self, gateways: Ints, reports: Sequence[Report], correction: Correction | None, halo: bool
+        self, gateways: Ints, reports: Sequence[Report], calibration: GainsAndOffsets | None, halo: bool
     ) -> None:
         """Merges one report from each of these gateways, in one pass over all their sensors."""
         indices = self.indices
@@ -196,8 +196,8 @@ class Received:
         with_leq = np.flatnonzero(indices.has_leq.take(sensors))
         mean, leq = _floats([r.means for r in reports]), _floats([r.leqs for r in reports])
         gain = None
-        if correction:
-            gain, offset = correction[0][sensors], correction[1][sensors]
+        if calibration:
+            gain, offset = calibration[0][sensors], calibration[1][sensors]
             mean, leq = gain * mean + offset, leq + offset[with_leq]
         # Usually every sensor is new, and a slice copies nothing.
         kept, kept_leq = (slice(None), slice(None)) if fuller.all() else (fuller, fuller[with_leq])

@@ -127,14 +127,14 @@ class Publisher:
         return self._unjudged(window, reports, [], overloaded=True).summary
 
     def _unjudged(self, window: int, reports: list[bytes], halo: list[bytes], overloaded: bool) -> Block:
-        received, correction = Received.nothing(self._indices), self.configuration.correction(window)
-        self.skipped_reports += received.add(window, reports, correction)
+        received, calibration = Received.nothing(self._indices), self.configuration.calibration(window)
+        self.skipped_reports += received.add(window, reports, calibration)
         outside = received.outside()
-        received.add(window, halo, correction, halo=True)
+        received.add(window, halo, calibration, halo=True)
         standing = self._screened(window, received, received.count > 0, None)
         estimated, holes, evidence = self._estimate(window, received, standing, overloaded)
         block = first_block(window, received, standing, estimated, holes, evidence, outside)
-        block = with_calibrated_limits(self.layout, block, correction)
+        block = with_calibrated_limits(self.layout, block, calibration)
         if (received.count[: self.layout.owned] < self._indices.readings).any():
             with self._guard("screen", window):
                 block = replace(block, steps=steps_in(received, self.screen.memory, window))
@@ -151,7 +151,7 @@ class Publisher:
         window, before = block.summary.window, block.summary
         received = Received.in_block(self._indices, block)
         held = received.rank()
-        self.skipped_reports += received.add(window, reports, self.configuration.correction(window))
+        self.skipped_reports += received.add(window, reports, self.configuration.calibration(window))
         fresh = received.rank() > held
         standing = self._screened(window, received, fresh, block.standing, block.steps)
         block = revised_block(block, received, standing, fresh)
@@ -163,7 +163,7 @@ class Publisher:
     def absorb_block(self, block: Block, halo: list[bytes]) -> None:
         window = block.summary.window
         received = Received.in_block(self._indices, block)
-        received.add(window, halo, self.configuration.correction(window), halo=True)
+        received.add(window, halo, self.configuration.calibration(window), halo=True)
         _mark(received, block.standing)
         with self._guard("estimator", window):
             self._forget(window, block.standing)
@@ -293,11 +293,11 @@ class Publisher:
     def _observations(self, window: int, received: Received, standing: Standing) -> Observations:
         faulty = received.suspect.copy()
         faulty[standing.sensor[standing.cause > 0]] = True
-        correction = self.configuration.correction(window)
+        calibration = self.configuration.calibration(window)
         kept = np.isin(standing.cause, APART) & (received.count[standing.sensor] > 0)
         apart = standing.sensor[kept], received.mean[standing.sensor[kept]], standing.since[kept]
         seen, swapped_s = received.trusted().observations(), self.configuration.swapped_s(window)
-        return replace(seen, faulty=faulty, correction=correction, apart=apart, swapped_s=swapped_s)
+        return replace(seen, faulty=faulty, calibration=calibration, apart=apart, swapped_s=swapped_s)
 
     def _estimate(
         self, window: int, received: Received, standing: Standing, overloaded: bool
@@ -311,7 +311,7 @@ class Publisher:
                     window, seen := self._observations(window, received, standing)
                 )
                 rows, _ = with_received(
-                    estimated_rows(indices, estimates, seen.correction), trusted, version_step=0
+                    estimated_rows(indices, estimates, seen.calibration), trusted, version_step=0
                 )
                 return rows, first_holes(indices, rows, estimates.holes, Reason.FAILED), estimates.evidence
         reason = Reason.OVERLOADED if overloaded else Reason.FAILED

@@ -10,7 +10,7 @@ from vicinal.core.estimates import DistrictError, Estimates, Reason
 from vicinal.core.spread import NORMAL_CURVE
 from vicinal.publisher import limits
 from vicinal.publisher.indices import Indices
-from vicinal.publisher.observations import Correction, Received
+from vicinal.publisher.observations import GainsAndOffsets, Received
 from vicinal.results.block import SensorRows
 from vicinal.results.columns import rounded_up
 from vicinal.results.fullness import fullness
@@ -35,7 +35,7 @@ def silent_rows(indices: Indices, reason: Reason) -> SensorRows:
     )
 
 
-def estimated_rows(indices: Indices, estimates: Estimates, correction: Correction | None) -> SensorRows:
+def estimated_rows(indices: Indices, estimates: Estimates, calibration: GainsAndOffsets | None) -> SensorRows:
     """The estimates in their places. One whose numbers are not usable becomes unknown."""
     rows, at = silent_rows(indices, Reason.FAILED), estimates.rows
     curves = estimates.curves.astype(np.float32) if len(estimates.curves) else rows.curves
@@ -44,7 +44,7 @@ def estimated_rows(indices: Indices, estimates: Estimates, correction: Correctio
     mean, sd = estimates.mean.astype(np.float32), rounded_up(estimates.sd)
     sound = np.isfinite(mean) & np.isfinite(sd) & (estimates.sd >= 0) & (estimates.shape < len(curves))
     rows.reason[at] = np.where(sound | (estimates.reason != Reason.KNOWN), estimates.reason, Reason.FAILED)
-    low, high = limits.of_rows(indices.layout, correction, at).T
+    low, high = limits.of_rows(indices.layout, calibration, at).T
     rows.mean[at] = np.where(np.isfinite(mean), mean.clip(low, high), np.nan)
     rows.sd[at[sound]], rows.shape[at[sound]] = sd[sound], estimates.shape[sound]
     return replace(rows, curves=curves)

@@ -87,8 +87,8 @@ class Delivery:
             for gateway in np.flatnonzero(up).tolist()
         ]
         sensors, slots = np.nonzero((close_s < reach_s) & (reach_s < math.inf))
-        handovers = zip(gateway_of[sensors].tolist(), reach_s[sensors, slots].tolist(), strict=True)
-        for gateway, ready_s in sorted(set(handovers)):
+        arrivals = zip(gateway_of[sensors].tolist(), reach_s[sensors, slots].tolist(), strict=True)
+        for gateway, ready_s in sorted(set(arrivals)):
             fuller = self._held(frame.truth[members[gateway]], reach_s[members[gateway]], ready_s)
             shipments.append(Shipment(gateway, frame.window, self.arrival_s(gateway, ready_s), fuller))
         return shipments

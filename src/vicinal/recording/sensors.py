@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 
 from vicinal.core.city import City
-from vicinal.core.configuration import Correction
+from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSpec
 from vicinal.core.roster import SENSORS_MAX
@@ -42,7 +42,7 @@ SensorRow = tuple[str, str, str, int, float, float]
 
 class SensorList(NamedTuple):
     city: City
-    corrections: tuple[Correction, ...]
+    calibrations: tuple[SensorCalibration, ...]
     columns: Columns
 
 
@@ -127,7 +127,7 @@ def _read(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorLi
     mistakes = Mistakes(path, "feature" if is_geojson else "row")
     columns, cells_by_row = (_features if is_geojson else _rows)(path, form, mistakes, of_site)
     sensors: dict[tuple[str, int], tuple[int, SensorRow]] = {}
-    dated: dict[tuple[str, int, float], tuple[int, Correction]] = {}
+    dated: dict[tuple[str, int, float], tuple[int, SensorCalibration]] = {}
     calibrated: list[tuple[int, list[str]]] = []
     for row, cells in cells_by_row:
         try:
@@ -136,8 +136,8 @@ def _read(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorLi
             first_row, first = sensors.setdefault(key, (row, sensor))
             if first_row != row or any(cells[len(COLUMNS) :]):
                 calibrated.append((row, cells))
-                correction = _correction(*key, cells[len(COLUMNS) :], kinds)
-                taken = dated.setdefault((*key, correction.from_s), (row, correction))[0]
+                calibration = _calibration(*key, cells[len(COLUMNS) :], kinds)
+                taken = dated.setdefault((*key, calibration.from_s), (row, calibration))[0]
                 if taken != row or sensor != first or (first_row != row and not any(cells[len(COLUMNS) :])):
                     raise InputError(f"sensor_id {key[0]!r} is already on {mistakes.unit} {first_row}")
         except InputError as error:
@@ -168,24 +168,26 @@ def _unclear_number(listed: list[tuple[int, list[str]]]) -> tuple[int, str] | No
     return marks.unclear()
 
 
-def _correction(sensor: str, kind: int, cells: list[str], kinds: Kinds) -> Correction:
+def _calibration(sensor: str, kind: int, cells: list[str], kinds: Kinds) -> SensorCalibration:
     gain_text, offset_text, since, swapped = cells
     gain, offset = parse_number("gain", gain_text or "1"), parse_number("offset", offset_text or "0")
     if gain != 1 and kinds[kind].has_leq:
         raise InputError(f"{kinds[kind].name} is in decibels, so it takes an offset but no gain")
     from_s, swapped_s = (parse_lone_time_s(text) if text else 0.0 for text in (since, swapped))
-    return Correction(sensor, kind, from_s, gain, offset, swapped_s)
+    return SensorCalibration(sensor, kind, from_s, gain, offset, swapped_s)
 
 
-def _in_force(corrections: list[Correction]) -> tuple[Correction, ...]:
-    """The corrections, without those of sensors that are said never to have had one.
+def _in_force(calibrations: list[SensorCalibration]) -> tuple[SensorCalibration, ...]:
+    """The calibrations, without those of sensors that are said never to have had one.
 
-    A gain of 1 and an offset of 0 with a date may end a correction that an earlier list gave.
+    A gain of 1 and an offset of 0 with a date may end a calibration that an earlier list gave.
     """
     corrected = {
-        (each.sensor, each.kind) for each in corrections if each != Correction(each.sensor, each.kind, 0)
+        (each.sensor, each.kind)
+        for each in calibrations
+        if each != SensorCalibration(each.sensor, each.kind, 0)
     }
-    return tuple(sorted(each for each in corrections if (each.sensor, each.kind) in corrected))
+    return tuple(sorted(each for each in calibrations if (each.sensor, each.kind) in corrected))
 
 
 def _rows(

@@ -48,8 +48,8 @@ class Heartbeat(Message, frozen=True, tag="Standing"):
     """The newest window with a value on this disk."""
     informed: bool = False
     """`Arrivals.informed`"""
-    stirring: list[str] = []
-    """`Arrivals.stirring`"""
+    returning: list[str] = []
+    """`Arrivals.returning`"""
     running_s: float = 0.0
     """Since this replica started."""
     gateways: tuple[float, int] | None = None

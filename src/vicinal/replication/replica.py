@@ -38,7 +38,7 @@ from vicinal.replication.scheduling.backfill import Backfill
 from vicinal.replication.scheduling.gathering import Gatherer
 from vicinal.replication.scheduling.live import LiveScheduler
 from vicinal.replication.scheduling.pace import Pace
-from vicinal.replication.scheduling.watermark import Regulars
+from vicinal.replication.scheduling.watermark import DirectSenders
 from vicinal.replication.store import FOREVER, Claim, Store, StoredReport
 
 HEARTBEAT_S, HEARTBEAT_S_MAX = 0.15, 0.4
@@ -92,7 +92,7 @@ class Replica:
             config, clock, state, peers, voting, proposer, scheduler, gatherer, self.able
         )
         self._intake: Batcher[tuple[StoredReport, str]] = Batcher(background, self._replicate, self._linger_s)
-        self._regulars = Regulars()
+        self._direct_senders = DirectSenders()
         self._unsynced = 0
         self._loaded_window = -1
         self._started_s = monotonic_s()
@@ -163,7 +163,7 @@ class Replica:
         self.peers.check_reachable()
         stored = self._intake.add(reports)
         for report, gateway in reports:
-            if self._regulars.is_last(report.window, gateway):
+            if self._direct_senders.is_last(report.window, gateway):
                 self._intake.hurry()
         return stored
 
@@ -241,7 +241,7 @@ class Replica:
             slow=self.pace.slow,
             published_window=self.state.newest_window,
             informed=self.gatherer.arrivals.informed,
-            stirring=list(self.gatherer.arrivals.stirring),
+            returning=list(self.gatherer.arrivals.returning),
             running_s=at_s - self._started_s,
             gateways=clock.gateway_time(at_s),
             oldest_window=self.state.oldest_window,
@@ -351,7 +351,7 @@ class Replica:
                 self._outages.hear_majority(max(heartbeat.published_window, self.state.newest_window))
                 self._outages.hear_peer(peer, heartbeat.running_s)
                 self.losses.hear(peer, heartbeat)
-                self.gatherer.arrivals.stir(heartbeat.stirring, elsewhere=True)
+                self.gatherer.arrivals.note_return(heartbeat.returning, elsewhere=True)
                 self._clock.hear_timeline(peer, heartbeat.timeline)
                 self._clock.hear_peer(
                     peer, heartbeat.wall_s, asked_s, monotonic_s(), heartbeat.witnessed_s, heartbeat.gateways

@@ -130,8 +130,8 @@ def raw_values(values: Values, configuration: CellConfiguration, windows: list[i
     owners = values.owner[: len(values.owner) // len(windows)]
     gain, offset = np.ones((len(windows), len(owners))), np.zeros((len(windows), len(owners)))
     for at, window in enumerate(windows):
-        if correction := configuration.correction(window):
-            gain[at], offset[at] = (each[owners] for each in correction)
+        if calibration := configuration.calibration(window):
+            gain[at], offset[at] = (each[owners] for each in calibration)
     mean, lo, hi = ((each - offset.ravel()) / gain.ravel() for each in (values.mean, values.lo, values.hi))
     return replace(values, mean=mean, lo=lo, hi=hi)
 

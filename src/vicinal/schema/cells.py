@@ -2,7 +2,7 @@
 
 import msgspec
 
-from vicinal.core.configuration import Correction
+from vicinal.core.configuration import SensorCalibration
 from vicinal.core.kinds import KindSpec
 
 
@@ -47,5 +47,5 @@ class CellSensors(msgspec.Struct):
     sensors: Sensors
     configuration: int
     kinds: list[KindSpec]
-    corrections: list[Correction] = []
+    calibrations: list[SensorCalibration] = msgspec.field(default=[], name="corrections")
     """Gains and offsets, each as [sensor, its kind's code, from in Unix seconds, gain, offset]."""

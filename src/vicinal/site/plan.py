@@ -20,7 +20,7 @@ import numpy as np
 
 from vicinal.core.arrays import Ints
 from vicinal.core.city import City
-from vicinal.core.configuration import Correction, District, Name, SharedSettings, TimeEntry
+from vicinal.core.configuration import District, Name, SensorCalibration, SharedSettings, TimeEntry
 from vicinal.core.errors import Damaged, InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
@@ -33,6 +33,7 @@ log = logging.getLogger(__name__)
 FORMAT = 5
 """Format 4 lacks `time`, 3 `founding` too, and 2 `made_s`. Format 1 ends at `proof`, and lists sensors."""
 PARTS = ("city", "retired", "corrections", "districts")
+"""What the fields of `Contents` are called on disk."""
 """Also the suffixes of their files."""
 NAME_BYTES = 8
 LEAP_S = 60
@@ -95,7 +96,7 @@ class Contents(msgspec.Struct, frozen=True):
     city: City | None = None
     retired: dict[str, str] | None = None
     """The last district of each sensor that edits have retired since the recut."""
-    corrections: tuple[Correction, ...] | None = None
+    calibrations: tuple[SensorCalibration, ...] | None = msgspec.field(default=None, name="corrections")
     districts: dict[str, District] | None = None
 
 
@@ -128,7 +129,9 @@ class _Part:
         return hashes[order], city.district[order], city.district_ids
 
 
-_TYPES = dict(zip(PARTS, (City, dict[str, str], tuple[Correction, ...], dict[str, District]), strict=True))
+_TYPES = dict(
+    zip(PARTS, (City, dict[str, str], tuple[SensorCalibration, ...], dict[str, District]), strict=True)
+)
 
 
 @dataclass(frozen=True, eq=False)
@@ -210,7 +213,7 @@ class Configuration:
         return self.parts["retired"].value if "retired" in self.parts else {}
 
     @property
-    def corrections(self) -> tuple[Correction, ...]:
+    def calibrations(self) -> tuple[SensorCalibration, ...]:
         return self.parts["corrections"].value if "corrections" in self.parts else ()
 
     @property
@@ -371,8 +374,8 @@ def _digest(header: bytes | memoryview, parts: list[bytes]) -> bytes:
 
 
 def _encode(header: Header, contents: City | Contents, sign: Sign | None) -> list[bytes]:
-    given = msgspec.structs.asdict(Contents(contents) if isinstance(contents, City) else contents)
-    parts = {part: _encode_part(value) for part, value in given.items() if value is not None}
+    given = msgspec.structs.astuple(Contents(contents) if isinstance(contents, City) else contents)
+    parts = {part: _encode_part(value) for part, value in zip(PARTS, given, strict=True) if value is not None}
     if not _is_format_1(header) or list(parts) != ["city"]:
         digests = {part: hashlib.sha256(data).digest() for part, data in parts.items()}
         header = msgspec.structs.replace(header, parts=digests)

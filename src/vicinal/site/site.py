@@ -211,8 +211,8 @@ class Site:
     @cached_property
     def last_to_alter_results(self) -> Configuration:
         """The newest configuration that changed the sensors, their calibrations or the kinds."""
-        corrections = self.newest.parts.get("corrections")
-        calibrated_in = int(corrections.path.stem) if corrections else 0
+        calibrations = self.newest.parts.get("corrections")
+        calibrated_in = int(calibrations.path.stem) if calibrations else 0
         return self.configurations[max(self.listing.number, calibrated_in) - 1]
 
     @property
@@ -348,7 +348,7 @@ class Site:
             layout = self._layout(cell_id, configuration)
             later_mutes = partial(self._mutes_after, configuration.number)
             found = CellConfiguration(
-                layout, settings, configuration.corrections, configuration.name, later_mutes
+                layout, settings, configuration.calibrations, configuration.name, later_mutes
             )
             self._of_cells[key] = found
             self._forget_old_layouts()

@@ -12,7 +12,7 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.kinds import Kind
-from vicinal.synth.noise import key_of, normal, stir
+from vicinal.synth.noise import key_of, mix, normal
 from vicinal.synth.world import Spots, World
 
 _TAPS = 8
@@ -67,7 +67,7 @@ class GaussianWorld(World):
         """(sensors, times), with variance 1."""
         key = key_of(self.air.key, kind.label, *term)
         if not term.time_s:
-            return normal(stir(stir(spots.keys, key)[:, None], time_s.astype(np.int64))).astype(np.float64)
+            return normal(mix(mix(spots.keys, key)[:, None], time_s.astype(np.int64))).astype(np.float64)
         moment, time_weight = _taps(time_s, term.time_s)
         knots = np.arange(moment.min(), moment.max() + 1)
         series: Floats
@@ -75,11 +75,11 @@ class GaussianWorld(World):
             (east, east_weight), (north, north_weight) = (
                 _taps(axis[:, 0], term.length_m) for axis in (spots.where.real, spots.where.imag)
             )
-            nodes = stir(stir(key, east)[:, :, None], north[:, None, :]).reshape(len(east), -1)
+            nodes = mix(mix(key, east)[:, :, None], north[:, None, :]).reshape(len(east), -1)
             weight = (east_weight[:, :, None] * north_weight[:, None, :]).reshape(len(east), 1, -1)
-            series = (weight @ normal(stir(nodes[:, :, None], knots)))[:, 0]
+            series = (weight @ normal(mix(nodes[:, :, None], knots)))[:, 0]
         else:
-            series = normal(stir(stir(spots.keys, key)[:, None], knots))
+            series = normal(mix(mix(spots.keys, key)[:, None], knots))
         blend = np.zeros((len(knots), len(time_s)))
         blend[moment - knots[0], np.arange(len(time_s))[:, None]] = time_weight
         return np.asarray(series @ blend)

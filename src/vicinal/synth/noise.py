@@ -24,7 +24,7 @@ def key_of(*parts: object) -> int:
     return int.from_bytes(hashlib.blake2b("/".join(map(str, parts)).encode(), digest_size=4).digest())
 
 
-def stir(hashes: Hashes | int, numbers: Ints | int) -> Hashes:
+def mix(hashes: Hashes | int, numbers: Ints | int) -> Hashes:
     """Hashes that also depend on `numbers`. The two broadcast, and one must be an array."""
     mixed = (np.asarray(numbers).astype(np.uint32) ^ hashes) * np.uint32(0x9E3779B1)
     mixed ^= mixed >> 15
@@ -61,7 +61,7 @@ def lattice(key: Hashes | int, *coordinates: Floats) -> Floats:
         norm = np.sqrt(upper * upper + (1 - upper) * (1 - upper))
         index = whole.astype(np.int64).astype(np.uint32)
         sides = (index, (1 - upper) / norm), (index + np.uint32(1), upper / norm)
-        corners = [(stir(h, side), w * share) for (h, w), (side, share) in product(corners, sides)]
+        corners = [(mix(h, side), w * share) for (h, w), (side, share) in product(corners, sides)]
     return np.asarray(sum(normal(hashes) * weight for hashes, weight in corners))
 
 
@@ -71,9 +71,9 @@ def wander(keys: Hashes, time_s: Floats, scale_s: float) -> Floats:
     Each series starts its lattice at its own moment, so that no second is special across the city.
     """
     first = np.floor(time_s[0] / scale_s)
-    place = (time_s / scale_s - first) + uniform(stir(keys, -1))[:, None]
+    place = (time_s / scale_s - first) + uniform(mix(keys, -1))[:, None]
     whole = place.astype(np.intp)
-    knots = normal(stir(keys[:, None], int(first) + np.arange(whole.max() + 2)))
+    knots = normal(mix(keys[:, None], int(first) + np.arange(whole.max() + 2)))
     upper = (place - whole).astype(np.float64)
     whole += np.arange(len(keys))[:, None] * knots.shape[1]
     blend = knots.take(whole) * (1 - upper) + knots.take(whole + 1) * upper

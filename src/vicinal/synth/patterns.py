@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.synth.noise import Hashes, key_of, lattice, smooth_step, stir, uniform
+from vicinal.synth.noise import Hashes, key_of, lattice, mix, smooth_step, uniform
 
 Points = NDArray[np.complexfloating[Any, Any]]
 
@@ -64,13 +64,13 @@ def events(key: int, where: Points, time_s: Floats, radius_m: float, life_s: flo
     that no place is favoured. The density of events is the same however large the city.
     """
     slot = np.floor(time_s / life_s)
-    slot_hash = stir(key, slot.astype(np.int64))
-    place = where / (3 * radius_m) + uniform(stir(slot_hash, 1)) + 1j * uniform(stir(slot_hash, 2))
+    slot_hash = mix(key, slot.astype(np.int64))
+    place = where / (3 * radius_m) + uniform(mix(slot_hash, 1)) + 1j * uniform(mix(slot_hash, 2))
     east, north = np.floor(place.real), np.floor(place.imag)
-    tile = stir(stir(slot_hash, east.astype(np.int64)), north.astype(np.int64))
+    tile = mix(mix(slot_hash, east.astype(np.int64)), north.astype(np.int64))
     index = np.flatnonzero(tile < chance * 2**32)
     identity = tile.take(index)
-    first, second, length, birth = (uniform(stir(identity, draw)) for draw in range(4))
+    first, second, length, birth = (uniform(mix(identity, draw)) for draw in range(4))
     offset = 3 * (place.take(index) - east.take(index) - 1j * north.take(index))
     offset -= 1 + first + 1j * (1 + second)
     length = 0.3 + 0.6 * length
@@ -86,7 +86,7 @@ def puffs(air: Air, where: Points, time_s: Floats) -> Floats:
     total = np.zeros(drifted.shape)
     for radius_m, life_s, chance in (220, 430, 0.12), (480, 790, 0.2), (1000, 1370, 0.25):
         puff = events(key_of(air.key, "puff", radius_m), drifted, time_s, radius_m, life_s, chance)
-        peak = np.minimum(9 * (uniform(stir(puff.identity, 9)) ** -0.6 - 0.5), 400)
+        peak = np.minimum(9 * (uniform(mix(puff.identity, 9)) ** -0.6 - 0.5), 400)
         along = puff.offset.real - 0.5 * (1 - puff.offset.real**2)
         shape = np.maximum(1 - along**2 - (1.6 * puff.offset.imag) ** 2, 0) ** 2
         edge = smooth_step(5 * (1 - np.abs(puff.offset)))
@@ -100,7 +100,7 @@ def bursts(key: int, where: Points, time_s: Floats) -> Floats:
     kinds = (110, 13, 0.15, 70), (320, 47, 0.15, 72), (240, 410, 0.08, 68)
     for radius_m, life_s, chance, level_db in kinds:
         burst = events(key_of(key, "burst", radius_m), where, time_s, radius_m, life_s, chance)
-        peak_db = np.minimum(level_db - 7 * np.log(uniform(stir(burst.identity, 9))), 120)
+        peak_db = np.minimum(level_db - 7 * np.log(uniform(mix(burst.identity, 9))), 120)
         distance = np.abs(burst.offset)
         spreading = (1 - distance) / (1 + (distance / 0.15) ** 2)
         envelope = smooth_step(4 * burst.age) * smooth_step(3 * (1 - burst.age))

@@ -10,7 +10,7 @@ from vicinal.core.city import City
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase
 from vicinal.recording.source import Frame, window_range
-from vicinal.synth.noise import key_of, lattice, stir, uniform, wander
+from vicinal.synth.noise import key_of, lattice, mix, uniform, wander
 from vicinal.synth.world import World
 
 CHUNK_READINGS = 2_500_000
@@ -41,12 +41,12 @@ class Scenario:
         if self.lossy_from_s is None or start_s + seconds <= self.lossy_from_s or not len(sensors):
             return np.zeros((len(sensors), seconds), bool)
         time_s = np.arange(start_s, start_s + seconds, dtype=np.float64)
-        keys = stir(self.world.keys[sensors], key_of("radio"))
+        keys = mix(self.world.keys[sensors], key_of("radio"))
         east, north = self.world.xy_m[sensors].T[:, :, None] / 500
-        fading = 0.65 * wander(keys, time_s, 5) + 0.45 * wander(stir(keys, 1), time_s, 40)
+        fading = 0.65 * wander(keys, time_s, 5) + 0.45 * wander(mix(keys, 1), time_s, 40)
         fading += 0.6 * lattice(key_of(self.world.air.key, "interference"), east, north, time_s / 12)
-        margin = 0.6 + 1.6 * uniform(stir(keys, 2))[:, None]
-        stray = uniform(stir(stir(keys, 3)[:, None], time_s.astype(np.int64))) < 0.01
+        margin = 0.6 + 1.6 * uniform(mix(keys, 2))[:, None]
+        stray = uniform(mix(mix(keys, 3)[:, None], time_s.astype(np.int64))) < 0.01
         return np.asarray(((fading > margin) | stray) & (time_s >= self.lossy_from_s))
 
     def windows(self, timing: Timing) -> Iterator[Frame]:

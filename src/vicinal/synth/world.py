@@ -11,7 +11,7 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.core.city import City
 from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.timing import DAY_S
-from vicinal.synth.noise import Hashes, key_of, lattice, normal, smooth_step, stir, uniform, wander
+from vicinal.synth.noise import Hashes, key_of, lattice, mix, normal, smooth_step, uniform, wander
 from vicinal.synth.patterns import Air, Eddy, Points, bursts, eddies, puffs
 from vicinal.synth.streets import main_road_distance_m, to_metres
 from vicinal.synth.weather import Fault, Front, Release, Spell
@@ -40,16 +40,16 @@ class Spots(NamedTuple):
 
     def trait(self, name: str) -> Floats:
         """A standard normal that each sensor keeps for life."""
-        return normal(stir(self.keys, key_of(name)))[:, None].astype(np.float64)
+        return normal(mix(self.keys, key_of(name)))[:, None].astype(np.float64)
 
     def own(self, time_s: Floats, *parts: tuple[float, float]) -> Floats:
         """Each sensor's own fluctuation, from (time scale, deviation) parts. A scale of 0 is white."""
         total = np.zeros((len(self.keys), len(time_s)))
         for scale_s, deviation in parts:
-            keys = stir(self.keys, key_of("own", float(scale_s)))
+            keys = mix(self.keys, key_of("own", float(scale_s)))
             white = scale_s == 0
             total += deviation * (
-                normal(stir(keys[:, None], time_s.astype(np.int64)))
+                normal(mix(keys[:, None], time_s.astype(np.int64)))
                 if white
                 else wander(keys, time_s, scale_s)
             )
@@ -77,7 +77,7 @@ class World:
         self.air = prevailing_air(seed)
         self.front, self.sources, self.faults = front, sources, faults
         names = np.fromiter((zlib.crc32(name.encode()) for name in city.sensor_ids), np.uint32, len(city))
-        self.keys = stir(self.air.key, names)
+        self.keys = mix(self.air.key, names)
         self.xy_m = to_metres(city.lat, city.lon)
 
     def readings(self, sensors: Ints, start_s: int, seconds: int) -> Floats:
@@ -178,7 +178,7 @@ class World:
         if fault.stuck_at is not None:
             values[rows] = np.where(during, fault.stuck_at, values[rows])
             return
-        draw = uniform(stir(key_of(self.air.key, "spike", fault.sensor), (time_s // 3).astype(np.int64)))
+        draw = uniform(mix(key_of(self.air.key, "spike", fault.sensor), (time_s // 3).astype(np.int64)))
         spiked = values[rows] + np.round(fault.spike * (0.3 + 7 * draw), 1) * (during & (draw < 0.1))
         values[rows] = np.clip(spiked, *Kinds().of(int(self.city.kind[fault.sensor])))
 

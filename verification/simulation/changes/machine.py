@@ -17,7 +17,7 @@ from vicinal.node.cell import HeldCell, replica_config
 from vicinal.node.cluster import config_state
 from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.rpc.peers import SITE, ToCell
-from vicinal.node.workers import handover
+from vicinal.node.workers import inheritance
 from vicinal.replication.clock import AgreedClock
 from vicinal.site import files
 from vicinal.site.site import Site
@@ -240,7 +240,7 @@ def simulated(random):
     parts = {"SqliteStore": SimpleNamespace(open=open_store), "WorkerBuilder": FakeWorker, "Archive": archive}
     stack.enter_context(patch.multiple(cell_module, keep_history=keep_history, SystemRandom=seeded, **parts))
     stack.enter_context(
-        patch.object(handover, "CellFiles", lambda machine, cell: CellFiles(machine.data_dir, cell))
+        patch.object(inheritance, "CellFiles", lambda machine, cell: CellFiles(machine.data_dir, cell))
     )
     stack.enter_context(patch.object(config_state, "SystemRandom", seeded))
     for module in files, datadir:

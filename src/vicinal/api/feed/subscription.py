@@ -64,7 +64,7 @@ class Subscription:
         self._queue: list[Owed] = []
         self._queued: set[Owed] = set()
         self._failure: Exception | None = None
-        self._stirred = asyncio.Event()
+        self._changed = asyncio.Event()
 
     async def begin(self, watcher: Watcher, first: int | None) -> None:
         """Owes what has changed since the reader's place, or else the windows from `first`, or the newest."""
@@ -139,13 +139,13 @@ class Subscription:
 
     def note_failure(self, error: Exception) -> None:
         self._failure = error
-        self._stirred.set()
+        self._changed.set()
 
     async def next(self) -> tuple[str, int] | None:
         """Waits for the cell and window to send next. None after a step that brought none to send."""
         if not self._queue and self._failure is None:
-            self._stirred.clear()
-            await self._stirred.wait()
+            self._changed.clear()
+            await self._changed.wait()
         if self._failure:
             raise self._failure
         if not self._queue or self._queue[0].turn == NEXT_SWEEP:
@@ -245,4 +245,4 @@ class Subscription:
         if owed not in self._queued:
             self._queued.add(owed)
             heapq.heappush(self._queue, owed)
-            self._stirred.set()
+            self._changed.set()

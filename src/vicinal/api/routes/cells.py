@@ -58,9 +58,9 @@ async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamRespon
             city.lon[:owned].tolist(),
         )
         own = set(sensors.id)
-        corrections = [each for each in configuration.corrections if each.sensor in own]
+        calibrations = [each for each in configuration.calibrations if each.sensor in own]
         return msgspec.json.encode(
-            CellSensors(cell, sensors, configuration.number, list(layout.kinds), corrections)
+            CellSensors(cell, sensors, configuration.number, list(layout.kinds), calibrations)
         )
 
     body = await node.render((cell, configuration.number, names), lambda: asyncio.to_thread(make))

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from vicinal.live.fault import Fault
+from vicinal.testing.bench.fault import Fault
 
 
 def command(
@@ -42,9 +42,9 @@ def command(
 
     import msgspec
 
-    from vicinal.live import bench
-    from vicinal.live.display import describe
     from vicinal.live.signals import interrupt_on_termination
+    from vicinal.testing.bench import run as bench
+    from vicinal.testing.bench.display import describe
 
     interrupt_on_termination()
     trial = bench.Trial(

@@ -39,9 +39,9 @@ def command(
 
     import msgspec
 
-    from vicinal.chaos.cluster import NODE_COMMAND
-    from vicinal.chaos.run import Trial, run
     from vicinal.live.signals import interrupt_on_termination
+    from vicinal.testing.chaos.cluster import NODE_COMMAND
+    from vicinal.testing.chaos.run import Trial, run
 
     interrupt_on_termination()
     starter = shlex.split(node_command) if node_command else NODE_COMMAND

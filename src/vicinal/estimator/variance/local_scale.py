@@ -21,7 +21,7 @@ RATIO_MIN = 0.1
 """What has been still so far may yet move."""
 UNSEEN = 0.3
 """A street that has been quiet may yet have a spell, so its sway is raised this far toward the usual."""
-STIRRED = 3
+SHARED_CHANGE = 3
 """Beyond this surprise, the clusters around are taken to show a change that every street shares."""
 ALONE_POWER = 0.6
 """Of a sensor's liveliness, where each is a cluster."""
@@ -57,12 +57,12 @@ def factors(
     """(3, targets): on the variance of a sensor's own noise, of the fine grain, and of its cluster's error.
 
     The targets are the last sensors of `lively`. `depth` is in cluster spacings. Neighbours say little
-    about the `confined` share of a variance, so that share follows the sensor's own sway unless they stir.
+    about the `confined` share of a variance, so that share follows the sensor's own sway unless they move.
     """
     past = lively.sensors[-len(cluster) :], lively.within[cluster], lively.clusters[cluster]
     free = POWERS @ np.log([*past, of_rim, of_rim ** np.tanh(depth), of_cluster])
     sway = lively.sway[-len(cluster) :]
-    of_street = (sway + UNSEEN * (1 - sway).clip(0)) * (of_cluster / STIRRED).clip(1)
+    of_street = (sway + UNSEEN * (1 - sway).clip(0)) * (of_cluster / SHARED_CHANGE).clip(1)
     return np.asarray(np.exp((1 - confined) * free) * of_street**confined)
 
 

@@ -12,7 +12,7 @@ import numpy as np
 
 from vicinal.core.timing import Timing
 from vicinal.gateway import datagram
-from vicinal.gateway.clock import Basis
+from vicinal.gateway.clock import TimeBase
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.records import Framing
@@ -31,7 +31,7 @@ class Heading(msgspec.Struct, array_like=True, frozen=True, tag=0):
     """Begins every write, and names the clock that timed the messages in it."""
 
     site: str
-    basis: Basis
+    basis: TimeBase
     proved: bool
     ended: tuple[int, ...] | None = None
     """The earlier clocks that may have stamped readings. Only a clock's first heading has them."""
@@ -126,7 +126,7 @@ _FRAMING: Framing[Heading | Logged] = Framing((b"\xc1VM1", b"\xc1VM2"), Heading 
 class LogFile:
     path: Path
     size: int = 0
-    basis: Basis | None = None
+    basis: TimeBase | None = None
     """That of its last message."""
     spare: bool = False
 
@@ -153,7 +153,7 @@ class MessageLog:
         self._unsynced = {data_dir, data_dir.parent}
 
     def append(
-        self, basis: Basis, proved: bool, ended: tuple[int, ...] | None, messages: Sequence[Logged]
+        self, basis: TimeBase, proved: bool, ended: tuple[int, ...] | None, messages: Sequence[Logged]
     ) -> LogFile:
         """Writes them, or raises `OSError`. To make them durable, sync `take_unsynced()`."""
         if self._open is None or not self._open.path.exists() or not _fits(self._open, messages):
@@ -194,7 +194,7 @@ class MessageLog:
         else:
             file.path.unlink(missing_ok=True)
 
-    def note_proof(self, file: LogFile, basis: Basis) -> None:
+    def note_proof(self, file: LogFile, basis: TimeBase) -> None:
         """Records that a clock of this file has since been proved right."""
         self._write(file, [Heading(self._site, basis, True)])
 
@@ -228,7 +228,7 @@ class MessageLog:
             self.seal()
         return self._open
 
-    def read(self, file: LogFile) -> tuple[list[tuple[Heading, Logged]], set[Basis]]:
+    def read(self, file: LogFile) -> tuple[list[tuple[Heading, Logged]], set[TimeBase]]:
         """Its intact messages, each with its clock's first heading, and the clocks known to be proved.
 
         Another site's file is set aside. Raises `OSError`.
@@ -249,7 +249,7 @@ class MessageLog:
             text = f"{FOLDER}/{file.path.name} has {damaged} damaged bytes, as after a power cut"
             self._notices.tell("damage", f"{text}; the rest is filed")
         firsts = {each.basis: each for each in reversed(headings)}
-        heading, found = headings[0] if headings else Heading(self._site, Basis("", 0.0), False), []
+        heading, found = headings[0] if headings else Heading(self._site, TimeBase("", 0.0), False), []
         for _, _, record in records:
             if isinstance(record, Heading):
                 heading = firsts[record.basis]

@@ -8,7 +8,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from vicinal.core.report import Outcome
-from vicinal.gateway.clock import Basis
+from vicinal.gateway.clock import TimeBase
 
 T = TypeVar("T")
 _HEADER = struct.Struct("<4sII")
@@ -23,7 +23,7 @@ class ReportRecord(msgspec.Struct, array_like=True, frozen=True, tag=0):
     report: bytes
     sheet: bytes
     """The readings, so that late ones can be added. A complete window's are in `RecentReadings`."""
-    basis: Basis | None = None
+    basis: TimeBase | None = None
     """If the clock had not been verified."""
     endings: tuple[int, ...] = ()
     """For a complete window, what `Sheet.endings` must be once its readings have left the disk."""

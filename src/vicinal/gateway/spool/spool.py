@@ -12,9 +12,10 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from vicinal.core.report import REPORT_BYTES_MAX, Outcome, decode_report
-from vicinal.gateway.clock import Basis
+from vicinal.gateway.clock import TimeBase
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.departed import Departed
+from vicinal.gateway.spool.old_segments import OldSegments
 from vicinal.gateway.spool.recent import RecentReadings
 from vicinal.gateway.spool.records import (
     MisdatedRecord,
@@ -24,7 +25,6 @@ from vicinal.gateway.spool.records import (
     VerifiedRecord,
 )
 from vicinal.gateway.spool.segment import Item, Segment
-from vicinal.gateway.spool.shelf import Shelf
 from vicinal.site.files import safe_name
 
 SEGMENT_WINDOWS = 360
@@ -95,7 +95,7 @@ class Spool:
         self._unnamed: set[int] = set()
         self.recent = RecentReadings(self._folder / "recent", self.sync_again)
         self._departed = Departed(self._folder, self.sync_again)
-        self._site, self._shelf = site, Shelf(self._folder / "old", self._departed)
+        self._site, self._old_segments = site, OldSegments(self._folder / "old", self._departed)
         for number, segment in _segments_in(self._folder):
             self._admit(number, segment)
         self.acknowledged = self._newest_stored()
@@ -118,10 +118,10 @@ class Spool:
             self._open(segment)
 
     def _unshelve(self, number: int) -> None:
-        if number in self._shelf.sizes and number not in self._segments:
+        if number in self._old_segments.sizes and number not in self._segments:
             path = self._folder / f"{number}.spool"
             try:
-                self._shelf.take(number, path)
+                self._old_segments.take(number, path)
                 self._admit(number, Segment(path))
             except OSError as error:
                 self._notices.tell("unreadable", f"cannot read spool file old/{path.name}: {error.strerror}")
@@ -147,7 +147,7 @@ class Spool:
         origin: int,
         report: bytes,
         sheet: bytes,
-        basis: Basis | None = None,
+        basis: TimeBase | None = None,
         endings: tuple[int, ...] = (),
     ) -> Entry:
         """Appends a report. To make it durable, call `sync` on `take_unsynced()`."""
@@ -188,8 +188,8 @@ class Spool:
                 ]
                 if error.errno not in (errno.ENOSPC, errno.EDQUOT):
                     raise
-                if self._shelf.sizes:
-                    self._shelf.drop_oldest()
+                if self._old_segments.sizes:
+                    self._old_segments.drop_oldest()
                 elif not self.recent.drop_oldest():
                     if not spare:
                         raise
@@ -287,7 +287,7 @@ class Spool:
         for offset in list(self._answered):
             if (record := self._unsaved[offset]).window in windows and of_clock(record.origin):
                 del self._answered[offset]
-        numbers = _numbers_of(windows, {*self._segments, *self._shelf.sizes})
+        numbers = _numbers_of(windows, {*self._segments, *self._old_segments.sizes})
         self._take_back(numbers, lambda item: item.window in windows and of_clock(item.origin))
         self.acknowledged = self._newest_stored()
 
@@ -348,7 +348,7 @@ class Spool:
     def trusted_in(self, windows: range) -> dict[int, tuple[int, int]]:
         """By trusted origin, the first and the last of these windows that it filed."""
         found: dict[int, tuple[int, int]] = {}
-        for segment in map(self._segment, _numbers_of(windows, {*self._segments, *self._shelf.sizes})):
+        for segment in map(self._segment, _numbers_of(windows, {*self._segments, *self._old_segments.sizes})):
             for item in segment.items.values():
                 if item.window in windows and self.trusts(item.origin):
                     first, last = found.get(item.origin, (item.window, item.window))
@@ -356,7 +356,7 @@ class Spool:
         return found
 
     def withhold(
-        self, origin: int, windows: range, aside: Basis, periods: int, delivered: bool = False
+        self, origin: int, windows: range, aside: TimeBase, periods: int, delivered: bool = False
     ) -> None:
         """Moves a clock's undelivered reports of these windows, or with `delivered` all, to another."""
 
@@ -460,7 +460,7 @@ class Spool:
         return sum(segment.size for segment in self._segments.values())
 
     def tidy(self) -> None:
-        """Shelves files that were wholly acknowledged long ago, and deletes any such past the limit.
+        """Sets aside files that were wholly acknowledged long ago, and deletes any such past the limit.
 
         No wall clock has a say in their age. A file with an undelivered report is never deleted.
         """
@@ -471,7 +471,7 @@ class Spool:
             if _is_done(segment) and (self.size() > self._bytes_max or (expired and not segment.size)):
                 self._delete(number)
             elif _is_done(segment) and expired:
-                self._shelf.put(number, segment.path)
+                self._old_segments.put(number, segment.path)
                 del self._segments[number]
         self.is_full = self.size() > self._bytes_max
         if self.is_full:

@@ -4,7 +4,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
-from vicinal.gateway.clock import Basis
+from vicinal.gateway.clock import TimeBase
 from vicinal.gateway.datagram import Datagram
 
 BYTES_MAX = 16 << 20
@@ -33,7 +33,7 @@ class Job:
     """Its sender is told that it is safe, so it is never dropped to make room."""
     prompt: bool = False
     """It is live and little work, so it need not wait for its turn."""
-    basis: Basis | None = None
+    basis: TimeBase | None = None
     """The earlier clock to file it under, if not the present one."""
     ended: tuple[int, ...] | None = None
     """For a message from the log: the clocks that had ended when it came. No later one stamped it."""
@@ -95,7 +95,7 @@ class FairQueue:
             else:
                 done += self._file(piece, jobs[0])
 
-    def leave_under(self, basis: Basis) -> None:
+    def leave_under(self, basis: TimeBase) -> None:
         """The clock that timed the waiting messages has ended."""
         for jobs in self._waiting.values():
             for job in jobs:

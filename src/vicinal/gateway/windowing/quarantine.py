@@ -8,7 +8,7 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools
-from vicinal.gateway.clock import DELAY_S, EARLY_S, PROMPT_S, TOLERANCE_S, Basis, Clock, is_prompt
+from vicinal.gateway.clock import DELAY_S, EARLY_S, PROMPT_S, TOLERANCE_S, Clock, TimeBase, is_prompt
 from vicinal.gateway.clock_history import ClockHistory, Ended
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.spool.spool import Spool
@@ -23,7 +23,7 @@ STALL_S = 10.0
 """A gateway that does not read its clock for this long has stalled. It has as long to empty its queues."""
 
 
-def _is_unset(one: Basis, other: Basis) -> bool:
+def _is_unset(one: TimeBase, other: TimeBase) -> bool:
     """Whether the clock was not set between them, so that no two of them showed one time."""
     return one.boot == other.boot and abs(one.origin_s - other.origin_s) < 1
 
@@ -42,7 +42,7 @@ class Quarantine:
         self, spool: Spool, history: ClockHistory, lists_under: Callable[[Clock], list[OpenWindows]]
     ) -> None:
         self._spool, self._history, self._lists_under = spool, history, lists_under
-        self._open: dict[Basis, list[OpenWindows]] = {}
+        self._open: dict[TimeBase, list[OpenWindows]] = {}
         self._stall_s = -math.inf, -math.inf
         """The last stall, by the monotonic clock. The wall clock may have been set and set back in it."""
         self.filings = 0
@@ -142,7 +142,7 @@ class Quarantine:
     def file_undated(self, piece: Datagram, now_s: float) -> None:
         self.file_under(self._no_clock(UNDATED), piece, now_s)
 
-    def file_under(self, basis: Basis, piece: Datagram, then_s: float) -> None:
+    def file_under(self, basis: TimeBase, piece: Datagram, then_s: float) -> None:
         """Takes a piece that came at `then_s` by an earlier clock.
 
         A wrong stamp may fall in a window whose list lacks the sensor. Then another list takes it.
@@ -161,24 +161,24 @@ class Quarantine:
             for each in lists:
                 each.flush(self._time_by(basis, now_s) if basis.boot else now_s)
 
-    def lists_under(self, basis: Basis, origin: int) -> list[OpenWindows]:
+    def lists_under(self, basis: TimeBase, origin: int) -> list[OpenWindows]:
         """Windows that file withheld reports."""
         clock = Clock(basis)
         clock.origin, clock.error_s = origin, math.inf  # so that it takes up nothing that a right clock filed
         return self._lists_under(clock)
 
-    def _lists(self, basis: Basis) -> list[OpenWindows]:
+    def _lists(self, basis: TimeBase) -> list[OpenWindows]:
         if basis not in self._open:
             self._open[basis] = self.lists_under(basis, basis.name)
         return self._open[basis]
 
-    def _no_clock(self, origin: int) -> Basis:
+    def _no_clock(self, origin: int) -> TimeBase:
         """A basis that is not trusted, even after the operator has released the last of its kind."""
         while self._spool.trusts(origin):
             origin -= 1
-        return Basis("", origin)
+        return TimeBase("", origin)
 
-    def _time_by(self, basis: Basis, now_s: float) -> float:
+    def _time_by(self, basis: TimeBase, now_s: float) -> float:
         """What that clock would show now. One of another boot showed no later time than its last."""
         present = self._history.present.basis
         if basis.boot == present.boot:

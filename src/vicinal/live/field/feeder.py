@@ -27,7 +27,7 @@ from vicinal.site.settings import read_settings
 SPREAD_S = 0.5
 SLICES = 10
 """The gateways' datagrams for one instant leave in this many groups, over `SPREAD_S`."""
-HANDOVER_GAP_S = 0.002
+BACKLOG_GAP_S = 0.002
 """Between a late sensor's stored windows, so that they do not overflow its gateway's socket."""
 NOTICE_S = 1.0
 SENSORS_AT_ONCE = 200
@@ -111,7 +111,7 @@ class Feeder:
             gateway = self._city.gateway[sensor]
             name = self._names[gateway][self._city.members[gateway].tolist().index(sensor)]
             data = datagram.encode([name], start_s, values[None], self.timing.period_s, simulated=True)
-            gap_s = HANDOVER_GAP_S * max(0, self.timing.window_at(ready_s) - frame.window - 1)
+            gap_s = BACKLOG_GAP_S * max(0, self.timing.window_at(ready_s) - frame.window - 1)
             self._agenda.add(ready_s + gap_s, self._socket.sendto, data, self._addresses[gateway])
             self.fed.datagrams += 1
 

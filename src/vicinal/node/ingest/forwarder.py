@@ -52,7 +52,7 @@ class Forwarder:
     def connected(self, gateway: str) -> None:
         for cell in self._cells.keys() & self._in_use.waiting_cells.get(gateway, ()):
             with suppress(Unavailable):
-                self._cells[cell].replica.gatherer.arrivals.stir([gateway])
+                self._cells[cell].replica.gatherer.arrivals.note_return([gateway])
 
     def stands_aside(self) -> bool:
         """Whether this node is still loading some cell whose other replicas can publish."""

@@ -27,7 +27,7 @@ class Changes(NamedTuple):
 
     @classmethod
     def of(cls, site: Site) -> "Changes":
-        changes, corrections = cls(0, []), None
+        changes, calibrations = cls(0, []), None
         for each in site.configurations:
             kept = [old for old in changes.configurations if old.first_window < each.first_window]
             if not kept or _read_by_gateways(kept[-1]) != _read_by_gateways(each):
@@ -35,7 +35,7 @@ class Changes(NamedTuple):
             before = changes.configurations
             if kept != before and list(map(_dated, kept)) != list(map(_dated, before)):
                 changes = cls(max(changes.number, each.number, each.moved_by), kept)
-            if corrections is not (corrections := each.parts.get("corrections")):
+            if calibrations is not (calibrations := each.parts.get("corrections")):
                 changes = changes._replace(number=max(changes.number, each.number))
         return changes
 

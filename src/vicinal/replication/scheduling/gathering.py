@@ -93,7 +93,7 @@ class Gatherer:
                 recent[report.window][gateway] = report
         self.backlog_taken += len(share.reports) - sum(map(len, recent.values()))
         if not recent:
-            self.arrivals.stir(set(share.gateways))
+            self.arrivals.note_return(set(share.gateways))
         for window, reports in recent.items():
             self._reports[window] |= reports
             if share.via:

@@ -52,9 +52,9 @@ class Arrivals:
         """Each window's few longest delays, the longest first."""
         self._limit_s = min(GRACE_S_MAX, timing.window_s * 0.8)
         self.expected: Set[str] = frozenset()
-        self.stirring: set[str] = set()
+        self.returning: set[str] = set()
         """Silent gateways that have connected or sent a backlog here since the last close."""
-        self._stirring_elsewhere: set[str] = set()
+        self._returning_elsewhere: set[str] = set()
         self._roster: Set[str] = frozenset()
         self._closed = -1
         self.concluded: set[int] = set()
@@ -76,8 +76,8 @@ class Arrivals:
         delays_s = self._delays_s.setdefault(window, {})
         new = {gateway: LIVE_S if fetched else delay_s for gateway in gateways if gateway not in delays_s}
         delays_s |= new
-        if self.stirring and window >= self._closed:
-            self.stirring.difference_update(new)
+        if self.returning and window >= self._closed:
+            self.returning.difference_update(new)
         if not self.expected.isdisjoint(new):
             self._last_delay_s[window] = delay_s
         if missing := self._missing.get(window):
@@ -85,11 +85,11 @@ class Arrivals:
             if not missing:
                 self.changed.fire()
 
-    def stir(self, gateways: Iterable[str], elsewhere: bool = False) -> None:
+    def note_return(self, gateways: Iterable[str], elsewhere: bool = False) -> None:
         """Notes that these gateways show signs of life, so that the next window waits for them."""
         heard = self._delays_s.get(self._closed, {})
         back = set(gateways).difference(heard) & self._roster
-        (self._stirring_elsewhere if elsewhere else self.stirring).update(back)
+        (self._returning_elsewhere if elsewhere else self.returning).update(back)
 
     def begin(self, window: int, roster: Set[str]) -> None:
         """Called at each window's close. `roster` has all the gateways that could report."""
@@ -99,9 +99,9 @@ class Arrivals:
             self.expected = frozenset(before) or roster
         else:
             self.expected = (self.expected or roster) | before.keys()
-        if back := self.stirring | self._stirring_elsewhere:
+        if back := self.returning | self._returning_elsewhere:
             self.expected = self.expected | back
-        self._roster, self.stirring, self._stirring_elsewhere = roster, set(), set()
+        self._roster, self.returning, self._returning_elsewhere = roster, set(), set()
         self._closed = window
         self._missing[window] = set(self.expected).difference(self._delays_s.get(window, ()))
         kept = range(window - int(LIVE_S / self._timing.window_s) - 1, window + 4)
@@ -181,7 +181,7 @@ def stands_out(missing: Set[str], paths: Mapping[str, Set[str]], suspects: Set[s
     return False
 
 
-class Regulars:
+class DirectSenders:
     """The gateways that brought the last window's reports to this replica, and not to a peer."""
 
     def __init__(self) -> None:

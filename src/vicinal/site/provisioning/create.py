@@ -107,7 +107,7 @@ def check_city(city: City, sensors_max: int) -> None:
 
 
 def check_contents(contents: Contents, kinds: Kinds) -> None:
-    for each in contents.corrections or ():
+    for each in contents.calibrations or ():
         if each.gain != 1 and kinds[each.kind].has_leq:
             raise InputError(
                 f"sensor {each.sensor!r} reads decibels, which take an offset but no gain, as their Leq "

@@ -1,1 +1,0 @@
-"""What a live run cost, how long it waited, and whether its answers were right."""

@@ -1,0 +1,55 @@
+"""What a window's results should be, from the sensors' readings and the gateways' spools."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats
+from vicinal.core.report import Outcome, decode_report
+from vicinal.testing.chaos.checkers.observations import Things
+from vicinal.testing.chaos.history import Sent
+
+
+class Expected(NamedTuple):
+    """What each thing's result should be. The arrays add up over windows."""
+
+    readings: Floats
+    """How many make it exact."""
+    total: Floats
+    energy: Floats
+    sent: Floats
+    """The readings in the fullest report that was spooled."""
+    acknowledged: Floats
+
+
+def expect(
+    things: Things,
+    truth: Floats,
+    sent: Sequence[Sent] | None,
+    counts: Callable[[Sent], bool],
+    listed: Bools,
+) -> Expected:
+    """`truth` is (sensors, readings). `sent` is None for a window that was on disk before the run.
+
+    `counts` says whether an acknowledgement came early enough to be checked. `listed` says which sensors
+    the window's list has.
+    """
+    city, values = things.city, truth.astype(np.float64)
+    readings = np.full(len(city), float(truth.shape[1]))
+    spooled, acknowledged = readings * (sent is None), np.zeros(len(city))
+    for each in sent or ():
+        members = city.members[city.gateway_index[each.gateway]]
+        heard = np.frombuffer(decode_report(each.report).counts, "<u2")
+        if len(heard) < len(members):
+            members = members[~things.spare[members]]
+        spooled[members] = np.maximum(spooled[members], heard)
+        if each.outcome is Outcome.STORED and counts(each):
+            acknowledged[members] = np.maximum(acknowledged[members], heard)
+    energy = (10 ** (np.minimum(values, 200) / 10)).sum(axis=1)
+    columns = []
+    for of_sensors in (readings, values.sum(axis=1), energy, spooled, acknowledged):
+        column = np.bincount(things.district_of, of_sensors * listed, things.count).astype(np.float64)
+        column[: len(city)] = of_sensors * listed
+        columns.append(column)
+    return Expected(*columns)

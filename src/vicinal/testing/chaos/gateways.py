@@ -1,0 +1,52 @@
+"""The body of a process of real gateways, whose clock can be set wrong, and which notes each request."""
+
+import asyncio
+import gc
+import logging
+import time
+from functools import partial
+from pathlib import Path
+
+import uvloop
+
+from vicinal.core.process import start_logging
+from vicinal.core.report import Batch, Outcome, Receipt
+from vicinal.gateway.config import current_file
+from vicinal.gateway.inputs.settings import Inputs, UdpSettings
+from vicinal.gateway.service import Gateway
+from vicinal.gateway.uplink.http import Link
+from vicinal.testing.chaos import fault_shim
+from vicinal.testing.chaos.history import ACKNOWLEDGED, POSTED, note_reports
+
+
+def run(site: str, data: dict[str, str], dial: str) -> None:
+    """`data` has each gateway's folder. Each has its own socket, spool and connections."""
+    start_logging("gateways", logging.WARNING)
+    _note_posts({gateway: Path(folder) for gateway, folder in data.items()})
+    fault_shim.shift_clock(fault_shim.open_dial(dial))
+
+    inputs = Inputs(UdpSettings(stamped_by="gateway"))  # The fault that moves its clock moves theirs too.
+
+    async def run_all() -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for gateway, folder in data.items():
+                reload = partial(current_file, Path(site), gateway)
+                tasks.create_task(Gateway(reload(), Path(folder), reload=reload, inputs=inputs).run())
+            gc.freeze()
+
+    uvloop.run(run_all())
+
+
+def _note_posts(folders: dict[str, Path]) -> None:
+    post, true_time = Link.post, time.time
+
+    async def noting_post(self: Link, replica: int, batch: Batch) -> Receipt:
+        note_reports(folders[batch.gateway], POSTED, batch.reports, true_time())
+        receipt = await post(self, replica, batch)
+        stored = [
+            r for r, outcome in zip(batch.reports, receipt.outcomes, strict=True) if outcome is Outcome.STORED
+        ]
+        note_reports(folders[batch.gateway], ACKNOWLEDGED, stored, true_time())
+        return receipt
+
+    Link.post = noting_post  # type: ignore[method-assign]

@@ -1,0 +1,181 @@
+"""One run on this machine: a city under load, one fault after another, and the verdict."""
+
+import itertools
+import random
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.timing import Timing
+from vicinal.synth.city import SENSORS_PER_GATEWAY
+from vicinal.testing.chaos import city
+from vicinal.testing.chaos.checkers.checker import judge
+from vicinal.testing.chaos.checkers.verdict import Verdict
+from vicinal.testing.chaos.cluster import NODE_COMMAND, Cluster
+from vicinal.testing.chaos.faults import catalog
+from vicinal.testing.chaos.history import FAULTS, Fault, add_fault
+from vicinal.testing.chaos.nemesis import Nemesis
+
+RECOVERY_S = 90.0
+LATE_START_S = 15.0
+CLOSING_WINDOWS = 2
+"""No fault begins in the last few."""
+SLOW_KINDS = {
+    "blackout": 3,
+    "kill-in-backlog": 3,
+    "split": 2,
+    "slow-disks": 2,
+    "lose-two": 2,
+    "two-full-disks": 2,
+    "kill-donor": 2,
+    "fast-clock-one-down": 6,
+    "restore-all": 3,
+    "slow-node": 3,
+    "storm": 2,
+    "clocks-jump": 4,
+    **dict.fromkeys(("stall", "boot-two-wrong-clocks", "clocks-leap", "blackout-in-edit"), 4),
+    **dict.fromkeys(("edit", "edit-one-down"), 4),
+    **dict.fromkeys(("add-nodes", "retire-node", "recut", "kill-in-change"), 8),
+}
+"""How many more windows these need, for their end to be judged,"""
+FIXED_S = {
+    "slow-disks": catalog.SLOW_DISKS_S,
+    "clocks-leap": 50,
+    "blackout-in-edit": 35,
+    **dict.fromkeys(("stall", "boot-two-wrong-clocks", "edit", "edit-one-down"), 20),
+}
+"""and how many more seconds."""
+RECUTS = ("add-nodes", "retire-node", "kill-in-change", "recut", "retire-node", "kill-in-change")
+FAULTS_BETWEEN_RECUTS = 3
+
+
+@dataclass(frozen=True)
+class Trial:
+    gateways: int = 40
+    minutes: float = 10.0
+    seed: int = 0
+    reads: float = 40.0
+    kinds: Sequence[str] = ()
+    """Taken in turn. By default every kind is, in an order that the seed picks."""
+    window_s: int = 10
+    history: int | None = None
+    node_command: Sequence[str] = NODE_COMMAND
+    nodes: int = 3
+    cells: int = 1
+    """At the start, rounded as by `vicinal init`."""
+    recuts: bool = False
+    """Whether every fourth step adds or retires nodes, or cuts the city anew."""
+
+    def __post_init__(self) -> None:
+        if unknown := set(self.kinds) - set(catalog.STRIKES):
+            raise InputError(f"there is no fault {min(unknown)!r}; choose from {', '.join(catalog.STRIKES)}")
+
+
+def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None) -> Verdict:
+    """`folder` is new or empty, and is left holding the site, its logs and the record."""
+    timing = Timing(trial.window_s)
+    city.prepare(
+        folder,
+        trial.gateways,
+        trial.minutes,
+        trial.seed,
+        timing,
+        trial.nodes,
+        trial.history,
+        trial.gateways * SENSORS_PER_GATEWAY // trial.cells + 1 if trial.cells > 1 else None,
+    )
+    with Cluster(folder, trial.node_command) as cluster:
+        say(f"Warming up. Faults begin in {cluster.story.start_s + trial.window_s - time.time():.0f} s.")
+        nemesis = Nemesis(cluster, trial.seed)
+        cluster.reserve_ports(cluster.gateways)
+        cluster.warm(cluster.nodes)
+        nemesis.copies = {node: cluster.copy_disk(node) for node in cluster.nodes}
+        cluster.start_sensors(cluster.gateways)
+        cluster.start_nodes(cluster.nodes)
+        cluster.start_readers(trial.reads)
+        cluster.wait_ready(cluster.nodes)
+        if ended := cluster.unasked_endings():
+            raise Unavailable(f"the city did not start: {ended[0]}")
+        cluster.kill_dark()
+        (cluster.records / FAULTS).touch()
+        _await_calm(cluster, say)
+        for fault in _strike(cluster, nemesis, _kinds(trial)):
+            add_fault(cluster.records / FAULTS, fault)
+            say(_describe(fault, cluster.story.start_s))
+        say("Letting the nodes settle, and reading everything again.")
+        cluster.finish()
+        ended = cluster.unasked_endings()
+    say("Judging the record.")
+    return judge(folder, [cluster.records], cluster.records / FAULTS, ended)
+
+
+def _kinds(trial: Trial) -> Iterator[str]:
+    chance, recuts = random.Random(trial.seed), itertools.cycle(RECUTS)
+    decks = (trial.kinds or chance.sample(catalog.DECK, len(catalog.DECK)) for _ in itertools.count())
+    for number, kind in enumerate(itertools.chain.from_iterable(decks)):
+        if trial.recuts and number % FAULTS_BETWEEN_RECUTS == 0:
+            yield next(recuts)
+        yield kind
+
+
+def _strike(cluster: Cluster, nemesis: Nemesis, kinds: Iterator[str]) -> Iterator[Fault]:
+    """Injects the faults in turn. Each waits for the nodes to catch up, but not for a new window."""
+    for kind in kinds:
+        left = (cluster.story.end_s - time.time()) / nemesis.window_s - CLOSING_WINDOWS
+        if left < 0:
+            return
+        nemesis.prepare(kind)
+        nemesis.await_moment()
+        if left < SLOW_KINDS.get(kind, 0) + FIXED_S.get(kind, 0) / nemesis.window_s:
+            continue
+        cluster.check_jobs()
+        began_s = time.time()
+        fault = catalog.STRIKES[kind](nemesis)
+        stuck, endings = _recover(cluster)
+        recovered_s = time.time()
+        if fault.kind:
+            yield msgspec.structs.replace(
+                fault,
+                began_s=fault.began_s or max(began_s, fault.start_s - 1.0),
+                recovered_s=recovered_s,
+                stuck=stuck or fault.stuck,
+                note="; ".join(filter(None, [fault.note, *endings])),
+            )
+        if stuck:
+            return
+
+
+def _await_calm(cluster: Cluster, say: Callable[[str], None]) -> None:
+    """Says what held up the first fault, since a run with too few of them proves nothing."""
+    troubles = Counter[str]()
+    _, endings = _recover(cluster, troubles)
+    if (late_s := time.time() - cluster.story.start_s) > LATE_START_S:
+        causes = [*endings, *(f"{trouble} ({times} times)" for trouble, times in troubles.most_common(3))]
+        say(
+            f"Faults begin {late_s:.0f} s into the run: {', '.join(causes) or 'a node was slow to be ready'}."
+        )
+
+
+def _recover(cluster: Cluster, troubles: Counter[str] | None = None) -> tuple[str, list[str]]:
+    """What is still wrong when patience ends, if anything, and which nodes had to be started again."""
+    until_s, endings, calm = time.time() + RECOVERY_S, list[str](), 0
+    while True:
+        endings += cluster.revive()
+        unhealthy = cluster.unhealthy()
+        if unhealthy and troubles is not None:
+            troubles[unhealthy] += 1
+        calm = 0 if unhealthy else calm + 1
+        if calm == 3 or time.time() > until_s:
+            return unhealthy, endings[:3]
+        time.sleep(0.3)
+
+
+def _describe(fault: Fault, start_s: float) -> str:
+    what = " ".join([fault.kind, *fault.nodes]) + (f" ({fault.note})" if fault.note else "")
+    after = fault.stuck or f"recovered in {(fault.recovered_s or 0) - fault.end_s:.1f} s"
+    return f"{fault.start_s - start_s:7.1f} s  {what} for {fault.end_s - fault.start_s:.1f} s; {after}"
