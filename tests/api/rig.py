@@ -168,6 +168,9 @@ class Protocol:
             self.node, time.time(), 0.0, peers, cells, gateways, [], counters, receivers=receivers
         )
 
+    async def obstacles_to_stopping(self):
+        return []
+
     async def submit(self, authorization, body):
         return 200, msgspec.msgpack.encode({"authorization": authorization, "size": len(body)})
 

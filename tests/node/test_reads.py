@@ -68,7 +68,7 @@ def test_a_lasting_answer_ends_before_the_store_can_vouch_for_anything_newer(tmp
         replica = SimpleNamespace(state=SimpleNamespace(store=store))
         replica.holds = lambda claim: store.digest(claim.first, claim.end) == claim.digest
         cells = {"c": SimpleNamespace(replica=replica)}
-        node = ReadProcess([], cells, Background(), None, None, None, lambda _: None, lambda _: True)
+        node = ReadProcess([], cells, Background(), None, None, None, lambda _: None, lambda _: True, None)
         with _pipe() as (theirs, node._withdrawals):
             answers = LastingAnswers(theirs)
 
@@ -103,4 +103,4 @@ def test_a_lasting_answer_ends_before_the_store_can_vouch_for_anything_newer(tmp
 def test_a_resting_cell_does_not_speak_for_its_peers():
     replica = SimpleNamespace(voting=SimpleNamespace(first=0), peers=SimpleNamespace(heard=dict))
     cells = {"c": SimpleNamespace(replica=replica, resting=True)}
-    assert ReadProcess([], cells, None, None, None, None, None, None)._trusted_from() == {"c": [0]}
+    assert ReadProcess([], cells, None, None, None, None, None, None, None)._trusted_from() == {"c": [0]}

@@ -77,3 +77,35 @@ def test_a_cancellable_call_stops_its_handler_when_the_caller_leaves(leave):
         caller.close()
 
     asyncio.run(story())
+
+
+class Ask(msgspec.Struct, array_like=True, tag="Ask"):
+    number: int
+
+
+class LongerAsk(Ask, tag="Ask"):
+    added: str = "by a later release"
+
+
+class Novel(msgspec.Struct, array_like=True, tag="Novel"):
+    pass
+
+
+def test_what_a_later_release_adds_fails_only_its_own_call():
+    async def story():
+        async def handle(ask):
+            return Novel() if ask.number == 0 else LongerAsk(ask.number + 1)
+
+        ours, theirs = socket.socketpair()
+        known = msgspec.msgpack.Decoder(Ask)
+        caller = await joined(RpcConnection("the server", known), ours)
+        await joined(RpcConnection("the caller", known, handle), theirs)
+        for cancellable in (False, True):
+            with pytest.raises(Unavailable, match="does not know that call"):
+                await caller.call(Novel(), 30, cancellable)
+        with pytest.raises(Unavailable, match="an answer of another release"):
+            await caller.call(Ask(0), 30)
+        assert await caller.call(LongerAsk(1), 30) == Ask(2)
+        caller.close()
+
+    asyncio.run(story())

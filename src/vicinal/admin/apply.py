@@ -22,6 +22,7 @@ from vicinal.admin.exchange import (
     catch_up,
     check_one_chain,
     fetch,
+    peek,
     propose,
     title,
 )
@@ -66,10 +67,8 @@ def current(site: Site) -> tuple[SharedSettings, bool]:
 
     async def run() -> tuple[SharedSettings, bool]:
         async with connected(site) as client:
-            notes = await client.call_all(AskNotes(False))
-            with tempfile.TemporaryDirectory() as scratch:
-                await fetch(client, notes, Path(scratch))
-        return site.shared, bool(notes)
+            answered = await peek(client)
+        return site.shared, bool(answered)
 
     return asyncio.run(run())
 

@@ -82,6 +82,7 @@ class Change:
             handed_over=self.handed_over,
             made_s=now_s,
             founding=self.founding,
+            level=site.level,
         )
 
 

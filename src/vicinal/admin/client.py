@@ -12,6 +12,7 @@ import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.cluster import AskNews, Grants, News, Release, SiteReply, SiteRequest
+from vicinal.node.messages.restarts import RestartReply, RestartRequest
 from vicinal.replication.acceptance import AskTime, TimeView
 from vicinal.replication.messages import Done
 from vicinal.rpc.connection import RpcConnection
@@ -28,9 +29,9 @@ CONNECT_S = 3.0
 PATIENT_CONNECT_S = 10.0
 """For a command that needs every node. After a stall, one must first get through all who called meanwhile."""
 ASK_S = 5.0
-_REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteReply | TimeView | Done)
+_REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteReply | TimeView | RestartReply | Done)
 
-Order = SiteRequest | Release | AskTime
+Order = SiteRequest | Release | AskTime | RestartRequest
 
 
 class AdminClient:
@@ -59,7 +60,7 @@ class AdminClient:
                         ssl=self._context,
                         server_hostname=name,
                     )
-                tls.require_this_release(transport)
+                tls.require_common_level(transport)
             except OSError as error:
                 raise Unavailable(f"cannot reach {name}: {str(error) or 'timed out'}") from None
             self._connections[name] = connection

@@ -4,8 +4,11 @@ import asyncio
 from contextlib import suppress
 from typing import NamedTuple
 
+import msgspec
+
 from vicinal.admin import confirmation
 from vicinal.admin.client import AdminClient, connected
+from vicinal.admin.dating import empty_edit
 from vicinal.admin.exchange import Say, catch_up, propose, title
 from vicinal.aio import monotonic_s
 from vicinal.core.configuration import TimeEntry
@@ -132,20 +135,7 @@ def _windows(site: Site, step: Step, wish: Wish) -> range | None:
 
 def header_of(site: Site, entry: TimeEntry) -> Header:
     """It is dated by the earlier of the two times, so that it holds up no later change."""
-    old, timing, now_s = site.newest, site.settings.timing, min(entry.at_s, entry.at_s - entry.step_s)
-    return Header(
-        site.id,
-        timing,
-        old.number + 1,
-        max(timing.window_at(now_s) + 1, site.earliest_change(now_s)),
-        old.cells,
-        old.nodes,
-        old.sensors_max,
-        edit=True,
-        settings=old.signed_settings,
-        made_s=now_s,
-        time=entry,
-    )
+    return msgspec.structs.replace(empty_edit(site, min(entry.at_s, entry.at_s - entry.step_s)), time=entry)
 
 
 def _quorums(site: Site, entry: TimeEntry) -> list[Quorum]:

@@ -69,6 +69,24 @@ def dated_header(site: Site, change: Change, lead_s: int | None, now_s: float) -
     return msgspec.structs.replace(header, settings=msgspec.structs.replace(change.settings, mutes=mutes))
 
 
+def empty_edit(site: Site, now_s: float) -> Header:
+    """The header of an edit that changes nothing, and begins as soon as one can."""
+    old, timing = site.newest, site.settings.timing
+    return Header(
+        site.id,
+        timing,
+        old.number + 1,
+        max(timing.window_at(now_s) + 1, site.earliest_change(now_s)),
+        old.cells,
+        old.nodes,
+        old.sensors_max,
+        edit=True,
+        settings=old.signed_settings,
+        made_s=now_s,
+        level=old.level,
+    )
+
+
 def _dated_mutes(site: Site, wanted: tuple[Mute, ...], now_s: float, waits: bool) -> tuple[Mute, ...]:
     """The mutes, with their dates put right.
 

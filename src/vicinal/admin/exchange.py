@@ -1,6 +1,7 @@
 """Fetches the nodes' configurations, sends them what they lack, and proposes the next."""
 
 import asyncio
+import tempfile
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 from vicinal.admin.client import AdminClient
 from vicinal.admin.differences import some
 from vicinal.aio import monotonic_s
-from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.errors import InputError, TooNew, Unavailable
 from vicinal.node.messages.cluster import AskNews, Learn, News, Propose
 from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Attempt, Disk, Notes, Packed
 from vicinal.replication.reconfiguration.protocol import TRANSFER_S
@@ -118,11 +119,21 @@ async def fetch(client: AdminClient, notes: dict[str, Notes], folder: Path) -> N
             packed: Packed = await client.call(name, AskPlan(site.newest.number + 1), TRANSFER_S)
             try:
                 checked_header(packed.plan, site.newest, site.path)
+            except TooNew:
+                raise
             except InputError as error:
                 raise InputError(
                     f"node {name} cannot be trusted: {error}; revoke and replace that node"
                 ) from None
             site.extend([Configuration.read(write_packed(folder, packed.plan), site.newest)])
+
+
+async def peek(client: AdminClient) -> list[str]:
+    """Adds the headers that only the nodes have, and leaves the folder as it is. Returns who answered."""
+    notes = await client.call_all(AskNotes(False))
+    with tempfile.TemporaryDirectory() as scratch:
+        await fetch(client, notes, Path(scratch))
+    return list(notes)
 
 
 async def _pass_on(client: AdminClient, name: str, held: Attempt, newest: Attempt, written_off: int) -> None:

@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from vicinal.core import levels
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
@@ -94,6 +95,8 @@ class CellConfiguration:
     name: Name | None = None
     later_mutes: Callable[[], Iterable[Mute]] = tuple
     """Those of later configurations, oldest first. A mute does not wait behind a scheduled change."""
+    level: int = levels.NEWEST
+    """The level at which its blocks are built, and at which anything is derived from them."""
 
     def muted(self, window: int) -> Bools:
         """Which of the layout's sensors are muted in this window."""

@@ -15,3 +15,7 @@ class Unavailable(VicinalError):
 
 class Damaged(VicinalError):
     """Stored bytes failed their check."""
+
+
+class TooNew(InputError):
+    """A later release made it, and this one cannot work with it."""

@@ -12,6 +12,7 @@ from random import SystemRandom
 from vicinal.aio import Signal, monotonic_s, outcome, together, until_tick_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import DAY_S
+from vicinal.node.messages.restarts import CellFitness
 from vicinal.node.messages.worker import Fit
 from vicinal.node.rpc.peers import AskInheritance, AskModel, CellRequest, Forward, Inheritance, Mesh, Model
 from vicinal.node.upkeep import keep_history
@@ -190,6 +191,18 @@ class HeldCell:
             blank=replica.losses.lacks_history(),
         )
 
+    def fitness(self) -> CellFitness:
+        if self._boot is None:
+            return CellFitness(-1, "is starting")
+        replica, lack = self._boot[1], ""
+        if not replica.voting.caught_up or replica.repair.fetched < replica.repair.to_fetch:
+            lack = "has yet to catch up"
+        elif replica.state.write_failure or replica.state.store.lost:
+            lack = "has trouble with its disk"
+        elif self._publishes() and not (replica.able() or replica.pace.slow):
+            lack = "is not yet ready to publish"
+        return CellFitness(replica.state.newest_window, lack)
+
     def warnings(self) -> list[str]:
         return self._boot[2].worker.warnings if self._boot else []
 
@@ -234,9 +247,14 @@ class HeldCell:
         while not (self._ended() and monotonic_s() - self._wanted_s > idle_s and replica.settled()):
             await asyncio.sleep(until_tick_s(idle_s / IDLE_WINDOWS))
 
+    def _present_window(self) -> int:
+        return self.config.timing.window_at(self._clock.now_s(monotonic_s()) or self._clock.wall_s())
+
+    def _publishes(self) -> bool:
+        return self.config.first_window <= self._present_window() < self.config.end_window
+
     def _ended(self) -> bool:
-        now_s = self._clock.now_s(monotonic_s()) or self._clock.wall_s()
-        return self.config.timing.window_at(now_s) > self.config.end_window + IDLE_WINDOWS
+        return self._present_window() > self.config.end_window + IDLE_WINDOWS
 
     async def _inheritance(self, asked: AskInheritance) -> Inheritance:
         store, replica, builder = self._booted()

@@ -16,7 +16,9 @@ from typing import cast
 
 import uvloop
 
+from vicinal import __version__
 from vicinal.aio import Background, monotonic_s, together, until_tick_s
+from vicinal.core import levels
 from vicinal.core.errors import Unavailable
 from vicinal.core.process import raise_file_limit, start_logging
 from vicinal.node.alerting.notifier import Notifier
@@ -31,7 +33,10 @@ from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.messages import reader
 from vicinal.node.messages.alerts import AlertRequest
 from vicinal.node.messages.cluster import SiteRequest
+from vicinal.node.messages.restarts import RestartRequest
 from vicinal.node.reads import ReadProcess
+from vicinal.node.restarts.safety import StopSafety
+from vicinal.node.restarts.stop import CleanStop
 from vicinal.node.rpc.listener import Link
 from vicinal.node.rpc.peers import SITE, CellRequest, Halo, Mesh, ToCell
 from vicinal.node.timekeeper import Restart, Timekeeper
@@ -116,6 +121,7 @@ class Node:
         self._link = Link(
             access, self._ingest, config_state, self._from_peer, self._from_peer_at_once, self._timekeeper
         )
+        self._stop_safety = StopSafety(site, name, mesh, self._cells, self._lack)
         self._reads = ReadProcess(
             [str(site.path), name, str(data_dir)],
             self._cells,
@@ -125,6 +131,7 @@ class Node:
             self._ingest.submit,
             config_state.check_read,
             config_state.is_steady,
+            self._stop_safety.obstacles,
         )
         config_state.on_vote = self._reads.withdraw
         config_state.on_credentials = self._reads.credentials_changed.fire
@@ -138,6 +145,7 @@ class Node:
             },
             call=mesh.call,
         )
+        self.clean_stop = CleanStop(self._cells, self._reads, self._ingest, self._notifier)
         self._failed: asyncio.Queue[asyncio.Task[None]] = asyncio.Queue()
 
     async def run(self) -> None:
@@ -259,6 +267,8 @@ class Node:
             return Done()
         if isinstance(routed.request, AlertRequest):
             return self._notifier.answer(routed.request)
+        if isinstance(routed.request, RestartRequest):
+            return await self._stop_safety.answer(routed.request)
         if routed.cell == SITE and not isinstance(routed.request, reader.PeerRequest):
             return await config_state.handle(cast(SiteRequest, routed.request))
         return await config_state.on_level_terms(
@@ -277,6 +287,16 @@ class Node:
         self._config_state.note_window(value.window)
         self._reads.committed(cell, value)
         self._notifier.committed(cell, value)
+
+    def _lack(self) -> str:
+        """See `Fitness.lack`."""
+        if self.clean_stop.begun:
+            return "is stopping"
+        if not self._config_state.has_settled():
+            return "is not sure of the newest change"
+        if self._clock.vouched_s(monotonic_s()) is None:
+            return "is not sure of the time"
+        return "" if self._reads.listening else "does not serve reads yet"
 
     def _status(self) -> NodeStatus:
         wall_s, agreed_s = time.time(), self._clock.now_s(monotonic_s())
@@ -303,17 +323,21 @@ class Node:
             warnings=[
                 *self._config_state.warnings(),
                 *self._timekeeper.warnings(),
+                *levels.warnings(self._site.level),
                 *(each for cell in awake for each in cell.warnings()),
             ],
             counters={**self._ingest.counters, **self._server.counters},
             deleted_before=self._config_state.retention.deleted_before,
             clock_agreed=agreed_s is not None,
             receivers=self._notifier.receivers(),
+            release=__version__,
+            levels=levels.SPOKEN,
+            level=self._site.level,
         )
 
 
 def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
-    """Runs until SIGINT or SIGTERM."""
+    """Runs until SIGINT or SIGTERM, and then stops cleanly. A second signal stops it at once."""
     data_dir = data_dir or Site.open(site_path).data_dir(name)
     site = Site.start(site_path, data_dir)
     site.node(name)
@@ -323,9 +347,9 @@ def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
     raise_file_limit()
 
     async def serve() -> None:
-        stop = asyncio.Event()
+        signals = asyncio.Semaphore(0)
         for number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(number, stop.set)
+            asyncio.get_running_loop().add_signal_handler(number, signals.release)
         node = Node(site, name, data_dir)
         try:
             site.keep_settings(data_dir)
@@ -333,7 +357,12 @@ def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
             log.warning("cannot keep a copy of the settings: %s", error)
         gc.freeze()
         gc.set_threshold(*GC_THRESHOLDS)
-        await together(node.run(), stop.wait())
+
+        async def stop() -> None:
+            await signals.acquire()
+            await together(node.clean_stop.run(), signals.acquire())
+
+        await together(node.run(), stop())
 
     try:
         with datadir.claim(data_dir, site.id, name):

@@ -13,10 +13,11 @@ from pathlib import Path
 import msgspec
 
 from vicinal.aio import Background, together
-from vicinal.api.http.server import serve
+from vicinal.api.http.server import Drain, serve
 from vicinal.core.errors import Unavailable
 from vicinal.core.process import start_logging
 from vicinal.node.messages import reader
+from vicinal.node.messages.restarts import AskToStop, Obstacles
 from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.messages import Done
 from vicinal.replication.store import Claim
@@ -80,6 +81,7 @@ class ParentUpstream:
         self._quick, self._bulk = (Mesh(site, node, access, self._background) for _ in range(2))
         self._listeners: list[asyncio.Queue[tuple[str, int, int]]] = []
         self.configured = asyncio.Event()
+        self._drain: Drain | None = None
         self._handler: Callable[[str, bytes], Awaitable[bytes]] | None = None
 
     async def confirm(self, claims: Sequence[Claim]) -> list[bool]:
@@ -121,6 +123,11 @@ class ParentUpstream:
     def answer_with(self, handler: Callable[[str, bytes], Awaitable[bytes]]) -> None:
         self._handler = handler
 
+    def listening(self, drain: Drain) -> None:
+        self._drain = drain
+        with suppress(Unavailable):
+            self.connection.tell(reader.Listening())
+
     async def commits(self) -> AsyncIterator[tuple[str, int, int]]:
         queue: asyncio.Queue[tuple[str, int, int]] = asyncio.Queue(HINTS_MAX)
         self._listeners.append(queue)
@@ -134,6 +141,10 @@ class ParentUpstream:
         told: reader.Status = await self.connection.call(reader.AskStatus(), CONFIRM_S)
         return told.status
 
+    async def obstacles_to_stopping(self) -> list[str]:
+        told: Obstacles = await self.connection.call(AskToStop(), SUBMIT_S)
+        return told.reasons
+
     async def submit(self, authorization: str, body: bytes) -> tuple[int, bytes]:
         submitted: reader.Submitted = await self.connection.call(reader.Submit(authorization, body), SUBMIT_S)
         return submitted.status, submitted.body
@@ -142,12 +153,16 @@ class ParentUpstream:
         await self.connection.call(reader.Verify(cell, window), SUBMIT_S)
 
     async def _from_parent(
-        self, message: reader.Committed | reader.Configured | reader.Credentials | reader.Relay
+        self, message: reader.Committed | reader.Configured | reader.Credentials | reader.Drain | reader.Relay
     ) -> Done | reader.Relayed:
         if isinstance(message, reader.Relay):
             if self._handler is None:
                 raise Unavailable(f"the read process of {self._node} is starting")
             return reader.Relayed(await self._handler(message.cell, message.request))
+        if isinstance(message, reader.Drain):
+            if self._drain:
+                await self._drain()
+            return Done()
         if isinstance(message, reader.Configured):
             self.configured.set()
             return Done()
@@ -194,7 +209,7 @@ async def main(link: socket.socket, site_path: str, node: str, data_dir: str, wi
     upstream = ParentUpstream(site, node, data, int(withdrawals))
     await together(
         join_parent(link, upstream.connection),
-        serve(site, node, data, upstream, page.ROUTES, upstream.access),
+        serve(site, node, data, upstream, page.ROUTES, upstream.access, upstream.listening),
         follow_plans(site, upstream),
     )
 

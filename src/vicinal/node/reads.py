@@ -13,6 +13,7 @@ from vicinal.aio import Background, Batcher, Signal, monotonic_s, together, unti
 from vicinal.core.errors import Unavailable
 from vicinal.node.cell import HeldCell
 from vicinal.node.messages import reader as asks
+from vicinal.node.messages.restarts import AskToStop, Obstacles
 from vicinal.replication.messages import Done
 from vicinal.replication.store import Claim, Value
 from vicinal.rpc.child import child
@@ -45,6 +46,7 @@ class ReadProcess:
         submit: Callable[[str, bytes], Awaitable[tuple[int, bytes]]],
         check_plan: Callable[[int], None],
         may_last: Callable[[int], bool],
+        obstacles: Callable[[], Awaitable[list[str]]],
     ) -> None:
         """`check_plan` refuses an asker who knows too few plans. Every answer is checked once it is made.
 
@@ -58,6 +60,8 @@ class ReadProcess:
         self._submit = submit
         self._check_plan = check_plan
         self._may_last = may_last
+        self._obstacles = obstacles
+        self.listening = False
         self._withdrawals: int | None = None
         """The pipe on which lasting answers are withdrawn."""
         self._connection: RpcConnection | None = None
@@ -77,7 +81,7 @@ class ReadProcess:
                         ):
                             await together(self._connection.closed.wait(), self._share(self._connection))
                     finally:
-                        self._withdrawals = None
+                        self._withdrawals, self.listening = None, False
                 log.error("the read process stopped; starting it again")
             except OSError as error:
                 log.error("cannot start the read process: %s", error)
@@ -94,6 +98,12 @@ class ReadProcess:
                 shared = state
             if state == (access.revision, access.confirmed):
                 await self.credentials_changed.wait(until_tick_s(RELOAD_S))
+
+    async def drain(self, limit_s: float) -> None:
+        """Closes the readers' port, and waits for the reads in progress."""
+        if self._connection and self.listening:
+            with suppress(Unavailable):
+                await self._connection.call(asks.Drain(), limit_s)
 
     def committed(self, cell: str, value: Value) -> None:
         self._hints.add([(cell, value.window, value.serial)])
@@ -138,6 +148,11 @@ class ReadProcess:
                 return asks.Confirmed(holds)
             case asks.AskStatus():
                 return asks.Status(self._status())
+            case AskToStop():
+                return Obstacles(await self._obstacles())
+            case asks.Listening():
+                self.listening = True
+                return Done()
             case asks.AskTrust():
                 return asks.Trust(self._trusted_from())
             case asks.Submit(authorization, body):

@@ -85,6 +85,8 @@ class ReplicaConfig:
     """When the node's files were restored from a backup, if they were."""
     due: Callable[[int], int] = lambda _: 0
     """The number of the configuration that a window's first block would now be built under."""
+    resigned: bool = False
+    """The node is stopping, so the replica takes the last turn."""
 
     @cached_property
     def peers(self) -> tuple[str, ...]:

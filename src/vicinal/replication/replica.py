@@ -141,7 +141,9 @@ class Replica:
 
     def able(self) -> bool:
         """Whether it is fit to publish. After a boot, it first learns which gateways to wait for."""
-        if not self.majority() or not self._builder.ready or self.state.write_failure or self.pace.slow:
+        if self.config.resigned or not self.majority():
+            return False
+        if not self._builder.ready or self.state.write_failure or self.pace.slow:
             return False
         peers = self.peers.heard().values()
         return self.gatherer.arrivals.informed or not any(peer.able and peer.informed for peer in peers)

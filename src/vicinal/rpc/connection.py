@@ -14,6 +14,7 @@ from typing import Any, cast
 
 import msgspec
 
+from vicinal import __version__
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable, VicinalError
 
@@ -128,8 +129,10 @@ class RpcConnection(asyncio.Protocol):
                 return
             try:
                 self._receive(number, kind, buffer[_HEADER.size : end])
+            except msgspec.ValidationError as error:
+                self._decline(number, kind, error)
             except msgspec.DecodeError as error:
-                log.error("%s sent a message that this release cannot read: %s", self._name, error)
+                log.error("%s sent a message that cannot be read: %s", self._name, error)
                 self.close()
                 return
             del buffer[:end]
@@ -157,6 +160,13 @@ class RpcConnection(asyncio.Protocol):
                 self._cancellable[number].cancel()
         else:
             self._resolve(number, Unavailable(msgspec.msgpack.decode(payload, type=str)))
+
+    def _decline(self, number: int, kind: int, error: msgspec.ValidationError) -> None:
+        """Fails only the call that a well-formed but unknown message belongs to."""
+        if kind in (_Kind.CALL, _Kind.CANCELLABLE_CALL):
+            self._reply(number, _Kind.REFUSAL, f"Vicinal {__version__} does not know that call: {error}")
+        else:
+            self._resolve(number, Unavailable(f"{self._name} gave an answer of another release: {error}"))
 
     def _request(self, kind: _Kind, message: object) -> "asyncio.Future[Any]":
         self._number += 1

@@ -83,6 +83,11 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """Retention has deleted the windows before this one."""
     endings: tuple[int, str] | None = None
     """How many endings of credentials it knows of, and a digest of them."""
+    release: str = ""
+    levels: tuple[int, ...] = ()
+    """Those at which its release can run."""
+    level: int = 0
+    """The site's."""
 
 
 class Upstream(Protocol):
@@ -117,6 +122,9 @@ class Upstream(Protocol):
         """(cell, window, serial) as values reach this node's disk. A hint: some may be skipped."""
 
     async def status(self) -> NodeStatus: ...
+
+    async def obstacles_to_stopping(self) -> list[str]:
+        """Why this node must not be stopped now, by what its peers say after this call began."""
 
     async def submit(self, authorization: str, body: bytes) -> tuple[int, bytes]:
         """Handles `POST /v1/reports`. Returns the status and the body of the answer."""

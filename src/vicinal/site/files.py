@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from vicinal.core.errors import Damaged, InputError
+from vicinal.core.errors import Damaged, InputError, TooNew
 
 PUBLIC = 0o644
 SECRET = 0o600
@@ -135,7 +135,7 @@ def wrap(magic: bytes, format_: int, body: bytes) -> bytes:
 
 
 def unwrap(magic: bytes, format_: int, data: bytes, source: Path) -> memoryview:
-    """Checks what `wrap` made, and returns the body. Raises `Damaged`, or `InputError` if it is too new."""
+    """Checks what `wrap` made, and returns the body. Raises `Damaged`, or `TooNew`."""
     body = memoryview(data)[_ENVELOPE.size :]
     if len(data) < _ENVELOPE.size:
         raise Damaged(f"{source} is cut short")
@@ -148,9 +148,7 @@ def unwrap(magic: bytes, format_: int, data: bytes, source: Path) -> memoryview:
 
 def check_format(found: int, known: int, source: Path) -> None:
     if found > known:
-        raise InputError(
-            f"{source} has format {found}, but this release reads up to {known}; upgrade Vicinal"
-        )
+        raise TooNew(f"{source} has format {found}, but this release reads up to {known}; upgrade Vicinal")
 
 
 def _checksum(magic: bytes, format_: int, body: bytes | memoryview) -> int:

@@ -18,6 +18,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from vicinal.core import levels
 from vicinal.core.arrays import Ints
 from vicinal.core.city import City
 from vicinal.core.configuration import District, Name, SensorCalibration, SharedSettings, TimeEntry
@@ -31,7 +32,10 @@ from vicinal.site.settings import Node
 
 log = logging.getLogger(__name__)
 FORMAT = 5
-"""Format 4 lacks `time`, 3 `founding` too, and 2 `made_s`. Format 1 ends at `proof`, and lists sensors."""
+"""Format 4 lacks `time` and `level`, 3 `founding` too, and 2 `made_s`.
+
+Format 1 ends at `proof`, and lists sensors.
+"""
 PARTS = ("city", "retired", "corrections", "districts")
 """What the fields of `Contents` are called on disk."""
 """Also the suffixes of their files."""
@@ -88,6 +92,8 @@ class Header(msgspec.Struct, frozen=True):
     """The shared settings that held before the first `apply`, for nodes that were not there. Given once."""
     time: TimeEntry | None = None
     """Only in an edit by `vicinal time accept`, which changes nothing else."""
+    level: int = levels.FIRST
+    """The site's level from this configuration on, unless an earlier one has a higher."""
 
 
 class Contents(msgspec.Struct, frozen=True):
@@ -157,6 +163,7 @@ class Configuration:
     made_s: float
     founding: SharedSettings | None
     time: TimeEntry | None
+    level: int
     name: Name
     path: Path = field(repr=False)
     parts: Mapping[str, _Part] = field(repr=False)
@@ -170,6 +177,7 @@ class Configuration:
         own = {part: _Part(path.with_suffix(f".{part}"), _TYPES[part]) for part in _own_parts(header)}
         fields["parts"] = {**previous.parts, **own} if previous else own
         fields["cells"] = _sharing(header.cells, previous.cells) if previous else header.cells
+        fields["level"] = max(header.level, previous.level) if previous else header.level
         fields["signed_settings"] = fields.pop("settings")
         return cls(**fields, name=(header.number, hashlib.sha256(data).digest()[:NAME_BYTES]), path=path)
 
@@ -347,11 +355,13 @@ def _needed_by(path: Path, data: bytes) -> set[Path]:
 
 
 def _header(data: bytes, source: Path) -> Header:
-    return msgspec.msgpack.decode(unwrap(_PLAN_MAGIC, FORMAT, data, source), type=Header)
+    header = msgspec.msgpack.decode(unwrap(_PLAN_MAGIC, FORMAT, data, source), type=Header)
+    levels.check_known(header.level)
+    return header
 
 
 def _is_format_1(header: Header) -> bool:
-    return not (header.edit or header.settings or header.kinds or header.parts)
+    return not (header.edit or header.settings or header.kinds or header.parts or header.level > levels.FIRST)
 
 
 def _own_parts(header: Header) -> list[str]:

@@ -22,7 +22,7 @@ _NODE_NAME = re.compile(r"[a-z]([a-z0-9-]{0,30}[a-z0-9])?")
 _HOST_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.-]{0,252}")
 
 
-class Node(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Node(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """A central node's name and addresses."""
 
     name: str
@@ -50,7 +50,9 @@ class Node(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return "::" if ":" in self.host else "0.0.0.0"
 
 
-class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
+class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Defaults are not stored or sent, so that the release before can read settings that use nothing new."""
+
     nodes: list[Node]
     format: int = FORMAT
     timing: Timing = Timing()

@@ -5,6 +5,7 @@ A node's processes go by the kept copy, so that a half-made edit to a file canno
 
 import logging
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -16,6 +17,7 @@ from vicinal.site.files import SECRET, make_folder, unwrap, wrap, write_atomic
 from vicinal.site.settings import Settings
 
 log = logging.getLogger(__name__)
+T = TypeVar("T")
 FORMAT = 1
 EARLIER_CHANCES = (0.43, 0.43, 0.47, 0.47)
 """Those of the default rules in 0.3.0."""
@@ -29,6 +31,13 @@ class Started(msgspec.Struct, frozen=True):
     """`site.toml` at the node's last start."""
     founding: SharedSettings
     """The shared settings in its files at its first start."""
+
+
+class _Kept(msgspec.Struct, frozen=True):
+    """`Started`, as any release wrote it."""
+
+    settings: msgspec.Raw
+    founding: SharedSettings
 
 
 def wanted_settings(site_path: Path, settings: Settings, old: SharedSettings) -> SharedSettings:
@@ -48,12 +57,23 @@ def wanted_settings(site_path: Path, settings: Settings, old: SharedSettings) ->
 
 
 def keep_started(data_dir: Path, started: Started) -> None:
-    if started != read_started(data_dir):
+    settings = msgspec.Raw(msgspec.msgpack.encode(started.settings))
+    if _read(data_dir, _Kept) != _Kept(settings, started.founding):
         make_folder(_path(data_dir).parent)
         write_atomic(_path(data_dir), wrap(_MAGIC, FORMAT, msgspec.msgpack.encode(started)), SECRET)
 
 
 def read_started(data_dir: Path) -> Started | None:
+    return _read(data_dir, Started)
+
+
+def read_founding(data_dir: Path) -> SharedSettings | None:
+    """It works after a node has gone back from a release that had more settings."""
+    kept = _read(data_dir, _Kept)
+    return kept.founding if kept else None
+
+
+def _read(data_dir: Path, type_: type[T]) -> T | None:
     try:
         body = unwrap(_MAGIC, FORMAT, _path(data_dir).read_bytes(), _path(data_dir))
     except (FileNotFoundError, NotADirectoryError):
@@ -61,7 +81,7 @@ def read_started(data_dir: Path) -> Started | None:
     except Damaged as damage:
         log.warning("going by the site's files, since %s", damage)
         return None
-    return msgspec.msgpack.decode(body, type=Started)
+    return msgspec.msgpack.decode(body, type=type_)
 
 
 def _path(data_dir: Path) -> Path:

@@ -26,7 +26,7 @@ from vicinal.site.plan import (
     read_learned,
 )
 from vicinal.site.settings import Node, Settings, read_settings
-from vicinal.site.shared import Started, keep_started, read_started, wanted_settings
+from vicinal.site.shared import Started, keep_started, read_founding, read_started, wanted_settings
 
 OLD_LAYOUTS_LOADED = 3
 """Configurations whose sensors stay in memory, besides the two newest."""
@@ -81,8 +81,7 @@ class Site:
     @classmethod
     def start(cls, path: Path, data_dir: Path) -> "Site":
         """Opens the site for a node that is starting, which reads `site.toml` again."""
-        started = read_started(data_dir)
-        return cls._open(path, read_settings(path), started.founding if started else None, data_dir)
+        return cls._open(path, read_settings(path), read_founding(data_dir), data_dir)
 
     @classmethod
     def _open(
@@ -161,6 +160,11 @@ class Site:
     def newest(self) -> Configuration:
         """The last configuration, which may not be due yet."""
         return self.configurations[-1]
+
+    @property
+    def level(self) -> int:
+        """The level at which to write and send. It can rise at any moment. See `vicinal.core.levels`."""
+        return self.newest.level
 
     @property
     def founding(self) -> SharedSettings:
@@ -348,7 +352,12 @@ class Site:
             layout = self._layout(cell_id, configuration)
             later_mutes = partial(self._mutes_after, configuration.number)
             found = CellConfiguration(
-                layout, settings, configuration.calibrations, configuration.name, later_mutes
+                layout,
+                settings,
+                configuration.calibrations,
+                configuration.name,
+                later_mutes,
+                configuration.level,
             )
             self._of_cells[key] = found
             self._forget_old_layouts()

@@ -70,6 +70,15 @@ class Dispatcher:
         delivered, since_s = (webhook.delivered(keys), webhook.since_s) if webhook else ([], None)
         return Progress(delivered, snapshot.checkpoints if snapshot else {}, since_s, {})
 
+    def take_receipts(self, keys: Mapping[str, list[str]]) -> None:
+        for receiver in keys.keys() & self._webhooks.keys():
+            self._webhooks[receiver].take_receipts(keys[receiver])
+
+    async def finish(self) -> dict[str, list[str]]:
+        """Sends the webhooks no more, and returns what each has accepted."""
+        accepted = await asyncio.gather(*(webhook.finish() for webhook in self._webhooks.values()))
+        return dict(zip(self._webhooks, accepted, strict=True))
+
     async def run(self) -> None:
         """Sends to every receiver until it is cancelled."""
         host, timeout = self._host, aiohttp.ClientTimeout(self._intervals.post_s_max)

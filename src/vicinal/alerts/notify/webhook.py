@@ -36,6 +36,7 @@ OLD_CONNECTIONS_MAX = 16
 """Likely repeats wait while so many are in use, so that they cannot crowd out the news."""
 ROUND_S = 1.0
 """A round waits this long for answers. Slower ones come during later rounds."""
+FINISH_S = 3.0
 PROBES = 3
 """While a webhook refuses everything, a round tries only this many tracks again."""
 RESTORED = "restored"
@@ -143,6 +144,7 @@ class WebhookSender:
         self._sending: dict[tuple[Key, bool], asyncio.Task[bool]] = {}
         self._accepts, self._surveyed = True, False
         self._changes = self._saved_changes = 0
+        self._finishing = False
 
     def close(self) -> None:
         for task in self._sending.values():
@@ -174,6 +176,17 @@ class WebhookSender:
 
     def delivered(self, keys: list[str]) -> list[str]:
         return [key for key in keys if key in self._receipts.keys]
+
+    def take_receipts(self, keys: list[str]) -> None:
+        self._receipts.keys = dict.fromkeys(keys, self._context.now_s()) | self._receipts.keys
+        self._changes += 1
+
+    async def finish(self) -> list[str]:
+        """Sends no more. Returns the keys that the webhook has accepted, after a wait for its answers."""
+        self._finishing = True
+        if self._sending:
+            await asyncio.wait(self._sending.values(), timeout=FINISH_S)
+        return list(self._receipts.keys)
 
     async def send(self) -> float | None:
         """One round. Returns how soon it wants the next, if it has not failed."""
@@ -334,6 +347,8 @@ class WebhookSender:
         context = self._context
         if not item.may_be_sent(snapshot := await context.snapshot()) or item.is_told(self._receipts.keys):
             return True
+        if self._finishing:
+            return False
         message = _message(item, snapshot, context)
         if self._is_inherited(item) and (resumed := _resumed(item, snapshot)):
             # Its end may have been told from blocks that are lost, and then its own key would be dropped.

@@ -25,6 +25,7 @@ from vicinal.core.errors import InputError
 from vicinal.rpc.tls import TlsLayer
 
 SWEEP_S = 2.0
+DRAIN_POLL_S = 0.02
 WRITE_BYTES = 64 << 10
 """With this much unsent, a connection is stalled, and takes no further request.
 
@@ -60,6 +61,16 @@ class Connections:
                 connection.note_progress()
             for connection in [each for each in self.open if each.overdue(now_s)]:
                 connection.hang_up()
+
+    async def drain(self) -> None:
+        """Closes each connection once it is answered. Subscribers and long polls are not waited for."""
+        limits = self.node.limits
+        while True:
+            for connection in list(self.open):
+                connection.finish()
+            if len(self.open) <= limits.subscribers.inside + limits.waiters.inside:
+                return
+            await asyncio.sleep(DRAIN_POLL_S)
 
     def close(self) -> None:
         for connection in list(self.open):
@@ -178,6 +189,13 @@ class Connection(asyncio.Protocol):
         if self._buffer:
             return not self.busy and now_s - self._began_s > admission.STALL_S_MAX
         return not self.busy and now_s - max(self._heard_s, self._answered_s) > admission.IDLE_S_MAX
+
+    def finish(self) -> None:
+        """Takes no further request."""
+        self._last = True
+        if not (self.busy or self._transport.is_closing()):
+            self._stop_polling()
+            self._transport.close()
 
     def hang_up(self) -> None:
         """Cancels whatever is being answered."""

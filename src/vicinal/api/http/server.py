@@ -43,6 +43,8 @@ WORKER_DELAY_S = 10.0
 """A node that has just started needs its processor for catching up."""
 
 log = logging.getLogger(__name__)
+Drain = Callable[[], Awaitable[None]]
+"""Closes the port, and returns once the reads in progress are answered."""
 
 
 async def serve(
@@ -52,6 +54,7 @@ async def serve(
     upstream: Upstream,
     pages: Sequence[Route] = (),
     access: Access | None = None,
+    on_listening: Callable[[Drain], None] = lambda _: None,
 ) -> None:
     """Runs until it is cancelled. It serves `pages` beside the API's own routes."""
     address = site.node(node_name)
@@ -84,6 +87,7 @@ async def serve(
                 f"node {node_name} cannot listen for readers on port {address.port}: {error}"
             ) from None
         upstream.answer_with(node.answer_peer)
+        on_listening(partial(_drain, acceptor, connections))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(node.limits.watch_lag())
             tasks.create_task(connections.sweep())
@@ -95,6 +99,11 @@ async def serve(
         connections.close()
         await runner.cleanup()
         await node.close()
+
+
+async def _drain(acceptor: Acceptor, connections: Connections) -> None:
+    acceptor.close()
+    await connections.drain()
 
 
 def routes(pages: Sequence[Route] = ()) -> list[Route]:

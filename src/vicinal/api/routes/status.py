@@ -80,6 +80,12 @@ async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
     return json_response({"node": node.name} | ({"failing_receivers": failing} if failing else {}))
 
 
+async def safe_to_stop(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    if reasons := await node.upstream.obstacles_to_stopping():
+        raise Unavailable(f"node {node.name} is not safe to stop: {'; '.join(reasons)}")
+    return json_response({"node": node.name})
+
+
 async def _confirm_reads(node: ReadNode, own: NodeStatus) -> None:
     """Borrows nothing for its own cells, so that a rollout waits until the node carries its share again.
 
@@ -116,6 +122,12 @@ ROUTES = [
     Route("/v1/status", status, "This node's view of its peers, cells and gateways", answer=Status),
     Route("/healthz", healthz, "Succeeds while the process runs", public=True),
     Route("/readyz", readyz, "Succeeds if this node has its history, and serves reads", public=True),
+    Route(
+        "/safe-to-stop",
+        safe_to_stop,
+        "Succeeds if every cell and vote keeps a caught-up majority without this node and its disk",
+        public=True,
+    ),
     Route(
         "/v1/reports",
         reports,

@@ -25,8 +25,10 @@ from vicinal.node.messages.alerts import (
     AskAlertStatus,
     AskDelivered,
     Delivered,
+    TakeReceipts,
 )
 from vicinal.node.rpc.peers import SITE, AskInheritance, Inheritance
+from vicinal.replication.messages import Done
 from vicinal.replication.store import Value
 from vicinal.schema.upstream import ReceiverStatus
 from vicinal.site import alerts_file, paths
@@ -37,6 +39,7 @@ if TYPE_CHECKING:
     from vicinal.alerts.notify.dispatcher import Dispatcher
 
 ASK_S = 1.0
+HAND_OVER_S = 5.0
 FILE_POLL_S = 2.0
 SURVEY_S = 10.0
 _LOCAL_SETTINGS = ("alertmanagers", "webhooks", "webhook_watchdog_s", "sender", "map_url")
@@ -83,8 +86,29 @@ class Notifier:
         if isinstance(request, AskAlertStatus):
             return AlertStatus(self._own, self._digests())
         running = self._running
+        if isinstance(request, TakeReceipts):
+            with suppress(RuntimeError):  # It has just stopped.
+                if running:
+                    running[0].call_soon_threadsafe(running[1].take_receipts, request.keys)
+            return Done()
         found = running[1].progress(request.receiver, request.keys) if running else SILENCE
         return Delivered(found.keys, found.checkpoints, found.since_s, self._own)
+
+    async def hand_over(self) -> None:
+        """Stops sending to webhooks, and gives its receipts to the nodes that will send in its place."""
+        if not ((running := self._running) and self._settings.webhooks):
+            return
+
+        async def tell(peer: str) -> None:
+            with suppress(Unavailable):
+                await self._call(peer, SITE, receipts, ASK_S)
+
+        peers = {peer for cell in self._site.cells_of(self._name) for peer in cell.replicas} - {self._name}
+        with suppress(TimeoutError):
+            async with asyncio.timeout(HAND_OVER_S):
+                finished = asyncio.run_coroutine_threadsafe(running[1].finish(), running[0])
+                receipts = TakeReceipts(await asyncio.wrap_future(finished))
+                await asyncio.gather(*map(tell, peers))
 
     def receivers(self) -> list[ReceiverStatus]:
         receivers = self._running[1].receivers if self._running else []

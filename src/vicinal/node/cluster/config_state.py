@@ -184,6 +184,10 @@ class ConfigState:
         """Whether a majority of the registrars have lately shown that it lacks no configuration."""
         return self._reconfiguration.is_current()
 
+    def has_settled(self) -> bool:
+        """Whether it has made its start read, and counts in another node's."""
+        return self._start_read.disk is Disk.SOUND and not self._plan_problems()
+
     def _may_delete(self) -> bool:
         """Only once it is sure of the settings, since its peers will delete as much."""
         return self.is_current() and (bool(self._foundings) or self._site.is_alone(self._name))
@@ -379,13 +383,14 @@ class ConfigState:
         self._plan_refusal = ""
         path = await self._on_disk(write_packed, self._data_dir / paths.LEARNED, packed)
         plan = await self._on_disk(Configuration.read, path, self._site.newest)
+        raises_level = plan.level > self._site.level
         self._site.extend([plan])
         self._installed_s = monotonic_s()
         states = (state for cell in self._cells.values() for state in cell.states)
         if not plan.edit and any(state.newest_window >= plan.first_window for state in states):
             self.superseded = self._site.settings.timing.start_s(plan.first_window), self._now_s()
         self.note_window(self._newest_used)
-        if plan.handed_over or plan.time:
+        if plan.handed_over or plan.time or raises_level:
             self.edit_in_use = plan.number
         log.info(
             "%s %d applies from window %d", "edit" if plan.edit else "plan", plan.number, plan.first_window

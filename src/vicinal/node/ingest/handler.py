@@ -130,10 +130,18 @@ class Ingest:
         self._queue: list[tuple[str, bytes, Reply]] = []
         self._statuses: dict[str, GatewayStatus] = {}
         self._outcomes = Counter(dict.fromkeys(Outcome, 0))
+        self._writes = 0
+        """How many are unfinished."""
+        self.stopping = False
+        """If set, gateways are turned away, and so go to another node."""
 
     @property
     def counters(self) -> dict[str, int]:
         return {f"reports_{each}": count for each, count in self._outcomes.items()}
+
+    def is_idle(self) -> bool:
+        """Whether every batch that it has taken is answered."""
+        return not (self._queue or self._writes)
 
     def gateway_statuses(self) -> list[GatewayStatus]:
         since_s = (self._clock.now_s(monotonic_s()) or 0.0) - STATUS_MEMORY_S
@@ -156,6 +164,9 @@ class Ingest:
 
     def take(self, gateway: str, body: bytes, reply: Reply) -> None:
         """Calls `reply` once, when every report has been stored or has failed."""
+        if self.stopping:
+            reply(HTTPStatus.SERVICE_UNAVAILABLE, b"this node is stopping")
+            return
         self._queue.append((gateway, body, reply))
         if len(self._queue) == 1:
             asyncio.get_running_loop().call_later(LINGER_S, self.flush)
@@ -293,6 +304,7 @@ class Ingest:
         doubtful = {each for each in windows if self._late_edits.may_concern(cell, each, each >= first_live)}
         if doubtful:
             write = self._background.spawn(self._refuse_unlisted(write, cell, offers, doubtful))
+        self._writes += 1
         write.add_done_callback(partial(self._written, offers))
 
     async def _refuse_unlisted(
@@ -312,6 +324,7 @@ class Ingest:
 
     def _written(self, offers: list[_Offer], write: asyncio.Future[None]) -> None:
         failure = Unavailable("this node is stopping") if write.cancelled() else write.exception()
+        self._writes -= 1
         finished = []
         for offer in offers:
             submission = offer.submission

@@ -1,6 +1,6 @@
 """What nodes ask each other about the delivery of alerts."""
 
-from vicinal.replication.messages import Message
+from vicinal.replication.messages import Done, Message
 
 
 class AskDelivered(Message, frozen=True, tag="AskDelivered"):
@@ -33,5 +33,12 @@ class AlertStatus(Message, frozen=True, tag="AlertStatus"):
     """A digest of each alert setting that the node has its own copy of."""
 
 
-AlertRequest = AskDelivered | AskAlertStatus
-AlertReply = Delivered | AlertStatus
+class TakeReceipts(Message, frozen=True, tag="TakeReceipts"):
+    """From a node that is stopping, so that its peers repeat none of its messages. Answered by `Done`."""
+
+    keys: dict[str, list[str]]
+    """By webhook: those that it has accepted."""
+
+
+AlertRequest = TakeReceipts | AskDelivered | AskAlertStatus
+AlertReply = Done | Delivered | AlertStatus

@@ -1,5 +1,6 @@
 """What passes between a node and a read process. `schema.upstream` says what each call means."""
 
+from vicinal.node.messages.restarts import AskToStop, Obstacles
 from vicinal.replication.messages import Done, Message
 from vicinal.replication.store import Claim
 from vicinal.schema.upstream import NodeStatus
@@ -68,6 +69,14 @@ class Verify(Message, frozen=True, tag="Verify"):
     window: int
 
 
+class Listening(Message, frozen=True, tag="Listening"):
+    """The read process has opened its port."""
+
+
+class Drain(Message, frozen=True, tag="Drain"):
+    """The node is stopping. Answered by `Done` once the port is closed, and its reads are answered."""
+
+
 class Committed(Message, frozen=True, tag="Committed"):
     hints: list[tuple[str, int, int]]
 
@@ -85,9 +94,9 @@ class Credentials(Message, frozen=True, tag="Credentials"):
     now_s: float
 
 
-Ask = Confirm | AskStatus | AskTrust | Submit | Verify
-Told = Confirmed | Status | Trust | Submitted | Done
+Ask = Confirm | AskStatus | AskTrust | Submit | Verify | Listening | AskToStop
+Told = Confirmed | Status | Trust | Submitted | Obstacles | Done
 ToNode = Ask | Relayed | Done
-ToReader = Told | Committed | Configured | Credentials | Relay
+ToReader = Told | Committed | Configured | Credentials | Drain | Relay
 PeerRequest = Holds | Relay
 PeerReply = Confirmed | Relayed

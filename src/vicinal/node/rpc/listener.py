@@ -21,7 +21,8 @@ from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.http import Inlet
 from vicinal.node.ingest.server import GatewayServer
 from vicinal.node.messages.cluster import AskNews, Grants, Learn, Propose, Release, SiteRequest, Stranger
-from vicinal.node.rpc.peers import REQUESTS, ToCell
+from vicinal.node.messages.restarts import RestartRequest
+from vicinal.node.rpc.peers import REQUESTS, SITE, ToCell
 from vicinal.node.timekeeper import Timekeeper
 from vicinal.replication.acceptance import AskTime
 from vicinal.replication.messages import Done
@@ -38,7 +39,8 @@ CONNECTIONS_MAX = 4
 """From one node: its replicas' and its read process's, and one of each that it may have given up."""
 STRANGER_BYTES_MAX = 32 << 20
 """Room for the credentials of 200,000 gateways."""
-_ORDERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteRequest | Release | AskTime)
+_Order = SiteRequest | Release | AskTime | RestartRequest
+_ORDERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(_Order)
 
 
 @lru_cache
@@ -55,7 +57,7 @@ class _Switch(asyncio.Protocol):
             transport.close()
             return
         try:
-            tls.require_this_release(transport)
+            tls.require_common_level(transport)
         except ConnectionRefusedError as error:
             _log_once(f"refusing {tls.peer_name(certificate)}: {error}")
             return
@@ -111,7 +113,9 @@ class Link:
         self._shaking[task] = None
         task.add_done_callback(self._shaking.pop)
 
-    async def _from_operator(self, request: SiteRequest | Release | AskTime) -> object:
+    async def _from_operator(self, request: _Order) -> object:
+        if isinstance(request, RestartRequest):
+            return await self._on_peer_request(ToCell(SITE, request, 0))
         if isinstance(request, AskTime):
             return self._timekeeper and await self._timekeeper.answer(request)
         if isinstance(request, Release):

@@ -12,6 +12,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.node.messages.alerts import AlertReply, AlertRequest
 from vicinal.node.messages.cluster import SiteReply, SiteRequest
 from vicinal.node.messages.reader import PeerReply, PeerRequest
+from vicinal.node.messages.restarts import RestartReply, RestartRequest
 from vicinal.node.messages.worker import Fit
 from vicinal.replication.messages import Message, Reply, Request, Share
 from vicinal.rpc.connection import RpcConnection
@@ -67,7 +68,7 @@ class Inheritance(Message, frozen=True, tag="Legacy"):
 
 
 CellRequest = Request | Forward | AskModel | Fit | AskInheritance
-AnyRequest = CellRequest | SiteRequest | PeerRequest | AlertRequest | Halo
+AnyRequest = CellRequest | SiteRequest | PeerRequest | AlertRequest | RestartRequest | Halo
 
 
 class ToCell(msgspec.Struct, array_like=True, frozen=True):
@@ -83,7 +84,7 @@ class ToCell(msgspec.Struct, array_like=True, frozen=True):
 
 REQUESTS = msgspec.msgpack.Decoder(ToCell)
 _REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(
-    Reply | Model | Inheritance | SiteReply | PeerReply | AlertReply
+    Reply | Model | Inheritance | SiteReply | PeerReply | AlertReply | RestartReply
 )
 
 
@@ -208,7 +209,7 @@ class Mesh:
         try:
             async with asyncio.timeout(CONNECT_S):
                 transport, connection = await self._connect(peer, node)
-            tls.require_this_release(transport)
+            tls.require_common_level(transport)
             certificate = transport.get_extra_info("peercert")
             if stranger := self._access.peer(certificate) != peer:
                 transport.abort()

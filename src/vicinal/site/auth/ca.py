@@ -15,7 +15,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from vicinal.core.errors import InputError
 from vicinal.site import paths
-from vicinal.site.auth.tls import OPERATOR, PEER_PROTOCOL, trusting
+from vicinal.site.auth.tls import OPERATOR, PEER_PROTOCOLS, trusting
 from vicinal.site.files import SECRET, write_atomic
 from vicinal.site.settings import Node, ip_address
 
@@ -76,7 +76,7 @@ class Authority:
     def operator_context(self) -> ssl.SSLContext:
         """A TLS context with a fresh certificate, which shows a node that the caller has this key."""
         context = trusting(self.pem)
-        context.set_alpn_protocols([PEER_PROTOCOL])
+        context.set_alpn_protocols(PEER_PROTOCOLS)
         with tempfile.NamedTemporaryFile() as file:
             file.write(self._issue(OPERATOR, [x509.DNSName("operator.invalid")])[0])
             file.flush()

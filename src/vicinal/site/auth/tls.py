@@ -6,6 +6,7 @@ import ssl
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
+from vicinal.core import levels
 from vicinal.core.errors import InputError
 from vicinal.site import paths
 from vicinal.site.files import version_of
@@ -15,8 +16,8 @@ OPERATOR = "the operator"
 """The name in the operator's certificate. No node can have it, as it holds a space."""
 PEER_MARK = "vicinal-peer"
 """In the hello of a peer or the operator, so that a node can serve them before a crowd of gateways."""
-PEER_PROTOCOL = f"{PEER_MARK}/7"
-"""Raise its number in a release that changes the messages between nodes."""
+PEER_PROTOCOLS = [f"{PEER_MARK}/level-{level}" for level in reversed(levels.SPOKEN)]
+"""Two ends need one in common. What they then send goes by the site's level."""
 _Context = TypeVar("_Context", bound=ssl.SSLContext)
 
 
@@ -66,7 +67,7 @@ def link_server_context(site: _Folder, node: str) -> ssl.SSLContext:
     """The context in which a node serves peers and the operator. See `Access.peer`."""
     context = _node_context(site, node, ssl.PROTOCOL_TLS_SERVER)
     context.verify_mode = ssl.CERT_OPTIONAL
-    context.set_alpn_protocols([PEER_PROTOCOL])
+    context.set_alpn_protocols(PEER_PROTOCOLS)
     context.num_tickets = 0
     return context
 
@@ -85,7 +86,7 @@ def gateway_server_context(site: _Folder, node: str) -> ssl.SSLContext:
 def peer_context(site: _Folder, node: str) -> ssl.SSLContext:
     """The context in which `node` calls a peer, whose name is the `server_hostname`."""
     context = _node_context(site, node, ssl.PROTOCOL_TLS_CLIENT)
-    context.set_alpn_protocols([PEER_PROTOCOL])
+    context.set_alpn_protocols(PEER_PROTOCOLS)
     return context
 
 
@@ -111,12 +112,14 @@ def trusting(authority_pem: str) -> ssl.SSLContext:
     return context
 
 
-def require_this_release(transport: asyncio.BaseTransport) -> None:
-    """Hangs up, and raises `ConnectionRefusedError`, unless the other end speaks `PEER_PROTOCOL`."""
+def require_common_level(transport: asyncio.BaseTransport) -> None:
+    """Hangs up, and raises `ConnectionRefusedError`, unless the other end speaks a level of ours."""
     secure = transport.get_extra_info("ssl_object")
-    if secure and secure.selected_alpn_protocol() != PEER_PROTOCOL:
+    if secure and secure.selected_alpn_protocol() not in PEER_PROTOCOLS:
         transport.close()
-        raise ConnectionRefusedError("it runs another release of Vicinal; install the same one on both")
+        raise ConnectionRefusedError(
+            "it runs another release of Vicinal, with no level in common; upgrade the older"
+        )
 
 
 def serial_of(peercert: dict[str, Any]) -> str:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
+from vicinal.core import levels
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds, KindSettings, Ranges
@@ -74,6 +75,7 @@ def create_site(
             tuple(named),
             sensors_max,
             kinds=settings.kind_table if kinds else None,
+            level=levels.NEWEST,
         )
         for secret in (paths.NODES, paths.GATEWAYS, paths.READERS):
             (draft / secret).mkdir(0o700)

@@ -1,0 +1,107 @@
+"""The operator's side of a rolling upgrade: where it stands, and raising the site's level at its end."""
+
+import asyncio
+
+import msgspec
+
+from vicinal import __version__
+from vicinal.admin import confirmation
+from vicinal.admin.client import PATIENT_CONNECT_S, AdminClient, connected
+from vicinal.admin.dating import empty_edit
+from vicinal.admin.exchange import Say, agreed_now_s, ask_news, catch_up, peek, propose
+from vicinal.core import levels
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.node.messages.restarts import AskFitness, AskToStop, Fitness, Obstacles
+from vicinal.replication.reconfiguration.quorums import Quorum
+from vicinal.site import paths
+from vicinal.site.locks import lock_folder
+from vicinal.site.plan import Contents, pack_configuration
+from vicinal.site.site import Site
+
+
+def show(site: Site, say: Say) -> None:
+    """Says each node's release, which may be stopped, and what to do next. It changes nothing."""
+
+    async def ask() -> tuple[dict[str, Fitness], dict[str, Obstacles]]:
+        async with connected(site) as client:
+            answering = await peek(client)
+            return await client.call_all(AskFitness(), answering), await client.call_all(
+                AskToStop(), answering
+            )
+
+    views, obstacles = asyncio.run(ask())
+    if not views:
+        raise Unavailable("no node answers; see `vicinal status`")
+    say(f"The site is at level {site.level}. This command is Vicinal {__version__}.")
+    for name in _members(site, views):
+        say(f"{name}: {_standing(views.get(name), obstacles.get(name))}")
+    say(_next_step(site, views, [name for name, each in obstacles.items() if not each.reasons]))
+
+
+def finish(site: Site, say: Say) -> None:
+    """Raises the site to this release's level. It may be stopped at any point, and run again."""
+
+    async def run() -> None:
+        async with connected(site, PATIENT_CONNECT_S) as client:
+            with lock_folder(site.path / paths.GATEWAYS):
+                await _finish(client, say)
+
+    asyncio.run(run())
+
+
+async def _finish(client: AdminClient, say: Say) -> None:
+    site, notes = client.site, await catch_up(client, say)
+    views: dict[str, Fitness] = await client.call_all(AskFitness(), list(notes))
+    if newer := [name for name, each in views.items() if max(each.levels) > levels.NEWEST]:
+        raise InputError(f"{newer[0]} runs {views[newer[0]].release}; install that here, and run this again")
+    if site.level == levels.NEWEST:
+        await confirmation.confirm(client, list(notes))
+        say(f"The site is already at level {site.level}.")
+        return
+    if absent := [name for name in _members(site, views) if name not in views]:
+        raise Unavailable(
+            f"the level is unchanged, as there is no answer from {' or '.join(absent)}; "
+            "start it on the new release, on an empty disk if need be, and run this command again"
+        )
+    if old := [name for name, each in views.items() if levels.NEWEST not in each.levels]:
+        raise InputError(f"the level is unchanged; first upgrade {', '.join(old)} to Vicinal {__version__}")
+
+    async def dated() -> bytes:
+        header = empty_edit(site, agreed_now_s(await ask_news(client, list(notes))))
+        raised = msgspec.structs.replace(header, level=levels.NEWEST)
+        return pack_configuration(raised, Contents(), client.authority.sign)
+
+    # A starting node reads from the registrars or from its own cells, and must find the level either way.
+    quorums = [Quorum.of_registrars(site.registrars)]
+    quorums += (Quorum.of_majority(site.cell(cell.id).replicas) for cell in site.newest.cells)
+    confirmation.expect(site.path, site.newest.number + 1, quorums)
+    await propose(client, dated, notes, say)
+    await confirmation.confirm(client, list(notes))
+    say(f"The site is now at level {site.level}. No node can go back to an earlier release.")
+
+
+def _members(site: Site, views: dict[str, Fitness]) -> list[str]:
+    """Every node, but for those that have been let go, or are listed and have yet to join."""
+    placed = {node.name for node in site.placed_on()}
+    names = (node.name for node in site.settings.nodes if node.name not in site.gone)
+    return [name for name in names if name in placed or name in views or site.cells_of(name)]
+
+
+def _standing(view: Fitness | None, obstacles: Obstacles | None) -> str:
+    if view is None or obstacles is None:
+        return "no answer"
+    verdict = f"not safe to stop: {'; '.join(obstacles.reasons)}" if obstacles.reasons else "safe to stop"
+    return f"release {view.release}, up to level {max(view.levels)}, {verdict}"
+
+
+def _next_step(site: Site, views: dict[str, Fitness], safe: list[str]) -> str:
+    if absent := [name for name in _members(site, views) if name not in views]:
+        return f"Next: start {', '.join(absent)}."
+    others = [name for name, each in views.items() if each.release != __version__]
+    if ready := [name for name in others if name in safe]:
+        return f"Next: stop {ready[0]}, install Vicinal {__version__} there, and start it."
+    if others:
+        return f"Next: wait until {' or '.join(others)} is safe to stop."
+    if site.level < levels.NEWEST:
+        return "Next: run `vicinal upgrade SITE --finish`. Until then, any node can go back."
+    return "Every node runs this release, and there is nothing to finish."

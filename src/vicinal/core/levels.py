@@ -1,0 +1,44 @@
+"""Levels, by which two releases run side by side in one site.
+
+A level is one set of stored formats, messages between nodes, and rules for what is computed on reading. The
+chain records the site's level, which only rises. A release speaks its own level and the one before. It reads
+and answers both, but writes, sends and derives only at the site's, so a node can go back until that rises.
+
+- What is written or sent goes by `Site.level`, which can rise at any moment.
+- What is built into a block, or derived from one, goes by the block's `CellConfiguration.level`.
+"""
+
+from vicinal import __version__
+from vicinal.core.errors import InputError, TooNew
+
+FIRST = 1
+"""Also the level of a site that a release before 0.4.0 made."""
+NEWEST = 1
+"""New sites start at it."""
+SPOKEN = tuple(range(max(FIRST, NEWEST - 1), NEWEST + 1))
+
+
+def require(level: int, needed: int, feature: str) -> None:
+    """Refuses a feature to a site that is below the level which brought it."""
+    if level < needed:
+        raise InputError(
+            f"{feature} needs level {needed}, and the site is at level {level}; "
+            "upgrade every node, and run `vicinal upgrade --finish`"
+        )
+
+
+def check_known(level: int) -> None:
+    if level > NEWEST:
+        raise TooNew(
+            f"the site is at level {level}, but Vicinal {__version__} speaks only up to {NEWEST}; "
+            "there is no going back from a finished upgrade, so install the newer release"
+        )
+
+
+def warnings(level: int) -> list[str]:
+    """What `status` says of a site at this level."""
+    unfinished = (
+        f"the site is at level {level}, and so lacks what is new in Vicinal {__version__}; "
+        "once every node has that release, run `vicinal upgrade SITE --finish`"
+    )
+    return [unfinished] * (level < NEWEST)

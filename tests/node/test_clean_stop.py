@@ -1,0 +1,48 @@
+"""Planned restarts of real nodes."""
+
+import json
+import urllib.error
+import urllib.request
+
+import pytest
+
+from tests.node.changing import exact_throughout, now
+from tests.node.tier import until
+from tests.site.cities import vicinal
+
+pytestmark = pytest.mark.live
+
+
+def probe(tier, name, path):
+    """The status and the reason. Status 0 means that the node did not answer."""
+    try:
+        with urllib.request.urlopen(tier.site.reader_urls()[int(name[1:]) - 1] + path, timeout=20) as answer:
+            return answer.status, ""
+    except urllib.error.HTTPError as refusal:
+        with refusal:
+            return refusal.status, json.load(refusal)["detail"]
+    except OSError:
+        return 0, ""
+
+
+def stop(tier, name):
+    tier.processes[name].terminate()
+    assert tier.processes[name].wait(60) == 0
+    del tier.processes[name]
+
+
+def test_the_probe_refuses_a_second_stop(make_tier):
+    tier = make_tier()
+    first, sensor = now() + 1, tier.temperature_sensor(next(iter(tier.files)))
+    until(lambda: probe(tier, "n1", "/safe-to-stop")[0] == 200)
+    stop(tier, "n1")
+    status, reason = probe(tier, "n2", "/safe-to-stop")
+    assert status == 503 and "n1 does not answer" in reason
+    until(lambda: probe(tier, "n2", "/readyz")[0] == 200)
+    printed = vicinal("upgrade", tier.site.path)
+    assert "n1: no answer" in printed and printed.count("not safe to stop") == 2
+    tier.start("n1")
+    until(lambda: probe(tier, "n2", "/safe-to-stop")[0] == 200)
+    assert "already at level" in vicinal("upgrade", tier.site.path, "--finish")
+    with tier.client() as client:
+        exact_throughout(client, sensor, first, now())
