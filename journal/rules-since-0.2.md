@@ -31,7 +31,7 @@ simulate, or need a story that random schedules do not bring about. They were ta
 | Only gateways that bear a clock out break a tie, and stale ones stop no start | `replication/test_clock.py` |
 | Retention counts only time that was run | `replication/test_clock.py` |
 | A cell's only replica makes its own retractions | `node/test_timekeeper.py` |
-| A node with no window takes any peer's timeline | `node/test_config_state.py` |
+| A node with no window takes any peer's timeline | `node/test_member.py` |
 | A restored node waits until it is sure that it lacks no change | `node/test_edit_check.py` |
 | A node takes its peers' floor of deleted windows | `node/test_retention.py` |
 | A node that may lack a configuration neither refuses a report nor acknowledges an unplaced one | `node/test_ingest_handler.py` |

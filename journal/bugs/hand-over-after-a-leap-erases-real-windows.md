@@ -8,5 +8,5 @@
 - **Fix:** A node that has no window yet takes the whole timeline from any peer, and starts again if that has a
   retraction. Nodes that published under 0.3.1 without one are not mended.
 - **Test:**
-  `tests/node/test_config_state.py::test_only_a_node_with_no_window_takes_the_retractions_of_nodes_that_share_no_cell`
+  `tests/node/test_member.py::test_only_a_node_with_no_window_takes_the_retractions_of_nodes_that_share_no_cell`
 - **Scripts:** `hand-over-after-a-leap-erases-real-windows.py`, `new-nodes-after-a-leap-reuse-versions.py`

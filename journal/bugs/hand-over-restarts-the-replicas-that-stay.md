@@ -9,5 +9,5 @@
 - **Fix:** **Open.** `level.pml` finds no violation if a replica that had caught up stays trusted (2 ballots, any number
   of restarts, 2.8 million states). That was not built. The boot also opens the store again, which may repair damage and
   so forget votes, and the model has no such step. A fix must keep the store open, or know that nothing was repaired.
-- **Test:** The expected failure in `tests/replication/test_handover.py`
+- **Test:** The expected failure in `tests/replication/test_reassignment.py`
 - **Script:** `hand-over-hides-history.py`

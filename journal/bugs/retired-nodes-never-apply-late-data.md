@@ -7,5 +7,5 @@
   had borne out.
 - **Fix:** The news carries that time too.
 - **Test:**
-  `tests/node/test_config_state.py::test_a_node_with_no_cell_learns_the_time_that_its_peers_gateways_bear_out`.
+  `tests/node/test_member.py::test_a_node_with_no_cell_learns_the_time_that_its_peers_gateways_bear_out`.
 - **Script:** `retired-nodes-never-apply-late-data.py`, `spare-node-never-healthy.py`

@@ -6,4 +6,4 @@
 - **Cause:** Only `apply` looked at when a plan was made.
 - **Fix:** Nodes warn of it, with the date and the remedy. It is a warning and not a problem, since the site works and
   nodes may be restarted.
-- **Test:** `tests/node/test_config_state.py::test_a_recut_that_a_leap_dated_asks_for_apply`
+- **Test:** `tests/node/test_member.py::test_a_recut_that_a_leap_dated_asks_for_apply`

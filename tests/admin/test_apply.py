@@ -12,13 +12,13 @@ from msgspec.structs import replace
 
 from tests.admin.editing import decide
 from tests.node.changing import city_of, rows_of
+from tests.node.members import member_of
 from tests.site.cities import grid_city
 from vicinal.admin import apply
 from vicinal.admin.changes import Request
 from vicinal.admin.client import AdminClient
 from vicinal.aio import Background
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.node.cluster.config_state import ConfigState
 from vicinal.replication.timeline import Timeline
 from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Contents
@@ -43,7 +43,7 @@ class SplitSite(AdminClient):
         for name in (*self.first.replicas, *self.second.replicas):
             site, access = Site.open(bundle, root / name), Access(bundle, root / name)
             mesh = SimpleNamespace(call=self._caller(name), callers={}, strangers=set())
-            self.nodes[name] = ConfigState(site, name, root / name, access, mesh, clock, background, {}, id)
+            self.nodes[name] = member_of(site, name, root / name, clock, access, mesh, background)
 
     def _caller(self, name):
         async def call(peer, _, request, timeout_s):
@@ -62,7 +62,7 @@ class SplitSite(AdminClient):
         for cell in (self.first, self.second):
             for name in cell.replicas:
                 for peer in set(cell.replicas) - {name}:
-                    await self.nodes[name]._reconfiguration.learn_from(peer)
+                    await self.nodes[name].chain.protocol.learn_from(peer)
 
     async def add_sensor_to(self, cell):
         rows = rows_of(self.site.newest.city)
@@ -70,7 +70,7 @@ class SplitSite(AdminClient):
         await apply._apply(self, Request(lambda _: Contents(city_of(rows))), print)
 
     def holders(self):
-        return {name for name, node in self.nodes.items() if node.newest_configuration() == 2}
+        return {name for name, node in self.nodes.items() if node.chain.newest_configuration() == 2}
 
 
 @pytest.fixture
@@ -119,7 +119,7 @@ def test_the_first_change_may_rename_a_district_and_name_it_in_a_rule(run):
 
 def test_it_fails_if_the_cell_is_lost_while_the_edit_is_decided_and_ends_the_job_when_run_again(run):
     async def story(site):
-        site.nodes[site.first.replicas[0]].on_vote = lambda: site.away.update(site.second.replicas)
+        site.nodes[site.first.replicas[0]].chain._on_vote = lambda: site.away.update(site.second.replicas)
         with pytest.raises(Unavailable, match="not safe until a majority of n4, n5, n6 have it"):
             await site.add_sensor_to(site.second)
         site.away.clear()
@@ -139,7 +139,7 @@ def test_only_a_node_that_hears_a_majority_of_the_registrars_is_sure_to_lack_not
 
 def test_an_edit_whose_registrar_stalls_past_its_date_is_dated_anew(run):
     async def story(site):
-        site.nodes[site.first.replicas[0]].on_vote = lambda: setattr(site, "held_up_s", 90.0)
+        site.nodes[site.first.replicas[0]].chain._on_vote = lambda: setattr(site, "held_up_s", 90.0)
         await site.add_sensor_to(site.first)
         assert site.site.settings.timing.start_s(site.site.newest.first_window) > time.time() + 90
 
@@ -149,11 +149,11 @@ def test_an_edit_whose_registrar_stalls_past_its_date_is_dated_anew(run):
 def test_an_edit_whose_registrar_stalls_as_it_accepts_it_is_not_said_to_apply_from_the_past(run, capsys):
     async def story(site):
         def stall():
-            if registrar._reconfiguration.notes.vote.value:
+            if registrar.chain.protocol.state.vote.value:
                 site.held_up_s = 90.0
 
         registrar = site.nodes[site.first.replicas[0]]
-        registrar.on_vote = stall
+        registrar.chain._on_vote = stall
         await site.add_sensor_to(site.first)
         printed = re.search(r"applies from (\S+)\. It was due at", capsys.readouterr().out)
         assert datetime.fromisoformat(printed[1]).timestamp() + 10 > time.time() + site.held_up_s
@@ -192,7 +192,7 @@ def test_a_replaced_node_knows_the_settings_that_held_before_the_first_apply(
     run, tmp_path, by_an_earlier_release
 ):
     async def story(site):
-        [began_with] = {node._site.founding.lateness_days for node in site.nodes.values()}
+        [began_with] = {node.node.site.founding.lateness_days for node in site.nodes.values()}
         site.site.settings = replace(site.site.settings, lateness_days=began_with - 1)
         write_settings(site.site.path, site.site.settings)
         if by_an_earlier_release:
@@ -214,7 +214,7 @@ def test_a_change_that_was_offered_is_called_unconfirmed_if_the_nodes_then_die(r
             site.away = set(site.nodes)
             raise Unavailable("killed")
 
-        site.nodes[site.first.replicas[0]].on_vote = die
+        site.nodes[site.first.replicas[0]].chain._on_vote = die
         with pytest.raises(Unavailable, match="not confirmed"):
             await site.add_sensor_to(site.first)
 

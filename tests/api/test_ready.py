@@ -43,12 +43,12 @@ def test_only_an_empty_or_restored_disk_lacks_history_until_it_has_caught_up(dis
         restarted.crash()
         if disk != "sound":
             restarted.platter, restarted.lost = Platter() if disk == "empty" else backup, True
-        world.settings = {"restored_s": true_s() * (disk == "restored")}
+        world.marks = {"restored_s": true_s() * (disk == "restored")}
         restarted.boot()
         await asyncio.sleep(30)
         assert restarted.replica.majority()
         assert restarted.replica.losses.lacks_history() == (disk != "sound")
-        world.settings = {}
+        world.marks = {}
         down.boot()
         await asyncio.sleep(30)
         assert not restarted.replica.losses.lacks_history()

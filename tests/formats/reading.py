@@ -17,7 +17,7 @@ from vicinal.gateway.config import read_kept
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.records import UNNAMED_MAGIC
 from vicinal.gateway.spool.spool import Spool, read_spool
-from vicinal.node.cluster.fence_file import read_notes
+from vicinal.node.cluster.fence_file import read_acceptor
 from vicinal.replication.store import FOREVER
 from vicinal.results import codec
 from vicinal.results.rollup import VERSION_BASE, Tally
@@ -81,8 +81,8 @@ def node_files(path):
         finally:
             await store.close()
 
-    notes = read_notes(data)
-    stored = ["Notes", notes.attempt, notes.fence, notes.vote]
+    state = read_acceptor(data)
+    stored = ["Notes", state.attempt, state.fence, state.vote]
     return plain([datadir.read_stamp(data), stored, digest(checkpoint.load(data, cell)), asyncio.run(read())])
 
 

@@ -22,9 +22,9 @@ from vicinal.core.schedule import Schedule
 from vicinal.gateway.config import FORMAT, Kept
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
-from vicinal.node.cluster.fence_file import write_notes
+from vicinal.node.cluster.fence_file import write_acceptor
 from vicinal.publisher.publisher import Publisher
-from vicinal.replication.reconfiguration.messages import Notes
+from vicinal.replication.reconfiguration.messages import AcceptorState
 from vicinal.replication.store import StoredReport, Value, Vote
 from vicinal.site import paths
 from vicinal.site.gateway_file import GatewayFile
@@ -73,7 +73,7 @@ async def write_node(site, cell):
         learner.absorb(value.window, value.summary, value.detail, [])
     learner.learn()
     checkpoint.save(data, cell, learner.snapshot())
-    write_notes(data, Notes((1, 2), WINDOW + 100, Vote(0, 1, (1, "a"))))
+    write_acceptor(data, AcceptorState((1, 2), WINDOW + 100, Vote(0, 1, (1, "a"))))
     back_up(site, NODE, data, site.path / "backup")
 
 

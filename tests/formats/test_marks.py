@@ -1,6 +1,5 @@
 """The files that a node writes only after a retraction or a lost disk, as 0.3.1's own code wrote them."""
 
-import asyncio
 import math
 import shutil
 from pathlib import Path
@@ -8,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.site.cities import grid_city
-from vicinal.node.node import Node
+from vicinal.node.losses import LossRecords
 from vicinal.site.provisioning.create import create_site
 from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.restoration import blank_s, mark_blank
@@ -24,13 +23,7 @@ def test_a_replica_that_was_marked_blank_starts_as_one(tmp_path, marked):
     data.mkdir()
     if marked:
         shutil.unpack_archive(SAMPLE, data)
-
-    async def configuration():
-        node = Node(site, "n1", data)
-        node._server = None
-        return node._config("p1-c1")
-
-    assert asyncio.run(configuration()).blank_s == (math.inf if marked else None)
+    assert LossRecords(site, data, {}).marks("p1-c1").blank_s == (math.inf if marked else None)
 
 
 def test_the_mark_of_0_3_2_is_read_and_written(tmp_path):

@@ -3,8 +3,10 @@
 import asyncio
 import shutil
 from contextlib import suppress
+from functools import partial
 from types import SimpleNamespace
 
+from tests.node.members import member_of
 from tests.site.cities import grid_city
 from verification.simulation.loop import VirtualLoop
 from vicinal.admin import apply
@@ -14,8 +16,8 @@ from vicinal.aio import Background, monotonic_s
 from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import Batch
-from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.timekeeper import Restart
+from vicinal.replication.permissions import STORE
 from vicinal.replication.timeline import Timeline
 from vicinal.site.auth.tokens import Access, Role
 from vicinal.site.plan import Contents
@@ -69,7 +71,7 @@ class Starting(AdminClient):
             with suppress(Restart):
                 async with Background() as background:
                     access = Access(site.path, data)
-                    self.nodes[name] = ConfigState(site, name, data, access, mesh, clock, background, {}, id)
+                    self.nodes[name] = member_of(site, name, data, clock, access, mesh, background)
                     await self.nodes[name].run()
 
     async def stop(self, *names):
@@ -100,7 +102,7 @@ class Starting(AdminClient):
     def report(self, knows=0, gateway="g0"):
         """A gateway calls every node. It `knows` a configuration, or has never had a receipt."""
         for node in self.nodes.values():
-            node.hear_gateway(Batch(gateway, now_s(), [], plan=1, schedule=knows))
+            node.witnesses.hear_gateway(Batch(gateway, now_s(), [], plan=1, schedule=knows))
 
     async def apply(self, **options):
         await apply._apply(self, Request(**options), self.said.append)
@@ -116,12 +118,12 @@ class Starting(AdminClient):
         found = {}
         for name, node in self.nodes.items():
             allowed = []
-            for act, argument in (node.admit, int(now_s()) // 10), (node.check_read, 1):
+            for act, argument in (partial(node.admit, STORE), int(now_s()) // 10), (node.check_read, 1):
                 with suppress(Unavailable):
                     allowed.append(act(argument))
             assert len(allowed) != 1
             if allowed:
-                found[name] = node.newest_configuration()
+                found[name] = node.chain.newest_configuration()
         return found
 
     def problems(self, name="n1"):

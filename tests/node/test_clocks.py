@@ -15,7 +15,7 @@ import pytest
 from tests.node.tier import Tier, until
 from tests.site.cities import vicinal
 from vicinal.client import Client, NotFound, NotPublished, Unavailable
-from vicinal.node.ingest.resends import PERIODS_MAX
+from vicinal.node.resends import PERIODS_MAX
 from vicinal.recording.sensors import write_sensors
 from vicinal.storage.archive import Archive
 

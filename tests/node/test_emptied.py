@@ -73,7 +73,7 @@ def test_they_publish_under_a_confirmed_edit_at_once_and_with_no_gateways_word(p
         world.cut.clear()
         if third_was == "down":
             third.boot()
-        first.registry.hear_gateway = third.registry.hear_gateway = lambda _: None
+        first.member.witnesses.hear_gateway = third.member.witnesses.hear_gateway = lambda _: None
         assert await published(world, 15) == {2}
 
     play(story)

@@ -32,10 +32,13 @@ def test_the_cell_with_the_largest_outage_is_read_first_and_that_is_worked_out_o
             asked.append(window)
             return gateways, gateways
 
-        config = SimpleNamespace(first_window=0, end_window=99, intake=SimpleNamespace(gateways=of))
+        config = SimpleNamespace(first_window=0, end_window=99)
+        services = SimpleNamespace(intake=SimpleNamespace(gateways=of))
         arrivals = SimpleNamespace(expected=set(sorted(gateways)[silent:]))
         return SimpleNamespace(
-            config=config, replica=SimpleNamespace(gatherer=SimpleNamespace(arrivals=arrivals))
+            config=config,
+            services=services,
+            replica=SimpleNamespace(gatherer=SimpleNamespace(arrivals=arrivals)),
         )
 
     tier = Tier(tmp_path / "site")

@@ -296,7 +296,7 @@ def test_a_gateway_shows_that_the_only_disk_has_lost_its_acknowledged_report(tmp
             await lone.publishes()
             body = encode(msgspec.structs.replace(batch, sent_s=time.time()))
             assert (await lone.node._ingest.submit(f"Bearer {file.token}", body))[0] == 200
-            await lone.node._note_loss(lone.cell, lone.node._cells[lone.cell].replica)
+            await lone.node._losses.note_loss(lone.cell, lone.node._cells[lone.cell].replica.losses)
             if emptied:
                 await lone.until(lambda: "data may be lost" in str(lone.node._status().problems))
             assert lone.repaired() == emptied

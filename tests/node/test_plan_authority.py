@@ -8,13 +8,12 @@ import msgspec
 import pytest
 
 from tests.node.changing import exact_throughout, now
+from tests.node.members import member_of
 from tests.node.test_rejoin import problems
 from tests.node.test_strangers import bundled, n2_calls_n1
 from tests.node.tier import until
 from tests.site.cities import grid_city, vicinal
-from vicinal.aio import Background
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.messages.cluster import Propose
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.reconfiguration.messages import Poll
@@ -36,12 +35,8 @@ def second_plan(site, signer=None, city=None):
     return pack_configuration(second_header(site), city or site.plans[0].city, sign)
 
 
-def lone_registry(site):
-    registry = ConfigState(
-        site, "n1", site.path / "data", None, None, AgreedClock(float), Background(), {}, None
-    )
-    registry.booted_s -= 60
-    return registry
+def lone_member(site):
+    return member_of(site, "n1", site.path / "data", AgreedClock(float))
 
 
 @pytest.fixture
@@ -85,7 +80,7 @@ def test_no_vote_is_cast_for_an_unsigned_plan(tmp_path):
     async def story():
         for request in (Propose((1, 0), forged), Poll((1, 0), (1, "n2"), forged)):
             with pytest.raises(InputError, match="did not sign"):
-                await lone_registry(site).handle(request)
+                await lone_member(site).handle(request)
 
     asyncio.run(story())
 

@@ -14,8 +14,8 @@ from vicinal.admin.apply import apply
 from vicinal.admin.changes import Request
 from vicinal.admin.client import connected
 from vicinal.gateway import control
-from vicinal.node.cluster.fence_file import write_notes
-from vicinal.replication.reconfiguration.messages import Fence, Notes
+from vicinal.node.cluster.fence_file import write_acceptor
+from vicinal.replication.reconfiguration.messages import AcceptorState, Fence
 from vicinal.replication.store import FOREVER
 from vicinal.site.files import unwrap
 from vicinal.site.gateway_file import GatewayFile
@@ -25,7 +25,7 @@ pytestmark = pytest.mark.live
 
 
 def fenced_at(path):
-    return msgspec.msgpack.decode(unwrap(b"VICISEAL", 1, path.read_bytes(), path), type=Notes).fence
+    return msgspec.msgpack.decode(unwrap(b"VICISEAL", 1, path.read_bytes(), path), type=AcceptorState).fence
 
 
 @pytest.mark.loaded
@@ -107,7 +107,7 @@ def test_nodes_that_missed_or_forgot_a_change_learn_it(make_tier, fenced):
     tier.kill("n1")
     shutil.rmtree(tier.data("n1") / "site")
     shutil.rmtree(tier.data("n1") / "cells" / "p2-c1")
-    write_notes(tier.data("n1"), Notes((1, 0), switch if fenced else FOREVER))
+    write_acceptor(tier.data("n1"), AcceptorState((1, 0), switch if fenced else FOREVER))
     sleep_until(switch + 3)
     until(lambda: switch + 1 in tier.published("n2")["p2-c1"])
 

@@ -6,11 +6,11 @@ from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.messages.cluster import Release, Released
 
 
-def test_a_second_release_is_carried_out_and_does_not_report_the_first(tmp_path):
+def test_a_second_release_is_carried_out_and_does_not_report_the_first():
     """For a gateway that lists no periods."""
 
     async def main():
-        orders = GatewayOrders(tmp_path, list)
+        orders = GatewayOrders()
         for order, withheld in (Release("g", "first"), 7), (Release("g", "second"), 6):
             assert orders.order_release(order) == Released()
             assert orders.releases(Batch("g", 0.0, [], format=FORMAT, withheld=withheld))
@@ -21,9 +21,9 @@ def test_a_second_release_is_carried_out_and_does_not_report_the_first(tmp_path)
         runner.run(main())
 
 
-def test_a_second_order_for_a_period_of_the_same_name_is_carried_out_too(tmp_path):
+def test_a_second_order_for_a_period_of_the_same_name_is_carried_out_too():
     async def main():
-        orders, periods = GatewayOrders(tmp_path, list), [Withheld("a", 0, 10, 1, "", 5.0, True)]
+        orders, periods = GatewayOrders(), [Withheld("a", 0, 10, 1, "", 5.0, True)]
         for order in Release("g", "first", {"a": 0.0}), Release("g", "second", {"a": 0.0}):
             assert orders.order_release(order) == Released()
             for listed in None, periods:

@@ -8,7 +8,7 @@ import pytest
 from verification.simulation.loop import VirtualLoop
 from vicinal.core.errors import Unavailable
 from vicinal.node.ingest.forwarder import Forwarder
-from vicinal.node.ingest.resends import NAME, PERIODS_MAX, Resends
+from vicinal.node.resends import NAME, PERIODS_MAX, Resends
 
 
 def run(work):

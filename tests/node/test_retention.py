@@ -59,8 +59,7 @@ def voting_floor(site, data_dir, clock):
 
     async def run():
         config = replica_config(site, site.plans[0].cells[0].id, "n1")
-        config.retention = Retention(site, data_dir, clock, sure)
-        return VotingFloor(config, clock, 0.0).floor()
+        return VotingFloor(config, clock, 0.0, Retention(site, data_dir, clock, sure)).floor()
 
     return asyncio.run(run())
 

@@ -15,7 +15,7 @@ from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.report import Batch
 from vicinal.node.cluster.start_read import StartRead
-from vicinal.replication.reconfiguration.messages import Notes
+from vicinal.replication.reconfiguration.messages import AcceptorState
 from vicinal.replication.reconfiguration.quorums import Quorum, read_quorum, write_quorum
 from vicinal.site.auth import credentials
 from vicinal.site.auth.tokens import Role
@@ -100,7 +100,7 @@ def test_empty_disks_on_the_first_bundles_give_running_gateways_time_to_call(pla
         for second in range(70):
             assert not site.acting()
             for node in site.nodes.values() if second == 3 else ():
-                node.hear_gateway(Batch("g0", now_s(), [], plan=1, **shown))
+                node.witnesses.hear_gateway(Batch("g0", now_s(), [], plan=1, **shown))
             await asyncio.sleep(1)
 
     play(story)
@@ -139,7 +139,7 @@ def test_an_edit_is_refused_while_a_registrar_is_away_but_a_mute_and_a_rule_are_
 def test_an_edit_that_misses_a_registrar_fails_and_is_a_problem_until_that_has_it(play):
     async def story(site):
         await site.start()
-        site.nodes["n1"].on_vote = lambda: site.cut_off.add("n3")
+        site.nodes["n1"].chain._on_vote = lambda: site.cut_off.add("n3")
         for again in site.calibrate, site.calibrate, site.apply:
             with pytest.raises(Unavailable, match=r"change 2 is made, but is not safe.* not reached n3"):
                 await again()
@@ -164,7 +164,11 @@ def test_a_node_that_restarts_between_its_two_answers_does_not_confirm_an_edit(p
 
         async def restarting(request):
             answer = await handle(request)
-            return Notes(answer.attempt, boot=next(boots)) if isinstance(answer, Notes) else answer
+            return (
+                AcceptorState(answer.attempt, boot=next(boots))
+                if isinstance(answer, AcceptorState)
+                else answer
+            )
 
         site.nodes["n3"].handle = restarting
         with pytest.raises(Unavailable, match="not reached n3"):
@@ -178,7 +182,7 @@ def test_a_read_counts_only_peers_that_all_ran_at_one_moment_between_two_answers
         async def hear(peer, boot):
             asked_s = monotonic_s()
             await asyncio.sleep(1)
-            read.hear_peer(peer, asked_s, Notes((1, 0), boot=boot, standing=read.standing()))
+            read.hear_peer(peer, asked_s, AcceptorState((1, 0), boot=boot, standing=read.standing()))
             await asyncio.sleep(1)
             return read.is_done()
 
@@ -390,7 +394,7 @@ def test_an_old_copy_of_the_folder_cannot_give_a_lost_edits_number_to_another(pl
             await asyncio.sleep(2)
         with pytest.raises(InputError, match=r"knows of change 2.*--accept-loss"):
             await mute(site)
-        assert {node.newest_configuration() for node in site.nodes.values()} == {1}
+        assert {node.chain.newest_configuration() for node in site.nodes.values()} == {1}
         assert not site.acting()
         site.site = present if newest_copy == "found" else site.site
         await site.apply(accept_loss=newest_copy == "gone")

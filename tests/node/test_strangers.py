@@ -7,16 +7,16 @@ from contextlib import asynccontextmanager
 import pytest
 from msgspec.structs import replace
 
+from tests.node.members import member_of
 from tests.site.cities import grid_city
 from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
-from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.messages.cluster import AskNews, Grants, Propose, Stranger
 from vicinal.node.rpc.listener import STRANGER_BYTES_MAX, Link
 from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.messages import Done, Hello
-from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Fence
+from vicinal.replication.reconfiguration.messages import AskAcceptor, AskPlan, Fence
 from vicinal.site.auth import credentials, tls
 from vicinal.site.auth import tokens as access_module
 from vicinal.site.auth.tokens import Access, Role
@@ -53,13 +53,13 @@ async def n2_calls_n1(callee, caller):
     """Yields the call, n1's credentials, and the requests that reached n1 as a peer's."""
     background, data, reached = Background(), callee.path / "data", []
     access = Access(callee.path, data)
-    registry = ConfigState(callee, "n1", data, access, None, AgreedClock(float), background, {}, None)
+    member = member_of(callee, "n1", data, AgreedClock(float), access, background=background)
 
     async def from_peer(routed):
         reached.append(routed.request)
         return Done()
 
-    server = Link(access, None, registry, from_peer).listen(callee, "n1", "127.0.0.1")
+    server = Link(access, None, member, from_peer).listen(callee, "n1", "127.0.0.1")
     mesh = Mesh(caller, "n2", Access(caller.path), background)
     try:
         yield lambda request, cell=SITE: mesh.call("n1", cell, request, 30), access, reached
@@ -98,7 +98,7 @@ def test_a_revoked_certificate_changes_nothing_and_learns_nothing(site, tmp_path
         b"noise",
         grants_of(other_site),
     ]
-    requests = [AskNotes(True), AskPlan(1), Fence((1, 0), 5), Propose((1, 0), b""), Hello()]
+    requests = [AskAcceptor(True), AskPlan(1), Fence((1, 0), 5), Propose((1, 0), b""), Hello()]
 
     async def story():
         async with n2_calls_n1(bundled(site, "n1"), revoked) as (call, access, reached):

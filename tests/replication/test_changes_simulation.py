@@ -18,7 +18,7 @@ LIKELY_SEEDS = {
 def test_no_schedule_of_changes_breaks_a_promise(first):
     verdicts = [run(seed) for seed in range(first, first + 12)]
     assert [(verdict.seed, verdict.violations) for verdict in verdicts if verdict.violations] == []
-    assert all(sum(getattr(each, kind) for each in verdicts) for kind in ("edits", "recuts", "handovers"))
+    assert all(sum(getattr(each, kind) for each in verdicts) for kind in ("edits", "recuts", "reassignments"))
 
 
 @pytest.mark.parametrize("seed", [PASSING_EVERY, 2 * PASSING_EVERY])

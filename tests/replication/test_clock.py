@@ -7,7 +7,7 @@ from vicinal.core.process import KernelClock, kernel_clock
 from vicinal.core.timing import FOREVER, Timing
 from vicinal.replication.acceptance import refused_step
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.interfaces import ReplicaConfig
+from vicinal.replication.interfaces import KeepsAll, ReplicaConfig
 from vicinal.replication.messages import Heartbeat
 from vicinal.replication.recovery.voting_floor import EARLY_S, MARGIN_S, VotingFloor
 from vicinal.replication.timeline import STEP_S, STRETCHES_MAX, Retraction, Stretch, Timeline
@@ -379,7 +379,9 @@ def test_a_restarted_replica_votes_on_the_first_window_that_it_cannot_have_voted
     for booted_s in (step * window_s / 20 for step in range(20)):
         node = Node()
         node.at_s, node.error_s = booted_s + 4.5, -behind_s
-        voting = VotingFloor(ReplicaConfig("cell", "a", ("a", "b", "c"), timing, 1), node.clock, booted_s)
+        voting = VotingFloor(
+            ReplicaConfig("cell", "a", ("a", "b", "c"), timing, 1), node.clock, booted_s, KeepsAll()
+        )
         peer = Heartbeat(node.clock.wall_s(), -1, FOREVER, able=False, busy=False, attending={})
         voting.hear_peer(peer, node.at_s, -1, node.at_s)
         assert EARLY_S < timing.close_s(voting.first) - (TRUE_S + booted_s) <= window_s + MARGIN_S

@@ -42,7 +42,7 @@ class Node:
     def standing(self):
         return Standing()
 
-    def hear_answer(self, peer, asked_s, notes):
+    def hear_answer(self, peer, asked_s, state):
         return True
 
     def quorums(self):
@@ -58,9 +58,9 @@ class Node:
         if window <= max(self.world.touched[self.name], self.disk[0][-1][0]):
             raise Unavailable("begun")
 
-    async def save(self, notes):
+    async def save(self, state):
         await self.world.delay()
-        self._write((self.disk[0], notes))
+        self._write((self.disk[0], state))
 
     async def packed(self, number):
         if number > self.newest_configuration():
@@ -93,7 +93,7 @@ class Node:
 
     def vote(self, window):
         """The plan under which it votes on the window, if it does. It need not have heard anyone."""
-        if self.alive and window < self.reconfiguration.notes.fence:
+        if self.alive and window < self.reconfiguration.state.fence:
             self.world.touched[self.name] = max(self.world.touched[self.name], window)
             return plan_at(self.disk[0], window)
         return None
@@ -138,7 +138,7 @@ class World:
         first = int(monotonic_s()) + lead
         packed = b"%d %d %d" % (first, self.random.randrange(3), self.random.getrandbits(30))
         return node.background.spawn(
-            node.reconfiguration.propose(node.reconfiguration.notes.attempt, first, packed)
+            node.reconfiguration.propose(node.reconfiguration.state.attempt, first, packed)
         )
 
     async def operate(self):
@@ -198,7 +198,7 @@ async def stormy(seed):
         if (
             node.disk[0] != plans
             or len(plans) != len(world.decided)
-            or node.reconfiguration.notes.fence < FOREVER
+            or node.reconfiguration.state.fence < FOREVER
         ):
             wrong.append(f"{name} did not settle")
     return wrong, len(plans)
@@ -292,7 +292,7 @@ def test_a_change_that_lacks_a_fence_is_undone_and_one_that_has_them_all_outlive
         await asyncio.sleep(2)
         await world.stop()
         for node in (world.nodes[proposer], world.nodes[other]):
-            assert (node.newest_configuration(), node.reconfiguration.notes.fence) == (
+            assert (node.newest_configuration(), node.reconfiguration.state.fence) == (
                 1 if seed % 3 else 2,
                 FOREVER,
             )
@@ -307,7 +307,7 @@ def test_two_nodes_that_return_from_a_power_cut_in_a_recut_lift_their_fences():
         world.loss, world.lag_s = 0, 0.02
         await asyncio.sleep(2)
         world.propose(world.nodes["a"], 10)
-        while not all((notes := world.disks[name][-1][1]) and notes.fence < FOREVER for name in "abc"):
+        while not all((state := world.disks[name][-1][1]) and state.fence < FOREVER for name in "abc"):
             await asyncio.sleep(0.001)
         for name in NAMES:
             await world.kill(name)
@@ -315,7 +315,7 @@ def test_two_nodes_that_return_from_a_power_cut_in_a_recut_lift_their_fences():
             world.nodes[name] = Node(world, name, world.disks[name][-1])
         await asyncio.sleep(30)
         await world.stop()
-        return [world.nodes[name].reconfiguration.notes.fence for name in "ab"]
+        return [world.nodes[name].reconfiguration.state.fence for name in "ab"]
 
     assert in_virtual_time(story()) == [FOREVER, FOREVER]
 

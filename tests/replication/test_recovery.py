@@ -340,11 +340,11 @@ def test_the_loss_of_two_disks_is_found_and_that_of_one_is_not(count, disk):
             host.crash()
         await asyncio.sleep(10)
         for host, backup in zip(hosts, backups, strict=False):
-            host.platter, world.settings = backup, {"restored_s": true_s() * (disk == "restored")}
+            host.platter, world.marks = backup, {"restored_s": true_s() * (disk == "restored")}
             host.boot()
         await asyncio.sleep(10)
         for host in hosts[count:]:
-            world.settings = {"shown": shown[host]}
+            world.marks = {"shown": shown[host]}
             host.boot()
         await asyncio.sleep(20)
         assert all(host.replica.voting.caught_up for host in hosts)
@@ -381,7 +381,7 @@ def test_an_acknowledged_window_is_lost_only_with_two_disks_and_its_gateway_show
         assert any(acknowledged[0] in host.platter.values for host in hosts) == (count < 2)
         await asyncio.sleep(10)
         for host in hosts:
-            world.settings = {"shown": shown} if host is hosts[2] and count < 3 else {}
+            world.marks = {"shown": shown} if host is hosts[2] and count < 3 else {}
             host.boot()
             await asyncio.sleep(10)
         assert bool(losses_after(world, acknowledged)) == (count > 1)
@@ -414,7 +414,7 @@ def test_nor_are_they_to_a_replica_whose_old_copy_remembers_its_peers_former_dis
             await asyncio.sleep(30)
         for host, copy in zip(hosts, copies, strict=True):
             host.crash()
-            host.platter, world.settings = copy, {"shown": shown} if host is hosts[2] else {}
+            host.platter, world.marks = copy, {"shown": shown} if host is hosts[2] else {}
             host.boot()
             await asyncio.sleep(20)
             assert all(each.replica.voting.caught_up and not each.replica.losses.take() for each in hosts)
@@ -435,8 +435,8 @@ def test_nodes_that_first_start_one_after_another_have_lost_nothing():
 
 
 def test_heirs_that_have_long_been_running_publish_nothing_before_they_have_caught_up():
-    async def story(world, first, *heirs, handed_over=True):
-        world.settings, world.on_commit = {"handed_over": handed_over}, lambda _: None
+    async def story(world, first, *heirs, reassigned=True):
+        world.settings, world.on_commit = {"reassigned": reassigned}, lambda _: None
         for host in (first, *heirs):
             host.crash()
         for heir in heirs:
@@ -450,7 +450,7 @@ def test_heirs_that_have_long_been_running_publish_nothing_before_they_have_caug
 
     play(story)
     with pytest.raises(AssertionError):
-        play(partial(story, handed_over=False))
+        play(partial(story, reassigned=False))
 
 
 def test_a_lost_disk_still_counts_after_a_restart_before_it_has_caught_up():
@@ -462,10 +462,10 @@ def test_a_lost_disk_still_counts_after_a_restart_before_it_has_caught_up():
         first.boot()
         await asyncio.sleep(20)
         assert newest_is_recent(first)
-        world.settings = {"blank_s": first.replica.losses.next_blank_s()}
+        world.marks = {"blank_s": first.replica.losses.next_blank_s()}
         first.crash()
         first.boot()
-        world.settings = {}
+        world.marks = {}
         second.boot()
         await asyncio.sleep(20)
         assert ["a", "b"] in (host.replica.losses.take() for host in (first, second))
@@ -474,10 +474,10 @@ def test_a_lost_disk_still_counts_after_a_restart_before_it_has_caught_up():
 
 
 def restart_marked(world, host):
-    world.settings = {"blank_s": host.replica.losses.next_blank_s()}
+    world.marks = {"blank_s": host.replica.losses.next_blank_s()}
     host.crash()
     host.boot()
-    world.settings = {}
+    world.marks = {}
 
 
 @pytest.mark.parametrize("had_published", [False, True])
@@ -521,7 +521,7 @@ def test_backups_of_a_cell_that_has_ended_are_a_loss_unless_they_have_its_last_w
             host.crash()
         end = max(window for host in hosts for window in host.platter.values) + (1 if whole else 5)
         await asyncio.sleep(30)
-        world.settings = {"restored_s": true_s(), "end_window": end}
+        world.marks, world.settings = {"restored_s": true_s()}, {"end_window": end}
         for host in hosts:
             host.boot()
         await asyncio.sleep(30)
@@ -533,7 +533,7 @@ def test_backups_of_a_cell_that_has_ended_are_a_loss_unless_they_have_its_last_w
 def test_a_restarted_replica_of_a_handed_over_cell_is_trusted_from_its_end_while_a_third_is_down():
     async def story(world, running, restarted, down):
         end = TIMING.window_at(true_s()) + 1
-        world.settings = {"handed_over": True, "end_window": end}
+        world.settings = {"reassigned": True, "end_window": end}
         down.crash()
         restarted.crash()
         restarted.boot()

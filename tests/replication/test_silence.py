@@ -31,7 +31,7 @@ class Fleet(Intake):
             self.first.setdefault(value.window, (now_s - TIMING.close_s(value.window), len(value.used_ids())))
 
         world.judge.commit = commit
-        world.settings = {"intake": self, "first_window": first_window}
+        world.intake, world.settings = self, {"first_window": first_window}
         for host in world.hosts.values():
             host.crash()
             host.boot()

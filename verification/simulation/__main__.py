@@ -51,7 +51,10 @@ def main():
         "--mutants", action="store_true", help="take out each rule, and find a seed that fails"
     )
     parser.set_defaults(suite="protocol")
-    for suite, text in ("changes", "make edits, recuts and handovers"), ("clocks", "set all clocks wrong"):
+    for suite, text in (
+        ("changes", "make edits, recuts and reassignments"),
+        ("clocks", "set all clocks wrong"),
+    ):
         parser.add_argument(f"--{suite}", dest="suite", action="store_const", const=suite, help=text)
     options = parser.parse_args()
     check = check_mutants if options.mutants else check_protocol

@@ -79,7 +79,7 @@ class KeepingHost(Host):
             self.tasks.spawn(self._follow_chain())
 
     def receive(self, caller, request, reply):
-        """As `ConfigState.on_level_terms` does. Heartbeats are left to the replicas' own check."""
+        """As `EpochCheck.guard` does. Heartbeats are left to the replicas' own check."""
         level = self.clock.timeline.entry == caller.clock.timeline.entry
         if level or isinstance(request, Hello) or not self.replica:
             super().receive(caller, request, reply)

@@ -6,8 +6,9 @@ from vicinal.core.errors import Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.durable_state import DurableState, Waiting
 from vicinal.replication.messages import Decided, Done, Prepare, Promise, Share
+from vicinal.replication.permissions import VOTE, ReplicaPermissions
 from vicinal.replication.proposer import Proposer
-from vicinal.replication.recovery import anti_entropy, voting_floor
+from vicinal.replication.recovery import anti_entropy
 from vicinal.replication.recovery.anti_entropy import AntiEntropy
 from vicinal.replication.replica import Replica
 from vicinal.replication.scheduling.backfill import Backfill
@@ -117,10 +118,9 @@ async def _serve_nothing(original, self, request):
     return await original(self, request)
 
 
-@mutant("11: a window is voted on before it closes", voting_floor.VotingFloor, "check_vote")
-def _vote_early(original, self, window, monotonic_s):
-    if window < self.first:
-        raise Unavailable("catching up")
+@mutant("11: a window is voted on before it closes", ReplicaPermissions, "refusal")
+def _vote_early(original, self, act, window):
+    return self.may_have_forgotten_window(window) if act is VOTE else original(self, act, window)
 
 
 @mutant("2: a ballot that was prepared ahead serves for a second value", Proposer, "_promises")

@@ -11,7 +11,7 @@ from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import Timing
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.interfaces import ReplicaConfig
+from vicinal.replication.interfaces import DiskMarks, Intake, NodeServices, ReplicaConfig
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN
 
@@ -51,7 +51,8 @@ class Host:
         config = ReplicaConfig(
             "cell", self.name, NAMES, world.timing, lateness_windows=1000, **world.settings
         )
-        replica = Replica(config, self.store, self, self, self.clock, Random(world.random.random()))
+        services = NodeServices(intake=world.intake, marks=DiskMarks(**world.marks))
+        replica = Replica(config, services, self.store, self, self, self.clock, Random(world.random.random()))
         self.tasks.spawn(self._run(replica))
 
     def make_clock(self, timeline=None):
@@ -117,8 +118,8 @@ class World:
         self.judge = Judge()
         self.tasks = Background()
         self.hosts = {name: host(self, name) for name in NAMES}
-        self.settings = {}
-        """More of each `ReplicaConfig`, from its next boot on."""
+        self.settings, self.marks, self.intake = {}, {}, Intake()
+        """For each `ReplicaConfig` and `NodeServices`, from its next boot on."""
         self.cut = Counter()
         """Directed links that lose everything."""
         self.loss, self.delay_s = {}, {}

@@ -31,7 +31,7 @@ from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import FOREVER, time_text
 from vicinal.node.messages.cluster import News
-from vicinal.replication.reconfiguration.messages import AskNotes, Notes
+from vicinal.replication.reconfiguration.messages import AcceptorState, AskAcceptor
 from vicinal.replication.reconfiguration.quorums import Quorum
 from vicinal.replication.recovery.voting_floor import EARLY_S
 from vicinal.site import paths
@@ -76,17 +76,17 @@ def current(site: Site) -> tuple[SharedSettings, bool]:
 async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
     """Says what would change and which nodes that needs, without writing anything."""
     site = client.site
-    notes: dict[str, Notes] = await client.call_all(AskNotes(False))
+    acceptors: dict[str, AcceptorState] = await client.call_all(AskAcceptor(False))
     with tempfile.TemporaryDirectory() as scratch:
-        check_one_chain(site, news := await ask_news(client, list(notes)))
-        await fetch(client, notes, Path(scratch))
-        if notes and all(each.attempt[0] < site.newest.number for each in notes.values()):
+        check_one_chain(site, news := await ask_news(client, list(acceptors)))
+        await fetch(client, acceptors, Path(scratch))
+        if acceptors and all(each.attempt[0] < site.newest.number for each in acceptors.values()):
             say(f"The nodes have lost {title(site.newest).lower()}, and would be sent it from this folder.")
         change = _describe(site, request, news, say)
     if change is None:
         return
-    if change.handed_over:
-        needed = sorted({name for replicas in change.handed_over.values() for name in replicas})
+    if change.reassigned:
+        needed = sorted({name for replicas in change.reassigned.values() for name in replicas})
         say(f"It needs {', '.join(needed)} to run, and to have caught up.")
     elif change.recut_because:
         needed = sorted(_holders(site, news))
@@ -96,52 +96,54 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
         needed = sorted({name for quorum in quorums for name in quorum.nodes})
         for quorum in quorums:
             say(f"It needs {confirmation.describe(quorum)}.")
-    if absent := [name for name in needed if name not in notes]:
+    if absent := [name for name in needed if name not in acceptors]:
         say(f"There is no answer from {' or '.join(absent)}.")
 
 
 async def _apply(client: AdminClient, request: Request, say: Say) -> None:
     site = client.site
     known = site.newest.number
-    notes = await catch_up(client, say, accept_loss=request.accept_loss, urgent=bool(request.mute))
+    acceptors = await catch_up(client, say, accept_loss=request.accept_loss, urgent=bool(request.mute))
     if site.newest.number > known:
         say(f"Fetched {title(site.newest).lower()} from the nodes, which this folder lacked.")
-    news = await ask_news(client, list(notes))
+    news = await ask_news(client, list(acceptors))
     change = _describe(site, request, news, say)
     if change is not None:
-        await _make(client, request, change, notes, news, say)
-    if not request.mute and (number := await confirmation.confirm(client, list(notes))):
-        say(_start_of_edit(site, site.configurations[number - 1], await ask_news(client, list(notes))))
+        await _make(client, request, change, acceptors, news, say)
+    if not request.mute and (number := await confirmation.confirm(client, list(acceptors))):
+        say(_start_of_edit(site, site.configurations[number - 1], await ask_news(client, list(acceptors))))
 
 
 async def _make(
     client: AdminClient,
     request: Request,
     change: Change,
-    notes: dict[str, Notes],
+    acceptors: dict[str, AcceptorState],
     news: dict[str, News],
     say: Say,
 ) -> None:
     site = client.site
     alters_results = not change.recut_because and _alters_results(site, change)
     if change.recut_because:
-        notes = await _prepare_recut(client, change, notes, news, say)
+        acceptors = await _prepare_recut(client, change, acceptors, news, say)
     else:
-        confirmation.require(quorums := _quorums(site, change), notes)
+        confirmation.require(quorums := _quorums(site, change), acceptors)
         _check_heirs(site, change, news)
         if alters_results:
             confirmation.expect(site.path, site.newest.number + 1, quorums)
 
     async def dated() -> bytes:
-        header = dated_header(site, change, request.lead_s, agreed_now_s(await ask_news(client, list(notes))))
+        header = dated_header(
+            site, change, request.lead_s, agreed_now_s(await ask_news(client, list(acceptors)))
+        )
         return pack_configuration(header, change.contents, client.authority.sign)
 
-    made, timing = await propose(client, dated, notes, say), site.settings.timing
+    made, timing = await propose(client, dated, acceptors, say), site.settings.timing
     if change.recut_because:
         confirmation.forget(site.path)  # Its fences showed that every holder has all the earlier changes.
     if alters_results:
-        await confirmation.confirm(client, list(notes))
-        say(_start_of_edit(site, made, await ask_news(client, list(notes))))
+        await confirmation.confirm(client, list(acceptors))
+        say(_start_of_edit(site, made, await ask_news(client, list(acceptors))))
     elif request.mute and made.first_window > timing.window_at(made.made_s) + 1:
         say(f"{title(made)} waits behind a scheduled change, but its mutes apply at once.")
     else:
@@ -151,13 +153,13 @@ async def _make(
             f"{request.hand_over} had the only copy of some history, which two more nodes now fetch. "
             "Keep it running, and run this command again once `vicinal status` is healthy."
         )
-    elif request.hand_over and change.handed_over:
+    elif request.hand_over and change.reassigned:
         say(
             f"{await asyncio.to_thread(advice_on, site, request.hand_over)} "
             "Keep its disk until `vicinal status` shows that every node has caught up."
         )
-    notes = await client.call_all(AskNotes(False), list(notes))
-    holders = {name for name, each in notes.items() if each.attempt[0] >= made.number}
+    acceptors = await client.call_all(AskAcceptor(False), list(acceptors))
+    holders = {name for name, each in acceptors.items() if each.attempt[0] >= made.number}
     if lacking := [node.name for node in site.settings.nodes if node.name not in holders | site.gone]:
         say(f"Not yet on {', '.join(lacking)}. A node fetches it from the others once it can reach them.")
 
@@ -259,29 +261,29 @@ def _holders(site: Site, news: dict[str, News]) -> set[str]:
 
 
 async def _prepare_recut(
-    client: AdminClient, change: Change, notes: dict[str, Notes], news: dict[str, News], say: Say
-) -> dict[str, Notes]:
+    client: AdminClient, change: Change, acceptors: dict[str, AcceptorState], news: dict[str, News], say: Say
+) -> dict[str, AcceptorState]:
     site = client.site
-    if absent := sorted(_holders(site, news) - notes.keys()):
+    if absent := sorted(_holders(site, news) - acceptors.keys()):
         raise Unavailable(
             f"the plan is unchanged, because every node that holds a cell must know of a recut, and there "
             f"is no answer from {' or '.join(absent)}; start or replace it, and run this command again"
         )
     if admitted := enrolment.admit_nodes(site, change.nodes):
-        await client.send_credentials(list(notes))
+        await client.send_credentials(list(acceptors))
         for name in admitted:
             say(f"Make the files of node {name} with: vicinal bundle SITE --node {name} --out DIR")
-        notes = await client.call_all(AskNotes(False))
-    _check_majorities(change.cells, notes)
-    return notes
+        acceptors = await client.call_all(AskAcceptor(False))
+    _check_majorities(change.cells, acceptors)
+    return acceptors
 
 
 def _check_heirs(site: Site, change: Change, news: dict[str, News]) -> None:
-    """Refuses a handover unless the other replicas have caught up.
+    """Refuses a reassignment unless the other replicas have caught up.
 
     An heir starts like a node that has lost its disk, and a cell can bear only one of those at a time.
     """
-    for cell, replicas in change.handed_over.items():
+    for cell, replicas in change.reassigned.items():
         for name in replicas:
             if name not in news or (name in site.cell(cell).replicas and cell not in news[name].caught_up):
                 raise Unavailable(
@@ -290,9 +292,9 @@ def _check_heirs(site: Site, change: Change, news: dict[str, News]) -> None:
                 )
 
 
-def _check_majorities(cells: Sequence[Cell], notes: dict[str, Notes]) -> None:
+def _check_majorities(cells: Sequence[Cell], acceptors: dict[str, AcceptorState]) -> None:
     for cell in cells:
-        absent = [name for name in cell.replicas if name not in notes]
+        absent = [name for name in cell.replicas if name not in acceptors]
         if 2 * len(absent) >= len(cell.replicas):
             raise Unavailable(
                 f"the plan is unchanged, because cell {cell.id} would have no majority without "

@@ -61,7 +61,7 @@ class Change:
     contents: Contents
     recut_because: str
     """Why it needs new cells. Empty for an edit."""
-    handed_over: dict[str, tuple[str, ...]]
+    reassigned: dict[str, tuple[str, ...]]
     lines: list[str]
     """A line for each kind of difference. Empty if there is nothing to apply."""
     founding: SharedSettings | None = None
@@ -79,7 +79,7 @@ class Change:
             self.sensors_max,
             edit=not self.recut_because,
             settings=self.settings,
-            handed_over=self.handed_over,
+            reassigned=self.reassigned,
             made_s=now_s,
             founding=self.founding,
             level=site.level,
@@ -141,10 +141,10 @@ def work_out(
         cells = cut()
         lines.append(f"Cells: {len(cells):,}, on {', '.join(sorted({n for c in cells for n in c.replicas}))}")
 
-    handed_over = _heirs(site, request.hand_over) if request.hand_over else {}
-    if handed_over and because:
-        raise InputError("a recut and a handover are two changes; make the recut first")
-    lines += differences.lines_of({f"Cells that {request.hand_over} hands over": handed_over})
+    reassigned = _heirs(site, request.hand_over) if request.hand_over else {}
+    if reassigned and because:
+        raise InputError("a recut and --hand-over are two changes; make the recut first")
+    lines += differences.lines_of({f"Cells that {request.hand_over} hands over": reassigned})
     retired = {} if because else _retired(old, city) if relisted else old.retired
     contents = Contents(
         city if because or relisted else None,
@@ -154,7 +154,7 @@ def work_out(
     )
     called_off = [each.from_s for each in set(old.calibrations) - set(calibrations) if each.from_s > now_s]
     stale_s = min(called_off, default=math.inf)
-    return Change(cells, nodes, sensors_max, settings, contents, because, handed_over, lines, stale_s=stale_s)
+    return Change(cells, nodes, sensors_max, settings, contents, because, reassigned, lines, stale_s=stale_s)
 
 
 def _placed(cells: list[Cell]) -> list[tuple[tuple[str, ...], tuple[str, ...]]]:

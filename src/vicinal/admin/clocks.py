@@ -48,7 +48,7 @@ def accept(site: Site, wish: Wish, say: Say) -> None:
 
 async def _accept(client: AdminClient, wish: Wish, say: Say) -> None:
     site, timing = client.site, client.site.settings.timing
-    notes = {} if wish.dry_run else await catch_up(client, say)
+    acceptors = {} if wish.dry_run else await catch_up(client, say)
     if not (views := await _views(client)):
         raise Unavailable("no node answers; see `vicinal status`")
     step = step_of(views.values())
@@ -81,7 +81,7 @@ async def _accept(client: AdminClient, wish: Wish, say: Say) -> None:
     if wish.dry_run:
         return
     try:
-        made = await propose(client, dated, notes, say)
+        made = await propose(client, dated, acceptors, say)
     except Unavailable:  # Nodes that start again may not get to answer.
         if not offered or (found := await _find(client, offered)) is None:
             raise

@@ -10,7 +10,7 @@ import msgspec
 
 from vicinal.admin.client import AdminClient
 from vicinal.core.errors import Unavailable
-from vicinal.replication.reconfiguration.messages import AskNotes, Notes
+from vicinal.replication.reconfiguration.messages import AcceptorState, AskAcceptor
 from vicinal.replication.reconfiguration.quorums import Quorum
 from vicinal.site import paths
 from vicinal.site.files import write_atomic
@@ -61,8 +61,8 @@ async def confirm(client: AdminClient, names: list[str]) -> int | None:
     owed = _read(client.site.path)
     if owed is None or owed.number > client.site.newest.number:
         return None
-    once: dict[str, Notes] = await client.call_all(AskNotes(False), names)
-    twice: dict[str, Notes] = await client.call_all(AskNotes(False), list(once))
+    once: dict[str, AcceptorState] = await client.call_all(AskAcceptor(False), names)
+    twice: dict[str, AcceptorState] = await client.call_all(AskAcceptor(False), list(once))
     holders = {
         name for name in twice if once[name].attempt[0] >= owed.number and once[name].boot == twice[name].boot
     }

@@ -48,9 +48,9 @@ def work_out_in_time(
 
 
 def check_plan_begun(site: Site, change: Change, now_s: float) -> None:
-    """A recut or a handover must wait for the last plan, unless it is a recut that passes a leap's."""
+    """A recut or a reassignment must wait for the last plan, unless it is a recut that passes a leap's."""
     plan = site.plans[-1]
-    waits = not plan.made_in_a_leap(now_s) if change.recut_because else change.handed_over
+    waits = not plan.made_in_a_leap(now_s) if change.recut_because else change.reassigned
     if waits and plan.first_window > site.settings.timing.window_at(now_s):
         raise InputError(f"plan {plan.number} only begins at {start_text(site, plan)}; run this after that")
 

@@ -11,7 +11,14 @@ from vicinal.admin.differences import some
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import InputError, TooNew, Unavailable
 from vicinal.node.messages.cluster import AskNews, Learn, News, Propose
-from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Attempt, Disk, Notes, Packed
+from vicinal.replication.reconfiguration.messages import (
+    AcceptorState,
+    AskAcceptor,
+    AskPlan,
+    Attempt,
+    Disk,
+    Packed,
+)
 from vicinal.replication.reconfiguration.protocol import TRANSFER_S
 from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.replication.store import FOREVER
@@ -39,36 +46,36 @@ async def catch_up(
     names: list[str] | None = None,
     accept_loss: bool = False,
     urgent: bool = True,
-) -> dict[str, Notes]:
-    """Brings the folder and the nodes up to each other. Returns the notes of those that answer.
+) -> dict[str, AcceptorState]:
+    """Brings the folder and the nodes up to each other. Returns the states of those that answer.
 
     If it is `urgent`, gateways' word of a lost change holds it up only where nodes wait too.
     """
     site = client.site
     answered = await client.fetch_credentials(names)
-    notes: dict[str, Notes] = await client.call_all(AskNotes(False), answered)
+    acceptors: dict[str, AcceptorState] = await client.call_all(AskAcceptor(False), answered)
     for name in client.strangers() if names is None else ():
         say(f"The certificate of {name} is revoked or unknown, so it counts as down.")
-    if not notes:
+    if not acceptors:
         raise Unavailable("no node answers, and changes are made through running nodes; see `vicinal status`")
-    news = await _news_after_gateways(client, list(notes))
+    news = await _news_after_gateways(client, list(acceptors))
     check_one_chain(site, news)
-    await fetch(client, notes, site.path)
+    await fetch(client, acceptors, site.path)
     waiting = any(each.outdated or each.disk in (Disk.EMPTIED, Disk.LOST) for each in news.values())
     written_off = _lost_change(site, news, accept_loss) if waiting or not urgent else 0
-    newest = max((site.newest.number, 0), *(each.attempt for each in notes.values()))
+    newest = max((site.newest.number, 0), *(each.attempt for each in acceptors.values()))
     await asyncio.gather(
-        *(_pass_on(client, name, each.attempt, newest, written_off) for name, each in notes.items())
+        *(_pass_on(client, name, each.attempt, newest, written_off) for name, each in acceptors.items())
     )
-    if all(each.attempt[0] < newest[0] for each in notes.values()):
+    if all(each.attempt[0] < newest[0] for each in acceptors.values()):
         say(f"The nodes had lost {title(site.newest).lower()}, and are sent it from this folder.")
-        notes = await client.call_all(AskNotes(False), list(notes))
-        if all(each.attempt[0] < newest[0] for each in notes.values()):
+        acceptors = await client.call_all(AskAcceptor(False), list(acceptors))
+        if all(each.attempt[0] < newest[0] for each in acceptors.values()):
             raise Unavailable("no node took it; see `vicinal status`, or restart one with a fresh bundle")
     if issued := enrolment.update_gateways(site):
         say(f"New gateways need their files: {some(issued)}. See `vicinal bundle SITE --gateway ID`.")
     await client.send_credentials(answered)
-    return notes
+    return acceptors
 
 
 async def _news_after_gateways(client: AdminClient, names: list[str]) -> dict[str, News]:
@@ -111,11 +118,11 @@ def check_one_chain(site: Site, news: dict[str, News]) -> None:
                 )
 
 
-async def fetch(client: AdminClient, notes: dict[str, Notes], folder: Path) -> None:
+async def fetch(client: AdminClient, acceptors: dict[str, AcceptorState], folder: Path) -> None:
     """Adds to the site the configurations that only the nodes have, and keeps their files in `folder`."""
     site = client.site
-    for name in notes:
-        while site.newest.number < notes[name].attempt[0]:
+    for name in acceptors:
+        while site.newest.number < acceptors[name].attempt[0]:
             packed: Packed = await client.call(name, AskPlan(site.newest.number + 1), TRANSFER_S)
             try:
                 checked_header(packed.plan, site.newest, site.path)
@@ -130,10 +137,10 @@ async def fetch(client: AdminClient, notes: dict[str, Notes], folder: Path) -> N
 
 async def peek(client: AdminClient) -> list[str]:
     """Adds the headers that only the nodes have, and leaves the folder as it is. Returns who answered."""
-    notes = await client.call_all(AskNotes(False))
+    acceptors = await client.call_all(AskAcceptor(False))
     with tempfile.TemporaryDirectory() as scratch:
-        await fetch(client, notes, Path(scratch))
-    return list(notes)
+        await fetch(client, acceptors, Path(scratch))
+    return list(acceptors)
 
 
 async def _pass_on(client: AdminClient, name: str, held: Attempt, newest: Attempt, written_off: int) -> None:
@@ -158,12 +165,12 @@ def agreed_now_s(news: dict[str, News]) -> float:
 
 
 async def propose(
-    client: AdminClient, dated: Callable[[], Awaitable[bytes]], notes: dict[str, Notes], say: Say
+    client: AdminClient, dated: Callable[[], Awaitable[bytes]], acceptors: dict[str, AcceptorState], say: Say
 ) -> Configuration:
     """Dates the change anew for each registrar, since the one before may have taken long to fail."""
     site, reasons, offered = client.site, [], []
-    attempt = max(each.attempt for each in notes.values())
-    for registrar in [name for name in site.registrars if name in notes]:
+    attempt = max(each.attempt for each in acceptors.values())
+    for registrar in [name for name in site.registrars if name in acceptors]:
         try:
             offered.append(await dated())
             await client.call(registrar, Propose(attempt, offered[-1]), DECISION_S)
@@ -171,8 +178,8 @@ async def propose(
             if not offered:
                 raise
             reasons.append(str(error))
-        if (following := await _decided(client, attempt, list(notes))) > attempt:
-            await catch_up(client, say, list(notes))
+        if (following := await _decided(client, attempt, list(acceptors))) > attempt:
+            await catch_up(client, say, list(acceptors))
             if site.newest.number < following[0]:
                 raise Unavailable(
                     "a change was made, but its nodes no longer answer. Running this again is safe"
@@ -189,11 +196,11 @@ async def _decided(client: AdminClient, attempt: Attempt, names: list[str]) -> A
     """The attempt that is open now. It waits while any node is fenced, as the nodes then finish this one."""
     deadline_s = monotonic_s() + DECISION_S
     while True:
-        notes: dict[str, Notes] = await client.call_all(AskNotes(False), names)
-        newest = max([attempt, *(each.attempt for each in notes.values())])
+        acceptors: dict[str, AcceptorState] = await client.call_all(AskAcceptor(False), names)
+        newest = max([attempt, *(each.attempt for each in acceptors.values())])
         if (
             newest > attempt
-            or all(each.fence == FOREVER for each in notes.values())
+            or all(each.fence == FOREVER for each in acceptors.values())
             or monotonic_s() > deadline_s
         ):
             return newest

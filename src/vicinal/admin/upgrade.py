@@ -50,12 +50,12 @@ def finish(site: Site, say: Say) -> None:
 
 
 async def _finish(client: AdminClient, say: Say) -> None:
-    site, notes = client.site, await catch_up(client, say)
-    views: dict[str, Fitness] = await client.call_all(AskFitness(), list(notes))
+    site, acceptors = client.site, await catch_up(client, say)
+    views: dict[str, Fitness] = await client.call_all(AskFitness(), list(acceptors))
     if newer := [name for name, each in views.items() if max(each.levels) > levels.NEWEST]:
         raise InputError(f"{newer[0]} runs {views[newer[0]].release}; install that here, and run this again")
     if site.level == levels.NEWEST:
-        await confirmation.confirm(client, list(notes))
+        await confirmation.confirm(client, list(acceptors))
         say(f"The site is already at level {site.level}.")
         return
     if absent := [name for name in _members(site, views) if name not in views]:
@@ -67,7 +67,7 @@ async def _finish(client: AdminClient, say: Say) -> None:
         raise InputError(f"the level is unchanged; first upgrade {', '.join(old)} to Vicinal {__version__}")
 
     async def dated() -> bytes:
-        header = empty_edit(site, agreed_now_s(await ask_news(client, list(notes))))
+        header = empty_edit(site, agreed_now_s(await ask_news(client, list(acceptors))))
         raised = msgspec.structs.replace(header, level=levels.NEWEST)
         return pack_configuration(raised, Contents(), client.authority.sign)
 
@@ -75,8 +75,8 @@ async def _finish(client: AdminClient, say: Say) -> None:
     quorums = [Quorum.of_registrars(site.registrars)]
     quorums += (Quorum.of_majority(site.cell(cell.id).replicas) for cell in site.newest.cells)
     confirmation.expect(site.path, site.newest.number + 1, quorums)
-    await propose(client, dated, notes, say)
-    await confirmation.confirm(client, list(notes))
+    await propose(client, dated, acceptors, say)
+    await confirmation.confirm(client, list(acceptors))
     say(f"The site is now at level {site.level}. No node can go back to an earlier release.")
 
 

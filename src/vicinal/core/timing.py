@@ -7,6 +7,8 @@ import msgspec
 
 from vicinal.core.errors import InputError
 
+NOTICE_S = 3.0
+"""Whoever answers reads must know of a plan this long before its first window closes."""
 DAY_S = 86_400
 READINGS_MAX = 3600
 TIME_S_MAX = 10**11

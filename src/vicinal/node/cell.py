@@ -6,26 +6,24 @@ import math
 import secrets
 from collections.abc import Callable
 from contextlib import closing
-from pathlib import Path
 from random import SystemRandom
 
 from vicinal.aio import Signal, monotonic_s, outcome, together, until_tick_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import DAY_S
+from vicinal.node.cluster.context import NodeContext
 from vicinal.node.messages.restarts import CellFitness
 from vicinal.node.messages.worker import Fit
-from vicinal.node.rpc.peers import AskInheritance, AskModel, CellRequest, Forward, Inheritance, Mesh, Model
+from vicinal.node.rpc.peers import AskInheritance, AskModel, CellRequest, Forward, Inheritance, Model
 from vicinal.node.upkeep import keep_history
 from vicinal.node.workers.inheritance import IDLE_WINDOWS, Ask, InheritingBuilder
 from vicinal.node.workers.pool import Pool
 from vicinal.node.workers.supervisor import WorkerBuilder
-from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
-from vicinal.replication.interfaces import ReplicaConfig
+from vicinal.replication.interfaces import NodeServices, ReplicaConfig
 from vicinal.replication.messages import Accept, Checked, Done, Prepare, Reply, Share
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import Claim, Value
-from vicinal.results.versions import raised
 from vicinal.schema.upstream import CellStatus
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint
@@ -51,38 +49,34 @@ def replica_config(site: Site, cell: str, node: str) -> ReplicaConfig:
         site.longest_lateness_days * DAY_S // timing.window_s,
         *site.span(cell),
         process=_PROCESS,
-        raise_versions=raised,
-        handed_over=site.cell(cell).replicas != first.replicas,
-        due=lambda window: site.due(window).number,
+        reassigned=site.cell(cell).replicas != first.replicas,
     )
 
 
 class HeldCell:
     def __init__(
         self,
-        site: Site,
+        node: NodeContext,
         config: ReplicaConfig,
-        data_dir: Path,
-        mesh: Mesh,
+        services: NodeServices,
         pool: Pool,
-        clock: AgreedClock,
         on_commit: Callable[[str, Value], None],
         ask: Ask,
-        booted_s: float,
     ) -> None:
         self.config = config
+        self.services = services
         self.resting = False
         """It has ended, and only answers its peers."""
-        self._site = site
+        self._site = node.site
         self._ask = ask
-        self._booted_s: float | None = booted_s
+        self._booted_s: float | None = node.booted_s
         self._wanted = Signal()
         self._reconfigured = asyncio.Event()
         self._wanted_s = self._woken_s = float("-inf")
-        self._data_dir = data_dir
-        self._mesh = mesh
+        self._data_dir = node.data_dir
+        self._mesh = node.mesh
         self._pool = pool
-        self._clock = clock
+        self._clock = node.clock
         self._on_commit = on_commit
         self._boot: tuple[SqliteStore, Replica, InheritingBuilder] | None = None
         self._delay: tuple[int, float | None] = (-1, None)
@@ -168,7 +162,7 @@ class HeldCell:
 
     def calm_s(self) -> float:
         """How long until a close, or a crowd of gateways, needs the cores."""
-        if self.config.intake.crowded():
+        if self.services.intake.crowded():
             return 0.0
         return self._boot[1].scheduler.calm_s() if self._boot and not self.resting else math.inf
 
@@ -225,7 +219,9 @@ class HeldCell:
             worker = WorkerBuilder(self._pool, self._mesh, self._committed)
             builder = InheritingBuilder(worker, self._site, self._data_dir, self._ask, self._ended)
             booted_s, self._booted_s = self._booted_s, None
-            replica = Replica(self.config, store, self._mesh, builder, self._clock, SystemRandom(), booted_s)
+            replica = Replica(
+                self.config, self.services, store, self._mesh, builder, self._clock, SystemRandom(), booted_s
+            )
             await replica.load()
             self._boot = (store, replica, builder)
             await together(

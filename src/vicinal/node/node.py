@@ -2,7 +2,6 @@
 
 import asyncio
 import gc
-import itertools
 import logging
 import math
 import os
@@ -17,19 +16,21 @@ from typing import cast
 import uvloop
 
 from vicinal import __version__
-from vicinal.aio import Background, monotonic_s, together, until_tick_s
+from vicinal.aio import Background, monotonic_s, together
 from vicinal.core import levels
 from vicinal.core.errors import Unavailable
 from vicinal.core.process import raise_file_limit, start_logging
 from vicinal.node.alerting.notifier import Notifier
 from vicinal.node.cell import HeldCell, replica_config
 from vicinal.node.cluster.config_repair import ConfigRepair
-from vicinal.node.cluster.config_state import ConfigState
+from vicinal.node.cluster.context import NodeContext
+from vicinal.node.cluster.member import Listeners, Member
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.intake import CellIntake
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.routing_table import Routes
+from vicinal.node.losses import LossRecords
 from vicinal.node.messages import reader
 from vicinal.node.messages.alerts import AlertRequest
 from vicinal.node.messages.cluster import SiteRequest
@@ -41,32 +42,20 @@ from vicinal.node.rpc.listener import Link
 from vicinal.node.rpc.peers import SITE, CellRequest, Halo, Mesh, ToCell
 from vicinal.node.timekeeper import Restart, Timekeeper
 from vicinal.node.workers.pool import Pool
-from vicinal.replication.interfaces import ReplicaConfig
+from vicinal.replication.interfaces import NodeServices
 from vicinal.replication.messages import Check, Done
-from vicinal.replication.peers import IDLE_S
-from vicinal.replication.replica import Replica
 from vicinal.replication.store import Value
+from vicinal.results.versions import raised
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
 from vicinal.storage import datadir
-from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.labelling import label_files
-from vicinal.storage.maintenance.restoration import (
-    blank_s,
-    keep_shown,
-    mark_blank,
-    note_loss,
-    read_shown,
-    restored_s,
-)
 
 log = logging.getLogger(__name__)
 GC_THRESHOLDS = 50_000, 20, 100
 """A close makes tens of thousands of objects that live for a second, and hardly any cycles."""
-KEEP_SHOWN_TURNS = 10
-"""What the peers hold is saved once in this many looks for a loss."""
 SWITCH_INTERVAL_S = 0.0005
 """The store's thread waits this long for the interpreter while the event loop is busy."""
 
@@ -81,10 +70,9 @@ class Node:
             site, name, data_dir, lambda: [state for cell in self._cells.values() for state in cell.states]
         )
         self._clock = self._timekeeper.clock
-        access = Access(site.path, data_dir)
-        access.confirmed = site.is_alone(name)
-        access.now_s = self._now_s
-        self._mesh = mesh = Mesh(site, name, access, background)
+        access = Access(site.path, data_dir, site.is_alone(name), self._now_s)
+        self._mesh = mesh = Mesh(site, name, access, background, self._edit_in_use)
+        self._context = NodeContext(site, name, data_dir, mesh, self._clock, background)
         self._cells: dict[str, HeldCell] = {}
         self._pool = Pool(
             [str(site.path), name, str(data_dir)],
@@ -94,47 +82,40 @@ class Node:
         )
         self._routes = Routes(site, background, self._now_s)
         self._mender = ConfigRepair(site, name, data_dir, mesh, background)
-        self._config_state = config_state = ConfigState(
-            site, name, data_dir, access, mesh, self._clock, background, self._cells, self._take_up
+        self._losses = LossRecords(site, data_dir, self._cells)
+        listeners = Listeners(
+            on_configuration=self._take_up,
+            on_vote=lambda: self._reads.withdraw(),
+            on_credentials=lambda: self._reads.credentials_changed.fire(),
         )
-        mesh.edit_in_use = lambda: config_state.edit_in_use
+        self._member = member = Member(self._context, access, self._cells, listeners)
         self._forwarder = Forwarder(site, name, self._cells, mesh, background)
-        orders = GatewayOrders(
-            data_dir,
-            lambda: (
-                config_state.superseded,
-                *(cell.outage() for cell in self._cells.values()),
-            ),
-        )
-        config_state.resends = orders.resends
         self._ingest = Ingest(
             site,
             access,
             self._clock,
             self._forwarder,
             self._routes,
-            config_state,
-            orders,
+            member,
+            GatewayOrders(),
             lambda: self._server.crowded(),
             background,
         )
         self._link = Link(
-            access, self._ingest, config_state, self._from_peer, self._from_peer_at_once, self._timekeeper
+            access, self._ingest, member, self._from_peer, self._from_peer_at_once, self._timekeeper
         )
         self._stop_safety = StopSafety(site, name, mesh, self._cells, self._lack)
-        self._reads = ReadProcess(
+        self._reads: ReadProcess = ReadProcess(
             [str(site.path), name, str(data_dir)],
             self._cells,
             background,
             access,
             self._status,
             self._ingest.submit,
-            config_state.check_read,
-            config_state.is_steady,
+            member.check_read,
+            member.is_steady,
             self._stop_safety.obstacles,
         )
-        config_state.on_vote = self._reads.withdraw
-        config_state.on_credentials = self._reads.credentials_changed.fire
         self._notifier = Notifier(
             site,
             name,
@@ -157,11 +138,11 @@ class Node:
             await together(
                 self._reads.run(),
                 self._notifier.run(),
-                self._config_state.run(),
+                self._member.run(),
                 self._mender.run(),
                 self._timekeeper.run(),
-                self._ingest.orders.resends.run(),
-                self._note_losses(),
+                self._member.resends.run(),
+                self._losses.run(),
                 self._until_a_cell_fails(),
             )
         finally:
@@ -172,68 +153,35 @@ class Node:
     def _now_s(self) -> float:
         return self._clock.now_s(monotonic_s()) or time.time()
 
+    def _edit_in_use(self) -> int:
+        return self._member.epochs.edit_in_use
+
     def _take_up(self, configuration: Configuration) -> None:
         self._timekeeper.take_up()
         for name, cell in list(self._cells.items()):
-            cell.take_up(self._config(name))
+            cell.take_up(replica_config(self._site, name, self._name))
             if self._name not in cell.config.replicas:
                 del self._cells[name]
         self._routes.prepare(configuration)
         self._hold_cells()
         self._reads.configured()
 
-    def _config(self, cell: str) -> ReplicaConfig:
-        config = replica_config(self._site, cell, self._name)
-        config.admit, config.retention = self._config_state.admit, self._config_state.retention
-        config.blank_s = blank_s(CellFiles(self._data_dir, cell))
-        config.shown = read_shown(CellFiles(self._data_dir, cell))
-        config.restored_s = restored_s(self._data_dir)
-        config.intake = CellIntake(
-            self._site, config, self._server, self._ingest, self._forwarder, self._mesh
-        )
-        return config
-
     def _hold_cells(self) -> None:
-        site, config_state = self._site, self._config_state
-        for name in [cell.id for cell in site.cells_of(self._name) if cell.id not in self._cells]:
-            self._cells[name] = cell = HeldCell(
-                site,
-                self._config(name),
-                self._data_dir,
-                self._mesh,
-                self._pool,
-                self._clock,
-                self._committed,
-                self._ask,
-                config_state.booted_s,
-            )
+        for name in [cell.id for cell in self._site.cells_of(self._name) if cell.id not in self._cells]:
+            self._cells[name] = cell = self._open_cell(name)
             self._background.spawn(cell.run()).add_done_callback(self._failed.put_nowait)
 
-    async def _note_losses(self) -> None:
-        for turn in itertools.count():
-            await asyncio.sleep(until_tick_s(IDLE_S))
-            for name, cell in list(self._cells.items()):
-                with suppress(Unavailable, OSError):
-                    await self._note_loss(name, cell.replica)
-                    await self._keep_shown(name, cell.replica, due=turn % KEEP_SHOWN_TURNS == 0)
-
-    async def _keep_shown(self, cell: str, replica: Replica, due: bool) -> None:
-        """A peer's new boot is saved at once, since it may have less than the one before."""
-        kept, shown = replica.config.shown, dict(replica.losses.shown)
-        restarted = any(peer not in kept or kept[peer][0] != boot for peer, (boot, _) in shown.items())
-        if restarted or (due and shown != kept):
-            await asyncio.to_thread(keep_shown, CellFiles(self._data_dir, cell), shown)
-            replica.config.shown = shown
-
-    async def _note_loss(self, cell: str, replica: Replica) -> None:
-        config, losses = replica.config, replica.losses
-        if ((since_s := losses.next_blank_s()) is None) != (config.blank_s is None):
-            await asyncio.to_thread(mark_blank, CellFiles(self._data_dir, cell), since_s)
-            config.blank_s = since_s
-        first = self._site.named(cell, None).cells[0].replicas
-        # Heirs of a one-node site's history both start with nothing.
-        if (lost := losses.take()) and (len(first) > 1 or first[0] in lost):
-            await asyncio.to_thread(note_loss, CellFiles(self._data_dir, cell), lost)
+    def _open_cell(self, name: str) -> HeldCell:
+        site, config = self._site, replica_config(self._site, name, self._name)
+        services = NodeServices(
+            admit=self._member.admit,
+            due=lambda window: site.due(window).number,
+            intake=CellIntake(site, config, self._server, self._ingest, self._forwarder, self._mesh),
+            retention=self._member.retention,
+            marks=self._losses.marks(name),
+            raise_versions=raised,
+        )
+        return HeldCell(self._context, config, services, self._pool, self._committed, self._ask)
 
     async def _until_a_cell_fails(self) -> None:
         while True:
@@ -250,18 +198,15 @@ class Node:
         return await self._mesh.call(node, cell, request, timeout_s)
 
     def _from_peer_at_once(self, routed: ToCell) -> object:
-        """Reads ask many times a second, nearly always on level terms."""
-        if (
-            type(routed.request) is reader.Holds
-            and routed.uses <= self._config_state.edit_in_use <= routed.holds
-        ):
-            self._config_state.hear_peer(routed.plan)
+        """Reads ask many times a second, and nearly always pass the epoch check as they are."""
+        if type(routed.request) is reader.Holds and self._member.epochs.passes(routed.holds, routed.uses):
+            self._member.witnesses.hear_peer(routed.plan)
             return self._reads.holds(routed.request.claims, routed.plan)
         return None
 
     async def _from_peer(self, routed: ToCell) -> object:
-        config_state = self._config_state
-        config_state.hear_peer(routed.plan)
+        member = self._member
+        member.witnesses.hear_peer(routed.plan)
         if isinstance(routed.request, Halo):
             self._forwarder.hear_halo(routed.request.share)
             return Done()
@@ -270,21 +215,19 @@ class Node:
         if isinstance(routed.request, RestartRequest):
             return await self._stop_safety.answer(routed.request)
         if routed.cell == SITE and not isinstance(routed.request, reader.PeerRequest):
-            return await config_state.handle(cast(SiteRequest, routed.request))
-        return await config_state.on_level_terms(
-            routed.holds, routed.uses, partial(self._about_a_cell, routed)
-        )
+            return await member.handle(cast(SiteRequest, routed.request))
+        return await member.epochs.guard(routed.holds, routed.uses, partial(self._about_a_cell, routed))
 
     async def _about_a_cell(self, routed: ToCell) -> object:
         request = routed.request
         if isinstance(request, reader.PeerRequest):
             return await self._reads.answer_peer(request, routed.plan)
         if isinstance(request, Check):
-            self._config_state.check_read(routed.plan)
+            self._member.check_read(routed.plan)
         return await self._cell(routed.cell).handle(cast(CellRequest, request))
 
     def _committed(self, cell: str, value: Value) -> None:
-        self._config_state.note_window(value.window)
+        self._member.epochs.note_window(value.window)
         self._reads.committed(cell, value)
         self._notifier.committed(cell, value)
 
@@ -292,7 +235,7 @@ class Node:
         """See `Fitness.lack`."""
         if self.clean_stop.begun:
             return "is stopping"
-        if not self._config_state.has_settled():
+        if not self._member.has_settled():
             return "is not sure of the newest change"
         if self._clock.vouched_s(monotonic_s()) is None:
             return "is not sure of the time"
@@ -302,7 +245,7 @@ class Node:
         wall_s, agreed_s = time.time(), self._clock.now_s(monotonic_s())
         now_s = agreed_s or wall_s
         problems = [problem for cell in self._cells.values() for problem in cell.problems()]
-        problems += [*self._config_state.problems(), *self._mender.problems.values()]
+        problems += [*self._member.problems(), *self._mender.problems.values()]
         awake = [
             cell for name, cell in self._cells.items() if range(*self._site.span(name)) and not cell.resting
         ]
@@ -321,13 +264,13 @@ class Node:
             problems=problems,
             loaded_cells=self._pool.loaded_cells(),
             warnings=[
-                *self._config_state.warnings(),
+                *self._member.warnings(),
                 *self._timekeeper.warnings(),
                 *levels.warnings(self._site.level),
                 *(each for cell in awake for each in cell.warnings()),
             ],
             counters={**self._ingest.counters, **self._server.counters},
-            deleted_before=self._config_state.retention.deleted_before,
+            deleted_before=self._member.retention.deleted_before,
             clock_agreed=agreed_s is not None,
             receivers=self._notifier.receivers(),
             release=__version__,

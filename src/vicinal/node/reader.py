@@ -75,8 +75,7 @@ class ParentUpstream:
         self.connection = RpcConnection(
             f"node {node}", msgspec.msgpack.Decoder(reader.ToReader), self._from_parent
         )
-        self.access = access = Access(site.path, data_dir)
-        access.confirmed = site.is_alone(node)
+        self.access = access = Access(site.path, data_dir, confirmed=site.is_alone(node))
         self._background = Background()
         self._quick, self._bulk = (Mesh(site, node, access, self._background) for _ in range(2))
         self._listeners: list[asyncio.Queue[tuple[str, int, int]]] = []

@@ -16,13 +16,13 @@ SCRUB_PAUSE_S = 60.0
 
 async def keep_history(store: SqliteStore, replica: Replica) -> None:
     """Deletes expired history and scrubs the rest, newest first. It keeps its place across restarts."""
-    state, cells = replica.state, max(replica.config.intake.cells, 1)
+    state, cells = replica.state, max(replica.services.intake.cells, 1)
     await asyncio.sleep(random.uniform(0, SCRUB_PAUSE_S * (cells - 1)))
     while True:
         await asyncio.sleep(SCRUB_PAUSE_S)
         await replica.scheduler.give_way()
         with suppress(Unavailable):
-            if floor := await replica.config.retention.note_deletion():
+            if floor := await replica.services.retention.note_deletion():
                 await state.read(store.prune(floor))
             if spans := await state.read(store.spans()):
                 span = await asyncio.to_thread(_next_span, store.files.scrubbed, list(spans))

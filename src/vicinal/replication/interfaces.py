@@ -2,12 +2,21 @@
 
 from collections.abc import Awaitable, Callable, Set
 from dataclasses import dataclass, field
+from enum import Enum
 from functools import cached_property
 from typing import Protocol
 
 from vicinal.core.timing import Timing
 from vicinal.replication.messages import Reply, Request, Share
 from vicinal.replication.store import FOREVER, Value
+
+
+class Act(Enum):
+    """See `vicinal.replication.permissions`."""
+
+    STORE = "store"
+    VOTE = "vote"
+    SERVE = "serve"
 
 
 class Intake:
@@ -67,30 +76,43 @@ class ReplicaConfig:
     first_window: int = 0
     end_window: int = FOREVER
     """Lowered once, when a later plan is decided."""
-    admit: Callable[[int], None] = lambda _: None
-    """Called before each report or vote. Raises `Unavailable` if a change of plan has sealed its window."""
     process: str = ""
     """Tells two processes of one node apart."""
-    raise_versions: Callable[[bytes, bytes, int], tuple[bytes, bytes]] = lambda *parts: parts[:2]
-    """Adds to every version in a first block's summary and detail."""
-    intake: Intake = field(default_factory=Intake)
-    retention: KeepsAll = field(default_factory=KeepsAll)
-    handed_over: bool = False
+    reassigned: bool = False
     """Whether its replicas have changed, so that others may have voted in this node's place."""
-    blank_s: float | None = None
-    """When an earlier boot started on an empty or restored disk, if it never caught up."""
-    shown: dict[str, tuple[str, int]] = field(default_factory=dict)
-    """`LossFinder.shown`, as an earlier boot left it."""
-    restored_s: float = 0.0
-    """When the node's files were restored from a backup, if they were."""
-    due: Callable[[int], int] = lambda _: 0
-    """The number of the configuration that a window's first block would now be built under."""
     resigned: bool = False
     """The node is stopping, so the replica takes the last turn."""
 
     @cached_property
     def peers(self) -> tuple[str, ...]:
         return tuple(name for name in self.replicas if name != self.node)
+
+
+@dataclass
+class DiskMarks:
+    """What earlier boots noted on the disk, for the `LossFinder`."""
+
+    blank_s: float | None = None
+    """When an earlier boot started on an empty or restored disk, if it never caught up."""
+    shown: dict[str, tuple[str, int]] = field(default_factory=dict)
+    """`LossFinder.shown`"""
+    restored_s: float = 0.0
+    """When the node's files were restored from a backup, if they were."""
+
+
+@dataclass(frozen=True)
+class NodeServices:
+    """What the rest of the node does for one replica. The defaults are those of a node with nothing else."""
+
+    admit: Callable[[Act, int], None] = lambda *_: None
+    """Called before each report or vote, with its window. Raises `Unavailable` if the node may not act."""
+    due: Callable[[int], int] = lambda _: 0
+    """The number of the configuration that a window's first block would now be built under."""
+    intake: Intake = field(default_factory=Intake)
+    retention: KeepsAll = field(default_factory=KeepsAll)
+    marks: DiskMarks = field(default_factory=DiskMarks)
+    raise_versions: Callable[[bytes, bytes, int], tuple[bytes, bytes]] = lambda *parts: parts[:2]
+    """Adds to every version in a first block's summary and detail."""
 
 
 class Network(Protocol):

@@ -5,14 +5,14 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from random import Random
 
-from vicinal.aio import Background, monotonic_s, outcome
+from vicinal.aio import Background, outcome
 from vicinal.core.errors import Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.durable_state import DurableState
-from vicinal.replication.interfaces import Builder, ReplicaConfig
+from vicinal.replication.interfaces import Builder, NodeServices, ReplicaConfig
 from vicinal.replication.messages import Accept, Commit, Decided, Done, Nack, Prepare, Promise, Reply
 from vicinal.replication.peers import Peers
-from vicinal.replication.recovery.voting_floor import VotingFloor
+from vicinal.replication.permissions import VOTE, ReplicaPermissions
 from vicinal.replication.store import Ballot, StoredReport, Value
 
 TRIES = 6
@@ -29,7 +29,8 @@ class Proposer:
         config: ReplicaConfig,
         state: DurableState,
         peers: Peers,
-        voting: VotingFloor,
+        permissions: ReplicaPermissions,
+        services: NodeServices,
         builder: Builder,
         background: Background,
         random: Random,
@@ -37,7 +38,8 @@ class Proposer:
         self._config = config
         self._state = state
         self._peers = peers
-        self._voting = voting
+        self._permissions = permissions
+        self._services = services
         self._builder = builder
         self._background = background
         self._random = random
@@ -48,7 +50,7 @@ class Proposer:
 
     def check(self, window: int) -> None:
         """Raises `Unavailable` if this replica may not vote on the window."""
-        self._voting.check_vote(window, monotonic_s())
+        self._permissions.require(VOTE, window)
 
     def prepare(self, window: int) -> None:
         """Begins the prepare phase for a window's first block, so that it is over when the block is built."""
@@ -80,14 +82,14 @@ class Proposer:
         if previous and not reports and previous.serial + 1 not in state.votes.get(window, ()):
             await state.settle(previous)
             return
-        due = None if previous else self._config.due(window)
+        due = None if previous else self._services.due(window)
         summary, detail = await self._builder.build(window, previous, [one.body for one in reports])
         if stands and not await stands():
             return
         ids = (previous.used if previous else b"") + b"".join(report.id for report in reports)
         last = previous.serial if previous else state.void_serials(window)
         if last and not previous:
-            summary, detail = self._config.raise_versions(summary, detail, last)
+            summary, detail = self._services.raise_versions(summary, detail, last)
         value = Value(window, last + 1, ids, summary, detail)
         for attempt in range(TRIES):
             nack = await self._try(value, due)
@@ -112,7 +114,7 @@ class Proposer:
 
     async def _try(self, value: Value, due: int | None) -> Nack | None:
         ballot, replies = await self._promises(value.window, value.serial)
-        if due is not None and due != self._config.due(value.window):
+        if due is not None and due != self._services.due(value.window):
             raise Unavailable("the block was built before an edit of its window was fetched")
         if isinstance(replies[-1], Promise):
             promises = [reply for reply in replies if isinstance(reply, Promise)]

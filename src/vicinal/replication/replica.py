@@ -11,7 +11,7 @@ from vicinal.aio import Background, Batcher, monotonic_s, together, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
-from vicinal.replication.interfaces import Builder, Network, ReplicaConfig
+from vicinal.replication.interfaces import Builder, Network, NodeServices, ReplicaConfig
 from vicinal.replication.messages import (
     Accept,
     AskLate,
@@ -29,6 +29,7 @@ from vicinal.replication.messages import (
     Share,
 )
 from vicinal.replication.peers import IDLE_S, Peers
+from vicinal.replication.permissions import SERVE, STORE, VOTE, ReplicaPermissions
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery import anti_entropy
 from vicinal.replication.recovery.loss import LossFinder
@@ -64,6 +65,7 @@ class Replica:
     def __init__(
         self,
         config: ReplicaConfig,
+        services: NodeServices,
         store: Store,
         network: Network,
         builder: Builder,
@@ -73,6 +75,7 @@ class Replica:
     ) -> None:
         """`booted_s` is when the disk was last out of this process's sight, if that was before now."""
         self.config = config
+        self.services = services
         self._clock = clock
         self._builder = builder
         self._background = background = Background()
@@ -81,15 +84,21 @@ class Replica:
         )
         self.peers = peers = Peers(config, network, background, lambda: clock.timeline)
         self.pace = Pace(peers)
-        self.voting = voting = VotingFloor(config, clock, monotonic_s() if booted_s is None else booted_s)
-        self.proposer = proposer = Proposer(config, state, peers, voting, builder, background, random)
-        self.gatherer = gatherer = Gatherer(config, clock, state, peers, voting, self._drained)
+        booted_s = monotonic_s() if booted_s is None else booted_s
+        self.voting = voting = VotingFloor(config, clock, booted_s, services.retention)
+        self._permissions = permissions = ReplicaPermissions(config, clock, voting, services.admit)
+        self.proposer = proposer = Proposer(
+            config, state, peers, permissions, services, builder, background, random
+        )
+        self.gatherer = gatherer = Gatherer(
+            config, services.intake, clock, state, peers, permissions, self._drained
+        )
         self.scheduler = scheduler = LiveScheduler(
-            config, clock, state, peers, proposer, background, self.able, gatherer, builder
+            config, services.intake, clock, state, peers, proposer, background, self.able, gatherer, builder
         )
         self.repair = anti_entropy.AntiEntropy(config, state, peers, voting, scheduler.give_way)
         self._backfill = Backfill(
-            config, clock, state, peers, voting, proposer, scheduler, gatherer, self.able
+            config, services.intake, clock, state, peers, voting, proposer, scheduler, gatherer, self.able
         )
         self._intake: Batcher[tuple[StoredReport, str]] = Batcher(background, self._replicate, self._linger_s)
         self._direct_senders = DirectSenders()
@@ -97,7 +106,7 @@ class Replica:
         self._loaded_window = -1
         self._started_s = monotonic_s()
         self._outages = OutageFinder(config, clock)
-        self.losses = LossFinder(config, clock, voting)
+        self.losses = LossFinder(config, clock, voting, services.marks)
 
     async def load(self) -> None:
         await self.state.load()
@@ -206,7 +215,7 @@ class Replica:
                 return await self.gatherer.find(request)
             case Prepare() | Accept():
                 window = request.window if isinstance(request, Prepare) else request.value.window
-                self.voting.check_vote(window, monotonic_s())
+                self._permissions.require(VOTE, window)
                 return await self.state.vote(request)
             case Commit():
                 await self._learn(request)
@@ -258,17 +267,17 @@ class Replica:
         return max([self.state.newest_window, *self.state.votes, *self.state.waiting])
 
     def _check_retractions(self) -> None:
-        if self._clock.restart_due:
-            raise Unavailable(f"{self.config.node} is about to start again, to retract windows")
+        if reason := self._permissions.retraction_is_due():
+            raise Unavailable(reason)
 
     def _linger_s(self, waited_s: float) -> float:
-        intake = self.config.intake
+        intake = self.services.intake
         if not waited_s:
             return min(LINGER_S * math.sqrt(intake.cells), LINGER_S_MAX)
         return LINGER_S * (waited_s < BUSY_LINGER_S and intake.busy())
 
     async def _drained(self) -> None:
-        await self.config.intake.drained()
+        await self.services.intake.drained()
         await self._intake.flush()
 
     async def _replicate(self, reports: list[tuple[StoredReport, str]]) -> None:
@@ -280,13 +289,9 @@ class Replica:
             await self.peers.ask_any(share)
 
     async def _store(self, share: Share) -> None:
-        newest = max((report.window for report in share.reports), default=0)
-        if newest >= self.config.end_window:
-            raise Unavailable(f"cell {self.config.cell} has ended; a later plan has that window")
-        self._check_retractions()
-        self.config.admit(newest)
+        self._permissions.require(STORE, max((report.window for report in share.reports), default=0))
         if self.gatherer.hear(share):
-            self.config.intake.heard(share)
+            self.services.intake.heard(share)
         if self._unsynced > UNSYNCED_REPORTS_MAX:
             raise Unavailable(f"the disk of {self.config.node} is behind")
         self._unsynced += len(share.reports)
@@ -337,14 +342,14 @@ class Replica:
         return any(first <= window < end and not state.digest(window, window + 1) for window in edges)
 
     def _can_serve(self, claim: Claim) -> bool:
-        return max(claim.first, self.config.first_window) >= self.voting.first
+        return not self._permissions.refusal(SERVE, max(claim.first, self.config.first_window))
 
     def _repair_where_false(self, claims: list[Claim], holds: list[bool]) -> None:
         if false := [claim.first for claim, held in zip(claims, holds, strict=True) if not held]:
             self.repair.suspect(min(false))
 
     async def _greet(self, peer: str) -> None:
-        quick_s = min(HEARTBEAT_S * math.sqrt(self.config.intake.cells), HEARTBEAT_S_MAX)
+        quick_s = min(HEARTBEAT_S * math.sqrt(self.services.intake.cells), HEARTBEAT_S_MAX)
         while True:
             asked_s = monotonic_s()
             with suppress(Unavailable):

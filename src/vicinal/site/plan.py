@@ -82,7 +82,7 @@ class Header(msgspec.Struct, frozen=True):
     """The shared settings. None before the first `apply`, when nodes go by their own files."""
     kinds: Kinds | None = None
     """The kinds that the site was made with, which fixes their codes while `settings` is None."""
-    handed_over: dict[str, tuple[str, ...]] = {}
+    reassigned: dict[str, tuple[str, ...]] = msgspec.field(default={}, name="handed_over")
     """New replicas for cells of earlier plans. In each, one takes a retired node's place, or two join it."""
     parts: dict[str, bytes] = {}
     """The digest of each part that it replaces."""
@@ -159,7 +159,7 @@ class Configuration:
     signed_settings: SharedSettings | None
     """`Header.settings`. Use `Site.shared_settings`, which is never None."""
     kinds: Kinds | None
-    handed_over: dict[str, tuple[str, ...]]
+    reassigned: dict[str, tuple[str, ...]]
     made_s: float
     founding: SharedSettings | None
     time: TimeEntry | None

@@ -15,7 +15,7 @@ from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.rules import check_districts
-from vicinal.core.timing import FOREVER
+from vicinal.core.timing import FOREVER, NOTICE_S
 from vicinal.site import paths
 from vicinal.site.cells import layout_of
 from vicinal.site.plan import (
@@ -32,8 +32,6 @@ OLD_LAYOUTS_LOADED = 3
 """Configurations whose sensors stay in memory, besides the two newest."""
 SOON_S = 120.0
 """A plan that begins within this is taken to find its nodes running, as `apply` has just found them."""
-NOTICE_S = 3.0
-"""Whoever answers reads must know of a plan this long before its first window closes."""
 
 
 class Site:
@@ -124,7 +122,7 @@ class Site:
         for each in later:
             plans += [] if each.edit else [each]
             cells |= {cell.id: (len(plans) - 1, cell) for cell in each.cells}
-            for name, replicas in each.handed_over.items():
+            for name, replicas in each.reassigned.items():
                 index, cell = cells[name]
                 cells[name] = (index, msgspec.structs.replace(cell, replicas=replicas))
                 self.gone |= set(cell.replicas).difference(replicas)

@@ -1,1 +1,1 @@
-"""Edits, recuts and handovers under faults, with the real registry, cells and files, in virtual time."""
+"""Edits, recuts and reassignments under faults, with the real `Member`, cells and files, in virtual time."""

@@ -1,8 +1,9 @@
-"""One machine: a real `ConfigState` and real `HeldCell`s, on simulated disks, workers and connections."""
+"""One machine: a real `Member` and real `HeldCell`s, on simulated disks, workers and connections."""
 
 import asyncio
 import shutil
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import partial
 from random import Random
 from types import SimpleNamespace
@@ -14,11 +15,13 @@ from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
 from vicinal.node import cell as cell_module
 from vicinal.node.cell import HeldCell, replica_config
-from vicinal.node.cluster import config_state
-from vicinal.node.cluster.config_state import ConfigState
+from vicinal.node.cluster import chain_keeper
+from vicinal.node.cluster.context import NodeContext
+from vicinal.node.cluster.member import Listeners, Member
 from vicinal.node.rpc.peers import SITE, ToCell
 from vicinal.node.workers import inheritance
 from vicinal.replication.clock import AgreedClock
+from vicinal.replication.interfaces import NodeServices
 from vicinal.site import files
 from vicinal.site.site import Site
 from vicinal.storage import datadir
@@ -99,7 +102,7 @@ class Machine:
         self.world, self.name, self.data_dir = world, name, world.folder / name
         self.data_dir.mkdir()
         self.platters, self.stores, self.callers, self.cells = {}, [], {}, {}
-        self.site = self.clock = self.registry = self.tasks = self._backup = None
+        self.site = self.clock = self.member = self.tasks = self._backup = None
         self.lost = False
         """Its disk has lost something, and it has not caught up since."""
 
@@ -112,19 +115,10 @@ class Machine:
             revision=0, confirmed=True, damage={}, reload=lambda: None, is_kept=lambda: True
         )
         access.gateway_proofs, access.gateway_with = lambda gateway: [gateway], str
-        self.registry = ConfigState(
-            self.site,
-            self.name,
-            self.data_dir,
-            access,
-            self,
-            self.clock,
-            self.tasks,
-            self.cells,
-            self._take_up,
-        )
+        node = NodeContext(self.site, self.name, self.data_dir, self, self.clock, self.tasks)
+        self.member = Member(node, access, self.cells, Listeners(self._take_up))
         self._take_up(None)
-        self.tasks.spawn(self.registry.run())
+        self.tasks.spawn(self.member.run())
 
     async def crash(self):
         tasks, self.tasks = self.tasks, None
@@ -157,14 +151,14 @@ class Machine:
             if plan
             else ()
         )
-        return bool(cells and self.registry._reconfiguration._heard.issuperset(peers))
+        return bool(cells and self.member.chain.protocol._heard.issuperset(peers))
 
     def thaw_s(self):
         return 0.0
 
     async def call(self, peer, cell, request, timeout_s):
         routed = ToCell(
-            cell, request, len(self.site.plans), self.site.newest.number, self.registry.edit_in_use
+            cell, request, len(self.site.plans), self.site.newest.number, self.member.epochs.edit_in_use
         )
         return await self.world.exchange(self, peer, request, routed, timeout_s)
 
@@ -172,18 +166,18 @@ class Machine:
         def answer(message):
             self.world.send(self, caller, message, lambda: reply.done() or reply.set_result(message))
 
-        async def handle(registry):
+        async def handle(member):
             try:
                 if routed.cell == SITE:
-                    answer(await registry.handle(routed.request))
+                    answer(await member.handle(routed.request))
                 else:
                     asked = partial(self._ask, self.name, routed.cell, routed.request, 0)
-                    answer(await registry.on_level_terms(routed.holds, routed.uses, asked))
+                    answer(await member.epochs.guard(routed.holds, routed.uses, asked))
             except Unavailable as error:
                 answer(error)
 
         if self.tasks:
-            self.tasks.spawn(handle(self.registry))
+            self.tasks.spawn(handle(self.member))
         else:
             answer(Unavailable("connection refused"))
 
@@ -200,24 +194,14 @@ class Machine:
             if self.name not in cell.config.replicas:
                 del self.cells[name]
         for name in [cell.id for cell in self.site.cells_of(self.name) if cell.id not in self.cells]:
-            note = lambda _, value, registry=self.registry: registry.note_window(value.window)  # noqa: E731
-            self.cells[name] = HeldCell(
-                self.site,
-                self._config(name),
-                self,
-                self,
-                self,
-                self.clock,
-                note,
-                self._ask,
-                self.registry.booted_s,
-            )
+            note = lambda _, value, member=self.member: member.epochs.note_window(value.window)  # noqa: E731
+            node, site = replace(self.member.node, data_dir=self), self.site
+            services = NodeServices(self.member.admit, lambda window, site=site: site.due(window).number)
+            self.cells[name] = HeldCell(node, self._config(name), services, self, note, self._ask)
             self.tasks.spawn(self.cells[name].run())
 
     def _config(self, cell):
-        config = replica_config(self.site, cell, self.name)
-        config.admit = self.registry.admit
-        return config
+        return replica_config(self.site, cell, self.name)
 
 
 def simulated(random):
@@ -242,7 +226,7 @@ def simulated(random):
     stack.enter_context(
         patch.object(inheritance, "CellFiles", lambda machine, cell: CellFiles(machine.data_dir, cell))
     )
-    stack.enter_context(patch.object(config_state, "SystemRandom", seeded))
+    stack.enter_context(patch.object(chain_keeper, "SystemRandom", seeded))
     for module in files, datadir:
         stack.enter_context(patch.object(module, "sync", lambda path: None))
     return stack

@@ -3,7 +3,8 @@
 from unittest.mock import patch
 
 from vicinal.node.cell import HeldCell
-from vicinal.node.cluster.config_state import ConfigState
+from vicinal.node.cluster.chain_keeper import ChainKeeper
+from vicinal.node.cluster.epochs import EpochCheck
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.replication.reconfiguration import quorums
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
@@ -29,17 +30,17 @@ def _heed_gateways(original=StartRead.problem):
 
 MUTANTS = {
     "a node answers before it has fetched the sender's edit": lambda: patch.object(
-        ConfigState, "_fetch", _nothing
+        EpochCheck, "_fetch", _nothing
     ),
     "a node answers a sender that lacks its edit": lambda: patch.object(
-        ConfigState, "_check_holds", lambda *_: None
+        EpochCheck, "_check_holds", lambda *_: None
     ),
     "a node stops when gateways know a newer edit": _heed_gateways,
     "an edit is confirmed by a majority": lambda: patch.object(quorums, "write_quorum", quorums.majority),
     "an edit takes fences": _fence_edits_too,
     "a recut takes no fences": lambda: patch.object(Reconfiguration, "_fence_cells", _nothing),
     "a recut fences only the newest plan's cells": lambda: patch.object(
-        ConfigState,
+        ChainKeeper,
         "holders",
         lambda self, _: {node for cell in self._site.newest.cells for node in cell.replicas},
     ),

@@ -23,6 +23,7 @@ from vicinal.aio import Background, monotonic_s, outcome
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.report import Batch
 from vicinal.node.messages.cluster import Propose
+from vicinal.replication.permissions import STORE
 from vicinal.replication.reconfiguration.quorums import Quorum
 from vicinal.replication.store import StoredReport
 from vicinal.site import paths
@@ -55,7 +56,7 @@ class Verdict:
     violations: tuple[str, ...]
     edits: int
     recuts: int
-    handovers: int
+    reassignments: int
     commits: int
 
 
@@ -85,8 +86,8 @@ class ChangingWorld(World):
         self.fail = self.judge.fail
         self.judges = defaultdict(Judge)
         """By cell."""
-        self.handing_over = 0
-        """The configuration that a handover was proposed to follow, until its heirs have caught up."""
+        self.reassigning = 0
+        """The configuration that a reassignment was proposed to follow, until its heirs have caught up."""
         self.confirmed = []
         """Each edit that `apply` would have called safe, and the first window that it would have named."""
 
@@ -104,9 +105,9 @@ class ChangingWorld(World):
         for host in self.hosts.values():
             host.lost = host.lost and not host.caught_up()
         settled = all(host.caught_up() for host in self.hosts.values())
-        if settled and self.operator.newest.number > self.handing_over:
-            self.handing_over = 0
-        return not self.handing_over and not any(host.lost for host in self.hosts.values())
+        if settled and self.operator.newest.number > self.reassigning:
+            self.reassigning = 0
+        return not self.reassigning and not any(host.lost for host in self.hosts.values())
 
     def learn_the_chain(self):
         """The operator's copy is of every configuration that any node has ever taken up."""
@@ -128,8 +129,8 @@ class ChangingWorld(World):
         header = change.header(site, max(TIMING.window_at(now_s) + lead_windows, earliest), now_s)
         packed = pack_configuration(header, change.contents, Authority.load(site.path).sign)
         host = self.hosts[self.random.choice(site.newest.cells[0].replicas)]
-        if host.tasks and (attempt := host.registry._reconfiguration.notes.attempt)[0] == site.newest.number:
-            await asyncio.wait([host.tasks.spawn(host.registry.handle(Propose(attempt, packed)))], timeout=5)
+        if host.tasks and (attempt := host.member.chain.protocol.state.attempt)[0] == site.newest.number:
+            await asyncio.wait([host.tasks.spawn(host.member.handle(Propose(attempt, packed)))], timeout=5)
 
     async def confirm(self):
         """Confirms the newest configuration as `apply` does, if it is an edit. Returns whether it could."""
@@ -139,7 +140,7 @@ class ChangingWorld(World):
             for name in names:
                 await asyncio.sleep(self.random.expovariate(20))
                 if self.hosts[name].tasks:
-                    answers[name] = await self.hosts[name].registry.handle(request)
+                    answers[name] = await self.hosts[name].member.handle(request)
             return answers
 
         self.learn_the_chain()
@@ -176,10 +177,10 @@ def run(seed):
             log.removeHandler(bugs)
             loop.close()
     chain = world.operator.configurations[1:]
-    handovers, edits = sum(bool(each.handed_over) for each in chain), sum(each.edit for each in chain)
+    reassignments, edits = sum(bool(each.reassigned) for each in chain), sum(each.edit for each in chain)
     commits = sum(len(judge.committed) for judge in world.judges.values())
     violations = tuple(dict.fromkeys(world.judge.violations))
-    return Verdict(seed, violations, edits - handovers, len(chain) - edits, handovers, commits)
+    return Verdict(seed, violations, edits - reassignments, len(chain) - edits, reassignments, commits)
 
 
 def _story_of(seed):
@@ -226,14 +227,16 @@ async def _deliver(world, name, known, report):
     async def post(host):
         site = host.site
         host.clock.hear_gateway(name, true_s(), monotonic_s())
-        host.registry.hear_gateway(Batch(name, true_s(), [], plan=known.plan, schedule=known.schedule))
+        host.member.witnesses.hear_gateway(
+            Batch(name, true_s(), [], plan=known.plan, schedule=known.schedule)
+        )
         if site.listing.number > known.plan:
             known.plan = site.listing.number
             known.rosters[known.plan] = site.listing.first_window
         cell = site.plan_at(report.window).cells[0].id
         if named_by(report.body) > site.newest.number or cell not in host.cells:
             raise Unavailable("not here")
-        host.registry.admit(report.window)
+        host.member.admit(STORE, report.window)
         await outcome(host.cells[cell].awake().take([(report, name)]))
         known.schedule = known.plan
         world.judges[cell].acknowledged[report.id] = report
@@ -287,9 +290,9 @@ async def _forgetting(world):
     forgetful.lose_disk(restore=random.random() < 0.5)
     world.cut.clear()
     if random.random() < 0.5:  # No gateway tells the two of the edit.
-        stale.registry.hear_gateway = lambda _: None
+        stale.member.witnesses.hear_gateway = lambda _: None
         forgetful.boot()
-        forgetful.registry.hear_gateway = lambda _: None
+        forgetful.member.witnesses.hear_gateway = lambda _: None
     else:
         forgetful.boot()
     back = TIMING.window_at(true_s())
@@ -375,18 +378,18 @@ async def _operate(world):
                 await asyncio.sleep(random.uniform(0, 1))
                 await world.confirm()
             elif retired and site.cells_of(retired[0].name):
-                await _hand_over(world, retired[0].name)
+                await _reassign(world, retired[0].name)
             else:
                 back = tuple(f"{node.host}:{node.port}" for node in retired)
                 request = Request(add_nodes=back, retire_nodes=(random.choice(NAMES),), recut=True)
                 await world.propose(request, random.randrange(1, 4), random.choice([0, 0, LEAP_S]))
 
 
-async def _hand_over(world, name):
+async def _reassign(world, name):
     """As `apply` does, only while the others have caught up. The heirs then count as the one lost disk."""
     others = [host for host in world.hosts.values() if host.name != name]
     if world.none_lost() and all(host.caught_up() for host in others):
-        world.handing_over = world.operator.newest.number
+        world.reassigning = world.operator.newest.number
         await world.propose(Request(hand_over=name), 0)
 
 
@@ -406,7 +409,7 @@ async def _settle(world, end):
 def _unsettled(world, end):
     site, found = world.operator, []
     found += [f"{host.name} never caught up" for host in world.hosts.values() if not host.caught_up()]
-    found += [problem for host in world.hosts.values() for problem in host.registry.problems()]
+    found += [problem for host in world.hosts.values() for problem in host.member.problems()]
     plans, publishers = {each.id: plan.number for plan in site.plans for each in plan.cells}, {}
     for cell, judge in world.judges.items():
         if cell not in plans:

@@ -32,10 +32,10 @@ from vicinal.api.query.requests import (
     Stored,
 )
 from vicinal.core.errors import Unavailable
+from vicinal.core.timing import NOTICE_S
 from vicinal.replication.store import FOREVER, SPAN, Claim
 from vicinal.schema.errors import NotFound
 from vicinal.schema.upstream import NodeStatus, Upstream
-from vicinal.site.site import NOTICE_S
 
 ENTRY_BYTES_MAX = 48 << 20
 DECODED_RATIO = 8

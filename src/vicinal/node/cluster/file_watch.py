@@ -8,6 +8,18 @@ from vicinal.site.shared import wanted_settings
 from vicinal.site.site import Site
 
 
+class FileWatch:
+    def __init__(self, site: Site, node: str) -> None:
+        self._site, self._node = site, node
+        self.problems: list[str] = []
+        self.warnings: list[str] = []
+
+    def look(self) -> None:
+        """Reads the files, so call it on another thread."""
+        self.problems = file_problems(self._site, self._node)
+        self.warnings = file_warnings(self._site, self._node)
+
+
 def file_problems(site: Site, node: str) -> list[str]:
     try:
         read_settings(site.path)

@@ -36,8 +36,7 @@ import msgspec
 
 from vicinal.aio import monotonic_s
 from vicinal.core.configuration import SharedSettings
-from vicinal.core.errors import Unavailable
-from vicinal.replication.reconfiguration.messages import Disk, Notes, Standing
+from vicinal.replication.reconfiguration.messages import AcceptorState, Disk, Standing
 from vicinal.replication.reconfiguration.quorums import Quorum
 from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.site import paths
@@ -57,7 +56,7 @@ class _Answers:
     """When its first answer came."""
     asked_s: float
     """When it was asked for its last one."""
-    notes: Notes
+    state: AcceptorState
 
 
 class _Claim(NamedTuple):
@@ -95,14 +94,13 @@ class StartRead:
         """Whether it has read from the registrars of the newest plan."""
         return self._has_read(self._registrars())
 
-    def require(self, window: int, running_s: float) -> None:
-        """Raises `Unavailable` unless the node, which started `running_s` ago, may act on this window."""
+    def refusal(self, window: int, running_s: float) -> str | None:
+        """Why the node, which started `running_s` ago, may not act on this window."""
         if self._site.is_alone(self._name) and running_s < GATEWAY_WAIT_S:
-            raise Unavailable(f"{self._name} is waiting to hear whether the site has grown")
+            return f"{self._name} is waiting to hear whether the site has grown"
         if self.disk is Disk.NEW and running_s < GATEWAY_WAIT_S:
-            raise Unavailable(f"{self._name} is waiting to hear whether the site has run before")
-        if problem := self.problem(window):
-            raise Unavailable(problem)
+            return f"{self._name} is waiting to hear whether the site has run before"
+        return self.problem(window)
 
     def problem(self, window: int) -> str | None:
         """What keeps the node from acting on this window."""
@@ -144,7 +142,7 @@ class StartRead:
         behind = [
             node
             for node in registrars.nodes
-            if node in self._answers and self._answers[node].notes.attempt[0] < change.number
+            if node in self._answers and self._answers[node].state.attempt[0] < change.number
         ]
         if not registrars.is_met_by(set(registrars.nodes).difference(behind)):
             found.append(
@@ -161,15 +159,15 @@ class StartRead:
         known = max(self._site.newest.number, self._written_off)
         return {source: claim for source, claim in self._claims.items() if claim.number > known}
 
-    def hear_peer(self, peer: str, asked_s: float, notes: Notes) -> None:
+    def hear_peer(self, peer: str, asked_s: float, state: AcceptorState) -> None:
         """Takes an answer, once every configuration that it names has been fetched."""
         earlier = self._answers.get(peer)
-        first_s = earlier.first_s if earlier and earlier.notes.boot == notes.boot else monotonic_s()
-        self._answers[peer] = _Answers(first_s, asked_s, notes)
+        first_s = earlier.first_s if earlier and earlier.state.boot == state.boot else monotonic_s()
+        self._answers[peer] = _Answers(first_s, asked_s, state)
         if self.is_outdated():
             return
         unchanged = self.disk in (Disk.NEW, Disk.EMPTIED)
-        if unchanged and notes.standing == Standing(Disk.SOUND, self.standing().founding):
+        if unchanged and state.standing == Standing(Disk.SOUND, self.standing().founding):
             self._set_disk(Disk.SOUND)
         if self._disk is not Disk.SOUND and self._is_met(self._registrars(), (Disk.SOUND,)):
             self._set_disk(Disk.SOUND)
@@ -247,10 +245,10 @@ class StartRead:
         peers = [
             answers
             for node, answers in self._answers.items()
-            if node in quorum.nodes and own.founding in (b"", answers.notes.standing.founding)
+            if node in quorum.nodes and own.founding in (b"", answers.state.standing.founding)
         ]
         for moment_s in (0.0, *(each.first_s for each in peers)):
-            disks = [each.notes.standing.disk for each in peers if each.first_s <= moment_s < each.asked_s]
+            disks = [each.state.standing.disk for each in peers if each.first_s <= moment_s < each.asked_s]
             disks += [own.disk] * (self._name in quorum.nodes)
             if len(disks) >= quorum.readers and sum(disk in sound for disk in disks) >= quorum.sound_readers:
                 return True
@@ -262,7 +260,7 @@ class StartRead:
     def _agreeing(self, quorum: Quorum) -> bool:
         own = self.standing().founding
         peers = (self._answers[node] for node in quorum.nodes if node in self._answers)
-        return all(own in (b"", each.notes.standing.founding) for each in peers)
+        return all(own in (b"", each.state.standing.founding) for each in peers)
 
     def _set_disk(self, disk: Disk) -> None:
         if disk is not self._disk:

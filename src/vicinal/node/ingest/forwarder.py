@@ -155,7 +155,7 @@ class Forwarder:
         for cell in self._cells.values():
             if cell.config.first_window <= window < cell.config.end_window:
                 with suppress(Unavailable):
-                    own, wanted = cell.config.intake.gateways(window)
+                    own, wanted = cell.services.intake.gateways(window)
                     outages.append((len(own - cell.replica.gatherer.arrivals.expected), wanted))
         outages.sort(key=lambda outage: -outage[0])
         largest = outages[: math.ceil(len(outages) / FIRST_ONE_IN)]

@@ -27,13 +27,14 @@ from vicinal.core.report import (
 )
 from vicinal.core.reportcheck import find_faults
 from vicinal.core.timing import DAY_S
-from vicinal.node.cluster.config_state import ConfigState
+from vicinal.node.cluster.member import Member
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.late_edits import LateEdits, heard_among
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.quota import Quota
 from vicinal.node.ingest.routing_table import Route, Routes, RuledOut
 from vicinal.replication.clock import AgreedClock
+from vicinal.replication.permissions import STORE
 from vicinal.replication.scheduling.watermark import LIVE_S
 from vicinal.replication.store import StoredReport
 from vicinal.schema.upstream import GatewayStatus
@@ -111,7 +112,7 @@ class Ingest:
         clock: AgreedClock,
         forwarder: Forwarder,
         routes: Routes,
-        config_state: ConfigState,
+        member: Member,
         orders: GatewayOrders,
         crowded: Callable[[], bool],
         background: Background,
@@ -121,7 +122,7 @@ class Ingest:
         self._clock = clock
         self._forwarder = forwarder
         self._routes = routes
-        self._config_state = config_state
+        self._member = member
         self.orders = orders
         self._crowded = crowded
         self._background = background
@@ -176,11 +177,11 @@ class Ingest:
         queue, self._queue, at_s = self._queue, [], monotonic_s()
         if not queue:
             return
-        submissions, current_here = [], self._config_state.is_current()
+        submissions, current_here = [], self._member.is_current()
         for gateway, body, reply in queue:
             if isinstance(batch := _read_batch(gateway, body), Batch):
                 self._clock.hear_gateway(gateway, batch.sent_s, at_s, batch.steady, batch.gained_s)
-                self._config_state.hear_gateway(batch)
+                self._member.witnesses.hear_gateway(batch)
                 current = current_here and batch.plan <= self._site.newest.number
                 submissions.append(_Submission(batch, reply, [Outcome.RETRY] * len(batch.reports), current))
             else:
@@ -193,7 +194,7 @@ class Ingest:
             _turn_away([each for each in submissions if not each.outcomes], b"this node is warming up")
             submissions = [each for each in submissions if each.outcomes]
         try:
-            self._look_for_losses(submissions, now_s - (at_s - self._config_state.booted_s))
+            self._look_for_losses(submissions, now_s - (at_s - self._member.node.booted_s))
             self._store(self._admitted(self._offers(submissions, now_s), now_s), now_s)
         except Exception:
             log.exception("batches of reports could not be handled")
@@ -266,9 +267,9 @@ class Ingest:
             raise RuledOut(
                 f"late data is accepted for {self._site.lateness_days(now_s)} days, and this is older"
             )
-        if window < self._config_state.retention.closed_before():
+        if window < self._member.retention.closed_before():
             raise InputError("retention has deleted the report's window")
-        self._config_state.admit(window)
+        self._member.admit(STORE, window)
 
     def _first_live(self, now_s: float) -> int:
         """No report counts as backlog while its window may still be waiting for it."""
@@ -363,7 +364,7 @@ class Ingest:
         assignment, releases, resend = (
             self._routes.assignment,
             self.orders.releases,
-            self.orders.resends.next_for,
+            self._member.resends.next_for,
         )
         held = (cell for cell in self._site.newest.cells if self._forwarder.node in cell.replicas)
         patience_s = PATIENCE_S_A_GATEWAY * sum(len(cell.gateways) for cell in held)

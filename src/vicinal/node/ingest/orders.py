@@ -1,12 +1,9 @@
-"""What a node tells gateways to do, in its receipts: send withheld reports, or acknowledged ones again."""
+"""The operator's orders to gateways to list or send the reports that they withhold. Receipts carry them."""
 
-from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from pathlib import Path
 
 from vicinal.aio import monotonic_s
 from vicinal.core.report import Batch
-from vicinal.node.ingest.resends import Period, Resends
 from vicinal.node.messages.cluster import Release, Released
 
 ORDER_S = 60.0
@@ -21,8 +18,7 @@ class _Order:
 
 
 class GatewayOrders:
-    def __init__(self, data_dir: Path, outages: Callable[[], Iterable[Period | None]]) -> None:
-        self.resends = Resends(data_dir, outages)
+    def __init__(self) -> None:
         self._orders: dict[str, _Order] = {}
 
     def order_release(self, request: Release) -> Released:

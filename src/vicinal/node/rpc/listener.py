@@ -16,7 +16,7 @@ from typing import Any
 import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.node.cluster.config_state import ConfigState
+from vicinal.node.cluster.member import Member
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.http import Inlet
 from vicinal.node.ingest.server import GatewayServer
@@ -71,7 +71,7 @@ class Link:
         self,
         access: Access,
         ingest: Ingest,
-        config_state: ConfigState,
+        member: Member,
         on_peer_request: Handler,
         at_once: Callable[[ToCell], object] = lambda _: None,
         timekeeper: Timekeeper | None = None,
@@ -80,7 +80,7 @@ class Link:
         self._at_once = at_once
         self._access = access
         self._ingest = ingest
-        self._config_state = config_state
+        self._member = member
         self._on_peer_request = on_peer_request
         self._shaking: dict[asyncio.Task[None], None] = {}
         self._peers: dict[str, list[RpcConnection]] = {}
@@ -120,7 +120,7 @@ class Link:
             return self._timekeeper and await self._timekeeper.answer(request)
         if isinstance(request, Release):
             return self._ingest.orders.order_release(request)
-        return await self._config_state.handle(request)
+        return await self._member.handle(request)
 
     def protocol_for(self, certificate: dict[str, Any]) -> asyncio.Protocol:
         if tls.peer_name(certificate) == tls.OPERATOR:
@@ -160,6 +160,6 @@ class Link:
         elif isinstance(routed.request, AskNews):
             return Stranger(self._access.revision)
         elif isinstance(routed.request, Grants):
-            await self._config_state.adopt(routed.request.data)
+            await self._member.credentials.adopt(routed.request.data)
             return Done()
         raise Unavailable(f"a peer does not accept the certificate of {tls.peer_name(certificate)}")

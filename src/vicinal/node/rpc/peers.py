@@ -91,7 +91,14 @@ _REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(
 class Mesh:
     """Dials on first use, and again whenever a connection breaks or goes quiet."""
 
-    def __init__(self, site: Site, node: str, access: Access, background: Background) -> None:
+    def __init__(
+        self,
+        site: Site,
+        node: str,
+        access: Access,
+        background: Background,
+        edit_in_use: Callable[[], int] = lambda: 0,
+    ) -> None:
         self._site = site
         self._access = access
         self._background = background
@@ -101,7 +108,7 @@ class Mesh:
         self._dialling: dict[str, asyncio.Task[RpcConnection]] = {}
         self.callers: dict[str, Node] = {}
         """The addresses that peers have given, for those that the site's files lack or that have moved."""
-        self.edit_in_use: Callable[[], int] = lambda: 0
+        self._edit_in_use = edit_in_use
         self.strangers: set[str] = set()
         """Those whose certificate, when last dialled, was not among the credentials."""
 
@@ -145,7 +152,7 @@ class Mesh:
         return None
 
     def _addressed(self, cell: str, request: AnyRequest) -> ToCell:
-        return ToCell(cell, request, len(self._site.plans), self._site.newest.number, self.edit_in_use())
+        return ToCell(cell, request, len(self._site.plans), self._site.newest.number, self._edit_in_use())
 
     def hears(self, peer: str) -> bool:
         """Whether the peer has answered lately."""

@@ -28,8 +28,8 @@ class Standing(Message, frozen=True, tag="NodeStanding"):
     """The digest of its shared settings, until the chain has any."""
 
 
-class Notes(Message, frozen=True, tag="Notes"):
-    """What a node keeps on disk about the open attempt."""
+class AcceptorState(Message, frozen=True, tag="Notes"):
+    """What a node keeps on disk as a Paxos acceptor of the open attempt."""
 
     attempt: Attempt
     fence: int = FOREVER
@@ -41,8 +41,8 @@ class Notes(Message, frozen=True, tag="Notes"):
     """Only in an answer."""
 
 
-class AskNotes(Message, frozen=True, tag="AskNotes"):
-    """Asks for a node's `Notes`."""
+class AskAcceptor(Message, frozen=True, tag="AskNotes"):
+    """Asks for a node's `AcceptorState`."""
 
     with_vote: bool
 
@@ -78,10 +78,10 @@ class Poll(Message, frozen=True, tag="Poll"):
 
 
 class Nudge(Message, frozen=True, tag="Nudge"):
-    """Says that the sender's `Notes` have changed. Answered by `Done`."""
+    """Says that the sender's `AcceptorState` has changed. Answered by `Done`."""
 
     sender: str
 
 
-Request = AskNotes | AskPlan | Fence | Poll | Nudge
-Reply = Notes | Packed | Fenced
+Request = AskAcceptor | AskPlan | Fence | Poll | Nudge
+Reply = AcceptorState | Packed | Fenced

@@ -30,12 +30,12 @@ from vicinal.replication import acceptor
 from vicinal.replication.messages import Done, Nack, Promise
 from vicinal.replication.reconfiguration.messages import (
     NO_VOTE,
-    AskNotes,
+    AcceptorState,
+    AskAcceptor,
     AskPlan,
     Attempt,
     Fence,
     Fenced,
-    Notes,
     Nudge,
     Packed,
     Poll,
@@ -70,8 +70,8 @@ class Host(Protocol):
 
     def standing(self) -> Standing: ...
 
-    def hear_answer(self, peer: str, asked_s: float, notes: Notes) -> bool:
-        """Told of a peer's notes, once all in them is taken over. Returns whether the start read is done."""
+    def hear_answer(self, peer: str, asked_s: float, state: AcceptorState) -> bool:
+        """Told of a peer's state, once all in it is taken over. Returns whether the start read is done."""
 
     def holders(self, window: int) -> Collection[str]:
         """The replicas of the cells that have this window or a later one. A plan may have yet to begin."""
@@ -84,7 +84,7 @@ class Host(Protocol):
 
     async def call(self, peer: str, request: Request, timeout_s: float) -> Any: ...
 
-    async def save(self, notes: Notes) -> None: ...
+    async def save(self, state: AcceptorState) -> None: ...
 
     async def packed(self, number: int) -> bytes: ...
 
@@ -95,13 +95,15 @@ class Host(Protocol):
 class Reconfiguration:
     """The protocol, for one boot of one node. Like a replica, it assumes that its disk may be old."""
 
-    def __init__(self, name: str, notes: Notes | None, host: Host, background: Background, random: Random):
-        self.notes = (
-            notes
-            if notes and notes.attempt[0] == host.newest_configuration()
-            else Notes((host.newest_configuration(), 0))
+    def __init__(
+        self, name: str, state: AcceptorState | None, host: Host, background: Background, random: Random
+    ):
+        self.state = (
+            state
+            if state and state.attempt[0] == host.newest_configuration()
+            else AcceptorState((host.newest_configuration(), 0))
         )
-        self._saved = self.notes
+        self._saved = self.state
         self._name = name
         self._host = host
         self._background = background
@@ -148,16 +150,16 @@ class Reconfiguration:
 
     async def handle(self, request: Request) -> Reply | Promise | Nack | Done:
         match request:
-            case AskNotes(with_vote):
-                vote = self.notes.vote if with_vote else NO_VOTE
-                return replace(self.notes, vote=vote, boot=self._boot_number, standing=self._host.standing())
+            case AskAcceptor(with_vote):
+                vote = self.state.vote if with_vote else NO_VOTE
+                return replace(self.state, vote=vote, boot=self._boot_number, standing=self._host.standing())
             case AskPlan(number):
                 return Packed(await self._host.packed(number))
             case Fence(attempt, window):
                 async with self._writing:
                     self._check_attempt(attempt)
                     self._host.check_untouched(window)
-                    self.notes = replace(self.notes, fence=min(self.notes.fence, window))
+                    self.state = replace(self.state, fence=min(self.state.fence, window))
                     await self._save()
                 return Fenced(self._boot)
             case Poll():
@@ -201,16 +203,16 @@ class Reconfiguration:
         Returns whether the start read is done.
         """
         first, asked_s = peer not in self._heard, monotonic_s()
-        theirs: Notes = await self._host.call(peer, AskNotes(first), ASK_S if first else HEAR_S)
+        theirs: AcceptorState = await self._host.call(peer, AskAcceptor(first), ASK_S if first else HEAR_S)
         while (number := self._host.newest_configuration() + 1) <= theirs.attempt[0]:
             packed: Packed = await self._host.call(peer, AskPlan(number), TRANSFER_S)
             await self._install(number, packed.plan)
         async with self._writing:
-            ours = self.notes if self.notes.attempt >= theirs.attempt else Notes(theirs.attempt)
+            ours = self.state if self.state.attempt >= theirs.attempt else AcceptorState(theirs.attempt)
             if first and ours.attempt == theirs.attempt:
                 ours = _taken_over(ours, theirs)
-            if ours != self.notes:
-                self.notes = ours
+            if ours != self.state:
+                self.state = ours
                 await self._save()
         self._heard.add(peer)
         self._asked_s[peer] = asked_s
@@ -224,8 +226,8 @@ class Reconfiguration:
         if packed:
             await self._install(attempt[0], packed)
         async with self._writing:
-            if self.notes.attempt[0] == attempt[0] and self.notes.attempt < attempt:
-                self.notes = Notes(attempt)
+            if self.state.attempt[0] == attempt[0] and self.state.attempt < attempt:
+                self.state = AcceptorState(attempt)
                 await self._save()
 
     async def end_abandoned_attempts(self) -> None:
@@ -234,11 +236,11 @@ class Reconfiguration:
         A fence stops publishing at its window, and a half-made edit must not surface later.
         """
         while True:
-            is_open = self._abandoned and self._abandoned[0] == self.notes.attempt
+            is_open = self._abandoned and self._abandoned[0] == self.state.attempt
             await asyncio.sleep(RETRY_S if is_open else until_tick_s(GOSSIP_S))
-            self._note_open_attempt(self.notes)
+            self._note_open_attempt(self.state)
             attempt, due_s = self._abandoned or ((0, 0), 0.0)
-            if attempt != self.notes.attempt or self._name not in self.registrars or self._proposing.locked():
+            if attempt != self.state.attempt or self._name not in self.registrars or self._proposing.locked():
                 continue
             if monotonic_s() > due_s + FAILOVER_DELAY_S * self.registrars.index(self._name):
                 self._abandoned = (attempt, monotonic_s() + PATIENCE_S)
@@ -248,15 +250,15 @@ class Reconfiguration:
                         await self._decide(attempt, ballot, choice or b"")
 
     def _note_if_undecided(self) -> None:
-        self._forgot_nothing |= self._heard.issuperset(self.registrars) and not self.notes.vote.value
+        self._forgot_nothing |= self._heard.issuperset(self.registrars) and not self.state.vote.value
 
-    def _note_open_attempt(self, notes: Notes) -> None:
-        known = self._abandoned is not None and self._abandoned[0] == notes.attempt
-        fenced = notes.fence < FOREVER
-        if (fenced or notes.vote.value) and notes.attempt == self.notes.attempt and not known:
-            until_s = self._host.until_s(notes.fence) if fenced else 0.0
+    def _note_open_attempt(self, state: AcceptorState) -> None:
+        known = self._abandoned is not None and self._abandoned[0] == state.attempt
+        fenced = state.fence < FOREVER
+        if (fenced or state.vote.value) and state.attempt == self.state.attempt and not known:
+            until_s = self._host.until_s(state.fence) if fenced else 0.0
             patience_s = min(max(until_s / 2, PATIENCE_S), PATIENCE_S_MAX)
-            self._abandoned = (notes.attempt, monotonic_s() + patience_s)
+            self._abandoned = (state.attempt, monotonic_s() + patience_s)
 
     async def _fence_cells(self, asked: Fence) -> None:
         """Fences every replica, asking each twice.
@@ -280,7 +282,7 @@ class Reconfiguration:
 
     async def _prepare(self, attempt: Attempt) -> tuple[Ballot, bytes | None]:
         """Runs Paxos's first phase. Returns the ballot, and the choice that may already have been made."""
-        self._round = max(self._round, self.notes.vote.promised[0]) + 1
+        self._round = max(self._round, self.state.vote.promised[0]) + 1
         ballot = (self._round, self._boot)
         promises: list[Promise] = await self._majority(Poll(attempt, ballot))
         value = max(promises, key=lambda promise: promise.accepted).value
@@ -291,8 +293,8 @@ class Reconfiguration:
         if choice:
             await self._install(attempt[0] + 1, choice)
         async with self._writing:
-            if self.notes.attempt == attempt:
-                self.notes = Notes((attempt[0], attempt[1] + 1))
+            if self.state.attempt == attempt:
+                self.state = AcceptorState((attempt[0], attempt[1] + 1))
                 await self._save()
         self.nudge()
 
@@ -319,12 +321,12 @@ class Reconfiguration:
             self._note_if_undecided()
             reply: Promise | Done | Nack
             if poll.choice is None:
-                vote, reply = acceptor.on_prepare(self.notes.vote, poll.ballot)
+                vote, reply = acceptor.on_prepare(self.state.vote, poll.ballot)
             else:
                 vote, reply = acceptor.on_accept(
-                    self.notes.vote, poll.ballot, Value(0, 0, b"", b"", poll.choice)
+                    self.state.vote, poll.ballot, Value(0, 0, b"", b"", poll.choice)
                 )
-            self.notes = replace(self.notes, vote=vote)
+            self.state = replace(self.state, vote=vote)
             await self._save()
             return reply
 
@@ -332,20 +334,20 @@ class Reconfiguration:
         async with self._writing:
             if number == self._host.newest_configuration() + 1:
                 await self._host.install(packed)
-                self.notes = Notes((self._host.newest_configuration(), 0))
+                self.state = AcceptorState((self._host.newest_configuration(), 0))
 
     async def _save(self) -> None:
-        if self.notes != self._saved:
-            await self._host.save(self.notes)
-            self._saved = self.notes
+        if self.state != self._saved:
+            await self._host.save(self.state)
+            self._saved = self.state
 
     def _check_attempt(self, attempt: Attempt) -> None:
-        if attempt != self.notes.attempt:
+        if attempt != self.state.attempt:
             raise Unavailable(
-                f"{self._name} is {'behind' if attempt > self.notes.attempt else 'past'} that change"
+                f"{self._name} is {'behind' if attempt > self.state.attempt else 'past'} that change"
             )
 
 
-def _taken_over(ours: Notes, theirs: Notes) -> Notes:
-    """Merges a peer's notes into ours, in case we have forgotten part of this attempt."""
-    return Notes(ours.attempt, min(ours.fence, theirs.fence), acceptor.merged(ours.vote, theirs.vote))
+def _taken_over(ours: AcceptorState, theirs: AcceptorState) -> AcceptorState:
+    """Merges a peer's state into ours, in case we have forgotten part of this attempt."""
+    return AcceptorState(ours.attempt, min(ours.fence, theirs.fence), acceptor.merged(ours.vote, theirs.vote))

@@ -9,7 +9,7 @@ import math
 
 from vicinal.aio import monotonic_s
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.interfaces import ReplicaConfig
+from vicinal.replication.interfaces import DiskMarks, ReplicaConfig
 from vicinal.replication.messages import Heartbeat
 from vicinal.replication.recovery.voting_floor import VotingFloor
 from vicinal.replication.store import FOREVER
@@ -18,7 +18,10 @@ from vicinal.replication.store import FOREVER
 class LossFinder:
     """A replica is *blank* if it started on an empty or restored disk, and has not caught up since."""
 
-    def __init__(self, config: ReplicaConfig, clock: AgreedClock, voting: VotingFloor) -> None:
+    def __init__(
+        self, config: ReplicaConfig, clock: AgreedClock, voting: VotingFloor, marks: DiskMarks
+    ) -> None:
+        self.marks = marks
         self._config, self._clock, self._voting = config, clock, voting
         self._started_blank = False
         self._oldest = FOREVER
@@ -26,7 +29,7 @@ class LossFinder:
         self._heard: set[str] = set()
         self._blanks: dict[str, tuple[float, float]] = {}
         """Of those that were blank together with this one: each one's monotonic start, and its `blank_s`."""
-        self.shown = dict(config.shown)
+        self.shown = dict(marks.shown)
         """Each peer's boot, and the newest window that it had published, when it was last heard."""
         self._gone_back: set[str] = set()
         """Peers that started with less than that, and have not caught up since."""
@@ -45,17 +48,18 @@ class LossFinder:
         """None unless it is blank. Then the time of an earlier start that was so too, or else infinity."""
         if not self._started_blank or self._voting.caught_up:
             return None
-        return math.inf if self._config.blank_s is None else self._config.blank_s
+        return math.inf if self.marks.blank_s is None else self.marks.blank_s
 
     def load(self, oldest_window: int, newest_window: int, held_window: int) -> None:
         self._held[self._config.node] = held_window
         config, self._oldest = self._config, oldest_window
         restored = (
-            config.timing.close_s(newest_window) < config.restored_s and newest_window + 1 < config.end_window
+            config.timing.close_s(newest_window) < self.marks.restored_s
+            and newest_window + 1 < config.end_window
         )
-        self._started_blank = newest_window < 0 or restored or config.blank_s is not None
+        self._started_blank = newest_window < 0 or restored or self.marks.blank_s is not None
         if self._started_blank:
-            self._blanks[config.node] = monotonic_s(), config.blank_s or math.inf
+            self._blanks[config.node] = monotonic_s(), self.marks.blank_s or math.inf
 
     def hear(self, peer: str, heartbeat: Heartbeat) -> None:
         self._compare(peer, heartbeat)
@@ -125,8 +129,8 @@ class LossFinder:
         return found
 
     def next_blank_s(self) -> float | None:
-        """The `ReplicaConfig.blank_s` of its next boot, when its disk will have windows."""
-        return None if self.blank_s is None else self._since_s().get(self._config.node, self._config.blank_s)
+        """The `DiskMarks.blank_s` of its next boot, when its disk will have windows."""
+        return None if self.blank_s is None else self._since_s().get(self._config.node, self.marks.blank_s)
 
     def _since_s(self) -> dict[str, float]:
         if (now_s := self._clock.witnessed_s(monotonic_s())) is None:

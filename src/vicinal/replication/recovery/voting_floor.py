@@ -2,16 +2,15 @@
 
 A restart on an old disk looks like any other, so every boot assumes that it has forgotten votes. It is
 trusted with all windows once it has caught up from both peers. Before that it is trusted only with windows
-that it cannot have voted on: those that close well after it booted. In a cell that was handed over there
+that it cannot have voted on: those that close well after it booted. In a cell that was reassigned there
 are none, since an heir answers for the votes of the node whose place it took.
 """
 
 import math
 
 from vicinal import aio
-from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.interfaces import ReplicaConfig
+from vicinal.replication.interfaces import KeepsAll, ReplicaConfig
 from vicinal.replication.messages import Heartbeat
 from vicinal.replication.store import FOREVER
 
@@ -24,7 +23,10 @@ GATEWAY_WAIT_S = 4.0
 
 
 class VotingFloor:
-    def __init__(self, config: ReplicaConfig, clock: AgreedClock, booted_s: float) -> None:
+    def __init__(
+        self, config: ReplicaConfig, clock: AgreedClock, booted_s: float, retention: KeepsAll
+    ) -> None:
+        self._retention = retention
         self._config = config
         self._clock = clock
         self._booted_s = booted_s
@@ -54,21 +56,8 @@ class VotingFloor:
             offsets.append(gateways_s)
         boot_s = self._booted_s + max(offsets)
         fresh = max(self._config.timing.window_at(boot_s + MARGIN_S), newest_window + 1)
-        self.first = min(self.first, self._config.end_window if self._config.handed_over else fresh)
-
-    def check_vote(self, window: int, monotonic_s: float) -> None:
-        now_s = self._clock.vouched_s(monotonic_s)
-        config = self._config
-        if window < self.first:
-            raise Unavailable(f"{config.node} is still catching up")
-        if now_s is None:
-            raise Unavailable(f"nothing has confirmed the clock of {config.node}")
-        if now_s < config.timing.close_s(window) - EARLY_S:
-            raise Unavailable(f"the window has not closed by the clock of {config.node}")
-        if not self.floor() <= window < config.end_window:
-            raise Unavailable(f"{config.node} does not keep that window in cell {config.cell}")
-        config.admit(window)
+        self.first = min(self.first, self._config.end_window if self._config.reassigned else fresh)
 
     def floor(self) -> int:
         """The oldest window that the cell keeps."""
-        return max(self._config.first_window, self._config.retention.first_kept())
+        return max(self._config.first_window, self._retention.first_kept())

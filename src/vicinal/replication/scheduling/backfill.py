@@ -11,7 +11,7 @@ from vicinal.aio import Background, Signal, monotonic_s, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
-from vicinal.replication.interfaces import ReplicaConfig
+from vicinal.replication.interfaces import Intake, ReplicaConfig
 from vicinal.replication.messages import AskLate, Numbers
 from vicinal.replication.peers import IDLE_S, Peers
 from vicinal.replication.proposer import Proposer
@@ -54,6 +54,7 @@ class Backfill:
     def __init__(
         self,
         config: ReplicaConfig,
+        intake: Intake,
         clock: AgreedClock,
         state: DurableState,
         peers: Peers,
@@ -64,6 +65,7 @@ class Backfill:
         able: Callable[[], bool],
     ) -> None:
         self._config = config
+        self._intake = intake
         self._clock = clock
         self._state = state
         self._peers = peers
@@ -115,7 +117,7 @@ class Backfill:
 
         While live windows are short of time, the cell takes as many of them as it does live reports.
         """
-        gatherer, intake = self._gatherer, self._config.intake
+        gatherer, intake = self._gatherer, self._intake
         share = max(len(gatherer.arrivals.expected), PRESSED_REPORTS_MIN)
         if gatherer.backlog_taken >= share and (pause_s := self._pause_s()):
             return pause_s
@@ -123,9 +125,7 @@ class Backfill:
         return float(intake.cells) if full else min(intake.cells, RUSH_PAUSE_S) * self._scheduler.rush()
 
     def _pause_s(self) -> float:
-        return (
-            min(PRESSED_S_A_CELL * self._config.intake.cells, PRESSED_PAUSE_S_MAX) * self._gatherer.pressed()
-        )
+        return min(PRESSED_S_A_CELL * self._intake.cells, PRESSED_PAUSE_S_MAX) * self._gatherer.pressed()
 
     async def run(self) -> None:
         while True:
@@ -181,7 +181,7 @@ class Backfill:
     def _due(self, first: int, end: int) -> list[int]:
         """The last two windows, then the fresh ones, then those with reports, the longest waiting first."""
         ahead = self._peers.ahead(self._able())
-        cells, turn_s, pause_s = self._config.intake.cells, FAILOVER_DELAY_S * len(ahead), self._pause_s()
+        cells, turn_s, pause_s = self._intake.cells, FAILOVER_DELAY_S * len(ahead), self._pause_s()
 
         def patience_s(window: int) -> float:
             """A backlog trickles in, and the more cells a node has, the dearer each revision of them all."""

@@ -15,10 +15,10 @@ from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
-from vicinal.replication.interfaces import ReplicaConfig
+from vicinal.replication.interfaces import Intake, ReplicaConfig
 from vicinal.replication.messages import AskMissing, Found, Share
 from vicinal.replication.peers import Peers
-from vicinal.replication.recovery.voting_floor import VotingFloor
+from vicinal.replication.permissions import VOTE, ReplicaPermissions
 from vicinal.replication.scheduling.watermark import LIVE_S, Arrivals, stands_out
 from vicinal.replication.store import StoredReport
 
@@ -52,17 +52,19 @@ class Gatherer:
     def __init__(
         self,
         config: ReplicaConfig,
+        intake: Intake,
         clock: AgreedClock,
         state: DurableState,
         peers: Peers,
-        voting: VotingFloor,
+        permissions: ReplicaPermissions,
         drained: Callable[[], Coroutine[Any, Any, None]],
     ) -> None:
         self._config = config
+        self._intake = intake
         self._clock = clock
         self._state = state
         self._peers = peers
-        self._voting = voting
+        self._permissions = permissions
         self._drained = drained
         self._cut_short = -1
         """The newest window whose reports could not be waited for."""
@@ -109,7 +111,7 @@ class Gatherer:
         window, state = asked.window, self._state
         if asked.drain:
             await self._drained()
-        self._voting.check_vote(window, monotonic_s())
+        self._permissions.require(VOTE, window)
         reports, stored = self._reports.get(window, {}), []
         waiting = state.waiting.get(window)
         if unnamed := waiting and waiting.ids.difference([report.id for report in reports.values()]):
@@ -132,7 +134,7 @@ class Gatherer:
             self.arrivals.concluded.add(window - 1)
         if window - 1 in self.arrivals.concluded and not self._troubled(window):
             self._homes = self._via.get(window - 1, {})
-        self.arrivals.begin(window, self._config.intake.gateways(window)[1])
+        self.arrivals.begin(window, self._intake.gateways(window)[1])
         for old in [each for each in self._reports if each < window and each not in live]:
             del self._reports[old]
         for old in [each for each in self._via if each + 1 < window and each + 1 not in live]:
@@ -170,13 +172,13 @@ class Gatherer:
         """Whether a first block from so many reports would estimate many gateways that are alive."""
         if window in self.arrivals.concluded or (live and window != self._cut_short):
             return False
-        expected = len(self.arrivals.expected & self._config.intake.gateways(window)[0])
+        expected = len(self.arrivals.expected & self._intake.gateways(window)[0])
         return expected - reports > max(LACKING_SHARE * expected * (not live), LACKING_MIN)
 
     def pressed(self) -> bool:
         """Whether live windows are short of time, so that late work should keep to its share."""
         late = max(self._cut_short, self._late)
-        return self._config.intake.crowded() or 0 <= self.age_s(late) < PRESSED_S
+        return self._intake.crowded() or 0 <= self.age_s(late) < PRESSED_S
 
     def taking_s(self) -> float:
         """For how long gateways have been able to deliver here without a break."""
@@ -189,7 +191,7 @@ class Gatherer:
     def _saw_all_of(self, window: int) -> bool:
         """Whether it has heard as many reports as a peer's block took."""
         state = self._state
-        if window != state.newest_window or window == self._cut_short or self._config.intake.crowded():
+        if window != state.newest_window or window == self._cut_short or self._intake.crowded():
             return False
         return 0 < state.newest_reports <= len(self._reports.get(window, ()))
 
@@ -224,7 +226,7 @@ class Gatherer:
 
     def _lull_s(self, window: int) -> float:
         """The age from which a draft is likely to stand."""
-        if self._config.intake.crowded():
+        if self._intake.crowded():
             return self._due_s(window)
         return min(max(self.arrivals.lull_s(window), self._moving_until_s(window)), self._due_s(window))
 
@@ -236,7 +238,7 @@ class Gatherer:
         due_s = max(self.arrivals.due_s(window, failing_over), self._moving_until_s(window))
         if any(peer.slow for peer in heard) or self._settling(window):
             due_s = max(due_s, SLOW_PEER_S)
-        return due_s + CUT_OFF_S * self._config.intake.neighbour_cut_off()
+        return due_s + CUT_OFF_S * self._intake.neighbour_cut_off()
 
     def _troubled(self, window: int) -> set[str]:
         """The replicas that were out of action shortly before the window closed, or since."""
@@ -274,7 +276,7 @@ class Gatherer:
         To `drain`, each replica first reads all that has reached it, and every healthy one is awaited.
         """
         reports = self._reports[window]
-        lacking = self._config.intake.gateways(window)[0] - reports.keys() | self.arrivals.missing(window)
+        lacking = self._intake.gateways(window)[0] - reports.keys() | self.arrivals.missing(window)
         if not lacking:
             return
         asked = AskMissing(window, list(lacking), drain)

@@ -10,7 +10,7 @@ from vicinal.aio import Background, monotonic_s, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
-from vicinal.replication.interfaces import Builder, ReplicaConfig
+from vicinal.replication.interfaces import Builder, Intake, ReplicaConfig
 from vicinal.replication.messages import Heartbeat
 from vicinal.replication.peers import BREAK_S, IDLE_S, Peers
 from vicinal.replication.proposer import Proposer
@@ -43,6 +43,7 @@ class LiveScheduler:
     def __init__(
         self,
         config: ReplicaConfig,
+        intake: Intake,
         clock: AgreedClock,
         state: DurableState,
         peers: Peers,
@@ -53,6 +54,7 @@ class LiveScheduler:
         builder: Builder,
     ) -> None:
         self._config = config
+        self._intake = intake
         self._clock = clock
         self._state = state
         self._peers = peers
@@ -137,7 +139,7 @@ class LiveScheduler:
 
     async def _see_to(self, window: int) -> None:
         awaited_s, in_order_s, draft, hedging = monotonic_s(), math.inf, True, False
-        poll_s = POLL_S * math.sqrt(self._config.intake.cells)
+        poll_s = POLL_S * math.sqrt(self._intake.cells)
         deadline_s = awaited_s + max(LIVE_S - self._gatherer.age_s(window), FAILOVER_DELAY_S)
         while not await self._state.serial(window):
             # It may have been begun by a time that was then found wrong.
@@ -228,5 +230,5 @@ class LiveScheduler:
         await asyncio.sleep(first_s - gatherer.age_s(window))
         while gatherer.age_s(window) < last_s:
             if gatherer.is_over(window):
-                self._config.intake.pause(READ_S)
+                self._intake.pause(READ_S)
             await asyncio.sleep(RETRY_S)

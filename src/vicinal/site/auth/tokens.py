@@ -51,16 +51,22 @@ class Access:
     A damaged file is passed over. With no sound one, nobody is admitted until a peer has sent its own.
     """
 
-    def __init__(self, site_path: Path | str, data_dir: Path | None = None) -> None:
+    def __init__(
+        self,
+        site_path: Path | str,
+        data_dir: Path | None = None,
+        confirmed: bool = True,
+        now_s: Callable[[], float] = lambda: time.time(),
+    ) -> None:
         self._site_path = Path(site_path)
         started = read_started(data_dir) if data_dir else None
         self._public_reads = (started.settings if started else read_settings(self._site_path)).public_reads
         self._given = self._site_path / paths.GRANTS
         self._learned = data_dir / paths.LEARNED / paths.GRANTS if data_dir else None
-        self.now_s: Callable[[], float] = lambda: time.time()
+        self.now_s = now_s
         """The clock by which an overlap ends."""
-        self.confirmed = True
-        """Cleared by a node that has peers, until one of them or the operator has shown its own list."""
+        self.confirmed = confirmed
+        """False on a node that has peers, until one of them or the operator has shown its own list."""
         self._signed = Signed()
         self._revoked = 0
         self._given_ended: set[str] | None = None

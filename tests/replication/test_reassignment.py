@@ -1,4 +1,4 @@
-"""A handover, with real cells in virtual time."""
+"""A reassignment, with real cells in virtual time."""
 
 import asyncio
 
@@ -10,7 +10,10 @@ from vicinal.admin.changes import Request
 
 @pytest.mark.parametrize(
     "heir_lives_s",
-    [10, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="a handover restarts every replica"))],
+    [
+        10,
+        pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="a reassignment restarts every replica")),
+    ],
 )
 def test_the_two_replicas_that_stay_are_trusted_with_their_history_if_the_heir_dies(
     monkeypatch, heir_lives_s
@@ -32,5 +35,5 @@ def test_the_two_replicas_that_stay_are_trusted_with_their_history_if_the_heir_d
 
     monkeypatch.setattr(changes, "_storm", story)
     verdict = changes.run(1)
-    assert (verdict.violations, verdict.handovers) == ((), 1)
+    assert (verdict.violations, verdict.reassignments) == ((), 1)
     assert trusted == [True, True]

@@ -5,16 +5,16 @@ from types import SimpleNamespace
 import pytest
 
 from tests.admin.test_scheduling import decide
+from tests.node.members import member_of
 from tests.site.cities import grid_city
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
-from vicinal.node.cluster.config_state import ConfigState
-from vicinal.node.cluster.fence_file import write_notes
+from vicinal.node.cluster.fence_file import write_acceptor
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.node.messages.cluster import News
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.reconfiguration.messages import AskNotes, Fence, Notes
+from vicinal.replication.reconfiguration.messages import AcceptorState, AskAcceptor, Fence
 from vicinal.replication.timeline import Retraction, Stretch, Timeline
 from vicinal.site.auth.tokens import Access
 from vicinal.site.provisioning.create import create_site
@@ -27,37 +27,39 @@ FENCE = 180_000_000
 
 def test_a_fenced_node_confirms_no_read_on_the_word_of_its_own_clock(tmp_path):
     site = create_site(tmp_path / "site", make_city(4, 1), loopback_addresses(3))
-    write_notes(tmp_path, Notes((1, 0), FENCE))
+    write_acceptor(tmp_path, AcceptorState((1, 0), FENCE))
     before_s = site.settings.timing.start_s(FENCE) - 3600
 
     async def story():
         clock = AgreedClock(lambda: before_s)
-        registry = ConfigState(site, "n1", tmp_path, None, None, clock, Background(), {}, None)
+        member = member_of(site, "n1", tmp_path, clock)
         for _ in range(2):
-            registry.hear_answer("n2", monotonic_s(), Notes((1, 0), standing=registry.standing()))
+            member.chain.hear_answer(
+                "n2", monotonic_s(), AcceptorState((1, 0), standing=member.chain.standing())
+            )
         with pytest.raises(Unavailable, match="waits for a change of plan"):
-            registry.check_read(1)
+            member.check_read(1)
         clock.hear_peer("n2", before_s, monotonic_s(), monotonic_s())
-        registry.check_read(1)
+        member.check_read(1)
 
     asyncio.run(story())
 
 
 def test_a_recut_that_cannot_be_decided_says_when_publishing_stops_and_whom_to_start(tmp_path):
     site = create_site(tmp_path / "site", make_city(4, 1), loopback_addresses(3))
-    write_notes(tmp_path, Notes((1, 0), FENCE))
+    write_acceptor(tmp_path, AcceptorState((1, 0), FENCE))
 
     async def call(peer, _, request, timeout_s):
         if peer == "n3":
             raise Unavailable("down")
         standing = StartRead(site, peer, tmp_path).standing()
-        return Notes((1, 0), FENCE, standing=standing) if isinstance(request, AskNotes) else None
+        return AcceptorState((1, 0), FENCE, standing=standing) if isinstance(request, AskAcceptor) else None
 
     async def story():
         mesh = SimpleNamespace(call=call, strangers=set())
         async with Background() as background:
             clock = AgreedClock(time.time)
-            state = ConfigState(site, "n1", tmp_path, Access(site.path), mesh, clock, background, {}, None)
+            state = member_of(site, "n1", tmp_path, clock, Access(site.path), mesh, background)
             background.spawn(state.run())
             await asyncio.sleep(60)
             return state.problems()
@@ -76,10 +78,8 @@ def test_a_fence_ends_lasting_answers_before_it_is_acknowledged(tmp_path):
     cells, steady_at_votes = {cell.id: SimpleNamespace(replica=replica) for cell in site.newest.cells}, []
 
     async def story():
-        state = ConfigState(
-            site, "n1", tmp_path, None, None, AgreedClock(time.time), Background(), cells, None
-        )
-        state.on_vote = lambda: steady_at_votes.append(state.is_steady(1))
+        state = member_of(site, "n1", tmp_path, AgreedClock(time.time), cells=cells)
+        state.chain._on_vote = lambda: steady_at_votes.append(state.is_steady(1))
         assert state.is_steady(1) and not state.is_steady(0)
         await state.handle(Fence((1, 0), FENCE))
         assert steady_at_votes == [False]
@@ -95,14 +95,14 @@ def test_a_node_with_no_cell_learns_the_time_that_its_peers_gateways_bear_out(tm
         return 10.0 * FENCE + monotonic_s()
 
     async def call(peer, _, request, timeout_s):
-        if isinstance(request, AskNotes):
-            return Notes((1, 0))
+        if isinstance(request, AskAcceptor):
+            return AcceptorState((1, 0))
         return News(wall_s(), wall_s(), None, witnessed_s=wall_s())
 
     async def story():
         mesh, clock = SimpleNamespace(call=call, strangers=set()), AgreedClock(wall_s, made_s=wall_s() - 7200)
         async with Background() as background:
-            state = ConfigState(site, spare, tmp_path, Access(site.path), mesh, clock, background, {}, None)
+            state = member_of(site, spare, tmp_path, clock, Access(site.path), mesh, background)
             background.spawn(state.run())
             await asyncio.sleep(30)
             return clock.witnessed_s(monotonic_s())
@@ -127,8 +127,8 @@ def test_only_a_node_with_no_window_takes_the_retractions_of_nodes_that_share_no
 
     async def story():
         mesh, clock = SimpleNamespace(call=call, strangers=set()), AgreedClock(lambda: now_s)
-        state = ConfigState(site, "n1", tmp_path, Access(site.path, tmp_path), mesh, clock, None, cells, None)
-        await state._ask_news("n2")
+        state = member_of(site, "n1", tmp_path, clock, Access(site.path, tmp_path), mesh, cells=cells)
+        await state.gossip.ask("n2")
         return clock.timeline.void_serials(FENCE), clock.restart_due
 
     assert asyncio.run(story()) == ((1000, True) if takes else (0, False))
@@ -144,7 +144,7 @@ def test_a_recut_that_a_leap_dated_asks_for_apply(tmp_path, recut, back_s, warns
 
     async def story():
         clock = AgreedClock(lambda: now_s)
-        state = ConfigState(site, "n1", tmp_path / "data", None, None, clock, Background(), {}, None)
+        state = member_of(site, "n1", tmp_path / "data", clock)
         assert not state.warnings()
         clock.hear_peer("n2", now_s, monotonic_s(), monotonic_s())
         return state.warnings()

@@ -1,0 +1,196 @@
+"""A node as a member of its site: joins the parts of this package, and gives each its requests."""
+
+import asyncio
+import math
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+from vicinal.aio import monotonic_s, together
+from vicinal.core.errors import Unavailable
+from vicinal.core.timing import FOREVER
+from vicinal.node.cell import HeldCell
+from vicinal.node.cluster.chain_keeper import ChainKeeper
+from vicinal.node.cluster.context import NodeContext
+from vicinal.node.cluster.credentials import CredentialKeeper
+from vicinal.node.cluster.epochs import EpochCheck
+from vicinal.node.cluster.file_watch import FileWatch
+from vicinal.node.cluster.founding import FoundingVote
+from vicinal.node.cluster.gossip import Gossip
+from vicinal.node.cluster.start_read import StartRead
+from vicinal.node.cluster.witnesses import Witnesses
+from vicinal.node.messages.cluster import AskNews, Grants, Learn, News, Propose, SiteRequest
+from vicinal.node.resends import Period, Resends
+from vicinal.node.retention import Retention
+from vicinal.replication.interfaces import Act
+from vicinal.replication.messages import Done
+from vicinal.replication.permissions import SERVE, NodePermissions
+from vicinal.replication.reconfiguration.messages import Disk
+from vicinal.site.auth.tokens import Access
+from vicinal.site.plan import Configuration
+
+UPKEEP_S = 5.0
+
+
+class Listeners(NamedTuple):
+    """What the rest of the node is told."""
+
+    on_configuration: Callable[[Configuration], None] = lambda _: None
+    on_vote: Callable[[], None] = lambda: None
+    """Called before this node tells anyone of a fence, or of a vote on a configuration."""
+    on_credentials: Callable[[], None] = lambda: None
+
+
+class Member:
+    def __init__(
+        self, node: NodeContext, access: Access, cells: Mapping[str, HeldCell], listeners: Listeners
+    ) -> None:
+        self.node, self._cells, self._listeners = node, cells, listeners
+        site, name = node.site, node.name
+        self._start_read = start_read = StartRead(site, name, node.data_dir)
+        self.chain = ChainKeeper(node, cells, start_read, self._take_up, listeners.on_vote)
+        protocol = self.chain.protocol
+        self._permissions = NodePermissions(
+            name,
+            site.settings.timing,
+            node.clock,
+            lambda window: start_read.refusal(window, node.running_s()),
+            lambda: protocol.state.fence,
+        )
+        self.epochs = EpochCheck(site, name, protocol.hurry)
+        self.witnesses = Witnesses(site, name, access, start_read, protocol.nudge)
+        self.credentials = CredentialKeeper(name, access, self._credentials_changed)
+        self.gossip = Gossip(node, self.credentials, self._hear_news)
+        self.resends = Resends(node.data_dir, self._outages)
+        self.retention = Retention(site, node.data_dir, node.clock, self._may_delete)
+        self._founding = FoundingVote(node, start_read)
+        self._files = FileWatch(site, name)
+        self._followed = {name}
+
+    async def run(self) -> None:
+        await self.chain.copy_bundled()
+        self._follow_nodes()
+        await together(self.chain.protocol.end_abandoned_attempts(), self._keep_up(), self._founding.run())
+
+    async def handle(self, request: SiteRequest) -> object:
+        match request:
+            case AskNews(revision, asker):
+                if asker:
+                    self.node.mesh.callers[asker.name] = asker
+                    self._follow(asker.name)
+                return self._news(revision, for_operator=not asker)
+            case Grants(data):
+                await self.credentials.adopt(data, confirms=True)
+            case Learn(attempt, packed, written_off):
+                await self.chain.protocol.learn(attempt, packed)
+                if not packed:
+                    self._start_read.hear_operator(written_off)
+            case Propose(attempt, packed):
+                await self.chain.propose(attempt, packed)
+            case _:
+                return await self.chain.handle(request)
+        return Done()
+
+    def admit(self, act: Act, window: int) -> None:
+        """Raises `Unavailable` unless the node may store a report or vote of this window."""
+        self._permissions.require(act, window)
+        self.chain.touch(window)
+        self.epochs.note_window(window)
+
+    def check_read(self, plans: int) -> None:
+        """Raises `Unavailable` unless the node may serve a reader that knows so many plans."""
+        self._permissions.require(SERVE, self.node.present_window())
+        if self.node.site.outdates(plans, self.node.clock.now_s(monotonic_s()) or math.inf):
+            raise Unavailable("this node is still taking up a new plan")
+
+    def is_steady(self, plans: int) -> bool:
+        """Whether time alone cannot make `check_read` refuse, and a peer checks every read too."""
+        site, unfenced = self.node.site, self.chain.protocol.state.fence == FOREVER
+        return unfenced and plans >= len(site.plans) and not site.is_alone(self.node.name)
+
+    def is_current(self) -> bool:
+        """Whether a majority of the registrars have lately shown that it lacks no configuration."""
+        return self.chain.protocol.is_current()
+
+    def has_settled(self) -> bool:
+        """Whether it has made its start read, and counts in another node's."""
+        return self._start_read.disk is Disk.SOUND and not self.chain.waits_for()
+
+    def problems(self) -> list[str]:
+        damage = self.credentials.access.damage.values()
+        return [*self.gossip.problems(), *damage, *self._files.problems, *self.chain.problems()]
+
+    def warnings(self) -> list[str]:
+        return [*self._files.warnings, *self.chain.warnings()]
+
+    def _news(self, revision: int, for_operator: bool) -> News:
+        site, clock, access, at_s = self.node.site, self.node.clock, self.credentials.access, monotonic_s()
+        access.reload()
+        cells = self._cells.items() if for_operator else ()
+        return News(
+            wall_s=clock.wall_s(),
+            now_s=clock.now_s(at_s),
+            grants=access.data if access.revision != revision else None,
+            founding=self._founding.unrecorded(),
+            caught_up=tuple(name for name, cell in cells if cell.status().caught_up),
+            witnessed_s=clock.witnessed_s(at_s),
+            deleted_before=self.retention.deleted_before,
+            retention_days=site.retention_days(self.node.now_s()),
+            outages=self.resends.own(),
+            gateways=clock.gateway_time(at_s),
+            chain=tuple(each.name for each in site.configurations) if for_operator else (),
+            timeline=clock.timeline,
+            disk=self._start_read.disk,
+            lacking=self._start_read.lacking(),
+            running_s=self.node.running_s(),
+            outdated=self._start_read.is_outdated(),
+        )
+
+    def _hear_news(self, peer: str, asked_s: float, news: News) -> None:
+        self._hear_time(peer, asked_s, news)
+        self.resends.hear(peer, news.outages)
+        self._founding.hear(peer, news.founding, news.disk)
+        self.retention.hear(peer, news.deleted_before, news.retention_days)
+
+    def _hear_time(self, peer: str, asked_s: float, news: News) -> None:
+        """Replicas agree on the time by their heartbeats. A node that shares no cell has only this."""
+        site, name, clock = self.node.site, self.node.name, self.node.clock
+        empty = all(cell.states and cell.states[0].newest_window < 0 for cell in self._cells.values())
+        if news.witnessed_s and empty:
+            clock.inherit(news.timeline, news.witnessed_s)
+        if site.is_alone(name) or all(name not in cell.replicas for cell in site.plans[-1].cells):
+            kept_s = news.witnessed_s if news.timeline.entry == clock.timeline.entry else None
+            clock.hear_peer(peer, news.wall_s, asked_s, monotonic_s(), kept_s, news.gateways)
+
+    async def _keep_up(self) -> None:
+        while True:
+            self.witnesses.disbelieve_revoked()
+            await self.retention.keep()
+            await asyncio.to_thread(self._files.look)
+            await asyncio.sleep(UPKEEP_S)
+
+    def _take_up(self, configuration: Configuration) -> None:
+        self.epochs.take_up(configuration)
+        self._listeners.on_configuration(configuration)
+        self._follow_nodes()
+
+    def _credentials_changed(self) -> None:
+        self.witnesses.disbelieve_revoked()
+        self._listeners.on_credentials()
+
+    def _outages(self) -> list[Period | None]:
+        return [self.chain.superseded, *(cell.outage() for cell in self._cells.values())]
+
+    def _may_delete(self) -> bool:
+        """Only once it is sure of the settings, since its peers will delete as much."""
+        return self.is_current() and (self._founding.has_heard() or self.node.site.is_alone(self.node.name))
+
+    def _follow_nodes(self) -> None:
+        for node in self.node.site.settings.nodes:
+            if node.name not in self.node.site.gone:
+                self._follow(node.name)
+
+    def _follow(self, peer: str) -> None:
+        if peer not in self._followed:
+            self._followed.add(peer)
+            self.node.background.spawn(self.chain.protocol.follow(peer))
+            self.node.background.spawn(self.gossip.follow(peer))

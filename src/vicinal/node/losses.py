@@ -1,0 +1,61 @@
+"""Keeps on disk what each replica's `LossFinder` needs at its next start, and what it has found."""
+
+import asyncio
+import itertools
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from vicinal.aio import until_tick_s
+from vicinal.core.errors import Unavailable
+from vicinal.node.cell import HeldCell
+from vicinal.replication.interfaces import DiskMarks
+from vicinal.replication.peers import IDLE_S
+from vicinal.replication.recovery.loss import LossFinder
+from vicinal.site.site import Site
+from vicinal.storage.files import CellFiles
+from vicinal.storage.maintenance.restoration import (
+    blank_s,
+    keep_shown,
+    mark_blank,
+    note_loss,
+    read_shown,
+    restored_s,
+)
+
+KEEP_SHOWN_TURNS = 10
+"""What the peers hold is saved once in this many looks for a loss."""
+
+
+class LossRecords:
+    def __init__(self, site: Site, data_dir: Path, cells: Mapping[str, HeldCell]) -> None:
+        self._site, self._data_dir, self._cells = site, data_dir, cells
+
+    def marks(self, cell: str) -> DiskMarks:
+        files = CellFiles(self._data_dir, cell)
+        return DiskMarks(blank_s(files), read_shown(files), restored_s(self._data_dir))
+
+    async def run(self) -> None:
+        for turn in itertools.count():
+            await asyncio.sleep(until_tick_s(IDLE_S))
+            for name, cell in list(self._cells.items()):
+                with suppress(Unavailable, OSError):
+                    await self.note_loss(name, cell.replica.losses)
+                    await self._keep_shown(name, cell.replica.losses, due=turn % KEEP_SHOWN_TURNS == 0)
+
+    async def note_loss(self, cell: str, losses: LossFinder) -> None:
+        if ((since_s := losses.next_blank_s()) is None) != (losses.marks.blank_s is None):
+            await asyncio.to_thread(mark_blank, CellFiles(self._data_dir, cell), since_s)
+            losses.marks.blank_s = since_s
+        first = self._site.named(cell, None).cells[0].replicas
+        # Heirs of a one-node site's history both start with nothing.
+        if (lost := losses.take()) and (len(first) > 1 or first[0] in lost):
+            await asyncio.to_thread(note_loss, CellFiles(self._data_dir, cell), lost)
+
+    async def _keep_shown(self, cell: str, losses: LossFinder, due: bool) -> None:
+        """A peer's new boot is saved at once, since it may have less than the one before."""
+        kept, shown = losses.marks.shown, dict(losses.shown)
+        restarted = any(peer not in kept or kept[peer][0] != boot for peer, (boot, _) in shown.items())
+        if restarted or (due and shown != kept):
+            await asyncio.to_thread(keep_shown, CellFiles(self._data_dir, cell), shown)
+            losses.marks.shown = shown
