@@ -337,8 +337,8 @@ async def _passed(world):
 
 async def _storm(world):
     random = world.random
-    world.loss = dict.fromkeys(["Poll", "Fence", "Nudge", "AskNotes", "Commit"], random.choice([0, 0.2]))
-    world.delay_s = dict.fromkeys(["Packed", "Notes", "Poll"], random.choice([0.002, 0.3, 1.0]))
+    world.loss = dict.fromkeys(["Poll", "Fence", "Nudge", "AskAcceptor", "Commit"], random.choice([0, 0.2]))
+    world.delay_s = dict.fromkeys(["Packed", "AcceptorState", "Poll"], random.choice([0.002, 0.3, 1.0]))
     async with Background() as operators:
         for _ in range(2):
             operators.spawn(_operate(world))
