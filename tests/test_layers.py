@@ -18,6 +18,7 @@ LAYERS = [
     "results",
     "screening",
     "alerts",
+    "outages",
     "publisher",
     "replication",
     "storage",

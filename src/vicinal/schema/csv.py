@@ -22,13 +22,15 @@ def as_written(texts: pa.Array) -> pa.Array:
 
 
 def csv_rows(table: pa.Table) -> bytes:
-    def stamp(times: pa.Array) -> pa.Array:
-        return pc.strftime(times.cast(pa.timestamp("s")), "%Y-%m-%dT%H:%M:%SZ")
+    def stamp(column: pa.Array) -> pa.Array:
+        return pc.strftime(column.cast(pa.timestamp("s")), "%Y-%m-%dT%H:%M:%SZ")
 
-    def inert(texts: pa.Array) -> pa.Array:
-        return pc.replace_substring_regex(texts, FORMULA_STARTS, r"'\1")
+    def inert(column: pa.Array) -> pa.Array:
+        return pc.replace_substring_regex(column, FORMULA_STARTS, r"'\1")
 
-    for name, rewrite in (("window_start", stamp), ("window_end", stamp), ("id", inert), ("unit", inert)):
+    rewrites = {field.name: inert for field in table.schema if field.type == pa.string()}
+    rewrites |= {"window_start": stamp, "window_end": stamp, "id": inert, "unit": inert}
+    for name, rewrite in (each for each in rewrites.items() if each[0] in table.schema.names):
         distinct = table[name].combine_chunks().dictionary_encode()
         column = rewrite(distinct.dictionary).take(distinct.indices)
         table = table.set_column(table.schema.get_field_index(name), name, column)

@@ -10,6 +10,7 @@ from vicinal.cli.progress import progress_bars
 
 CELL_HELP = "Cut the city into cells of about this many sensors. By default, as a site would."
 ALERTS_HELP = "Where to write each rule's level in each district and window. DIR/alerts.toml may hold rules."
+REPAIRS_HELP = "Where to write the order in which to repair the gateways that are silent at --repairs-at."
 WORKERS_MAX = 4
 WORKER_GATEWAYS = 100
 
@@ -22,6 +23,8 @@ def command(
     period: Annotated[int, typer.Option(metavar="SECONDS", help="Time between a sensor's readings.")] = 1,
     cell_sensors: Annotated[int | None, typer.Option(min=1, help=CELL_HELP)] = None,
     alerts: Annotated[Path | None, typer.Option(metavar="FILE.parquet", help=ALERTS_HELP)] = None,
+    repairs: Annotated[Path | None, typer.Option(metavar="FILE.csv", help=REPAIRS_HELP)] = None,
+    repairs_at: Annotated[str | None, typer.Option(metavar="TIME", help="RFC 3339, or Unix seconds.")] = None,
 ) -> None:
     """Run a recording through the gateway and central logic, and write every version of every result."""
 
@@ -35,6 +38,7 @@ def command(
     from vicinal.replay.alert_levels import LevelWriter
     from vicinal.replay.density import check_density
     from vicinal.replay.output import result_tables
+    from vicinal.replay.repairs import RepairsWriter
     from vicinal.replay.run import Publication, Replay
     from vicinal.results.parquet import write_results
     from vicinal.site import alerts_file
@@ -55,6 +59,7 @@ def command(
     check_density(recording, timing)
     rules = alerts_file.load(folder, kinds_of(recording)).rules_in_force if alerts else ()
     check_districts(rules, recording.city.district_ids)
+    order = RepairsWriter(repairs, repairs_at, recording, timing) if repairs or repairs_at else None
 
     cores = core_count()
     workers = min(WORKERS_MAX, cores if cores > 1 else 0, len(recording.city.gateway_ids) // WORKER_GATEWAYS)
@@ -73,9 +78,13 @@ def command(
             progress.advance(task, publication.previous is None)
             if levels and publication.previous is None:
                 levels.add(publication.block.summary)
+            if order:
+                order.add(replay.layouts[publication.cell], publication)
             return publication
 
         rows = write_results(result_tables(replay.layouts, map(counted, replay), confidence), timing, out)
     print(f"Wrote {out}: {rows:,} results of {len(recording.city):,} sensors over {len(windows):,} windows")
+    if order:
+        print(order.write())
     for notice in recording.notices():
         print(notice)

@@ -1,0 +1,1 @@
+"""Measurements of the order of repair, and of `vicinal whatif`."""

@@ -1,0 +1,162 @@
+"""The order of repair: each next gateway is the one that narrows the districts' bounds the most.
+
+Kinds have different units, so each counts for the share of its own districts' summed width that goes.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from vicinal.alerts.judging.samples import row_keys
+from vicinal.alerts.state import Key, Verdict, decode
+from vicinal.core.arrays import Floats, Ints
+from vicinal.core.channels import is_leq
+from vicinal.core.estimates import Reason
+from vicinal.core.layout import Layout
+from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
+from vicinal.estimator.plume.room import strength
+from vicinal.outages.narrowing import Narrowing, SilentSensors
+from vicinal.results.block import Block
+
+
+class Repair(NamedTuple):
+    gateway: str
+    gain: float
+    """The share of the present width that it should take away, once those before it are repaired."""
+    settles: list[Key]
+    """The undecided verdicts that should then be decided, if the estimates are right."""
+
+
+class _Undecided(NamedTuple):
+    key: Key
+    total: int
+    side: int
+    """That of the bound which reaches the threshold."""
+    offset: float
+    """It is decided once the row's offset on that side is no more than this."""
+
+
+class _Row:
+    """A district row that has sensors on the gateways that are being ranked."""
+
+    def __init__(self, channel: int, narrowing: Narrowing, ranked: Ints, undecided: list[_Undecided]) -> None:
+        """`ranked` has the place of each of the narrowing's gateways among those, or -1."""
+        self.channel, self.ranked, self._narrowing, self._undecided = channel, ranked, narrowing, undecided
+
+    @property
+    def width(self) -> float:
+        return float(self._narrowing.offsets.sum())
+
+    def gains(self) -> Floats:
+        """What each of `ranked` would take from the width."""
+        return np.asarray(self.width - self._narrowing.after_each().sum(axis=1))
+
+    def repair(self, ranked: int) -> list[Key]:
+        """Returns the verdicts that this settles."""
+        self._narrowing.repair(self.ranked.tolist().index(ranked))
+        settled = [each for each in self._undecided if self._narrowing.offsets[each.side] <= each.offset]
+        self._undecided = [each for each in self._undecided if each not in settled]
+        return [each.key for each in settled]
+
+
+class CellWindow:
+    """What the rankings of all the outages in one block share."""
+
+    def __init__(self, layout: Layout, block: Block) -> None:
+        self._layout, self._silent = layout, block.sensors.count == 0
+        self._gateway = layout.city.gateway[layout.row_sensor]
+        self._holes = {hole.total: hole for hole in block.holes if hole.reason == Reason.KNOWN}
+        self._offsets = _offsets(layout, block)
+        self._undecided = list(_undecided(layout, block, self._offsets))
+        self._by_channel: dict[int, SilentSensors] = {}
+
+    def rows(self, place: Mapping[str, int]) -> Iterator[_Row]:
+        """`place` numbers the gateways that are being ranked."""
+        layout = self._layout
+        ranked = np.array([place.get(name, -1) for name in layout.city.gateway_ids])
+        for total in np.unique(layout.row_total[self._silent & (ranked[self._gateway] >= 0)]).tolist():
+            channel = int(layout.total_channel[total])
+            undecided = [each for each in self._undecided if each.total == total]
+            if undecided or not is_leq(channel):
+                dark = self._silent_sensors(channel)
+                narrowing = Narrowing(dark, total, self._holes.get(total), self._offsets[total])
+                yield _Row(channel, narrowing, ranked[narrowing.gateways], undecided)
+
+    def _silent_sensors(self, channel: int) -> SilentSensors:
+        if channel not in self._by_channel:
+            layout = self._layout
+            rows, width_m = (
+                np.flatnonzero(layout.row_channel == channel),
+                layout.kinds[channel].source_width_m,
+            )
+            xy_m, total = layout.city.xy_m[layout.row_sensor[rows]], layout.row_total[rows]
+            self._by_channel[channel] = SilentSensors.of(
+                xy_m, total, self._gateway[rows], self._silent[rows], width_m
+            )
+        return self._by_channel[channel]
+
+
+def order_of_repair(cells: Sequence[CellWindow], gateways: Collection[str]) -> list[Repair]:
+    """Ranks these gateways by the blocks of the cells that they serve. Any other stays as it is."""
+    names = sorted(gateways)
+    place = {name: at for at, name in enumerate(names)}
+    rows = [row for cell in cells for row in cell.rows(place)]
+    weights, touching = _weights(rows), defaultdict[int, list[_Row]](list)
+    gains = np.zeros(len(names) + 1)  # The last collects those of the gateways that are not ranked.
+    for row in rows:
+        gains[row.ranked] += weights[row.channel] * row.gains()
+        for ranked in row.ranked.tolist():
+            touching[ranked].append(row)
+    order = []
+    for _ in names:
+        # Rounding keeps ties in the order of the ids, on any processor.
+        best = int(gains[:-1].round(9).argmax())
+        gain, settles = max(float(gains[best]), 0.0), []
+        for row in touching[best]:
+            before = row.gains()
+            settles += row.repair(best)
+            gains[row.ranked] += weights[row.channel] * (row.gains() - before)
+        gains[best] = -np.inf
+        order.append(Repair(names[best], gain, sorted(settles)))
+    return order
+
+
+def _weights(rows: list[_Row]) -> defaultdict[int, float]:
+    """For each channel, what a unit of width counts for. A kind in decibels counts by its plain average."""
+    widths = defaultdict[int, float](float)
+    for row in (row for row in rows if row.width and not is_leq(row.channel)):
+        widths[row.channel] += row.width
+    return defaultdict(float, {channel: 1 / (len(widths) * width) for channel, width in widths.items()})
+
+
+def _offsets(layout: Layout, block: Block) -> Floats:
+    """(district rows, 2). An unknown row counts as if each silent sensor could be a whole source off."""
+    districts = block.summary.districts
+    offsets = offsets_at(districts.offsets, CONFIDENCE_DEFAULT)
+    silent_share = np.bincount(layout.row_total, block.sensors.count == 0) / layout.total_size
+    for total in np.flatnonzero(districts.reason != Reason.KNOWN).tolist():
+        spec = layout.kinds[layout.total_channel[total]]
+        offsets[total] = silent_share[total] * (strength(spec) or (spec.high - spec.low) / 10)
+    return offsets
+
+
+def _undecided(layout: Layout, block: Block, offsets: Floats) -> Iterator[_Undecided]:
+    """A rule's rolling bound is taken to narrow in step with the window's."""
+    if (state := decode(block.summary.alerts)) is None or state.index is None:
+        return
+    totals = {key: total for total, key in enumerate(row_keys(layout))}
+    for (terms, district), judged in zip(state.index.keys(state.rules), state.judged, strict=True):
+        if judged["verdict"] != Verdict.UNDECIDED:
+            continue
+        key, total, side = (
+            (terms.name, district),
+            totals[district, terms.channel],
+            int(judged["mean"] < terms.threshold),
+        )
+        gap, reach = (abs(end - judged["mean"]) for end in (terms.threshold, judged[("lo", "hi")[side]]))
+        if np.isnan(gap):
+            yield _Undecided(key, total, side, 0.0)
+        elif gap < reach:  # Or else it is undecided for another reason than its bound.
+            yield _Undecided(key, total, side, offsets[total, side] * gap / reach)
