@@ -54,3 +54,9 @@ def test_six_registrars_can_spare_two():
 
 def test_a_lone_node_is_never_safe_to_stop():
     assert obstacles("n1", {"c": ("n1",)}, ("n1",), {"n1": FIT})[0].startswith("n1 has no peer")
+
+
+def test_one_peer_must_know_which_gateways_to_wait_for():
+    fresh = replace(FIT, cells={"c": CellFitness(100, may_lead=False)})
+    assert not reasons(n2=fresh)
+    assert "yet to learn" in reasons(n2=fresh, n3=fresh)[0]

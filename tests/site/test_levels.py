@@ -17,11 +17,8 @@ from vicinal.synth import make_city
 
 
 @pytest.fixture
-def site(tmp_path, monkeypatch):
-    """One at level 1."""
-    with monkeypatch.context() as patch:
-        patch.setattr(levels, "NEWEST", 1)
-        return create_site(tmp_path / "site", make_city(4, 1))
+def site(tmp_path):
+    return create_site(tmp_path / "site", make_city(4, 1), level=1)
 
 
 def append(site, **fields):

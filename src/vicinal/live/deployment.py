@@ -160,11 +160,14 @@ class Deployment:
         return lines[-1] if lines else "it logged nothing"
 
     def is_ready(self, node: str) -> bool:
+        return self.passes(node, "/readyz")
+
+    def passes(self, node: str, probe: str) -> bool:
         url = self.site.reader_urls()[self.site.settings.nodes.index(self.site.node(node))]
         secure = urllib.request.HTTPSHandler(context=client_context(self.site.path))
         try:
             urllib.request.build_opener(urllib.request.ProxyHandler({}), secure).open(
-                f"{url}/readyz", timeout=2
+                url + probe, timeout=2
             ).close()
         except OSError:
             return False

@@ -18,6 +18,7 @@ from typing import Any
 
 import msgspec
 
+from vicinal.core import levels
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.process import raise_file_limit
 from vicinal.core.timing import Timing
@@ -61,6 +62,7 @@ def prepare(
     dead_share: float = SUBSTATION_SHARE,
     loss: float = 0.0,
     stall: bool = False,
+    level: int = levels.NEWEST,
 ) -> Story:
     """Writes a site and its substation story. Readers need TLS and a token, unless `open_reads`.
 
@@ -74,7 +76,9 @@ def prepare(
     if stall and (windows - windows // 3 - 2) * timing.window_s < STALL_S:
         raise InputError(f"the run is too short to recover from a stall of {STALL_S} s")
     addresses = loopback_addresses(nodes) if isinstance(nodes, int) else nodes
-    site = create_site(path, city, addresses, sensors_max=cell_sensors, timing=timing, simulated=True)
+    site = create_site(
+        path, city, addresses, sensors_max=cell_sensors, timing=timing, simulated=True, level=level
+    )
     settings = msgspec.structs.replace(site.settings, reader_tls=not open_reads, public_reads=open_reads)
     write_settings(path, settings)
     story.save(path)

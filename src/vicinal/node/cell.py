@@ -35,6 +35,8 @@ REBOOT_S = 0.5
 REST_S = 3600.0
 """An ended cell that nobody needs compares itself with its peers this often."""
 WAKE_S = 1.0
+LEARNING_S_MAX = 30.0
+"""A replica that has seen no window's reports by then may never do so, as all gateways may be silent."""
 _PROCESS = secrets.token_hex(8)
 
 
@@ -193,9 +195,11 @@ class HeldCell:
             lack = "has yet to catch up"
         elif replica.state.write_failure or replica.state.store.lost:
             lack = "has trouble with its disk"
-        elif self._publishes() and not (replica.able() or replica.pace.slow):
+        elif self._publishes() and not (replica.majority() and self._boot[2].ready):
             lack = "is not yet ready to publish"
-        return CellFitness(replica.state.newest_window, lack)
+        learning = self._publishes() and not replica.gatherer.arrivals.informed and not replica.able()
+        learning &= replica.gatherer.taking_s() < min(3 * self.config.timing.window_s, LEARNING_S_MAX)
+        return CellFitness(replica.state.newest_window, lack, may_lead=not learning)
 
     def warnings(self) -> list[str]:
         return self._boot[2].worker.warnings if self._boot else []

@@ -27,6 +27,10 @@ def command(
     node_command: Annotated[
         str | None, typer.Option(help="In place of `vicinal central`. It is given the same arguments.")
     ] = None,
+    upgrade_from: Annotated[
+        str,
+        typer.Option(metavar="COMMAND", help="For `--fault upgrade`: the `vicinal` of the release before."),
+    ] = "",
     keep: Annotated[
         Path | None,
         typer.Option(metavar="DIR", help="Run in this new folder, and keep the site, logs and record."),
@@ -45,7 +49,10 @@ def command(
 
     interrupt_on_termination()
     starter = shlex.split(node_command) if node_command else NODE_COMMAND
-    trial = Trial(gateways, minutes, seed, reads, fault or (), window, history, starter, nodes, cells, recuts)
+    old = shlex.split(upgrade_from)
+    trial = Trial(
+        gateways, minutes, seed, reads, fault or (), window, history, starter, nodes, cells, recuts, old
+    )
     with tempfile.TemporaryDirectory(prefix="vicinal-chaos-") as scratch:
         verdict = run(trial, (keep or Path(scratch)).absolute(), lambda line: print(line, file=sys.stderr))
     print(msgspec.json.encode(verdict).decode() if as_json else verdict.describe())

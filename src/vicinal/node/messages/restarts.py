@@ -11,6 +11,8 @@ class CellFitness(Message, frozen=True, tag="CellFitness"):
     newest_window: int
     lack: str = ""
     """Why the replica cannot be one of only two, as words that follow its node's name."""
+    may_lead: bool = True
+    """False while it would hold up a window, as it has yet to learn which gateways to wait for."""
 
 
 class Fitness(Message, frozen=True, tag="Fitness"):

@@ -67,7 +67,14 @@ def obstacles(
     if name in registrars:
         for reason in _shortfall(name, registrars, views, None):
             harmed[reason].append("the vote on changes")
-    return [f"{reason}, so {', '.join(groups)} would have no majority" for reason, groups in harmed.items()]
+    reasons = [
+        f"{reason}, so {', '.join(groups)} would have no majority" for reason, groups in harmed.items()
+    ]
+    return reasons or [
+        f"its peers in cell {cell} have yet to learn which gateways report"
+        for cell, replicas in cells.items()
+        if not any(views[peer].cells[cell].may_lead for peer in replicas if peer != name)
+    ]
 
 
 def _shortfall(

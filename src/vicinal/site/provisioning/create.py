@@ -42,6 +42,7 @@ def create_site(
     ranges: Ranges | None = None,
     kinds: dict[str, KindSettings] | None = None,
     simulated: bool = False,
+    level: int = levels.NEWEST,
 ) -> Site:
     """Writes the whole site or nothing. `nodes` are HOST:PORT, by default three on this machine."""
     from vicinal.site.auth.ca import Authority
@@ -75,7 +76,7 @@ def create_site(
             tuple(named),
             sensors_max,
             kinds=settings.kind_table if kinds else None,
-            level=levels.NEWEST,
+            level=level,
         )
         for secret in (paths.NODES, paths.GATEWAYS, paths.READERS):
             (draft / secret).mkdir(0o700)

@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from vicinal.core import levels
 from vicinal.core.arrays import Floats
 from vicinal.core.city import City
 from vicinal.core.kinds import Kind
@@ -46,6 +47,7 @@ def prepare(
     history: int | None = None,
     cell_sensors: int | None = None,
     receiver: str | None = None,
+    level: int = levels.NEWEST,
 ) -> Story:
     """Writes a site, by default of one cell. Its dark gateways die at the start and stay dead.
 
@@ -65,6 +67,7 @@ def prepare(
         history=history,
         lead_in_s=lead_in_s,
         cell_sensors=cell_sensors or 1 << 30,
+        level=level,
     )
     site = Site.open(path)
     write_settings(path, msgspec.structs.replace(site.settings, retention_days=RETENTION_DAYS))

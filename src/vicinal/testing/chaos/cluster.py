@@ -103,13 +103,17 @@ class Field(LiveCity):
 class Cluster(Field):
     """Nodes and gateways under faults. Each has a copy of the site whose addresses are proxies."""
 
-    def __init__(self, site_path: Path, command: Sequence[str] = NODE_COMMAND) -> None:
-        """`command` is given SITE --node NAME --data DIR."""
+    def __init__(
+        self, site_path: Path, command: Sequence[str] = NODE_COMMAND, old_release: Sequence[str] = ()
+    ) -> None:
+        """`command` is given SITE --node NAME --data DIR. `old_release` is a `vicinal` to begin with."""
         super().__init__(site_path)
         files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         with contextlib.suppress(ValueError, OSError):
             resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
-        self._command = command
+        self._command, self._old_command = command, (*old_release, "central")
+        self.outdated = set(self.nodes if old_release else ())
+        """The nodes that start on the old release."""
         self.unproxied: set[str] = set()
         """Nodes that have run since before another was added, and so reach it at its real address."""
         self._addresses: dict[str, list[Node]] = {}
@@ -183,7 +187,7 @@ class Cluster(Field):
         return self._sites[self.side[gateway]]
 
     def start_node(self, node: str, cores: Sequence[int] = (), launcher: Sequence[str] = ()) -> None:
-        command = [*self._command, *self.node_options(node)]
+        command = [*(self._old_command if node in self.outdated else self._command), *self.node_options(node)]
         arguments = (command, str(self.data / "hook"), self.dial_file(node))
         self._start(
             [Job(node, "vicinal.testing.chaos.fault_shim:run_node", arguments, str(self.log(node)), cores)]

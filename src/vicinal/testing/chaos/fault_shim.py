@@ -40,9 +40,8 @@ def error_at(dial: "memoryview[float]", true_s: float) -> float:
 def write_hook(folder: Path) -> None:
     """Writes a `sitecustomize`. On `PYTHONPATH`, it makes a node and its children obey their dial."""
     folder.mkdir(exist_ok=True)
-    (folder / "sitecustomize.py").write_text(
-        "from vicinal.testing.chaos import fault_shim\n\nfault_shim.obey_as_node()\n"
-    )
+    # A copy, since a node may run another release.
+    (folder / "sitecustomize.py").write_text(f"{Path(__file__).read_text()}\n\nobey_as_node()\n")
 
 
 def run_node(command: list[str], hook: str, dial: str) -> NoReturn:

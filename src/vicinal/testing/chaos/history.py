@@ -57,6 +57,8 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     stuck: str = ""
     """What was still wrong when the wait for recovery was given up."""
     note: str = ""
+    planned: bool = False
+    """Whether it is a clean stop of a node that was safe to stop."""
 
     def __repr__(self) -> str:
         details = "; ".join(filter(None, (" ".join(self.nodes), self.note, self.stuck)))

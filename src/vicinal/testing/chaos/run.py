@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from vicinal.core import levels
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import Timing
 from vicinal.synth.city import SENSORS_PER_GATEWAY
@@ -50,6 +51,8 @@ FIXED_S = {
     **dict.fromkeys(("stall", "boot-two-wrong-clocks", "edit", "edit-one-down"), 20),
 }
 """and how many more seconds."""
+ROLLS, RESTART_S = ("roll", "reimage", "upgrade"), 8
+"""These need so many seconds for each node."""
 RECUTS = ("add-nodes", "retire-node", "kill-in-change", "recut", "retire-node", "kill-in-change")
 FAULTS_BETWEEN_RECUTS = 3
 
@@ -70,8 +73,12 @@ class Trial:
     """At the start, rounded as by `vicinal init`."""
     recuts: bool = False
     """Whether every fourth step adds or retires nodes, or cuts the city anew."""
+    old_release: Sequence[str] = ()
+    """The `vicinal` command of the level before this one. The nodes run it until the fault `upgrade`."""
 
     def __post_init__(self) -> None:
+        if bool(self.old_release) != ("upgrade" in self.kinds):
+            raise InputError("--fault upgrade and --upgrade-from go together")
         if unknown := set(self.kinds) - set(catalog.STRIKES):
             raise InputError(f"there is no fault {min(unknown)!r}; choose from {', '.join(catalog.STRIKES)}")
 
@@ -88,8 +95,9 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
         trial.nodes,
         trial.history,
         trial.gateways * SENSORS_PER_GATEWAY // trial.cells + 1 if trial.cells > 1 else None,
+        level=levels.SPOKEN[0] if trial.old_release else levels.NEWEST,
     )
-    with Cluster(folder, trial.node_command) as cluster:
+    with Cluster(folder, trial.node_command, trial.old_release) as cluster:
         say(f"Warming up. Faults begin in {cluster.story.start_s + trial.window_s - time.time():.0f} s.")
         nemesis = Nemesis(cluster, trial.seed)
         cluster.reserve_ports(cluster.gateways)
@@ -131,11 +139,14 @@ def _strike(cluster: Cluster, nemesis: Nemesis, kinds: Iterator[str]) -> Iterato
             return
         nemesis.prepare(kind)
         nemesis.await_moment()
-        if left < SLOW_KINDS.get(kind, 0) + FIXED_S.get(kind, 0) / nemesis.window_s:
+        needed_s = RESTART_S * len(cluster.nodes) if kind in ROLLS else FIXED_S.get(kind, 0)
+        if left < SLOW_KINDS.get(kind, 0) + needed_s / nemesis.window_s:
             continue
         cluster.check_jobs()
         began_s = time.time()
-        fault = catalog.STRIKES[kind](nemesis)
+        struck = catalog.STRIKES[kind](nemesis)
+        *earlier, fault = struck if isinstance(struck, list) else [struck]
+        yield from earlier
         stuck, endings = _recover(cluster)
         recovered_s = time.time()
         if fault.kind:

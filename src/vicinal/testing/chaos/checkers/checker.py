@@ -29,6 +29,7 @@ from vicinal.testing.chaos.checkers.microphones import Microphones, room_db
 from vicinal.testing.chaos.checkers.observations import LEQ, ROW, UNKNOWN, Rows, Things
 from vicinal.testing.chaos.checkers.pages import no_alert_vanishes
 from vicinal.testing.chaos.checkers.parts import Held, parts_of
+from vicinal.testing.chaos.checkers.planned import restarts_go_unnoticed
 from vicinal.testing.chaos.checkers.results import RowChecks
 from vicinal.testing.chaos.checkers.times import Times
 from vicinal.testing.chaos.checkers.truth import Expected, expect
@@ -132,6 +133,7 @@ def check(history: History) -> Verdict:
     results = _Results(history, parts, findings)
     held = results.check()
     check_reads.statuses_are_documented(reads, findings)
+    restarts_go_unnoticed(reads, history.received, faults, findings)
     check_reads.newest_never_goes_back(reads, held, parts, findings)
     check_reads.lone_nodes_refuse(reads, faults, findings)
     check_reads.acknowledgements_need_a_majority(history.sent, faults, story.timing, findings)

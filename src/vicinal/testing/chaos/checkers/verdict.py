@@ -36,6 +36,8 @@ class Promise(StrEnum):
     HEARD = "at most 0.1% of sensors that reported on time are estimated"
     FIRST = "the first version of a revised result is kept"
     CLOSED = "no window is published before it closes"
+    SECOND_NODE = "a planned restart fails no read for a client that tries a second node"
+    TOLD_ONCE = "a planned restart repeats no message to a webhook"
 
 
 class Findings:

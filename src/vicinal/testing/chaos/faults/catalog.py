@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from vicinal.testing.chaos import fault_shim
 from vicinal.testing.chaos.cluster import SIDES, between
-from vicinal.testing.chaos.faults import clocks, helpers, load, operations
+from vicinal.testing.chaos.faults import clocks, helpers, load, operations, rolls
 from vicinal.testing.chaos.faults.clocks import (
     boot_with_wrong_clock,
     fast_clock_one_down,
@@ -36,7 +36,7 @@ from vicinal.testing.chaos.nemesis import Nemesis
 SLOW_DISKS_S = 45.0
 
 
-Strike = Callable[[Nemesis], Fault]
+Strike = Callable[[Nemesis], Fault | list[Fault]]
 
 
 def kill(s: Nemesis) -> Fault:
@@ -250,12 +250,13 @@ _OTHERS = (
     *(operations.edit, operations.edit_one_down, operations.blackout_in_edit),
 )
 _CHANGES = (operations.add_nodes, operations.retire_node, operations.recut, operations.kill_in_change)
+_ROLLS = (rolls.roll, rolls.reimage, rolls.upgrade)
 STRIKES: dict[str, Strike] = {
-    strike.__name__.replace("_", "-"): strike for strike in _COMMON + _OTHERS + _CHANGES
+    strike.__name__.replace("_", "-"): strike for strike in _COMMON + _OTHERS + _CHANGES + _ROLLS
 }
 DECK = (
-    [kind for kind in STRIKES if STRIKES[kind] not in _CHANGES]
+    [kind for kind in STRIKES if STRIKES[kind] not in _CHANGES + _ROLLS]
     + ["kill", "pause"] * 2
     + ["one-way", "damage"]
 )
-"""Shuffled and dealt, again and again. Changes of plan strike only when they are named."""
+"""Shuffled and dealt, again and again. Changes of plan and rolls strike only when they are named."""

@@ -34,7 +34,7 @@ START_S = 30
 METRE_DEGREES = 1e-5
 
 
-def _run(*arguments: object) -> str:
+def run_command(*arguments: object) -> str:
     """Runs a command, and returns its complaint if it failed."""
     done = subprocess.run([*VICINAL, *map(str, arguments)], capture_output=True, text=True)
     return f"vicinal {arguments[0]}: {' '.join(done.stderr.split())}" if done.returncode else ""
@@ -49,7 +49,7 @@ def restore(s: Nemesis) -> Fault:
         return Fault("", start_s, start_s)
     source, out = s.random.choice(sources), cluster.data / "backups" / str(len(s.backups))
     linked = ["--link-to", s.backups[-1]] if s.backups else []
-    if failure := _run("backup", *cluster.node_options(source), "--out", out, *linked):
+    if failure := run_command("backup", *cluster.node_options(source), "--out", out, *linked):
         return Fault(s.kind, start_s, time.time(), stuck=failure)
     s.backups.append(out)
     time.sleep(s.length_s)
@@ -71,7 +71,9 @@ def restore_all(s: Nemesis) -> Fault:
         out = s.cluster.data / "backups" / node
         if not s.cluster.site.cells_of(node):
             return ""
-        failure = _run("backup", *s.cluster.node_options(node), "--out", out) or _put_back(s, node, out)
+        failure = run_command("backup", *s.cluster.node_options(node), "--out", out) or _put_back(
+            s, node, out
+        )
         shutil.rmtree(out, ignore_errors=True)
         return failure
 
@@ -89,7 +91,7 @@ def restore_all(s: Nemesis) -> Fault:
 
 def _put_back(s: Nemesis, node: str, backup: Path) -> str:
     s.cluster.replace_disk(node, None)
-    return _run("restore", *s.cluster.node_options(node), backup)
+    return run_command("restore", *s.cluster.node_options(node), backup)
 
 
 def add_nodes(s: Nemesis) -> Fault:
@@ -236,7 +238,7 @@ def _await_plan(s: Nemesis) -> float:
 
 
 def _apply(s: Nemesis, *options: str) -> str:
-    return _run("apply", s.cluster.site.path, "--in-seconds", AHEAD_S, *options)
+    return run_command("apply", s.cluster.site.path, "--in-seconds", AHEAD_S, *options)
 
 
 def _changed(s: Nemesis, start_s: float, failure: str) -> Fault:
