@@ -63,12 +63,11 @@ class Connections:
                 connection.hang_up()
 
     async def drain(self) -> None:
-        """Closes each connection once it is answered. Subscribers and long polls are not waited for."""
-        limits = self.node.limits
+        """Closes each connection once it is answered. Subscribers are not waited for."""
         while True:
             for connection in list(self.open):
                 connection.finish()
-            if len(self.open) <= limits.subscribers.inside + limits.waiters.inside:
+            if len(self.open) <= self.node.limits.subscribers.inside:
                 return
             await asyncio.sleep(DRAIN_POLL_S)
 

@@ -14,7 +14,8 @@ from vicinal.node.ingest.handler import Ingest
 from vicinal.node.reads import ReadProcess
 
 log = logging.getLogger(__name__)
-READS_S = 10.0
+READS_S = 12.0
+"""Enough for a long poll of the next window."""
 WINDOW_S = 4.0
 """For a window that is being published."""
 REPORTS_S = 2.0
