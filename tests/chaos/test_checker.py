@@ -597,7 +597,21 @@ def believes_broken_sensors(record):
     record.tell("warned", CLOSE_S, rule="lie")
 
 
+def refuses_while_a_peer_restarts(record):
+    record.faults.append(Fault("roll", CLOSE_S + 3, CLOSE_S + 6, ("n1",), planned=True))
+    record.add(Ask.NEWEST, "n1", CLOSE_S + 4, [], status=0)
+    record.add(Ask.NEWEST, "n2", CLOSE_S + 4.01, [], status=503)
+
+
+def repeats_a_message_after_a_restart(record):
+    record.faults.append(Fault("roll", CLOSE_S + 3, CLOSE_S + 6, ("n1",), planned=True))
+    record.tell("opened", CLOSE_S)
+    record.tell("opened", CLOSE_S, after_s=7)
+
+
 SPOILERS = {
+    Promise.SECOND_NODE: [refuses_while_a_peer_restarts],
+    Promise.TOLD_ONCE: [repeats_a_message_after_a_restart],
     Promise.SCREENED: [keeps_broken_sensors_from_the_operator, believes_broken_sensors],
     Promise.TOLD_AFTER: [spell_in_an_outage],
     Promise.CORRECTED: [never_corrects_a_spell, corrects_part_of_a_spell, merges_a_calm_into_a_correction],
