@@ -13,7 +13,7 @@ from vicinal.core.errors import InputError, TooNew
 
 FIRST = 1
 """Also the level of a site that a release before 0.4.0 made."""
-NEWEST = 1
+NEWEST = 2
 """New sites start at it."""
 SPOKEN = tuple(range(max(FIRST, NEWEST - 1), NEWEST + 1))
 
