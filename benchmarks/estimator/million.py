@@ -25,7 +25,8 @@ from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
 from vicinal.estimator.engine import Estimator
 from vicinal.live.scenario import Scene, substation
-from vicinal.site.cells import REPLICAS, cut_cells, layout_of
+from vicinal.site.cells import cut_cells, layout_of
+from vicinal.site.placement import REPLICAS
 from vicinal.synth.city import make_city
 
 GATEWAYS, HISTORY, WINDOWS = 20_000, 60, 48

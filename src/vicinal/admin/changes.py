@@ -6,16 +6,21 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
+import msgspec
+
 from vicinal.admin import differences
+from vicinal.core import levels
 from vicinal.core.city import City
 from vicinal.core.configuration import District, Mute, SensorCalibration, SharedSettings
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.rules import check_districts
 from vicinal.site import paths
-from vicinal.site.cells import CELL_SENSORS, REPLICAS, NeedsRecut, cut_cells, districts_ever, edited_cells
+from vicinal.site.cells import CELL_SENSORS, NeedsRecut, cut_cells, districts_ever, edited_cells
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.placement import REPLICAS, check_zones, is_spread, zones_for
 from vicinal.site.plan import Cell, Configuration, Contents, Header
+from vicinal.site.pool import Pool
 from vicinal.site.provisioning import port_allocation
 from vicinal.site.provisioning.create import check_city, check_contents
 from vicinal.site.provisioning.port_allocation import is_local
@@ -44,6 +49,8 @@ class Request:
     """Go on without a change that gateways know of, but neither the folder nor any node has."""
     lead_s: int | None = None
     dry_run: bool = False
+    zones: tuple[str, ...] = ()
+    """Of every node after the change, or of each added one."""
 
     def is_bare(self) -> bool:
         """Whether it asks only for the settings in the site's files."""
@@ -67,6 +74,8 @@ class Change:
     founding: SharedSettings | None = None
     stale_s: float = math.inf
     """When a calibration that it calls off would begin. It must apply before then."""
+    pool: Pool | None = None
+    """None if it stays as it is."""
 
     def header(self, site: Site, first_window: int, now_s: float = 0.0) -> Header:
         return Header(
@@ -83,6 +92,7 @@ class Change:
             made_s=now_s,
             founding=self.founding,
             level=site.level,
+            pool=self.pool,
         )
 
 
@@ -110,6 +120,8 @@ def work_out(
     found = listed | differences.of_members("Nodes", [node.name for node in site.placed_on()], names)
     found |= differences.of_calibrations(old.calibrations, calibrations)
     found |= differences.of_mappings("District names and boundaries", old.districts, districts)
+    pool = _chosen_pool(site, request, nodes)
+    found["Nodes given a zone"] = [f"{n} in {z}" for n, z in pool.zones.items() if old.pool.zones.get(n) != z]
     lines = differences.lines_of(found) + differences.describe_settings(in_force, settings)
 
     if back_dated := {
@@ -123,9 +135,12 @@ def work_out(
         )
 
     cells, because = old.cells, ""
-    cut = partial(cut_cells, city, names, old.number + 1, sensors_max)
+    holders = pool.without_spares(names)
+    cut = partial(cut_cells, city, holders, old.number + 1, sensors_max, pool.zones)
     if nodes != site.placed_on():
         because = "the nodes change"
+    elif request.zones and is_spread(holders, pool.zones) and _exposed(cells, pool):
+        because = "a cell has two replicas in one zone"
     elif not request.mute and site.plans[-1].made_in_a_leap(now_s):
         because = f"plan {site.plans[-1].number} was dated by clocks that have since been set back"
     elif request.sensors_max and [cell.districts for cell in cut()] != [cell.districts for cell in cells]:
@@ -154,7 +169,18 @@ def work_out(
     )
     called_off = [each.from_s for each in set(old.calibrations) - set(calibrations) if each.from_s > now_s]
     stale_s = min(called_off, default=math.inf)
-    return Change(cells, nodes, sensors_max, settings, contents, because, reassigned, lines, stale_s=stale_s)
+    return Change(
+        cells,
+        nodes,
+        sensors_max,
+        settings,
+        contents,
+        because,
+        reassigned,
+        lines,
+        stale_s=stale_s,
+        pool=None if pool == old.pool else pool,
+    )
 
 
 def _placed(cells: list[Cell]) -> list[tuple[tuple[str, ...], tuple[str, ...]]]:
@@ -216,6 +242,36 @@ def _chosen_nodes(site: Site, add: Sequence[str], retire: Sequence[str]) -> list
     return nodes
 
 
+def _chosen_pool(site: Site, request: Request, nodes: list[Node]) -> Pool:
+    """The pool after the change. A retired node keeps its zone, as it may still hold history."""
+    old, names = site.newest.pool, [node.name for node in nodes]
+    by_address = {(node.host, node.port): node.name for node in nodes}
+    added = [
+        name for each in request.add_nodes if (name := by_address.get(port_allocation.parse_address(each)))
+    ]
+    zones = old.zones
+    if request.zones:
+        levels.require(site.level, 2, "giving nodes zones")
+        zones = zones | zones_for(
+            added if zones and len(request.zones) == len(added) else names, request.zones
+        )
+    if zones and (lacking := [name for name in names if name not in zones]):
+        known = ", ".join(sorted(set(zones.values())))
+        raise InputError(
+            f"this site has the zones {known}; give one for {' and '.join(lacking)} with --zones"
+        )
+    pool = msgspec.structs.replace(
+        old, zones=zones, spares=tuple(name for name in old.spares if name in names)
+    )
+    check_zones(pool.without_spares(names), zones)
+    return pool
+
+
+def _exposed(cells: Sequence[Cell], pool: Pool) -> list[str]:
+    """The cells that the loss of one zone would stop."""
+    return [cell.id for cell in cells if not is_spread(cell.replicas, pool.zones)]
+
+
 def _heirs(site: Site, retired: str) -> dict[str, tuple[str, ...]]:
     """The new replicas of each of a retired node's cells. Its places go to the nodes that have fewest.
 
@@ -224,14 +280,16 @@ def _heirs(site: Site, retired: str) -> dict[str, tuple[str, ...]]:
     if site.node(retired) in site.placed_on():
         raise InputError(f"{retired} still gets cells; first run `vicinal apply --retire-node {retired}`")
     seats = Counter({node.name: len(site.cells_of(node.name)) for node in site.placed_on()})
-    heirs = {}
+    heirs, zones = {}, site.newest.pool.zones
     for cell in site.cells_of(retired):
         if len(cell.replicas) == 1:
             peers = sorted(seats, key=seats.__getitem__)[: REPLICAS - 1]
             seats.update(peers)
             heirs[cell.id] = (retired, *peers)
             continue
-        heir = min((name for name in seats if name not in cell.replicas), key=seats.__getitem__)
+        taken = {zones.get(name) for name in cell.replicas if name != retired}
+        free = (name for name in seats if name not in cell.replicas)
+        heir = min(free, key=lambda name: (zones.get(name) in taken, seats[name]))
         seats[heir] += 1
         heirs[cell.id] = tuple(heir if name == retired else name for name in cell.replicas)
     return heirs

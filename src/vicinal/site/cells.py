@@ -14,51 +14,35 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
+from vicinal.site.placement import Zones, place
 from vicinal.site.plan import Cell, Configuration
 
 CELL_SENSORS = 65_000
 GROWTH_MAX = 1.2
 """How far edits may take a cell past its size before it is cut again."""
-REPLICAS = 3
 HALO_NEIGHBOURS = 36
 """A gateway's nearest gateways that count as evidence: three rings, where they are evenly spread."""
 
 
 def cut_cells(
-    city: City, node_names: Sequence[str], number: int, sensors_max: int = CELL_SENSORS
+    city: City,
+    node_names: Sequence[str],
+    number: int,
+    sensors_max: int = CELL_SENSORS,
+    zones: Zones | None = None,
 ) -> list[Cell]:
     """The cells of plan `number`. Districts stay whole, so a cell can pass `sensors_max` by part of one."""
-    nodes = len(node_names)
-    if nodes != 1 and nodes < REPLICAS:
-        raise InputError(f"a site needs three nodes or more, or a single one for trials, but got {nodes}")
     if sensors_max < 1:
         raise InputError("a cell must be allowed at least one sensor")
     sizes = np.bincount(city.district)
-    count = min(_cell_count(len(city), sensors_max, nodes), len(sizes))
+    count = min(_cell_count(len(city), sensors_max, max(len(node_names), 1)), len(sizes))
+    replicas = place(count, node_names, zones or {})
     groups = _bisect(np.arange(len(sizes)), group_means(city.xy_m, city.district), sizes, count)
-    cells = []
-    for index, districts in enumerate(groups):
-        replicas = tuple(node_names[at] for at in _placement(index, count, nodes))
-        cells.append(
-            Cell(f"p{number}-c{index + 1}", _names(city.district_ids, np.sort(districts)), replicas, (), ())
-        )
+    cells = [
+        Cell(f"p{number}-c{at + 1}", _names(city.district_ids, np.sort(districts)), replicas[at], (), ())
+        for at, districts in enumerate(groups)
+    ]
     return _with_gateways(city, cells)
-
-
-def _placement(index: int, cells: int, nodes: int) -> list[int]:
-    """A cell's nodes, in order of rank. When a node fails, two others share its cells equally.
-
-    Where they can, nodes form groups of three that hold neighbouring cells, so few halos cross the network.
-    A group's nodes lead its cells in rotation, so that they share the work of a wide outage.
-    """
-    first = index * nodes // cells
-    if nodes == 1:
-        return [first]
-    ring, start = (REPLICAS, first - first % REPLICAS) if nodes % REPLICAS == 0 else (nodes, 0)
-    earlier = sum(each * nodes // cells == first for each in range(index))
-    if ring == REPLICAS and cells > nodes:
-        earlier, first = divmod(sum(each * nodes // cells >= start for each in range(index)), ring)
-    return [start + (first + step) % ring for step in ((0, 2, 1) if earlier % 2 else (0, 1, 2))]
 
 
 class NeedsRecut(Exception):

@@ -28,11 +28,12 @@ from vicinal.core.timing import Timing
 from vicinal.site import paths
 from vicinal.site.auth.signatures import Sign, make_proof, proves
 from vicinal.site.files import SECRET, make_folder, unwrap, wrap, write_atomic
+from vicinal.site.pool import Pool
 from vicinal.site.settings import Node
 
 log = logging.getLogger(__name__)
-FORMAT = 5
-"""Format 4 lacks `time` and `level`, 3 `founding` too, and 2 `made_s`.
+FORMAT = 6
+"""Format 5 lacks `pool`, 4 `time` and `level` too, 3 `founding` too, and 2 `made_s`.
 
 Format 1 ends at `proof`, and lists sensors.
 """
@@ -94,6 +95,8 @@ class Header(msgspec.Struct, frozen=True):
     """Only in an edit by `vicinal time accept`, which changes nothing else."""
     level: int = levels.FIRST
     """The site's level from this configuration on, unless an earlier one has a higher."""
+    pool: Pool | None = None
+    """The nodes' zones and the spares, from level 2 on. None keeps the previous configuration's."""
 
 
 class Contents(msgspec.Struct, frozen=True):
@@ -164,6 +167,7 @@ class Configuration:
     founding: SharedSettings | None
     time: TimeEntry | None
     level: int
+    pool: Pool
     name: Name
     path: Path = field(repr=False)
     parts: Mapping[str, _Part] = field(repr=False)
@@ -178,6 +182,7 @@ class Configuration:
         fields["parts"] = {**previous.parts, **own} if previous else own
         fields["cells"] = _sharing(header.cells, previous.cells) if previous else header.cells
         fields["level"] = max(header.level, previous.level) if previous else header.level
+        fields["pool"] = header.pool or (previous.pool if previous else Pool())
         fields["signed_settings"] = fields.pop("settings")
         return cls(**fields, name=(header.number, hashlib.sha256(data).digest()[:NAME_BYTES]), path=path)
 
@@ -361,7 +366,14 @@ def _header(data: bytes, source: Path) -> Header:
 
 
 def _is_format_1(header: Header) -> bool:
-    return not (header.edit or header.settings or header.kinds or header.parts or header.level > levels.FIRST)
+    return not (
+        header.edit
+        or header.settings
+        or header.kinds
+        or header.parts
+        or header.level > levels.FIRST
+        or header.pool
+    )
 
 
 def _own_parts(header: Header) -> list[str]:
@@ -392,7 +404,7 @@ def _encode(header: Header, contents: City | Contents, sign: Sign | None) -> lis
     if sign:
         digest = _digest(msgspec.msgpack.encode(header), list(parts.values()))
         header = msgspec.structs.replace(header, proof=make_proof(header.number, digest, sign))
-    format_ = 1 if _is_format_1(header) else FORMAT
+    format_ = 1 if _is_format_1(header) else FORMAT if header.pool else 5
     return [wrap(_PLAN_MAGIC, format_, msgspec.msgpack.encode(header)), *parts.values()]
 
 

@@ -21,6 +21,10 @@ def command(
     add_node: Annotated[
         list[str] | None, typer.Option(metavar="HOST:PORT", help="A new central node. May be repeated.")
     ] = None,
+    zones: Annotated[
+        str | None,
+        typer.Option(metavar="ZONE,...", help="The zone of each node, in order, or of each added one."),
+    ] = None,
     retire_node: Annotated[
         list[str] | None,
         typer.Option(metavar="NAME", help="Give it no new cells. It serves its history until --hand-over."),
@@ -78,6 +82,7 @@ def command(
         if districts
         else None,
         add_nodes=tuple(add_node or ()),
+        zones=() if zones is None else tuple(zones.split(",")),
         retire_nodes=tuple(retire_node or ()),
         hand_over=hand_over,
         sensors_max=cell_sensors,

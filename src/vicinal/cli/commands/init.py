@@ -22,6 +22,13 @@ def command(
             show_default="three on this machine",
         ),
     ] = None,
+    zones: Annotated[
+        str | None,
+        typer.Option(
+            metavar="ZONE,...",
+            help="The rack, building or cloud zone of each node, in order. Each cell is kept in three zones.",
+        ),
+    ] = None,
     districts: listing.DistrictsOption = None,
     district_id_property: listing.DistrictIdOption = None,
     district_name_property: listing.DistrictNameOption = None,
@@ -61,17 +68,27 @@ def command(
         )
     addresses = None if nodes is None else nodes.split(",")
     made = create_site(
-        site, contents, addresses, sensors_max=cell_sensors, timing=Timing(window, period), kinds=own_kinds
+        site,
+        contents,
+        addresses,
+        sensors_max=cell_sensors,
+        timing=Timing(window, period),
+        kinds=own_kinds,
+        zones=() if zones is None else zones.split(","),
     )
     city = made.newest.city
     print(
         f"Wrote {site}. Sensors: {len(city):,}. Gateways: {len(city.gateway_ids):,}. "
         f"Districts: {len(city.district_ids):,}. Cells: {len(made.plans[0].cells):,}."
     )
+    pool = made.newest.pool
     if contents.districts and (lacking := set(city.district_ids) - contents.districts.keys()):
         print(f"Districts with no boundary: {len(lacking):,}, such as {min(lacking)!r}.")
     for node, url in zip(made.settings.nodes, made.reader_urls(), strict=True):
-        print(f"  {node.name}  readers {url}  gateways and peers on port {node.link_port}")
+        zone = f"  zone {pool.zones[node.name]}" if pool.zones else ""
+        print(f"  {node.name}  readers {url}  gateways and peers on port {node.link_port}{zone}")
+    if len(set(pool.zones.values())) == 1:
+        print("All nodes are in one zone. Use three to survive its loss.")
     if len(made.settings.nodes) == 1:
         print("A single node keeps one copy of the data. Use three to survive a failure.")
     folder = shlex.quote(str(site))

@@ -18,15 +18,17 @@ from vicinal.site import gateway_file, paths
 from vicinal.site.auth.grants import Grant, Role, write_grants
 from vicinal.site.auth.tokens import new_token
 from vicinal.site.boundaries import check_boundaries
-from vicinal.site.cells import CELL_SENSORS, REPLICAS, cut_cells, gateway_replicas
+from vicinal.site.cells import CELL_SENSORS, cut_cells, gateway_replicas
 from vicinal.site.files import SECRET, new_folder, write_new
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.placement import REPLICAS
 from vicinal.site.plan import (
     Contents,
     Header,
     Plan,
     write_configuration,
 )
+from vicinal.site.pool import REPLACE_AFTER_S, Pool, new_pool
 from vicinal.site.provisioning import port_allocation
 from vicinal.site.settings import Settings, write_settings
 from vicinal.site.site import Site
@@ -43,8 +45,14 @@ def create_site(
     kinds: dict[str, KindSettings] | None = None,
     simulated: bool = False,
     level: int = levels.NEWEST,
+    zones: Sequence[str] = (),
+    spares: int = 0,
+    replace_after_s: int = REPLACE_AFTER_S,
 ) -> Site:
-    """Writes the whole site or nothing. `nodes` are HOST:PORT, by default three on this machine."""
+    """Writes the whole site or nothing. `nodes` are HOST:PORT, by default three on this machine.
+
+    `zones` has one for each node. The last `spares` nodes get no cells.
+    """
     from vicinal.site.auth.ca import Authority
 
     contents = Contents(contents) if isinstance(contents, City) else contents
@@ -52,8 +60,10 @@ def create_site(
     assert city is not None
     check_city(city, sensors_max)
     named = port_allocation.name_nodes(
-        port_allocation.loopback_addresses(REPLICAS) if nodes is None else nodes
+        port_allocation.loopback_addresses(len(zones) or REPLICAS + spares) if nodes is None else nodes
     )
+    names = [node.name for node in named]
+    pool = new_pool(names, zones, spares, replace_after_s)
     local = port_allocation.is_local(named)
     settings = Settings(
         named,
@@ -66,7 +76,7 @@ def create_site(
     )
     check_contents(contents, settings.kind_table)
     with new_folder(Path(path)) as draft:
-        cells = cut_cells(city, [node.name for node in named], 1, sensors_max)
+        cells = cut_cells(city, pool.without_spares(names), 1, sensors_max, pool.zones)
         header = Header(
             secrets.token_hex(8),
             settings.timing,
@@ -77,6 +87,7 @@ def create_site(
             sensors_max,
             kinds=settings.kind_table if kinds else None,
             level=level,
+            pool=None if pool == Pool() else pool,
         )
         for secret in (paths.NODES, paths.GATEWAYS, paths.READERS):
             (draft / secret).mkdir(0o700)

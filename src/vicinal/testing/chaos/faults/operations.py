@@ -19,7 +19,7 @@ from vicinal.live.schedule import sleep_until
 from vicinal.recording.sensors import write_sensors
 from vicinal.replication.reconfiguration.quorums import Quorum
 from vicinal.site import paths
-from vicinal.site.cells import REPLICAS
+from vicinal.site.placement import REPLICAS
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.testing.chaos.city import spare_sensors
 from vicinal.testing.chaos.cluster import VICINAL
