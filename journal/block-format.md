@@ -63,3 +63,12 @@ so tables and hourly values needed no second code path.
 A district used to stay unknown for good if one of its sensors was. Its unknown sensors now take the prediction
 interval of the others, and their bounds add as if their errors were one. That is arithmetic on the block, so it also
 serves revisions and overloaded builds, and it replaced the rebuilding of a district's error from its sensors.
+
+## Format 5: the likely range
+
+A second deviation and shape for each row would have touched every overlay, hole and revision. Instead the curves have a
+twin table, which the same `shape` indexes, and the estimator splits a shape until its rows agree on the likely range to about
+a fifth. The split only copies the bound's curves, so no bound changed by a bit. District rows keep a second set of offsets.
+
+The format's byte follows from the content: a part with nothing new is format 4 to the byte. So the codec needs no level, and
+decoding and encoding gives the same bytes, which the archive relies on. An hour's tally does the same with its new columns.

@@ -47,7 +47,10 @@ def reports(layout, readings, without=(), window=WINDOW):
 
 
 class KnownErrors:
-    """Says that every error has variance one, and that any two have this correlation."""
+    """Says that every error has variance one, and that any two have this correlation.
+
+    Its likely range is half of its bound.
+    """
 
     def __init__(self, layout, correlation=0.5, unknown_gateways=()):
         self.layout, self.correlation, self.unknown_gateways = layout, correlation, list(unknown_gateways)
@@ -72,7 +75,9 @@ class KnownErrors:
         live = np.flatnonzero(seen.count)[:4]
         evidence = [Evidence(np.unique(sensors[gateway == g]), live, live[:0]) for g in np.unique(gateway)]
         sd, shape = np.ones(len(rows)), np.zeros(len(rows), int)
-        return Estimates(rows, mean, sd, shape, reason, NORMAL_CURVE[None], holes, evidence)
+        return Estimates(
+            rows, mean, sd, shape, reason, NORMAL_CURVE[None], holes, evidence, NORMAL_CURVE[None] / 2
+        )
 
     def forget(self, sensors, windows):
         pass

@@ -43,7 +43,8 @@ def half_width(result, row=TEMPERATURE, confidence=0.95):
 def estimates(mean, offsets, version):
     """Samples of which no reading was received."""
     zeros = np.zeros(mean.shape)
-    return Samples(mean, zeros, zeros, version, zeros == 0, offsets.reshape(-1, 2, 6), zeros.ravel())
+    offsets = offsets.reshape(-1, 2, 6)
+    return Samples(mean, zeros, zeros, version, zeros == 0, offsets, zeros.ravel(), offsets)
 
 
 def test_exact_windows_make_an_exact_hour_whose_version_is_their_sum():

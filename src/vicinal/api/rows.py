@@ -49,6 +49,8 @@ class Result(msgspec.Struct, gc=False):
     version: int
     suspect: bool
     reason: str | None
+    likely_lo: float | msgspec.UnsetType | None = msgspec.UNSET
+    likely_hi: float | msgspec.UnsetType | None = msgspec.UNSET
 
 
 class Results(msgspec.Struct):
@@ -65,26 +67,27 @@ def results_of(
 ) -> list[Result]:
     """`periods` has each value's start and end. Unknown numbers stay NaN, which is encoded as null.
 
-    `sums` has the mean, lo and hi of `sum`, where they are not the average's times the readings.
+    `sums` has the mean, bound and likely range of `sum`, unless they are the average's times the readings.
     """
     scope, confidence = values.scope, values.confidence
     plain, leq = [stat for stat in stats if stat != "leq"], [stat for stat in stats if stat == "leq"]
     columns = (
-        *(values.owner, values.channel, values.readings, values.status, values.mean, values.lo, values.hi),
-        *(values.observed, values.version, values.suspect, values.reason, *sums),
+        *(values.owner, values.channel, values.readings, values.status, values.observed, values.version),
+        *(values.suspect, values.reason, values.mean, values.lo, values.hi, *values.likely, *sums),
     )
-    results = []
+    results, count = [], 3 + len(values.likely)
     for period, row in zip(periods, zip(*(column.tolist() for column in columns), strict=True), strict=True):
-        owner, channel, readings, status, mean, lo, hi, observed, version, suspect, reason, *summed = row
+        owner, channel, readings, status, observed, version, suspect, reason, *figures = row
         start, end = map(time_text, period)
         kind = kinds[channel]
         why = REASONS[reason] if status == Status.UNKNOWN else None
         for stat in leq if is_leq(channel) else plain:
-            scale = readings if stat == "sum" else 1
-            numbers = summed if summed and stat == "sum" else (mean * scale, lo * scale, hi * scale)
+            numbers = figures[:count]
+            if stat == "sum":
+                numbers = figures[count:] or [each * readings for each in numbers]
             fields: tuple[Any, ...] = (
                 *(start, end, scope, ids[owner], kind.name, stat, kind.unit, STATUSES[status]),
-                *(*numbers, confidence, observed, version, suspect, why),
+                *(*numbers[:3], confidence, observed, version, suspect, why, *numbers[3:]),
             )
             results.append(Result(*fields))
     return results
@@ -122,7 +125,7 @@ def fragment(
         geometry: dict[str, Any] = {"type": "Point", "coordinates": places[row.id, row.kind]}
         if district and district.polygons:
             geometry = {"type": "MultiPolygon", "coordinates": boundary_of(row.id)}
-        properties = msgspec.structs.asdict(row) | {"name": district.name} if district else row
+        properties = msgspec.to_builtins(row) | {"name": district.name} if district else row
         return {"type": "Feature", "geometry": geometry, "properties": properties}
 
     return items([feature(row) for row in results])

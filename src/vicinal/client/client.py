@@ -18,7 +18,8 @@ from cachetools import LRUCache
 
 from vicinal.client.transport import Refusals, Transport
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.schema.arrow import SCHEMA, table_of
+from vicinal.results.table import LIKELY, schema_of
+from vicinal.schema.arrow import table_of
 from vicinal.schema.errors import NotFound, NotPublished, Superseded
 from vicinal.schema.limits import WAIT_S_MAX
 from vicinal.schema.pointer import Newest, Pointer
@@ -36,6 +37,7 @@ BLOCK_BYTES_MAX = 256 << 20
 SILENCE_S = 1.5
 """Three heartbeats."""
 COMPACT_TYPES = {"status": "u1", "suspect": "?", "mean": "<f4", "lo": "<f4", "hi": "<f4"}
+COMPACT_TYPES |= dict.fromkeys(LIKELY, "<f4")
 
 
 class Filters(TypedDict, total=False):
@@ -43,6 +45,7 @@ class Filters(TypedDict, total=False):
     kind: Names | None
     stat: Names | None
     view: Literal["read", "screened", "first"] | None
+    likely: bool | None
 
 
 class IncompleteHistory(UserWarning):
@@ -121,7 +124,7 @@ class Client:
         return msgspec.json.decode(self.transport.get(path_with(path, **parameters)).body)
 
     def districts(self, **filters: Unpack[Filters]) -> pa.Table:
-        return table_of(self.get("/v1/districts", **filters)["results"])
+        return self._results("/v1/districts", **filters)
 
     def latest(self, scope: Names = "district", **filters: Unpack[Filters]) -> pa.Table:
         """Each cell's newest window, by URLs that caches may keep. It fetches only what has changed.
@@ -148,10 +151,10 @@ class Client:
                 time.sleep(0.1)
 
     def district(self, id: str, at: Time | None = None, **filters: Unpack[Filters]) -> pa.Table:
-        return table_of(self.get(_path("district", id), at=at, **filters)["results"])
+        return self._results(_path("district", id), at=at, **filters)
 
     def sensor(self, id: str, at: Time | None = None, **filters: Unpack[Filters]) -> pa.Table:
-        return table_of(self.get(_path("sensor", id), at=at, **filters)["results"])
+        return self._results(_path("sensor", id), at=at, **filters)
 
     def evidence(self, id: str, at: Time | None = None) -> dict[str, list[str]] | None:
         """The `sensors` and `gateways` that a sensor's estimate used."""
@@ -218,7 +221,7 @@ class Client:
         """The results of these ids, or of every district, over a range of time."""
         query = {"from": start, "to": end, "step": step, "tz": tz, **filters}
         return pa.concat_tables(
-            [SCHEMA.empty_table(), *self.history_pages(scope, ids, **query)]
+            [schema_of(bool(filters.get("likely"))).empty_table(), *self.history_pages(scope, ids, **query)]
         ).combine_chunks()
 
     def history_pages(self, scope: str, ids: Sequence[str], **parameters: Any) -> Iterator[pa.Table]:
@@ -236,10 +239,12 @@ class Client:
         at: Time | None = None,
         **filters: Unpack[Filters],
     ) -> pa.Table:
-        return table_of(self.get(f"{_path(scope, id)}/rolling", period=period, at=at, **filters)["results"])
+        return self._results(f"{_path(scope, id)}/rolling", period=period, at=at, **filters)
 
-    def nowcast(self, id: str, at: Time | None = None, confidence: float | None = None) -> dict[str, Any]:
-        return dict(self.get(f"{_path('district', id)}/nowcast", at=at, confidence=confidence))
+    def nowcast(
+        self, id: str, at: Time | None = None, confidence: float | None = None, likely: bool | None = None
+    ) -> dict[str, Any]:
+        return dict(self.get(f"{_path('district', id)}/nowcast", at=at, confidence=confidence, likely=likely))
 
     def alerts(self, **parameters: Any) -> dict[str, Any]:
         return dict(self.get("/v1/alerts", **parameters))
@@ -281,11 +286,14 @@ class Client:
                         cursor, turns = event["id"].decode(), self.transport.turns(failures)
                         refusals = Refusals(self.transport.urls)
                         if event["event"] == b"results":
-                            yield _change(cursor, event["data"])
+                            yield _change(cursor, event["data"], bool(filters.get("likely")))
             except (Unavailable, InputError) as error:
                 failures[url] = str(error)
                 refusals.note(url, error)
                 self.transport.leave(url)
+
+    def _results(self, path: str, **parameters: Any) -> pa.Table:
+        return table_of(self.get(path, **parameters)["results"], bool(parameters.get("likely")))
 
     def _stands(self, newest: Newest) -> bool:
         """Whether the window is still published. No cache keeps this answer."""
@@ -341,12 +349,16 @@ def _events(response: HTTPResponse) -> Iterator[dict[str, bytes]]:
     raise Unavailable("the stream ended")
 
 
-def _change(cursor: str, data: bytes) -> Change:
+def _change(cursor: str, data: bytes, likely: bool) -> Change:
     event = msgspec.json.decode(data, type=_Event)
     sensors = event.sensors and pa.table(
-        {name: np.frombuffer(event.sensors[name], kind) for name, kind in COMPACT_TYPES.items()}
+        {
+            name: np.frombuffer(event.sensors[name], kind)
+            for name, kind in COMPACT_TYPES.items()
+            if name in event.sensors
+        }
     )
-    results = table_of(event.results)
+    results = table_of(event.results, likely)
     return Change(
         cursor,
         event.cell,

@@ -245,6 +245,7 @@ class Export:
         }
         query |= {"confidence": choice.selection.confidence, "view": choice.selection.view}
         query |= {"raw": True} if choice.raw else {}
+        query |= {"likely": True} if choice.selection.likely else {}
         lists = [each for part in parts for each in self._dated_indexes(part.cell, scope)]
         changes = sorted({window for window, _ in lists})
         for table in self._client.history_pages(scope, ids, kind=kinds, stat=stats, **query):
@@ -283,7 +284,7 @@ class Export:
             undone = self._calibrations(part.cell.id, number) if self._choice.raw else ()
             configuration = CellConfiguration(index.layout, calibrations=undone)
             for window, _, summary, detail in run:
-                how = selection.confidence, rows
+                how = selection.confidence, rows, False, selection.likely
                 if part.scope == "sensor":
                     values = sensor_values(index.layout, decode_sensors(detail, None, selection.view), *how)
                     values = raw_values(values, configuration, [window]) if undone else values

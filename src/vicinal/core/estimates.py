@@ -98,3 +98,5 @@ class Estimates:
     holes: list[DistrictError]
     """One for each district row that has silent sensors."""
     evidence: list[Evidence]
+    likely_curves: Floats | None = None
+    """As `curves`, for the range that holds if nothing unseen is happening. None if that is the bound."""

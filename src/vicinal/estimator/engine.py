@@ -68,6 +68,7 @@ class Estimator:
             np.concatenate([answer.curves for answer in answers]),
             sorted(holes, key=lambda hole: hole.total),
             [evidence for some in found for evidence in some.evidence],
+            np.concatenate([answer.likely_curves for answer in answers]),
         )
 
     def observe(self, window: int, seen: Observations) -> None:

@@ -11,7 +11,7 @@ from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
 from vicinal.estimator.answers import RowEstimates, answer
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.intervals.coverage import CoverageAudit, PublishedBounds
-from vicinal.estimator.intervals.inflation import half_widths
+from vicinal.estimator.intervals.inflation import LIKELY, half_widths
 from vicinal.estimator.intervals.quantiles import DISTRICT, KERNEL, PAIRS, SENSOR, Calibration, pool_of
 from vicinal.estimator.kriging.districts import DistrictTotals, totals
 from vicinal.estimator.kriging.posterior import PosteriorField
@@ -88,8 +88,10 @@ class Quantity:
         risk: PlumeRisk,
     ) -> tuple[RowEstimates, PublishedBounds]:
         quantiles = self.calibrations[method].quantiles(window)
-        offsets = half_widths(self.members, field, districts, quantiles, risk, well_known=method == PAIRS)
-        found = answer(self.members, field, reason, districts, offsets)
+        given = self.members, field, districts, quantiles, risk, method == PAIRS
+        found = answer(
+            self.members, field, reason, districts, half_widths(*given), half_widths(*given, LIKELY)
+        )
         sides = offsets_at(found.curves, CONFIDENCE_DEFAULT) * (-1, 1)
         of_sensors = found.mean[:, None] + found.sd[:, None] * sides[found.shape]
         of_districts = districts.value[:, None] + districts.sd[:, None] * sides[-len(districts) :]

@@ -104,7 +104,7 @@ def revised_block(before: Block, received: Received, standing: Standing, fresh: 
     )
     screened, screened_holes = read, holes
     if read.suspect.any():
-        earlier = replace(before.view(View.SCREENED), curves=read.curves)
+        earlier = _with_curves_of(read, before.view(View.SCREENED))
         screened, _ = with_received(earlier, received.trusted(), 0, fresh)
         plain = [hole for hole in before.holes if not summary.districts.suspect[hole.total]]
         screened_holes = shrink_holes(indices, plain + before.screened_holes, earlier, screened)
@@ -130,7 +130,7 @@ def _with_screened(
     strikes, cause, since = standing.spread(len(layout.city))
     sensor = layout.row_sensor
     if len(rows := np.flatnonzero(read.suspect)):
-        screened = replace(screened, suspect=read.suspect, version=read.version, curves=read.curves)
+        screened = replace(_with_curves_of(read, screened), suspect=read.suspect, version=read.version)
         holes = [hole for hole in holes if districts.suspect[hole.total]]
         overlays = block.overlays | {View.SCREENED: Overlay(rows, screened.take(rows))}
         block = replace(block, overlays=overlays, screened_holes=holes)
@@ -157,6 +157,10 @@ def _with_screened(
         block.summary, suspects=suspects, screened=districts if len(listed) or len(rows) else None
     )
     return replace(block, standing=standing, summary=summary)
+
+
+def _with_curves_of(read: SensorRows, view: SensorRows) -> SensorRows:
+    return replace(view, curves=read.curves, likely_curves=read.likely_curves)
 
 
 def _left_out(

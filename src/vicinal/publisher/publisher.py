@@ -310,6 +310,8 @@ class Publisher:
                 estimates = self.estimator.estimate(
                     window, seen := self._observations(window, received, standing)
                 )
+                if self.configuration.level < 2:
+                    estimates = replace(estimates, likely_curves=None)
                 rows, _ = with_received(
                     estimated_rows(indices, estimates, seen.calibration), trusted, version_step=0
                 )

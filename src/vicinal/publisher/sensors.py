@@ -39,7 +39,8 @@ def estimated_rows(indices: Indices, estimates: Estimates, calibration: GainsAnd
     """The estimates in their places. One whose numbers are not usable becomes unknown."""
     rows, at = silent_rows(indices, Reason.FAILED), estimates.rows
     curves = estimates.curves.astype(np.float32) if len(estimates.curves) else rows.curves
-    if not (np.isfinite(curves) & (curves >= 0)).all():
+    likely = None if estimates.likely_curves is None else rounded_up(estimates.likely_curves)
+    if not all((np.isfinite(each) & (each >= 0)).all() for each in (curves, likely) if each is not None):
         raise ValueError("the estimator's curves must be finite and not negative")
     mean, sd = estimates.mean.astype(np.float32), rounded_up(estimates.sd)
     sound = np.isfinite(mean) & np.isfinite(sd) & (estimates.sd >= 0) & (estimates.shape < len(curves))
@@ -47,7 +48,7 @@ def estimated_rows(indices: Indices, estimates: Estimates, calibration: GainsAnd
     low, high = limits.of_rows(indices.layout, calibration, at).T
     rows.mean[at] = np.where(np.isfinite(mean), mean.clip(low, high), np.nan)
     rows.sd[at[sound]], rows.shape[at[sound]] = sd[sound], estimates.shape[sound]
-    return replace(rows, curves=curves)
+    return replace(rows, curves=curves, likely_curves=None if likely is None else np.minimum(likely, curves))
 
 
 def with_received(
@@ -69,11 +70,11 @@ def with_received(
     if fresh is not None:
         fuller |= fresh[layout.row_sensor] & (count > 0)
     part = np.flatnonzero(fuller & (full < indices.readings))
-    shape, curves = rows.shape * ~fuller, rows.curves
+    shape = rows.shape * ~fuller
     if len(part):
-        if not np.array_equal(curves[-len(TAILS) :], TAILS):
-            curves = np.concatenate([curves, TAILS])
-        shape[part] = len(curves) - len(TAILS) + indices.tails[layout.row_channel[part]]
+        if not np.array_equal(rows.curves[-len(TAILS) :], TAILS):
+            rows = rows.with_curves(lambda curves: np.concatenate([curves, TAILS]))
+        shape[part] = len(rows.curves) - len(TAILS) + indices.tails[layout.row_channel[part]]
     merged = replace(
         rows,
         mean=np.where(fuller, by_row(received.mean, received.leq), rows.mean),
@@ -83,7 +84,6 @@ def with_received(
         version=rows.version + fuller * np.uint32(version_step),
         sd=np.where(fuller, by_row(received.sd, received.leq_sd), rows.sd),
         shape=shape,
-        curves=curves,
     )
     return merged, fuller
 
@@ -107,5 +107,5 @@ def without_spare_curves(
     if used.all():
         return rows, holes
     number: Ints = (np.cumsum(used) - 1).astype(np.uint16)
-    rows = replace(rows, shape=number.take(rows.shape), curves=rows.curves[used])
+    rows = replace(rows, shape=number.take(rows.shape)).with_curves(lambda curves: curves[used])
     return rows, [replace(hole, shape=int(number[hole.shape])) for hole in holes]

@@ -18,7 +18,9 @@ GROUP_VALUES = 250_000
 GROUP_PIECES = 2_000
 
 
-def changed_values(layout: Layout, publication: Publication, confidence: float) -> Iterator[Values]:
+def changed_values(
+    layout: Layout, publication: Publication, confidence: float, likely: bool = False
+) -> Iterator[Values]:
     """The plain averages that have a new version in this block: sensors, then districts."""
     block, previous = publication.block, publication.previous
 
@@ -27,13 +29,13 @@ def changed_values(layout: Layout, publication: Publication, confidence: float) 
 
     sensors, districts = block.sensors, block.summary.districts
     rows = changed(layout.row_channel, sensors, previous.sensors if previous else None)
-    yield sensor_values(layout, sensors, confidence, rows)
+    yield sensor_values(layout, sensors, confidence, rows, likely=likely)
     rows = changed(layout.total_channel, districts, previous.summary.districts if previous else None)
-    yield district_values(layout, districts, confidence, rows)
+    yield district_values(layout, districts, confidence, rows, likely=likely)
 
 
 def result_tables(
-    layouts: list[Layout], publications: Iterable[Publication], confidence: float
+    layouts: list[Layout], publications: Iterable[Publication], confidence: float, likely: bool = False
 ) -> Iterator[pa.Table]:
     """Tables of many windows each. The versions of one result come in rising order."""
     tables = [ResultTable(layout) for layout in layouts]
@@ -46,7 +48,7 @@ def result_tables(
         return pa.concat_tables(parts)
 
     for number, publication in enumerate(publications, 1):
-        for values in changed_values(layouts[publication.cell], publication, confidence):
+        for values in changed_values(layouts[publication.cell], publication, confidence, likely):
             held[publication.cell, values.scope].append((publication.window, values))
             size += len(values.mean)
         if size >= GROUP_VALUES or number % GROUP_PIECES == 0:

@@ -1,5 +1,6 @@
 """One cell's results for one window. `Layout` gives the order of the rows."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field, fields, replace
 from enum import IntEnum, StrEnum
 
@@ -83,12 +84,28 @@ class SensorRows(Rows):
     sd: Floats
     shape: Ints
     curves: Floats
+    likely_curves: Floats | None = None
+    """As `curves`, for the likely range. None if that is the bound itself, as before format 5."""
 
     def take(self, rows: Ints) -> "SensorRows":
         return replace(self, **{name: getattr(self, name)[rows] for name in SENSOR_COLUMNS})
 
+    def likely(self) -> "SensorRows":
+        """The same rows, with the likely range as their bound."""
+        return (
+            self
+            if self.likely_curves is None
+            else replace(self, curves=self.likely_curves, likely_curves=None)
+        )
 
-SENSOR_COLUMNS = tuple(each.name for each in fields(SensorRows) if each.name not in ("curves", "limits"))
+    def with_curves(self, change: Callable[[Floats], Floats]) -> "SensorRows":
+        """Changes both tables of curves alike, since one `shape` indexes them."""
+        likely = None if self.likely_curves is None else change(self.likely_curves)
+        return replace(self, curves=change(self.curves), likely_curves=likely)
+
+
+_SHARED = "curves", "likely_curves", "limits"
+SENSOR_COLUMNS = tuple(each.name for each in fields(SensorRows) if each.name not in _SHARED)
 """The fields that have an entry for each row."""
 
 
@@ -98,6 +115,16 @@ class DistrictRows(Rows):
     """(rows, 2, KNOTS)"""
     fleeting_sd: Floats
     """The part of the error that comes from part-filled sensors, and so does not outlast the window."""
+    likely_offsets: Floats | None = None
+    """As `offsets`, for the likely range. None if that is the bound itself, as before format 5."""
+
+    def likely(self) -> "DistrictRows":
+        """The same rows, with the likely range as their bound."""
+        return (
+            self
+            if self.likely_offsets is None
+            else replace(self, offsets=self.likely_offsets, likely_offsets=None)
+        )
 
 
 @dataclass(frozen=True)
@@ -207,6 +234,8 @@ class Summary:
     """None if no row has been revised. Use `view`."""
     heard: Heard | None = None
     """None in a block of format 1."""
+    outages: bytes = b""
+    """The record of outages, which is opaque here. Empty before format 5."""
 
     def view(self, view: View) -> DistrictRows:
         return {View.SCREENED: self.screened, View.FIRST: self.first}.get(view) or self.districts

@@ -33,9 +33,11 @@ from vicinal.results.block import (
 )
 from vicinal.results.columns import Column, pack, unpack, unpack_at, unpack_many
 
-FORMAT = 4
-"""Format 3 lacks `extra`. Format 2 also lacks some columns of `Heard` and `Suspects`. Format 1 also lacks the
-fields that have defaults here, and `_lift` does the rest."""
+FORMAT = 5
+"""Format 4 lacks likely ranges and outages. Format 3 also lacks `extra`, and format 2 some columns of
+`Heard` and `Suspects`. Format 1 also lacks the fields that have defaults here, and `_lift` does the rest."""
+PLAIN_FORMAT = 4
+"""A part that holds nothing newer is written in this format, which nodes at level 1 read too."""
 
 T = TypeVar("T")
 Columns = dict[str, Column]
@@ -62,6 +64,7 @@ class _Summary(msgspec.Struct, array_like=True):
     """Only the columns that differ from those of `districts`, as in `first`."""
     first: Columns | None = None
     heard: Columns | None = None
+    outages: bytes = b""
 
 
 class _Lists(msgspec.Struct, array_like=True):
@@ -94,6 +97,10 @@ class _Detail(msgspec.Struct, array_like=True):
     steps: Column | None = None
 
 
+_PLAIN_FIELDS: dict[type, int] = {_Summary: 9, _Detail: 11}
+"""How many of a part's fields `PLAIN_FORMAT` has."""
+
+
 def encode(block: Block) -> tuple[bytes, bytes]:
     """The summary and the detail."""
     head, districts = block.summary, _pack_fields(block.summary.districts)
@@ -107,6 +114,7 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         _pack_changes(head.screened, districts) if head.screened else None,
         _pack_changes(head.first, districts) if head.first else None,
         _pack_fields(head.heard) if head.heard else None,
+        head.outages,
     )
     holes = block.holes + block.screened_holes
     triangles = [hole.covariance[_lower(len(hole.gateways))] for hole in holes]
@@ -131,7 +139,10 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         None if block.extra is None else pack(block.extra),
         None if block.steps is None else pack(block.steps),
     )
-    return _wrap(summary), _wrap(detail)
+    return (
+        _wrap(summary, likely=any(head.view(view).likely_offsets is not None for view in View)),
+        _wrap(detail, likely=block.sensors.likely_curves is not None),
+    )
 
 
 def decode_summary(summary: bytes) -> Summary:
@@ -147,6 +158,7 @@ def decode_summary(summary: bytes) -> Summary:
         None if stored.screened is None else replace(districts, **_unpack_fields(stored.screened)),
         None if stored.first is None else replace(districts, **_unpack_fields(stored.first)),
         _unpack_heard(stored.heard) if stored.heard else None,
+        stored.outages,
     )
 
 
@@ -177,8 +189,10 @@ class PackedDistricts:
     def decode_many(blocks: "Sequence[PackedDistricts]", rows: Ints) -> DistrictRows:
         """Decodes these rows of each block, end to end. All must have one layout, and the same limits."""
         first, columns = blocks[0]._columns, dict[str, Any]()
-        for name in first.keys() - {"limits"}:
-            chosen = unpack_many([block._columns[name] for block in blocks])[:, rows]
+        for name in {name for block in blocks for name in block._columns} - {"limits"}:
+            # Only `likely_offsets` can be absent.
+            packed = [block._columns.get(name) or block._columns["offsets"] for block in blocks]
+            chosen = unpack_many(packed)[:, rows]
             columns[name] = chosen.reshape(-1, *chosen.shape[2:])
         return DistrictRows(**columns, limits=unpack(first["limits"]) if "limits" in first else None)
 
@@ -226,6 +240,8 @@ class PackedSensors:
         """Decodes these rows of each block, end to end. All must have one layout."""
         parts = [block.decode(rows, view) for block in blocks]
         columns = {n: np.concatenate([vars(part)[n] for part in parts]) for n in (*SENSOR_COLUMNS, "curves")}
+        if any(part.likely_curves is not None for part in parts):
+            columns["likely_curves"] = np.concatenate([part.likely().curves for part in parts])
         first_curves = np.cumsum([0, *(len(part.curves) for part in parts[:-1])])
         return replace(
             parts[0], **columns | {"shape": columns["shape"] + first_curves.repeat(len(parts[0].mean))}
@@ -242,7 +258,9 @@ def _pack_fields(arrays: Any, names: Iterable[str] | None = None) -> Columns:
 
 
 def _pack_changes(rows: DistrictRows, base: Columns) -> Columns:
-    return {name: column for name, column in _pack_fields(rows).items() if column != base[name]}
+    if "likely_offsets" in base:
+        rows = replace(rows, likely_offsets=rows.likely().offsets)
+    return {name: column for name, column in _pack_fields(rows).items() if column != base.get(name)}
 
 
 def _unpack_fields(columns: Columns) -> dict[str, Any]:
@@ -285,9 +303,11 @@ def _lower(size: int) -> Bools:
     return np.tri(size, dtype=bool)
 
 
-def _wrap(part: msgspec.Struct) -> bytes:
+def _wrap(part: msgspec.Struct, likely: bool) -> bytes:
+    fields, old = msgspec.structs.astuple(part), _PLAIN_FIELDS[type(part)]
+    number, fields = (FORMAT, fields) if likely or any(fields[old:]) else (PLAIN_FORMAT, fields[:old])
     compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
-    return bytes([FORMAT]) + compressor.compress(msgspec.msgpack.encode(part))
+    return bytes([number]) + compressor.compress(msgspec.msgpack.encode(fields))
 
 
 def _unwrap(data: bytes, kind: type[T]) -> T:

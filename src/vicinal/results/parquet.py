@@ -10,10 +10,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from vicinal.core.timing import Timing
-from vicinal.results.table import SCHEMA
+from vicinal.results.table import LIKELY, SCHEMA
 
 WINDOW_KEY, PERIOD_KEY = "vicinal.window_s", "vicinal.period_s"
-NUMBERS = ("mean", "lo", "hi")
+NUMBERS = ("mean", "lo", "hi", *LIKELY)
 BATCH_ROWS = 1 << 16
 
 

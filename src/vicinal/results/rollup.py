@@ -31,7 +31,8 @@ from vicinal.core.spread import CONFIDENCES, KNOT_Z, KNOTS, offsets_at
 from vicinal.results.block import DistrictRows, Rows, SensorRows
 from vicinal.results.exact import USUAL_LIMBS, alike, decibels, energy, limbs_of, log, trimmed
 
-FORMAT = b"VT\x00\x00\x00\x00\x00\x03"
+FORMAT, PLAIN_FORMAT = b"VT\x00\x00\x00\x00\x00\x04", b"VT\x00\x00\x00\x00\x00\x03"
+"""The second leaves out `ROOM`, and is used whenever that is zero. Nodes at level 1 read only that one."""
 FORMULA = 1
 """Raise it with any change to the arithmetic of periods, here or in `rollup_aqi`.
 
@@ -63,6 +64,9 @@ WINDOWS, SENSORS, KNOWN_WINDOWS, KNOWN, EXACT, COUNT, VERSION, SUSPECT = range(8
 TOTAL, FLEETING, FLEETING_SQUARED = range(8, 11)
 LASTING = slice(11, 11 + 2 * KNOTS)
 TERMS = LASTING.stop
+ROOM = slice(TERMS, TERMS + 2 * KNOTS)
+"""The part of `LASTING` that the likely range leaves out. Only a tally has these columns."""
+TALLY_TERMS = ROOM.stop
 SIDES = np.array([-1.0, 1.0])
 
 
@@ -76,30 +80,39 @@ class Samples:
     suspect: Bools
     version: Ints
     unsure: Bools
-    """Which have an error. Most are exact, so the two arrays below have entries only for these, in order."""
+    """Which have an error. Most are exact, so the arrays below have entries only for these, in order."""
     offsets: Floats
     fleeting_sd: Floats
+    likely_offsets: Floats
 
     @classmethod
     def of_districts(
         cls, districts: DistrictRows, rows: Ints | slice, guess: tuple[Floats, Floats] | None = None
     ) -> "Samples":
         """`guess` has a mean and offsets for each row, to stand in for those that are unknown."""
-        mean, offsets = _means(districts, rows), districts.offsets[rows]
+        mean, offsets, likely = (
+            _means(districts, rows),
+            districts.offsets[rows],
+            districts.likely().offsets[rows],
+        )
         if guess:
             known = np.isfinite(mean)
-            mean, offsets = np.where(known, mean, guess[0]), np.where(known[:, None, None], offsets, guess[1])
+            mean = np.where(known, mean, guess[0])
+            offsets, likely = (np.where(known[:, None, None], each, guess[1]) for each in (offsets, likely))
         fleeting_sd = districts.fleeting_sd[rows]
         unsure = np.isfinite(mean) & ((offsets[..., -1] > 0).any(-1) | (fleeting_sd > 0))
-        return cls._of(districts, rows, mean, unsure, offsets[unsure], fleeting_sd[unsure])
+        return cls._of(districts, rows, mean, unsure, offsets[unsure], fleeting_sd[unsure], likely[unsure])
 
     @classmethod
     def of_sensors(cls, sensors: SensorRows, rows: Ints | slice) -> "Samples":
         mean = _means(sensors, rows)
         at = np.flatnonzero(unsure := np.isfinite(mean) & (sensors.sd[rows] > 0))
         sd, shape, count = sensors.sd[rows][at], sensors.shape[rows][at], sensors.count[rows][at]
-        offsets = sd.astype(np.float64)[:, None, None] * sensors.curves.take(shape, 0)
-        return cls._of(sensors, rows, mean, unsure, offsets, np.where(count > 0, sd, 0))
+        offsets, likely = (
+            sd.astype(np.float64)[:, None, None] * each.curves.take(shape, 0)
+            for each in (sensors, sensors.likely())
+        )
+        return cls._of(sensors, rows, mean, unsure, offsets, np.where(count > 0, sd, 0), likely)
 
     @classmethod
     def _of(cls, block: Rows, rows: Ints | slice, mean: Floats, *errors: NDArray[Any]) -> "Samples":
@@ -112,10 +125,8 @@ class Samples:
 
     def cut(self, windows: int) -> "Samples":
         """As (windows, rows), from the rows of one window after another."""
-        *each, offsets, fleeting_sd = vars(self).values()
-        return Samples(
-            *(*(column.reshape(windows, len(column) // windows) for column in each), offsets, fleeting_sd)
-        )
+        names, rows = ("mean", "count", "suspect", "version", "unsure"), len(self.mean) // windows
+        return replace(self, **{name: getattr(self, name).reshape(windows, rows) for name in names})
 
     def terms(self, channel: Ints, sensors: Ints, readings: int) -> Floats:
         """(..., rows, TERMS): what each window adds to a tally."""
@@ -144,6 +155,12 @@ class Samples:
         lasting[leq] = _energy_offsets(energy(self.mean[self.unsure][leq].astype(np.float64)), lasting[leq])
         fleeting *= sensors
         return np.column_stack([fleeting, fleeting**2, lasting.reshape(-1, 2 * KNOTS) * sensors[:, None]])
+
+    def tally_error_terms(self, channel: Ints, sensors: Ints) -> Floats:
+        """`error_terms`, and then `ROOM`."""
+        bound = self.error_terms(channel, sensors)
+        room = bound - replace(self, offsets=self.likely_offsets).error_terms(channel, sensors)
+        return np.column_stack([bound, room[:, LASTING.start - FLEETING :]])
 
     def extremes(self) -> Floats:
         """(..., rows, 2): minus the mean, and the mean, so a maximum finds both ends. -inf if unknown."""
@@ -185,13 +202,13 @@ class Rolled:
 @dataclass(frozen=True)
 class Tally:
     limbs: Floats
-    """(limbs, rows, TERMS): see `results.exact`."""
+    """(limbs, rows, TALLY_TERMS): see `results.exact`."""
     extremes: Floats
     """(rows, 4): `Samples.extremes`, and then the limits in the same form, so that the widest win."""
 
     @classmethod
     def empty(cls, rows: int) -> "Tally":
-        return cls(np.zeros((USUAL_LIMBS, rows, TERMS)), np.full((rows, 4), -np.inf))
+        return cls(np.zeros((USUAL_LIMBS, rows, TALLY_TERMS)), np.full((rows, 4), -np.inf))
 
     @classmethod
     def of(
@@ -201,10 +218,10 @@ class Tally:
         *counts, total = samples.value_terms(channel, sensors, readings)
         small, row = np.abs(total) < SMALL * sensors, np.nonzero(samples.unsure)[1]
         totals, order = limbs_of(total, small).sum(1), np.argsort(row, kind="stable")
-        errors = samples.error_terms(channel[row], sensors[row])
+        errors = samples.tally_error_terms(channel[row], sensors[row])
         errors = limbs_of(errors[order], small[samples.unsure][order, None])
         tally = cls(
-            np.zeros((max(len(totals), len(errors)), len(channel), TERMS)), np.empty((len(channel), 4))
+            np.zeros((max(len(totals), len(errors)), len(channel), TALLY_TERMS)), np.empty((len(channel), 4))
         )
         for column, count in enumerate(counts):
             tally.limbs[0, :, column] = count.sum(0)
@@ -262,6 +279,13 @@ class Tally:
     def take(self, rows: Ints) -> "Tally":
         return Tally(self.limbs[:, rows], self.extremes[rows])
 
+    def likely(self) -> "Tally":
+        """The tally of the same windows, with their likely ranges as their bounds."""
+        limbs = self.limbs.copy()
+        limbs[..., LASTING] -= limbs[..., ROOM]
+        limbs[..., ROOM] = 0
+        return Tally(limbs, self.extremes)
+
     def roll(self, windows: int | Ints, channel: Ints, readings: int) -> Rolled:
         """The results for a span of `windows` windows. Those that the tally lacks are gaps.
 
@@ -299,21 +323,21 @@ class Tally:
 
     def to_bytes(self) -> bytes:
         limbs = trimmed(self.limbs) + 0.0  # No minus zero.
-        return (
-            FORMAT + np.concatenate([[len(limbs)], limbs, self.extremes], axis=None).astype("<f8").tobytes()
-        )
+        head, limbs = (FORMAT, limbs) if limbs[..., ROOM].any() else (PLAIN_FORMAT, limbs[..., :TERMS])
+        return head + np.concatenate([[len(limbs)], limbs, self.extremes], axis=None).astype("<f8").tobytes()
 
     @classmethod
     def from_bytes(cls, data: bytes) -> "Tally":
         try:
-            if not data.startswith(FORMAT):
-                raise ValueError
+            terms = {FORMAT: TALLY_TERMS, PLAIN_FORMAT: TERMS}[bytes(data[: len(FORMAT)])]
             numbers = np.frombuffer(data, "<f8", offset=len(FORMAT))
             count = int(numbers[0])
-            rows = (len(numbers) - 1) // (count * TERMS + 4)
-            limbs, extremes = np.split(numbers[1:], [count * rows * TERMS])
-            return cls(limbs.reshape(count, rows, TERMS), extremes.reshape(rows, 4))
-        except (ValueError, IndexError) as error:
+            rows = (len(numbers) - 1) // (count * terms + 4)
+            stored, extremes = np.split(numbers[1:], [count * rows * terms])
+            limbs = np.zeros((count, rows, TALLY_TERMS))
+            limbs[..., :terms] = stored.reshape(count, rows, terms)
+            return cls(limbs, extremes.reshape(rows, 4))
+        except (ValueError, LookupError) as error:
             raise Damaged("these bytes are not a tally of this release") from error
 
 

@@ -22,6 +22,8 @@ class Selection(msgspec.Struct, array_like=True, frozen=True, cache_hash=True):
     """None of them chooses all."""
     stats: tuple[str, ...] = PLAIN
     view: View = View.READ
+    likely: bool = False
+    """Whether rows also have the likely range."""
 
     def channels(self, table: Kinds) -> list[int]:
         return _channels(self.kinds, self.stats, table)

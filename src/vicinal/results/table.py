@@ -32,6 +32,8 @@ STATS = ("avg", "sum", "leq")
 REASONS = tuple(reason.name.lower() for reason in Reason)
 PLAIN = STATS[:2]
 SLICE_ROWS = 1000
+_About = tuple[str, float, Ints, Ints, Ints]
+"""The first five fields of `Values`."""
 
 LABEL = pa.dictionary(pa.int8(), pa.string())
 SCHEMA = pa.schema(
@@ -54,6 +56,12 @@ SCHEMA = pa.schema(
         "reason": LABEL,
     }
 )
+LIKELY = ("likely_lo", "likely_hi")
+LIKELY_SCHEMA = pa.schema([*SCHEMA, *(pa.field(name, pa.float64()) for name in LIKELY)])
+
+
+def schema_of(likely: bool) -> pa.Schema:
+    return LIKELY_SCHEMA if likely else SCHEMA
 
 
 @dataclass(frozen=True)
@@ -75,54 +83,86 @@ class Values:
     version: Ints
     suspect: Bools
     reason: Ints
+    likely_lo: Floats | None = None
+    likely_hi: Floats | None = None
+    """None unless the likely range was asked for."""
+
+    @property
+    def likely(self) -> tuple[Floats, ...]:
+        """Both ends of the likely range, or nothing."""
+        return () if self.likely_lo is None or self.likely_hi is None else (self.likely_lo, self.likely_hi)
+
+    def with_likely(self, lo: Floats, hi: Floats) -> "Values":
+        """Adds a likely range, which is kept within the bound."""
+        return replace(self, likely_lo=np.maximum(lo, self.lo), likely_hi=np.minimum(hi, self.hi))
 
 
 def sensor_values(
-    layout: Layout, sensors: SensorRows, confidence: float, rows: Ints | None = None, taken: bool = False
+    layout: Layout,
+    sensors: SensorRows,
+    confidence: float,
+    rows: Ints | None = None,
+    taken: bool = False,
+    likely: bool = False,
 ) -> Values:
     """`rows` are the layout's sensor rows, by default all. With `taken`, `sensors` holds just those."""
     pick = _sliced(rows)
     held = slice(None) if taken else pick
-    shape, sd = sensors.shape[held].astype(np.intp), sensors.sd[held]
-    down, up = (side.take(shape) * sd for side in offsets_at(sensors.curves, confidence).T)
     owner = layout.row_sensor[pick]
     readings = np.full(len(owner), layout.timing.readings)
     about = ("sensor", confidence, owner, layout.row_channel[pick], readings)
-    return _values(about, sensors, held, sd, down, up)
+    return _curved_values(about, sensors, held, likely)
+
+
+def _curved_values(about: _About, rows: SensorRows, pick: slice | Ints, likely: bool) -> Values:
+    shape, sd = rows.shape[pick].astype(np.intp), rows.sd[pick]
+
+    def sides(curves: Floats) -> list[Floats]:
+        return [side.take(shape) * sd for side in offsets_at(curves, about[1]).T]
+
+    return _values(about, rows, pick, sd, sides(rows.curves), sides(rows.likely().curves) if likely else [])
 
 
 def district_values(
-    layout: Layout, districts: DistrictRows, confidence: float, rows: Ints | None = None, taken: bool = False
+    layout: Layout,
+    districts: DistrictRows,
+    confidence: float,
+    rows: Ints | None = None,
+    taken: bool = False,
+    likely: bool = False,
 ) -> Values:
     """`rows` are the layout's district rows, by default all. With `taken`, `districts` holds just those."""
     pick = slice(None) if rows is None else rows
     held = slice(None) if taken else pick
     readings = layout.total_size[pick] * layout.timing.readings
     about = ("district", confidence, layout.total_district[pick], layout.total_channel[pick], readings)
-    down, up = offsets_at(districts.offsets[held], confidence).T
-    return _values(about, districts, held, districts.fleeting_sd[held], down, up)
+    bound = list(offsets_at(districts.offsets[held], confidence).T)
+    inner = list(offsets_at(districts.likely().offsets[held], confidence).T) if likely else []
+    return _values(about, districts, held, districts.fleeting_sd[held], bound, inner)
 
 
 def _values(
-    about: tuple[str, float, Ints, Ints, Ints],
+    about: _About,
     rows: Rows,
     pick: slice | Ints,
     sd: Floats,
-    down: Floats,
-    up: Floats,
+    bound: list[Floats],
+    likely: list[Floats],
 ) -> Values:
+    """`bound` has the offsets down and up. So has `likely`, or else it is empty."""
     readings, reason = about[-1], rows.reason[pick]
     count = fullness(rows.count[pick], sd, readings)
     unknown = reason != Reason.KNOWN
     status = (count < readings).astype(np.int8) + unknown
     mean = np.where(unknown, np.nan, rows.mean[pick].astype(np.float64))
-    low, high = mean - down, mean + up
+    low, high = mean - bound[0], mean + bound[1]
     if rows.limits is not None:
         channel, (least, most) = about[3].astype(np.intp), rows.limits.T.astype(np.float64)
         low = np.maximum(low, np.minimum(mean, least.take(channel)))
         high = np.minimum(high, np.maximum(mean, most.take(channel)))
     version, suspect = rows.version[pick], rows.suspect[pick]
-    return Values(*about, status, mean, low, high, count / readings, version, suspect, reason)
+    values = Values(*about, status, mean, low, high, count / readings, version, suspect, reason)
+    return values.with_likely(mean - likely[0], mean + likely[1]) if likely else values
 
 
 def raw_values(values: Values, configuration: CellConfiguration, windows: list[int]) -> Values:
@@ -132,8 +172,10 @@ def raw_values(values: Values, configuration: CellConfiguration, windows: list[i
     for at, window in enumerate(windows):
         if calibration := configuration.calibration(window):
             gain[at], offset[at] = (each[owners] for each in calibration)
-    mean, lo, hi = ((each - offset.ravel()) / gain.ravel() for each in (values.mean, values.lo, values.hi))
-    return replace(values, mean=mean, lo=lo, hi=hi)
+    numbers = values.mean, values.lo, values.hi, *values.likely
+    mean, lo, hi, *likely = ((each - offset.ravel()) / gain.ravel() for each in numbers)
+    values = replace(values, mean=mean, lo=lo, hi=hi)
+    return values.with_likely(*likely) if likely else values
 
 
 def places_of(values: Values, stats: Sequence[str]) -> list[Ints]:
@@ -205,8 +247,9 @@ class ResultTable:
             pick(values.version).astype(np.int64),
             pick(values.suspect),
             _labels(pick(values.reason), _REASONS, unknown),
+            *(_array(pick(each, summed=True), ~unknown) for each in values.likely),
         ]
-        return pa.Table.from_arrays(columns, schema=SCHEMA)
+        return pa.Table.from_arrays(columns, schema=schema_of(bool(values.likely)))
 
 
 _SCOPES, _STATS, _STATUSES, _REASONS = map(pa.array, (SCOPES, STATS, STATUSES, REASONS))

@@ -1,19 +1,30 @@
 """Results as Arrow. The client shares this, so it imports no server code."""
 
 import itertools
+from collections.abc import Callable
+from functools import cache
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.json
 
+from vicinal.results.table import LIKELY, schema_of
 from vicinal.results.table import SCHEMA as SCHEMA
 
-ARROW_HEAD: bytes = SCHEMA.serialize().to_pybytes()
 ARROW_TAIL = b"\xff\xff\xff\xff\x00\x00\x00\x00"
-_AS_JSON = pa.schema(
-    [field.with_type(pa.string()) if pa.types.is_timestamp(field.type) else field for field in SCHEMA]
-)
-_AS_TEXT = pa.schema([f.with_type(pa.string()) if pa.types.is_dictionary(f.type) else f for f in SCHEMA])
+
+
+@cache
+def arrow_head(likely: bool) -> bytes:
+    return bytes(schema_of(likely).serialize())
+
+
+@cache
+def _as_text(likely: bool, chosen: Callable[[pa.DataType], bool]) -> pa.Schema:
+    """The schema, with text in place of the chosen types."""
+    return pa.schema(
+        [each.with_type(pa.string()) if chosen(each.type) else each for each in schema_of(likely)]
+    )
 
 
 class _Parts:
@@ -26,28 +37,30 @@ class _Parts:
         self.write = self.parts.append
 
 
-def table_of(results: list[dict[str, Any]]) -> pa.Table:
+def table_of(results: list[dict[str, Any]], likely: bool = False) -> pa.Table:
     """Makes a table of rows as JSON has them."""
-    return pa.Table.from_pylist(results, _AS_JSON).cast(SCHEMA)
+    return pa.Table.from_pylist(results, _as_text(likely, pa.types.is_timestamp)).cast(schema_of(likely))
 
 
-def table_of_json(items: bytes) -> pa.Table:
+def table_of_json(items: bytes, likely: bool = False) -> pa.Table:
     """Parses rows that this package has encoded, between commas. No text can hold what it replaces."""
     if not items:
-        return SCHEMA.empty_table()
+        return schema_of(likely).empty_table()
     lines = pa.BufferReader(items.replace(b'},{"window_start":', b'}\n{"window_start":'))
-    options = pyarrow.json.ReadOptions(use_threads=False), pyarrow.json.ParseOptions(explicit_schema=_AS_TEXT)
-    return pyarrow.json.read_json(lines, *options).combine_chunks().cast(SCHEMA)
+    parsed = _as_text(likely, pa.types.is_dictionary)
+    options = pyarrow.json.ReadOptions(use_threads=False), pyarrow.json.ParseOptions(explicit_schema=parsed)
+    return pyarrow.json.read_json(lines, *options).combine_chunks().cast(schema_of(likely))
 
 
-def table_of_fragment(messages: bytes) -> pa.Table:
-    return pa.ipc.open_stream(ARROW_HEAD + messages + ARROW_TAIL).read_all()
+def table_of_fragment(messages: bytes, likely: bool = False) -> pa.Table:
+    return pa.ipc.open_stream(arrow_head(likely) + messages + ARROW_TAIL).read_all()
 
 
 def arrow_fragment(rows: pa.Table) -> bytes:
     """The messages of a stream, without its head and tail. Each brings its own dictionaries."""
-    sink = _Parts()
-    with pa.ipc.new_stream(sink, SCHEMA) as writer:
+    sink, likely = _Parts(), LIKELY[0] in rows.schema.names
+    head = len(arrow_head(likely))
+    with pa.ipc.new_stream(sink, schema_of(likely)) as writer:
         writer.write_table(rows)
         ends = itertools.accumulate(map(len, sink.parts))
-        return b"".join([part for part, end in zip(sink.parts, ends, strict=True) if end > len(ARROW_HEAD)])
+        return b"".join([part for part, end in zip(sink.parts, ends, strict=True) if end > head])

@@ -26,6 +26,7 @@ from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import time_text
 from vicinal.replication.store import FOREVER, SPAN
 from vicinal.results.selection import Selection
+from vicinal.results.table import LIKELY
 from vicinal.schema.errors import NotFound, refusal_of
 from vicinal.schema.limits import IDS_MAX
 from vicinal.schema.text import one_of, time_s
@@ -206,7 +207,8 @@ async def _event(node: ReadNode, entry: Entry, interest: Interest) -> list[bytes
     if interest.form == "notice":
         return [*parts, b"}"]
     if interest.form == "compact":
-        key = (entry.key, "compact", interest.selection.confidence, interest.selection.view)
+        selection = interest.selection
+        key = (entry.key, "compact", selection.confidence, selection.view, selection.likely)
         compact = partial(_compact, node.site, entry, interest.selection)
         parts += [b",", await node.render(key, lambda: asyncio.to_thread(compact))]
     if interest.names:
@@ -227,6 +229,7 @@ def _compact(site: Site, entry: Entry, selection: Selection) -> bytes:
     index, number = entry.index, site.named(entry.cell, entry.summary.configuration).number
     values = entry.values("sensor", selection, np.arange(index.layout.owned))
     types = {"status": "u1", "suspect": "u1", "mean": "<f4", "lo": "<f4", "hi": "<f4"}
+    types |= dict.fromkeys(LIKELY if selection.likely else (), "<f4")
     sensors = {name: getattr(values, name).astype(kind).tobytes() for name, kind in types.items()}
     silent = [index.layout.city.gateway_ids[gateway] for gateway in entry.summary.silent_gateways.tolist()]
     return msgspec.json.encode({"configuration": number, "sensors": sensors, "silent_gateways": silent})[1:-1]

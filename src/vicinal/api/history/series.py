@@ -26,11 +26,15 @@ def load(catalog: Catalog, cell: str, request: Series, windows: list[int]) -> di
     for run in scan(catalog, cell, scope, selection.view, windows, choose):
         layout, rows = run.index.layout, np.tile(run.rows, len(run.serials))
         if isinstance(run.part, SensorRows):
-            values = sensor_values(layout, run.part, selection.confidence, rows, taken=True)
+            values = sensor_values(
+                layout, run.part, selection.confidence, rows, taken=True, likely=selection.likely
+            )
             if request.raw:
                 values = raw_values(values, catalog.site.of_cell(cell, run.configuration), list(run.serials))
         else:
-            values = district_values(layout, run.part, selection.confidence, rows, taken=True)
+            values = district_values(
+                layout, run.part, selection.confidence, rows, taken=True, likely=selection.likely
+            )
         fragments = (_as_arrow if request.arrow else _as_json)(run, values, request)
         loaded.update(zip(run.serials, zip(run.serials.values(), fragments, strict=True), strict=True))
     return loaded

@@ -14,7 +14,7 @@ from typing import NamedTuple, cast
 from urllib.parse import unquote
 
 from vicinal.api.http import middleware
-from vicinal.api.http.params import parse_selection
+from vicinal.api.http.params import SELECTORS, parse_selection
 from vicinal.api.http.routing import CSV, JSON
 from vicinal.api.node import ReadNode
 from vicinal.api.query.entry import Entry
@@ -26,7 +26,6 @@ REQUEST = re.compile(
     rb"GET /v1/(district|sensor)s/([\w.~%-]+)(?:\?([\w.,=&]+))? HTTP/1\.1\r\n"
     rb"((?:[A-Za-z0-9-]+: [ -~]*\r\n)+)\r\n"
 )
-PARAMETERS = ("confidence", "kind", "stat", "view")
 ROUTES = {"district": "/v1/districts/{id}", "sensor": "/v1/sensors/{id}"}
 UNUSUAL = {"content-length", "transfer-encoding", "upgrade", "expect", "origin"}
 ANSWER = b"HTTP/1.1 %b\r\nContent-Length: %d\r\nDate: %b\r\n%b%b\r\n%b"
@@ -38,7 +37,7 @@ class Read(NamedTuple):
     scope: str
     name: str
     query: tuple[str | None, ...]
-    """The `PARAMETERS`."""
+    """The `SELECTORS`."""
     authorization: str
     last: bool
     """The reader has asked to close the connection afterwards."""
@@ -121,13 +120,13 @@ def _parse(head: bytes) -> Read | None:
         return None
     pairs = [pair.partition("=")[::2] for pair in match[3].decode().split("&")] if match[3] else []
     query = dict(pairs)
-    if len(query) < len(pairs) or query.keys() - PARAMETERS:
+    if len(query) < len(pairs) or query.keys() - SELECTORS:
         return None
     try:
         name = unquote(match[2], errors="strict")
     except UnicodeDecodeError:
         return None
-    return Read(match[1].decode(), name, tuple(map(query.get, PARAMETERS)), *headers)
+    return Read(match[1].decode(), name, tuple(map(query.get, SELECTORS)), *headers)
 
 
 @lru_cache(maxsize=256)

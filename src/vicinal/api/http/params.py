@@ -24,26 +24,40 @@ VIEWS = tuple(view.value for view in View)
 MEDIA = {"arrow": ARROW, "geojson": GEOJSON, "csv": CSV, "json": JSON}
 """Of those that a reader names and likes equally, it gets the first."""
 KIND = Param("kind", "Any of the site's kinds, separated by commas. By default all")
+LIKELY = Param(
+    "likely",
+    "Adds likely_lo and likely_hi: the range at the same confidence if nothing unseen is happening",
+    {"type": "boolean", "default": False},
+)
+SELECTORS = ("confidence", "kind", "stat", "view", "likely")
+"""The parameters of `parse_selection`."""
 SELECTION = (
     KIND,
     Param("stat", f"Any of {', '.join(STATS)}, separated by commas. By default {','.join(PLAIN)}"),
     Param("view", "As read, with suspect sensors estimated, or as first published", choice(*VIEWS)),
+    LIKELY,
 )
 
 
 def selection_of(request: web.Request, kinds: Kinds) -> Selection:
-    return parse_selection(kinds, *map(request.query.get, ("confidence", "kind", "stat", "view")))
+    return parse_selection(kinds, *map(request.query.get, SELECTORS))
 
 
 @lru_cache(maxsize=256)
 def parse_selection(
-    kinds: Kinds, confidence: str | None, kind: str | None, stat: str | None, view: str | None
+    kinds: Kinds,
+    confidence: str | None,
+    kind: str | None,
+    stat: str | None,
+    view: str | None,
+    likely: str | None,
 ) -> Selection:
     return Selection(
         _confidence(confidence),
         () if kind is None else some_of("kind", kind, list(kinds.by_name)),
         PLAIN if stat is None else some_of("stat", stat, STATS),
         View(one_of("view", view, VIEWS)),
+        _flag("likely", likely),
     )
 
 
@@ -60,7 +74,11 @@ def scopes_of(request: web.Request, default: str) -> tuple[str, ...]:
 
 
 def flag_of(request: web.Request, name: str) -> bool:
-    return one_of(name, request.query.get(name), ("false", "true")) == "true"
+    return _flag(name, request.query.get(name))
+
+
+def _flag(name: str, text: str | None) -> bool:
+    return one_of(name, text, ("false", "true")) == "true"
 
 
 def format_of(request: web.Request, allowed: Sequence[str]) -> str:

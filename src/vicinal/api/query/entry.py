@@ -50,9 +50,9 @@ class Entry:
 
     def values(self, scope: str, selection: Selection, rows: Ints | None = None) -> Values:
         """The values of these rows, by default all."""
-        layout, view = self.index.layout, selection.view
+        layout, view, likely = self.index.layout, selection.view, selection.likely
         if scope == "district":
-            return district_values(layout, self.summary.view(view), selection.confidence, rows)
+            return district_values(layout, self.summary.view(view), selection.confidence, rows, likely=likely)
         if view not in self._sensors:
             self._sensors[view] = decode_sensors(self.stored.detail, None, view)
-        return sensor_values(layout, self._sensors[view], selection.confidence, rows)
+        return sensor_values(layout, self._sensors[view], selection.confidence, rows, likely=likely)

@@ -132,13 +132,16 @@ async def _ask(node: ReadNode, cell: str, request: Tallies) -> list[Tallied | No
 
 
 def rolled_of(
-    timing: Timing, periods: list[Period], tallies: list[list[Tallied]]
+    timing: Timing, periods: list[Period], tallies: list[list[Tallied]], likely: bool = False
 ) -> tuple[Ints, Ints, Rolled, Tally]:
-    """A row for each period and key that has a window: the period's place, the key, the result, its tally."""
+    """A row for each period and key that has a window: the period's place, the key, the result, its tally.
+
+    With `likely`, their bounds are the likely ranges.
+    """
     parts = [(at, part) for at, each in enumerate(tallies) for part in each]
     keys: Ints = np.array([at << 32 | key for at, part in parts for key in part.keys], np.int64)
     tally = Tally.concatenate([Tally.empty(0), *(Tally.from_bytes(part.tally) for _, part in parts)])
-    keys, tally = tally.merged_by(keys)
+    keys, tally = (tally.likely() if likely else tally).merged_by(keys)
     period, key = np.divmod(keys, 1 << 32)
     lengths = np.array([max(end - first, 1) for first, end in (windows_of(timing, p) for p in periods)], int)
     return period, key, tally.roll(lengths[period], key % CHANNELS, timing.readings), tally
@@ -169,6 +172,12 @@ def render(catalog: Catalog, subject: Subject, periods: list[Period], tallies: l
         suspect=rolled.suspect,
         reason=np.full_like(key, GAPS),
     )
+    if subject.selection.likely:
+        *_, rolled, tally = rolled_of(timing, periods, tallies, likely=True)
+        values = values.with_likely(*rolled.bound(confidence))
+        if sums:
+            _, low, high = tally.sums(rolled, key % CHANNELS, timing.readings, confidence)
+            sums = (*sums, np.maximum(low, sums[1]), np.minimum(high, sums[2]))
     held = [windows_of(timing, each) for each in periods]
     spans = [(timing.start_s(first), timing.start_s(end)) for first, end in held]
     each = [spans[at] for at in period.tolist()]

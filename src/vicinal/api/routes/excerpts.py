@@ -13,8 +13,8 @@ from vicinal.api.query.requests import Stored
 from vicinal.core.arrays import Ints
 from vicinal.results.index import Index
 from vicinal.results.selection import Box, Selection
-from vicinal.results.table import SCHEMA
-from vicinal.schema.arrow import ARROW_HEAD, ARROW_TAIL
+from vicinal.results.table import LIKELY_SCHEMA, SCHEMA
+from vicinal.schema.arrow import ARROW_TAIL, arrow_head
 from vicinal.schema.csv import csv_head
 
 INLINE_ROWS_MAX = 1000
@@ -32,9 +32,10 @@ class Form(NamedTuple):
 FORMS: Mapping[str, Form] = {
     "json": Form(JSON, b'{"results":[', b",", b"]}"),
     "geojson": Form(GEOJSON, b'{"type":"FeatureCollection","features":[', b",", b"]}"),
-    "arrow": Form(ARROW, ARROW_HEAD, b"", ARROW_TAIL),
+    "arrow": Form(ARROW, arrow_head(likely=False), b"", ARROW_TAIL),
     "csv": Form(CSV, csv_head(SCHEMA), b"", b""),
 }
+LIKELY_HEADS = {"arrow": arrow_head(likely=True), "csv": csv_head(LIKELY_SCHEMA)}
 
 
 class Excerpt(NamedTuple):
@@ -55,9 +56,10 @@ def format_param(*forms: str) -> Param:
     return Param("format", "The Accept header works too", choice(*forms))
 
 
-def assemble(form: str, fragments: Iterable[bytes]) -> tuple[str, list[bytes]]:
-    """The media type and the parts of an answer."""
+def assemble(form: str, fragments: Iterable[bytes], likely: bool) -> tuple[str, list[bytes]]:
+    """The media type and the parts of an answer. `likely` says whether its rows have the likely range."""
     media, head, comma, tail = FORMS[form]
+    head = LIKELY_HEADS.get(form, head) if likely else head
     return media, [head, *[part for each in fragments if each for part in (comma, each)][1:], tail]
 
 

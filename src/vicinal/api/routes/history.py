@@ -23,12 +23,14 @@ from vicinal.api.http.streaming import send, stream
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.rollups.periods import HOUR_S, check_length
-from vicinal.api.routes.excerpts import FORMS, assemble, format_param
+from vicinal.api.routes.excerpts import assemble, format_param
 from vicinal.api.rows import Results
+from vicinal.core import levels
 from vicinal.core.errors import InputError
 from vicinal.core.timing import DAY_S
+from vicinal.results.table import schema_of
 from vicinal.schema.arrow import arrow_fragment, table_of_fragment, table_of_json
-from vicinal.schema.csv import csv_rows
+from vicinal.schema.csv import csv_head, csv_rows
 from vicinal.schema.limits import IDS_MAX, MINIMAL, REST
 from vicinal.schema.text import one_of, time_s, zone_of
 
@@ -62,7 +64,8 @@ async def history(scope: str | None, node: ReadNode, request: web.Request) -> we
         headers[REST] = urlencode(bounds)
     elif rest:
         headers["Link"] = f'<{rest}>; rel="next"'
-    return await send(request, *assemble(form, [await _in_form(node, query, rows, form)]), headers)
+    fragment = await _in_form(node, query, rows, form)
+    return await send(request, *assemble(form, [fragment], query.subject.selection.likely), headers)
 
 
 async def _query_of(node: ReadNode, request: web.Request, scope: str | None, form: str) -> Query:
@@ -82,6 +85,8 @@ async def _query_of(node: ReadNode, request: web.Request, scope: str | None, for
     last = (node.site.last_of(plan) for plan in node.site.plans)
     names = names or sorted({district for each in last for cell in each.cells for district in cell.districts})
     subject = await subject_of(node, scope, names, selection_of(request, node.catalog.kinds))
+    if subject.selection.likely:  # Another node may make these rows, and one at level 1 would leave it out.
+        levels.require(node.site.level, 2, "the likely range in history")
     published_s = await published_until(node, subject)
     end_s = published_s if end_s is None else end_s
     start_s = max(end_s - STEPS[step], 0) if start_s is None else start_s
@@ -94,7 +99,7 @@ async def _query_of(node: ReadNode, request: web.Request, scope: str | None, for
 
 async def _csv_pages(node: ReadNode, query: Query, rows: bytes, rest_s: int | None) -> AsyncIterator[bytes]:
     """A spreadsheet follows no link, so every page goes into one answer."""
-    yield FORMS["csv"].head + await _in_form(node, query, rows, "csv")
+    yield csv_head(schema_of(query.subject.selection.likely)) + await _in_form(node, query, rows, "csv")
     while rest_s is not None:
         rows, rest_s = await page(node, replace(query, start_s=rest_s))
         yield await _in_form(node, query, rows, "csv")
@@ -104,12 +109,12 @@ async def _in_form(node: ReadNode, query: Query, rows: bytes, form: str) -> byte
     return (
         rows
         if query.arrow and form == "arrow"
-        else await node.workers.run(converted, rows, form, query.arrow)
+        else await node.workers.run(converted, rows, form, query.subject.selection.likely, query.arrow)
     )
 
 
-def converted(_: Catalog, rows: bytes, form: str, from_arrow: bool = False) -> bytes:
-    table = table_of_fragment(rows) if from_arrow else table_of_json(rows)
+def converted(_: Catalog, rows: bytes, form: str, likely: bool, from_arrow: bool = False) -> bytes:
+    table = (table_of_fragment if from_arrow else table_of_json)(rows, likely)
     return (arrow_fragment if form == "arrow" else csv_rows)(table)
 
 

@@ -49,7 +49,9 @@ async def block(node: ReadNode, request: web.Request) -> web.StreamResponse:
         node, request.match_info["cell"], request.match_info["name"], "sensor" in scopes
     )
     fragments = [await excerpt_fragment(node, entry, scope, excerpt) for scope in scopes]
-    return await send(request, *assemble(form, fragments), cacheable(node, FOR_EVER))
+    return await send(
+        request, *assemble(form, fragments, excerpt.selection.likely), cacheable(node, FOR_EVER)
+    )
 
 
 async def _newest_of_one_plan(node: ReadNode) -> list[Entry]:

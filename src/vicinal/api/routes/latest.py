@@ -73,7 +73,7 @@ async def districts(node: ReadNode, request: web.Request) -> web.StreamResponse:
         whole = len(names) == len(node.site.cell(entry.cell).districts)
         part = excerpt if whole else excerpt._replace(ids=tuple(sorted(names)))
         fragments.append(await excerpt_fragment(node, entry, "district", part))
-    return await send(request, *assemble(excerpt.form, fragments))
+    return await send(request, *assemble(excerpt.form, fragments, excerpt.selection.likely))
 
 
 async def suspects(node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -90,7 +90,7 @@ async def owner(scope: str, node: ReadNode, request: web.Request) -> web.StreamR
     if form == "csv":
         excerpt = Excerpt(selection, form, ids=(name,))
         fragments = [await excerpt_fragment(node, entry, scope, excerpt) for entry in entries]
-        return await send(request, *assemble(form, fragments))
+        return await send(request, *assemble(form, fragments, selection.likely))
     body = b'{"results":[%b]' % rows.joined(owner_fragment(node, e, scope, name, selection) for e in entries)
     if flag_of(request, "explain"):
         why = _neighbours(entries, name), [s for each in entries for s in suspects_in(each) if s.id == name]
@@ -160,7 +160,8 @@ def _values(node: ReadNode, entry: Entry, scope: str, selection: Selection, plac
 
     Once a block has been asked often in one way, all its rows are worked out at once.
     """
-    key, chosen = (entry.key, scope, selection.confidence, selection.view), np.array(places, np.intp)
+    key = entry.key, scope, selection.confidence, selection.view, selection.likely
+    chosen = np.array(places, np.intp)
     known = node.values.get(key) or 0
     if isinstance(known, int):
         if known < len(entry.index.owner[scope]) // ROWS_AN_ASK:

@@ -8,7 +8,7 @@ import msgspec
 from aiohttp import web
 
 from vicinal.api.history.pages import period_rows, published_until, subject_of
-from vicinal.api.http.params import SELECTION, VIEWS, confidence_of, format_of, selection_of
+from vicinal.api.http.params import LIKELY, SELECTION, VIEWS, confidence_of, flag_of, format_of, selection_of
 from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice, json_response
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
@@ -21,7 +21,7 @@ from vicinal.api.routes.history import converted
 from vicinal.api.rows import Results
 from vicinal.core.timing import DAY_S, FOREVER, time_text
 from vicinal.results.block import View
-from vicinal.results.rollup import Tally
+from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.rollup_aqi import NOWCAST_HOURS, PM25, aqi, nowcast
 from vicinal.results.selection import Selection
 from vicinal.results.table import SCOPES
@@ -57,6 +57,8 @@ class Nowcast(msgspec.Struct):
     aqi_lo: int | None
     aqi_hi: int | None
     category: str | None
+    likely_lo: float | msgspec.UnsetType | None = msgspec.UNSET
+    likely_hi: float | msgspec.UnsetType | None = msgspec.UNSET
 
 
 async def rolling(scope: str, node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -69,7 +71,9 @@ async def rolling(scope: str, node: ReadNode, request: web.Request) -> web.Strea
     end_s = await _end_of(node, request, subject, node.site.settings.timing.window_s)
     rows = await period_rows(node, subject, [(max(end_s - length_s, 0), end_s)])
     if form != "json":
-        return await send(request, *assemble(form, [await node.workers.run(converted, rows, form)]))
+        likely = subject.selection.likely
+        fragment = await node.workers.run(converted, rows, form, likely)
+        return await send(request, *assemble(form, [fragment], likely))
     return web.Response(body=b'{"results":[%b]}' % rows, content_type=JSON)
 
 
@@ -77,31 +81,34 @@ async def district_nowcast(node: ReadNode, request: web.Request) -> web.StreamRe
     name, view = request.match_info["id"], View(one_of("view", request.query.get("view"), NOWCAST_VIEWS))
     for param in NOWCAST_ONLY:
         one_of(param.name, request.query.get(param.name), param.schema["enum"])
-    subject = await subject_of(
-        node, "district", [name], Selection(confidence_of(request), (PM25.name,), ("avg",), view)
-    )
+    selection = Selection(confidence_of(request), (PM25.name,), ("avg",), view, flag_of(request, "likely"))
+    subject = await subject_of(node, "district", [name], selection)
     periods.check_length(node.site.settings.timing, "hour", HOUR_S)
     end_s = await _end_of(node, request, subject, HOUR_S)
     hours = list(itertools.islice(periods.hours_from(end_s - NOWCAST_HOURS * HOUR_S), NOWCAST_HOURS))
     tallies = await periods.collect(node, subject, hours, joint=True)
-    return json_response(await node.workers.run(_nowcast, name, subject.selection.confidence, hours, tallies))
+    return json_response(await node.workers.run(_nowcast, name, selection, hours, tallies))
 
 
 def _nowcast(
-    catalog: Catalog, name: str, confidence: float, hours: list[Period], tallies: list[list[Tallied]]
+    catalog: Catalog, name: str, selection: Selection, hours: list[Period], tallies: list[list[Tallied]]
 ) -> Nowcast:
     nothing = Tallied([PM25.code], Tally.empty(1).to_bytes())
-    hourly = [
-        periods.rolled_of(catalog.site.settings.timing, [hour], [[nothing, *parts]])[2]
-        for hour, parts in zip(hours, tallies, strict=True)
-    ]
-    rolled = nowcast(hourly[::-1])
+
+    def weighed(likely: bool) -> Rolled:
+        hourly = [
+            periods.rolled_of(catalog.site.settings.timing, [hour], [[nothing, *parts]], likely)[2]
+            for hour, parts in zip(hours, tallies, strict=True)
+        ]
+        return nowcast(hourly[::-1])
+
+    rolled, confidence = weighed(likely=False), selection.confidence
     start, end = time_text(hours[0][0]), time_text(hours[-1][1])
     if not rolled.version[0]:
         raise NotPublished(f"district {name!r} has no PM2.5 results from {start} to {end}")
     mean, lo, hi = (each.item() for each in (rolled.mean, *rolled.bound(confidence)))
     index, low, high = (aqi(each) if math.isfinite(each) else (None, None) for each in (mean, lo, hi))
-    return Nowcast(
+    answer = Nowcast(
         *(start, end, name, PM25.unit, rolled.status[0], mean, lo, hi, confidence),
         *(rolled.observed.item(), rolled.version.item(), rolled.suspect.item()),
         aqi=index[0],
@@ -109,6 +116,10 @@ def _nowcast(
         aqi_hi=high[0],
         category=index[1],
     )
+    if selection.likely:
+        least, most = weighed(likely=True).bound(confidence)
+        answer.likely_lo, answer.likely_hi = max(least.item(), lo), min(most.item(), hi)
+    return answer
 
 
 async def _end_of(node: ReadNode, request: web.Request, subject: Subject, step_s: int) -> int:
@@ -145,7 +156,7 @@ ROUTES = [
         "/v1/districts/{id}/nowcast",
         district_nowcast,
         "A district's PM2.5 NowCast and AQI",
-        (AT, Param("view", "Which values it is made of", choice(*NOWCAST_VIEWS)), *NOWCAST_ONLY),
+        (AT, Param("view", "Which values it is made of", choice(*NOWCAST_VIEWS)), LIKELY, *NOWCAST_ONLY),
         answer=Nowcast,
     ),
 ]

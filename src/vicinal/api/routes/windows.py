@@ -78,7 +78,7 @@ async def window(node: ReadNode, request: web.Request) -> web.StreamResponse:
         if len(entries) == len(cells):
             break
     fragments = [await excerpt_fragment(node, entry, scope, excerpt) for entry in entries for scope in scopes]
-    return await send(request, *assemble(excerpt.form, fragments))
+    return await send(request, *assemble(excerpt.form, fragments, excerpt.selection.likely))
 
 
 def _window_at(node: ReadNode, start: str) -> int:

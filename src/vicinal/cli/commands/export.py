@@ -6,6 +6,7 @@ from typing import Annotated, cast, get_args
 
 import typer
 
+from vicinal.cli.commands.replay import LIKELY_HELP
 from vicinal.cli.progress import progress_bars
 from vicinal.core.errors import InputError
 
@@ -42,6 +43,7 @@ def command(
     raw: Annotated[
         bool, typer.Option("--raw", help="Only sensors, with their gains and offsets undone.")
     ] = False,
+    likely: Annotated[bool, typer.Option("--likely", help=LIKELY_HELP)] = False,
 ) -> None:
     """Write every result in a period, as Parquet or CSV."""
 
@@ -65,7 +67,7 @@ def command(
         raise InputError("--from must be before --to; for one whole day, give the next day as --to")
     kinds = () if kind is None else tuple(name.strip() for name in kind.split(","))
     viewed = View(one_of("--view", view, list(View)))
-    selection = Selection(check_confidence(confidence), kinds, some_of("--stat", stat, STATS), viewed)
+    selection = Selection(check_confidence(confidence), kinds, some_of("--stat", stat, STATS), viewed, likely)
     stepped = cast(Step, one_of("--step", step, get_args(Step)))
     scopes = some_of("--scope", scope or ("sensor" if raw else "sensor,district"), SCOPES)
     if raw and ("district" in scopes or stepped != "window"):

@@ -11,6 +11,7 @@ from vicinal.cli.progress import progress_bars
 CELL_HELP = "Cut the city into cells of about this many sensors. By default, as a site would."
 ALERTS_HELP = "Where to write each rule's level in each district and window. DIR/alerts.toml may hold rules."
 REPAIRS_HELP = "Where to write the order in which to repair the gateways that are silent at --repairs-at."
+LIKELY_HELP = "Add likely_lo and likely_hi: the range if nothing unseen is happening."
 WORKERS_MAX = 4
 WORKER_GATEWAYS = 100
 
@@ -25,6 +26,7 @@ def command(
     alerts: Annotated[Path | None, typer.Option(metavar="FILE.parquet", help=ALERTS_HELP)] = None,
     repairs: Annotated[Path | None, typer.Option(metavar="FILE.csv", help=REPAIRS_HELP)] = None,
     repairs_at: Annotated[str | None, typer.Option(metavar="TIME", help="RFC 3339, or Unix seconds.")] = None,
+    likely: Annotated[bool, typer.Option("--likely", help=LIKELY_HELP)] = False,
 ) -> None:
     """Run a recording through the gateway and central logic, and write every version of every result."""
 
@@ -82,7 +84,8 @@ def command(
                 order.add(replay.layouts[publication.cell], publication)
             return publication
 
-        rows = write_results(result_tables(replay.layouts, map(counted, replay), confidence), timing, out)
+        tables = result_tables(replay.layouts, map(counted, replay), confidence, likely)
+        rows = write_results(tables, timing, out)
     print(f"Wrote {out}: {rows:,} results of {len(recording.city):,} sensors over {len(windows):,} windows")
     if order:
         print(order.write())
