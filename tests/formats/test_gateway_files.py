@@ -34,10 +34,10 @@ def pole(request, tmp_path, monkeypatch):
 def test_the_drifted_backlog_is_withheld(pole):
     settle(pole)
     assert set(errors_s(pole, 100, 500).values()) <= {0} and pole.core.withheld() > 30
-    period, live = sorted(pole.core.periods().values(), key=lambda each: each.start_s)
+    period, live = sorted(pole.core.clock_check.periods().values(), key=lambda each: each.start_s)
     assert live.reports <= 3 and live.ahead_s is None, "live readings of the 20 s that both clocks showed"
     assert period.needs_shift and period.ahead_s == pytest.approx(20, abs=0.1)
-    pole.core.release({period.name: 0.0})
+    pole.core.clock_check.release({period.name: 0.0})
     settle(pole)
     assert all(pole.result("s001", START + at_s) for at_s in range(110, 490, 10))
 
@@ -51,13 +51,13 @@ def test_a_stamp_of_the_wrong_clock_is_withheld(pole):
 def test_the_unknown_sensors_count_once_they_are_listed(pole):
     roster = Roster("g", ("mqtt", "udp"), (0, 0), ROSTER.lat[:2], ROSTER.lon[:2])
     pole.file = replace(pole.file, roster=roster, previous=ROSTER, first_window=START // 10 + 30)
-    pole.core.follow(pole.file, time.time())
+    pole.core.filing.follow(pole.file, time.time())
     receiver = Receiver(pole.intake, PayloadSettings())
     while receiver.take_held(time.time()) or pole.intake.take_held(time.time()):
         pass
     pole.run(1)
-    pole.core.release(
-        {each.name: 0.0 for each in pole.core.periods().values()}
+    pole.core.clock_check.release(
+        {each.name: 0.0 for each in pole.core.clock_check.periods().values()}
     )  # The drifted clock showed that time.
     pole.place_withheld()
     pole.run(15)

@@ -56,7 +56,7 @@ def datagrams(rng):
         with tempfile.TemporaryDirectory() as folder:
             core = open_core(Path(folder))
             if rng.random() < 0.7:
-                core.judge_clock(core.clock.origin, 0.0)
+                core.clock_check.judge(core.clock.origin, 0.0)
             for now_s in range(START + 1, START + 40):
                 sensors = rng.sample(ROSTER.sensors, rng.choice((1, 6)))
                 values = make_readings(ROSTER, rng.choice((1, 3)), now_s)[: len(sensors)]

@@ -71,7 +71,7 @@ class Pole:
 
     def stop(self):
         self.core.spool_open_windows(time.time())
-        self.core.flush(time.time())
+        self.core.filing.flush(time.time())
         self.tidy()
         sync(self.core.spool.take_unsynced())
 
@@ -89,7 +89,7 @@ class Pole:
     def prove(self):
         """A node answers."""
         self.core.step(time.time())
-        self.core.judge_clock(self.core.clock.origin, self.error_s)
+        self.core.clock_check.judge(self.core.clock.origin, self.error_s)
         self.intake.follow_proof(time.time())
 
     def post(self, readings):
@@ -127,11 +127,11 @@ class Pole:
 
     def _deliver(self):
         if (
-            not (self.core.clock_verified or self.error_s or self.core.clock.error_s)
-            and self.core.clock_steady
+            not (self.core.clock_check.verified or self.error_s or self.core.clock.error_s)
+            and self.core.clock_check.steady
         ):
             self.prove()  # Its proof has lapsed only because this rig asks no node.
-        while self.core.clock_verified and (entries := self.core.due(64, time.time(), set())):
+        while self.core.clock_check.verified and (entries := self.core.outbox.due(64, time.time(), set())):
             for report in (decode_report(entry.report) for entry in entries):
                 [roster] = {t.roster for t in self.file.terms if t.roster.digest() == report.roster}
                 counts, means = np.frombuffer(report.counts, "<u2"), np.frombuffer(report.means, "<f4")

@@ -101,7 +101,7 @@ class Pole:
         while self.events:
             self.at_s, _, action, arguments = heapq.heappop(self.events)
             action(*arguments)
-        self.core.flush(time.time())
+        self.core.filing.flush(time.time())
         self.place()
         self.deliver()
 
@@ -126,7 +126,7 @@ class Pole:
 
     def restart(self, reboot=False):
         self.core.step(time.time())
-        self.core.flush(time.time())
+        self.core.filing.flush(time.time())
         self.booted_s = self.at_s - 0.5 if reboot else self.booted_s
         self.core = self.start()
 
@@ -146,7 +146,7 @@ class Pole:
         readings = self.core.decode(data)
         if self.plot.declared:
             readings.stamper = Stamper.GATEWAY if shared else Stamper.SENSOR
-        self.core.take(self.core.job_of(readings, len(data), time.time()), time.time())
+        self.core.take(self.core.filing.job_of(readings, len(data), time.time()), time.time())
 
     def work(self):
         while self.core.step(time.time())[1] <= time.time():
@@ -160,16 +160,18 @@ class Pole:
 
     def answered(self, core, asked_under, sent_s, began_s, central_s):
         if core is self.core:
-            core.judge_clock(asked_under.origin, asked_under.judge(sent_s, self.at_s - began_s, central_s))
+            core.clock_check.judge(
+                asked_under.origin, asked_under.judge(sent_s, self.at_s - began_s, central_s)
+            )
 
     def place(self):
-        if self.core.clock_verified:
+        if self.core.clock_check.verified:
             for entries in place_withheld(self.core):
                 self.core.spool.drop_refiled(entries)
 
     def deliver(self):
-        entries = self.core.due(1000, time.time(), set()) if self.core.clock_verified else []
-        self.core.settle(entries, Receipt(START + self.at_s, [Outcome.STORED] * len(entries)))
+        entries = self.core.outbox.due(1000, time.time(), set()) if self.core.clock_check.verified else []
+        self.core.outbox.settle(entries, Receipt(START + self.at_s, [Outcome.STORED] * len(entries)))
         for entry in entries:
             window = entry.window - START // 10
             self.exact |= {(window, row) for row in np.flatnonzero(unpack(entry.report, ROSTER)[1] == 10)}

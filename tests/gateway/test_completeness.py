@@ -31,7 +31,7 @@ class Street:
             spool.trust(self.core.clock.origin)
 
     def restart(self, verified=True):
-        self.core.flush(START + self.now_s)
+        self.core.filing.flush(START + self.now_s)
         self.start(verified)
 
     def play(self, readings, until_s, rows=None):
@@ -108,7 +108,7 @@ def test_a_sensor_is_still_known_to_be_fast_after_a_restart(tmp_path, heard_s):
     street = Street(tmp_path, 30, 30)
     readings = [(s, s, {62: 10, 72: 40, 82: 100}.get(s, 20)) for s in range(2, 150, 10)]
     street.play([each for each in readings if each[0] <= heard_s], heard_s + 3)
-    street.core.flush(START + street.now_s)
+    street.core.filing.flush(START + street.now_s)
     street.now_s = 100
     street.start()
     street.play([(max(s, 104 + s / 50), s, value) for s, _, value in readings if s > heard_s], 160)
@@ -286,7 +286,7 @@ def test_the_report_of_a_stop_within_a_window_gives_way_to_the_whole_one(tmp_pat
     street.exact.clear()
     street.ranks.clear()
     street.core.spool.trust(street.core.clock.origin)
-    street.deliver(street.core.due(9, START + 31, set()))
+    street.deliver(street.core.outbox.due(9, START + 31, set()))
     assert street.exact == {0: 55}
 
 

@@ -39,12 +39,14 @@ def core(tmp_path):
 
 def send(core, time_s, values, now_s=None, sensors=ROSTER.sensors, stamper=Stamper.EITHER):
     data, now_s = datagram.encode(sensors, time_s, values), time_s if now_s is None else now_s
-    core.take(core.job_of(dataclasses.replace(core.decode(data), stamper=stamper), len(data), now_s), now_s)
+    core.take(
+        core.filing.job_of(dataclasses.replace(core.decode(data), stamper=stamper), len(data), now_s), now_s
+    )
 
 
 def place(core, monkeypatch, now_s):
     """A node agrees with the clock. Placing reads the wall clock, so that must show the test's time."""
-    core.judge_clock(core.clock.origin, 0.0)
+    core.clock_check.judge(core.clock.origin, 0.0)
     with monkeypatch.context() as patch:
         patch.setattr(time, "time", lambda: now_s)
         for entries in place_withheld(core):
@@ -125,7 +127,7 @@ def test_late_readings_give_a_fuller_report_and_repeats_give_none(tmp_path, core
 def test_a_long_backlog_of_readings_is_reported_whole_in_bounded_memory(core):
     for hour in range(3):
         send(core, START - 3600 * (hour + 1), np.full((1, 3600), 20), START, ROSTER.sensors[:1])
-        assert len(core.lists[0].buffer.sheets) <= 400
+        assert len(core.filing.lists[0].buffer.sheets) <= 400
     found = [report for turn in range(200) for report in reports(core, START + 2 + turn / 100)]
     assert sorted(report.window for report, counts, _ in found if counts[0] == 10) == [
         *range(WINDOW - 1080, WINDOW)
@@ -134,16 +136,16 @@ def test_a_long_backlog_of_readings_is_reported_whole_in_bounded_memory(core):
 
 def test_a_restart_within_a_window_keeps_its_readings(tmp_path, core):
     send(core, START, TRUTH[:, :4])
-    core.judge_clock(core.clock.origin, 0.0)
-    core.flush(START + 4)
+    core.clock_check.judge(core.clock.origin, 0.0)
+    core.filing.flush(START + 4)
     core = open_core(tmp_path, START + 4)
-    assert not core.due(10, START + 4, set())
+    assert not core.outbox.due(10, START + 4, set())
     send(core, START + 4, TRUTH[:, 4:])
     assert (reports(core, START + 10)[0][1] == 10).all()
 
 
 def test_readings_that_cannot_be_used_are_counted_and_spoil_nothing(core):
-    core.judge_clock(core.clock.origin, 0.0)
+    core.clock_check.judge(core.clock.origin, 0.0)
     send(core, START, [1.0, -999, 20], sensors=["stranger", "s001", "s000"])
     send(core, START + 86_400, TRUTH[:, 0], START)
     send(core, 5, TRUTH[:, 0], START)
@@ -169,7 +171,9 @@ def test_falling_silent_is_reported_once(core):
 def test_a_new_list_of_sensors_applies_from_its_first_window_and_older_ones_keep_the_old(core):
     larger = make_roster(9)
     send(core, START, without(0, 9))
-    core.follow(msgspec.structs.replace(make_file(larger), first_window=WINDOW + 1, previous=ROSTER), START)
+    core.filing.follow(
+        msgspec.structs.replace(make_file(larger), first_window=WINDOW + 1, previous=ROSTER), START
+    )
     values = np.full((9, 11), 20.0)
     values[:6, 0] = TRUTH[:, 9]
     send(core, START + 9, values, START + 10, larger.sensors)
@@ -184,9 +188,9 @@ def test_a_reading_stamped_just_before_the_clock_was_set_is_not_taken_for_a_late
     monkeypatch.setattr(time, "time", lambda: wrong_time() + 86_400)
     send(core, START + 1, TRUTH[:, 1], set_s + 1)
     send(core, set_s + 2, TRUTH[:, 2])
-    assert core.judge_clock(core.clock.origin, 0.0)
+    assert core.clock_check.judge(core.clock.origin, 0.0)
     core.step(set_s + 11)
-    assert [entry.window for entry in core.due(10, set_s + 11, set())] == [set_s // 10]
+    assert [entry.window for entry in core.outbox.due(10, set_s + 11, set())] == [set_s // 10]
     [([withheld], _)] = core.spool.withheld()
     assert withheld.window == WINDOW and (unpack(withheld.report, ROSTER)[1] == 2).all()
     assert "jumped by +86,400 s" in core.notices.current()["jump"]
@@ -346,7 +350,7 @@ def test_what_a_wrong_clock_filed_is_placed_by_the_monotonic_one(core, monkeypat
     """The sensors stamp by their own right clocks, or share the gateway's."""
     truth, true_time, seconds = make_readings(ROSTER, 180), time.time, {}
     stamper = Stamper.GATEWAY if shared else Stamper.SENSOR
-    core.judge_clock(core.clock.origin, 0.0)
+    core.clock_check.judge(core.clock.origin, 0.0)
     for second in range(180):
         off_s = error_s * (24 <= second < 114)
         monkeypatch.setattr(time, "time", lambda off_s=off_s: true_time() + off_s)
@@ -355,7 +359,7 @@ def test_what_a_wrong_clock_filed_is_placed_by_the_monotonic_one(core, monkeypat
         reports(core, now_s + 0.71)
     assert core.withheld() >= 9
     place(core, monkeypatch, START + 181)
-    for entry in core.due(1000, START + 190, set()):
+    for entry in core.outbox.due(1000, START + 190, set()):
         seconds[entry.window - WINDOW] = unpack(entry.report, ROSTER)[1:]
     assert core.withheld() == 0 and sorted(seconds) == list(range(18))
     for window, (counts, means) in seconds.items():
@@ -364,21 +368,23 @@ def test_what_a_wrong_clock_filed_is_placed_by_the_monotonic_one(core, monkeypat
 
 
 def test_an_order_releases_what_an_earlier_boot_filed_and_a_restore_brings_back_what_was_stored(core):
-    core.judge_clock(core.clock.origin, 0.0)
+    core.clock_check.judge(core.clock.origin, 0.0)
     core.spool.add(5, 777, Aggregator(ROSTER, core.timing, Kinds()).close(5, TRUTH), b"")
     for window, time_s in ((6, 100.0), (7, 200.0), (8, 400.0)):
-        core.settle([core.spool.add(window, core.clock.origin, b"", b"")], Receipt(time_s, [Outcome.STORED]))
-    assert not any(place_withheld(core)) and (core.withheld(), core.due(9, START, set())) == (1, [])
-    [period] = core.periods().values()
-    core.settle([], Receipt(500.0, [], shifts_s={period.name: 0.0}, resend=(150.0, 300.0)))
+        core.outbox.settle(
+            [core.spool.add(window, core.clock.origin, b"", b"")], Receipt(time_s, [Outcome.STORED])
+        )
+    assert not any(place_withheld(core)) and (core.withheld(), core.outbox.due(9, START, set())) == (1, [])
+    [period] = core.clock_check.periods().values()
+    core.outbox.settle([], Receipt(500.0, [], shifts_s={period.name: 0.0}, resend=(150.0, 300.0)))
     assert not any(place_withheld(core))
-    assert [entry.window for entry in core.due(9, START, set())] == [5, 7]
+    assert [entry.window for entry in core.outbox.due(9, START, set())] == [5, 7]
 
 
 def test_a_window_that_was_spooled_at_a_stop_is_live_at_its_close(tmp_path, core):
     send(core, START, TRUTH[:, :4])
-    core.judge_clock(core.clock.origin, 0.0)
-    core.flush(START + 4)
+    core.clock_check.judge(core.clock.origin, 0.0)
+    core.filing.flush(START + 4)
     assert reports(open_core(tmp_path, START + 5), START + 10.2)[0][1].tolist() == [4] * 6
 
 
@@ -391,7 +397,7 @@ def test_a_reading_stamped_a_month_ago_is_named(core):
 
 def test_a_backlog_that_looks_prompt_by_a_slow_clock_keeps_its_own_stamps(core, monkeypatch):
     truth, true_time = make_readings(ROSTER, 400), time.time
-    core.judge_clock(core.clock.origin, 0.0)
+    core.clock_check.judge(core.clock.origin, 0.0)
     monkeypatch.setattr(time, "time", lambda: true_time() - 70)
     send(core, START, truth[:1, :100], START + 100 - 70, ["s000"])
     for second in range(100, 400):
@@ -400,7 +406,9 @@ def test_a_backlog_that_looks_prompt_by_a_slow_clock_keeps_its_own_stamps(core, 
     monkeypatch.setattr(time, "time", true_time)
     reports(core, START + 400)
     place(core, monkeypatch, START + 400)
-    means = {e.window - WINDOW: unpack(e.report, ROSTER)[2][0] for e in core.due(1000, START + 410, set())}
+    means = {
+        e.window - WINDOW: unpack(e.report, ROSTER)[2][0] for e in core.outbox.due(1000, START + 410, set())
+    }
     assert means.keys() >= set(range(10, 40)) and core.withheld() >= 40 - len(means)
     assert means == pytest.approx({w: truth[0, 10 * w : 10 * w + 10].mean() for w in means})
 
@@ -409,7 +417,7 @@ def test_a_backlog_with_stamps_of_an_earlier_wrong_clock_is_not_vouched_for_by_i
     core, monkeypatch
 ):
     true_time = time.time
-    core.judge_clock(core.clock.origin, 0.0)
+    core.clock_check.judge(core.clock.origin, 0.0)
     monkeypatch.setattr(time, "time", lambda: true_time() - 86_400)
     reports(core, START - 86_400)
     reports(core, START - 86_400 + 10)
@@ -419,7 +427,7 @@ def test_a_backlog_with_stamps_of_an_earlier_wrong_clock_is_not_vouched_for_by_i
     monkeypatch.setattr(time, "time", true_time)
     reports(core, START + 35)
     place(core, monkeypatch, START + 35)
-    assert [entry.window - WINDOW for entry in core.due(9, START + 40, set())] == [1, 2]
+    assert [entry.window - WINDOW for entry in core.outbox.due(9, START + 40, set())] == [1, 2]
 
 
 def test_a_large_gateway_can_get_its_whole_window_at_the_close(tmp_path):
@@ -438,7 +446,7 @@ def test_a_backlog_from_before_a_jump_is_never_moved(tmp_path, monkeypatch, erro
     for jump in range(50, 60):
         monkeypatch.setattr(time, "time", true_time)
         core, stored = open_core(tmp_path / str(jump)), range(jump - 16 - jump % 9, jump)
-        core.judge_clock(core.clock.origin, 0.0)
+        core.clock_check.judge(core.clock.origin, 0.0)
         for second in range(140):
             off_s = error_s * (jump <= second < jump + lasting_s)
             monkeypatch.setattr(time, "time", lambda off_s=off_s: true_time() + off_s)
@@ -451,7 +459,7 @@ def test_a_backlog_from_before_a_jump_is_never_moved(tmp_path, monkeypatch, erro
         reports(core, START + 141)
         place(core, monkeypatch, START + 141)
         exact = set()
-        for entry in core.due(1000, START + 150, set()):
+        for entry in core.outbox.due(1000, START + 150, set()):
             _, counts, means = unpack(entry.report, ROSTER)
             right = truth[:, 10 * (entry.window - WINDOW) :][:, :10].mean(axis=1)
             np.testing.assert_allclose(means[counts == 10], right[counts == 10], rtol=1e-6)

@@ -75,7 +75,7 @@ class Story:
     def reach_a_node(self):
         if self.online:
             self.pole.prove()
-        if self.pole.core.clock_verified:
+        if self.pole.core.clock_check.verified:
             self.pole.place_withheld()
 
     def tidy(self):
@@ -88,7 +88,7 @@ class Story:
         first = max(self.timing.window_at(pole.true_s) + 1, pole.file.terms[-1].first_window + 1)
         terms = *pole.file.terms, Term(first, roster, pole.file.kind_table, 35)
         pole.file = msgspec.structs.replace(pole.file, schedule=Schedule(len(terms), terms))
-        pole.core.follow(pole.file, time.time())
+        pole.core.filing.follow(pole.file, time.time())
 
     def play(self, steps):
         faults = [

@@ -78,7 +78,7 @@ def test_a_stop_that_runs_out_of_time_leaves_the_rest_to_the_next_start(make_pol
     pole, readings = make_pole(10, 10), backlog(300)
     pole.send("s001", START - 3000, np.full(300, 20.0), 10.0)
     pole.post(readings)
-    pole.core.flush(time.time(), for_s=0)
+    pole.core.filing.flush(time.time(), for_s=0)
     pole.tidy()
     pole.start()
     pole.prove()
@@ -130,7 +130,7 @@ def test_what_an_unproved_clock_took_before_a_power_cut_is_withheld_and_shown(ma
     pole.prove()
     pole.run(70)
     assert not pole.published and pole.core.withheld() == 1
-    pole.core.release()
+    pole.core.clock_check.release()
     pole.place_withheld()
     pole.run(1)
     assert pole.result("s000", START) == (1, 21)
@@ -153,13 +153,13 @@ def test_a_backlog_is_held_back_and_never_shed_while_other_senders_go_on(make_po
     pole, readings = make_pole(10, 10), []
     for k in range(40):
         pole.send("s000", START - 100_000 - 500 * k, np.full(500, 20.0))
-    while pole.core.has_room("s000") and len(readings) < 2000:
+    while pole.core.filing.has_room("s000") and len(readings) < 2000:
         readings += (pack := backlog(100, before_s=START - 10 * len(readings)))
         pole.post(pack)
-    assert pole.core.has_room("s001")
+    assert pole.core.filing.has_room("s001")
     assert pole.core.counters["flood"]
     pole.run(10)
-    assert counted(pole, readings) == len(readings) > 300 and pole.core.has_room("s000")
+    assert counted(pole, readings) == len(readings) > 300 and pole.core.filing.has_room("s000")
 
 
 def test_a_full_disk_confirms_nothing_and_still_publishes_live_readings(make_pole):

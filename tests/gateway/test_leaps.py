@@ -34,8 +34,8 @@ def retract(pole, first_s, end_s, number=2):
 
 
 def release_all(pole, shared):
-    periods = pole.core.periods().values()
-    pole.core.release({each.name: -(each.ahead_s or 0) if shared else 0.0 for each in periods})
+    periods = pole.core.clock_check.periods().values()
+    pole.core.clock_check.release({each.name: -(each.ahead_s or 0) if shared else 0.0 for each in periods})
     settle(pole)
 
 
@@ -96,14 +96,16 @@ def test_the_readings_of_a_boot_that_lay_wholly_within_a_shared_leap_are_kept_an
     pole.cut_power(10)
     retract(pole, min(leaps_s) // 10 * 10, max(leaps_s) + 200)
     pole.place_withheld()
-    pole.core.release()
+    pole.core.clock_check.release()
     pole.place_withheld()
     pole.run(1)
     pole.core.tell_troubles(time.time())
-    periods = sorted(pole.core.periods().values(), key=lambda each: each.start_s)
+    periods = sorted(pole.core.clock_check.periods().values(), key=lambda each: each.start_s)
     assert not pole.published and "withheld" in pole.core.notices.current()
     assert [(each.ahead_s, each.needs_shift) for each in periods] == [(None, True)] * len(leaps_s)
-    pole.core.release({each.name: -leap_s for each, leap_s in zip(periods, sorted(leaps_s), strict=True)})
+    pole.core.clock_check.release(
+        {each.name: -leap_s for each, leap_s in zip(periods, sorted(leaps_s), strict=True)}
+    )
     pole.place_withheld()
     pole.run(1)
     errors = errors_s(pole, 0, 200)
@@ -275,9 +277,9 @@ def test_the_readings_of_a_jump_that_began_and_ended_in_a_stall_are_withheld(pol
     live(pole, 42, 0)
     assert {key: pole.published[key] for key in before} == before
     assert errors_s(pole, -4000, 4000) == dict.fromkeys([*range(0, 40, 10), *range(60, 100, 10)], 0)
-    [period] = pole.core.periods().values()
+    [period] = pole.core.clock_check.periods().values()
     assert period.needs_shift and not pole.core.dropped()
-    pole.core.release({period.name: -leap_s})
+    pole.core.clock_check.release({period.name: -leap_s})
     settle(pole)
     assert errors_s(pole, -4000, 120) == dict.fromkeys(range(0, 120, 10), 0)
 

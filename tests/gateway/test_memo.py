@@ -16,7 +16,7 @@ def test_a_power_cut_that_empties_both_unsynced_files_of_clocks_lets_no_wrong_st
     settle(pole)
     syncs = pole.syncs
     for _ in range(2):
-        pole.core.sync_clocks()
+        pole.core.clock_check.sync_clocks()
         assert pole.syncs == syncs + 2  # The file and its folder, and only after a change.
     for name in ("clocks", "clocks.copy"):
         (tmp_path / name).write_bytes(b"")

@@ -63,7 +63,7 @@ def test_no_datagram_breaks_the_gateway_or_its_reports(tmp_path):
     core = open_core(tmp_path)
     for data in mutants(datagram.encode(ROSTER.sensors, START, make_readings(ROSTER, 3)), 1, 4000):
         core.hear(data, START + 5)
-    core.flush(START + 5)
+    core.filing.flush(START + 5)
     checked = [unpack(entry.report, ROSTER) for _ in range(2) for entry in core.step(START + 11)[0]]
     assert checked and core.counters["malformed"] > 1000 and core.counters["unknown_sensor"]
 

@@ -24,8 +24,8 @@ def pole(tmp_path, monkeypatch):
 def exchange(pole, nodes_error_s=0.0, node=0, nodes=1, retractions=()):
     clock, nodes_s = pole.core.clock, pole.true_s + nodes_error_s
     ahead_s = clock.judge(time.time(), 0.01, nodes_s)
-    pole.core.follow_retractions(Receipt(nodes_s, [], retractions=retractions), clock, ahead_s)
-    pole.core.judge_clock(clock.origin, ahead_s, node, nodes)
+    pole.core.clock_check.follow_retractions(Receipt(nodes_s, [], retractions=retractions), clock, ahead_s)
+    pole.core.clock_check.judge(clock.origin, ahead_s, node, nodes)
 
 
 def live(pole, seconds, nodes_error_s=None, drift=0.0, shared=True):
@@ -82,7 +82,7 @@ def test_a_boot_with_an_earlier_time_takes_no_reading_for_a_repeat(pole, error_s
     pole.declare("gateway")
     live(pole, 80, 0)
     pole.cut_power(3, error_s)
-    assert not pole.core.clock_verified
+    assert not pole.core.clock_check.verified
     live(pole, 47)
     pole.error_s = 0
     settle(pole)
@@ -122,7 +122,7 @@ def test_a_drifting_clock_loses_its_proof(pole, drift, ends):
     live(pole, 20, 0)
     live(pole, seconds, 0, drift)
     live(pole, 60, 0)
-    assert not pole.core.clock_verified and pole.core.withheld()
+    assert not pole.core.clock_check.verified and pole.core.withheld()
     if ends == "with a slew":
         live(pole, seconds, 0, -drift)
     if ends != "never":
@@ -146,16 +146,16 @@ def test_a_clock_that_keeps_time_with_the_other_gateways_keeps_or_regains_its_pr
     live(pole, 14, 0)
     live(pole, 3, 3)
     live(pole, 3, 5)
-    assert not pole.core.clock_verified
+    assert not pole.core.clock_check.verified
     for _ in range(2):
-        pole.core.judge_clock(pole.core.clock.origin, -5, with_others=True)
-        assert pole.core.clock_verified and "the nodes' clocks" in pole.core.notices.current()["clock"]
+        pole.core.clock_check.judge(pole.core.clock.origin, -5, with_others=True)
+        assert pole.core.clock_check.verified and "the nodes' clocks" in pole.core.notices.current()["clock"]
     pole.place_withheld()
     pole.run(3)
     assert errors_s(pole, 0, 20) == {0: 0, 10: 0}
     pole.cut_power(error_s=-100)
-    pole.core.judge_clock(pole.core.clock.origin, -100, with_others=True)
-    assert not pole.core.clock_verified
+    pole.core.clock_check.judge(pole.core.clock.origin, -100, with_others=True)
+    assert not pole.core.clock_check.verified
 
 
 def test_two_small_steps_that_nearly_cancel_are_no_leap(pole):
@@ -226,10 +226,10 @@ def test_one_wrong_node_ends_no_proof_but_two_do(pole):
         exchange(pole, 100, node=0, nodes=3)
         exchange(pole, 0, node=1, nodes=3)
         pole.run(10)
-    assert pole.core.clock_verified
+    assert pole.core.clock_check.verified
     exchange(pole, 100, node=0, nodes=3)
     exchange(pole, 100, node=2, nodes=3)
-    assert not pole.core.clock_verified
+    assert not pole.core.clock_check.verified
 
 
 @pytest.mark.parametrize("error_s", [3, 3600, -DAY_S])
@@ -245,7 +245,7 @@ def test_a_verdict_that_finds_the_clock_set_makes_the_next_one_count(pole):
     pole.error_s = 0
     exchange(pole)
     exchange(pole)
-    assert pole.core.clock_verified
+    assert pole.core.clock_check.verified
 
 
 def drift_offline(pole, drift, shared=True):
@@ -286,10 +286,10 @@ def test_the_operator_can_vouch_for_a_clock_that_the_nodes_answer_too_slowly_to_
     pole.cut_power()
     live(pole, 20)
     for ahead_s in verdicts:
-        pole.core.judge_clock(pole.core.clock.origin, ahead_s)
-    pole.core.release()
+        pole.core.clock_check.judge(pole.core.clock.origin, ahead_s)
+    pole.core.clock_check.release()
     pole.run(5)
-    assert pole.core.clock_verified == bool(pole.published) == sent
+    assert pole.core.clock_check.verified == bool(pole.published) == sent
 
 
 @pytest.mark.parametrize("error_s", [0, -150, 3600])
@@ -366,10 +366,12 @@ def test_what_a_clock_stamped_after_it_had_drifted_offline_is_withheld(pole, dri
     else:
         assert drift > 0 or pole.core.withheld() > 30
     pole.start()
-    pole.core.release()
+    pole.core.clock_check.release()
     settle(pole)
     assert max(map(abs, errors_s(pole, 0, 400).values())) <= 3
-    pole.core.release({each.name: -(each.ahead_s or 0) for each in pole.core.periods().values()})
+    pole.core.clock_check.release(
+        {each.name: -(each.ahead_s or 0) for each in pole.core.clock_check.periods().values()}
+    )
     settle(pole)
     assert all(pole.result("s001", START + at_s) for at_s in range(0, 400, 10))
     assert max(map(abs, errors_s(pole, 0, 400).values())) <= 3 and not pole.core.withheld()
@@ -415,9 +417,9 @@ def test_a_proof_lasts_only_while_the_crystal_cannot_have_passed_the_tolerance(p
     settle(pole)
     sent_s = {(window * 10 - START) // 1800 * 1800 for _, window in pole.published}
     assert sent_s - {8 * 3600} == set(range(0, 12_000, 1800)) and pole.core.withheld() >= 9
-    [period] = pole.core.periods().values()
+    [period] = pole.core.clock_check.periods().values()
     assert (period.ahead_s, period.needs_shift) == (None, False)
-    pole.core.release()
+    pole.core.clock_check.release()
     settle(pole)
     assert pole.result("s001", START + 7 * 3600 + 12) and not pole.core.withheld()
 
@@ -445,7 +447,7 @@ def test_a_crystals_drift_over_days_is_mended_only_where_it_is_known(pole):
     settle(pole)
     assert max(map(abs, errors_s(pole, 0, 20 * 3600).values())) <= 2.5
     assert pole.result("s001", START + 18 * 3600 + 14) and not pole.result("s001", START + 10 * 3600 + 14)
-    assert [round(each.ahead_s) for each in pole.core.periods().values() if each.ahead_s] == [11]
+    assert [round(each.ahead_s) for each in pole.core.clock_check.periods().values() if each.ahead_s] == [11]
 
 
 @pytest.mark.parametrize("found_by", ["a node", "a step"])
@@ -461,12 +463,12 @@ def test_what_followed_the_last_agreement_is_withheld_if_a_pause_hid_from_every_
     exchange(pole)
     settle(pole)
     assert set(errors_s(pole, 0, 900).values()) == {0} and pole.core.withheld() >= 14
-    assert all(each.needs_shift for each in pole.core.periods().values())
+    assert all(each.needs_shift for each in pole.core.clock_check.periods().values())
 
 
 def test_the_note_of_a_clock_outlasts_a_power_cut_that_empties_the_unsynced_files(pole):
     pole.cut_power(300, -150)
-    pole.core.sync_clocks()  # The service does this before it opens its inputs.
+    pole.core.clock_check.sync_clocks()  # The service does this before it opens its inputs.
     pole.run(10, online=False)
     for name in ("clocks", "clocks.copy"):
         (pole.folder / name).write_bytes(b"")
@@ -491,17 +493,17 @@ def test_a_long_slew_is_remembered_in_a_bounded_file(pole):
 def test_a_clock_is_steady_until_it_is_set_or_slewed_whatever_the_nodes_say(pole):
     live(pole, 20, 3600)
     pole.start()
-    assert pole.core.clock_steady and not pole.core.clock_verified
+    assert pole.core.clock_check.steady and not pole.core.clock_check.verified
     for change in ({"error_s": 3}, {"raw_error_s": 3}):
         pole.error_s = 0
         exchange(pole)
         exchange(pole)
-        assert pole.core.clock_steady
+        assert pole.core.clock_check.steady
         vars(pole).update(change)
         pole.run(1, online=False)
-        assert not pole.core.clock_steady
+        assert not pole.core.clock_check.steady
     pole.cut_power()
-    assert not pole.core.clock_steady
+    assert not pole.core.clock_check.steady
 
 
 @pytest.mark.parametrize("stamped_by", [None, "gateway"])
@@ -514,7 +516,7 @@ def test_live_readings_are_kept_apart_from_those_that_an_earlier_boot_gave_the_s
     live(pole, 60, 0)
     settle(pole)
     assert not pole.core.counters["conflicts"]
-    periods = pole.core.periods().values()
-    pole.core.release({each.name: 0.0 if "either" in each.cause else -60.0 for each in periods})
+    periods = pole.core.clock_check.periods().values()
+    pole.core.clock_check.release({each.name: 0.0 if "either" in each.cause else -60.0 for each in periods})
     settle(pole)
     assert errors_s(pole, 20, 140) == dict.fromkeys([*range(20, 60, 10), *range(80, 140, 10)], 0)

@@ -249,7 +249,7 @@ def test_a_stranger_is_no_loss_once_it_is_listed(receiver):
     read(taker, [{"n": "pier:mic", "v": 50}])
     taker.intake.hear(datagram.encode(["pier:dust"], NOW, [2]), NOW)
     assert len(taker.core.dropped()) == 2
-    taker.core.follow(scheduled(earlier), NOW)
+    taker.core.filing.follow(scheduled(earlier), NOW)
     taker.take_held(NOW)
     assert not dropped(taker)
 

@@ -542,7 +542,7 @@ def test_a_race_offers_no_report_once_its_clock_has_lost_its_proof(play):
             entry = Entry(7, read_spool(centre.data)[0].report)
             for replica in centre.replicas:
                 replica.skew_s = 9
-            await until(lambda: not gateway._core.clock_verified)
+            await until(lambda: not gateway._core.clock_check.verified)
             assert await gateway._uplink._offer(2, [entry], urgent=True) is False
 
     play(story)

@@ -88,11 +88,11 @@ class Pole:
 
     def ask(self, now_s):
         core = self.core
-        core.settle([], Receipt(now_s, [], schedule=self.schedule(now_s, core.schedule_number)))
-        if schedule := core.schedule:
-            self.kept, core.schedule = self.kept.scheduled(schedule, core.file), None
+        core.outbox.settle([], Receipt(now_s, [], schedule=self.schedule(now_s, core.outbox.schedule_number)))
+        if schedule := core.outbox.schedule:
+            self.kept, core.outbox.schedule = self.kept.scheduled(schedule, core.file), None
             self.kept.save(self.data)
-            core.follow(self.kept.over(self.given), now_s)
+            core.filing.follow(self.kept.over(self.given), now_s)
 
     def send(self, sensor, window, now_s, seconds=range(10), value=20.0):
         for second in seconds:
@@ -100,7 +100,7 @@ class Pole:
 
     def counts(self, now_s):
         """The latest count of each sensor in each window, as the nodes would keep it."""
-        self.core.flush(now_s)
+        self.core.filing.flush(now_s)
         found, rosters = {}, Rosters(self.site)
         for entry in read_spool(self.data):
             report = decode_report(entry.report)
@@ -120,7 +120,7 @@ def pole(tmp_path):
 def test_a_sensor_that_the_gateway_heard_of_late_gets_its_backlog_in(pole):
     pole.change(1, add=["new"])
     pole.send("s0", 2, START + 30, range(5))
-    pole.core.flush(START + 31)
+    pole.core.filing.flush(START + 31)
     pole.ask(START + 60)
     pole.send("new", 2, START + 61)
     pole.send("s0", 2, START + 61, range(5, 10))
@@ -142,7 +142,7 @@ def test_late_readings_from_before_two_changes_count(pole):
     pole.change(5, retire=["old"])
     pole.change(9, add=["new"])
     pole.ask(START + 100)
-    pole.core.flush(START + 100)
+    pole.core.filing.flush(START + 100)
     pole.start(START + 110)
     pole.send("old", 1, START + 110)
     pole.send("s0", 1, START + 110, range(5, 10))
@@ -152,7 +152,7 @@ def test_late_readings_from_before_two_changes_count(pole):
 def test_a_complete_window_under_an_outdated_list_still_takes_an_added_sensor(pole):
     for sensor in pole.given.roster.sensors:
         pole.send(sensor, 0, START + 10)
-    pole.core.flush(START + 10)
+    pole.core.filing.flush(START + 10)
     pole.change(0, add=["new"])
     pole.ask(START + 60)
     pole.send("new", 0, START + 61)
@@ -216,12 +216,12 @@ def test_a_schedule_is_sent_once_and_leaves_out_what_is_past_lateness(pole):
 def test_refused_reports_are_offered_again_after_a_change(pole):
     core = pole.core
     pole.send("s0", 0, START + 10)
-    core.flush(START + 10)
-    core.settle(core.due(9, START + 20, set()), Receipt(START + 20, [Outcome.REFUSED], plan=1))
-    core.settle([], Receipt(START + 21, [], plan=1))
-    assert not core.due(9, START + 21, set())
-    core.settle([], Receipt(START + 22, [], plan=2))
-    assert len(core.due(9, START + 22, set())) == 1
+    core.filing.flush(START + 10)
+    core.outbox.settle(core.outbox.due(9, START + 20, set()), Receipt(START + 20, [Outcome.REFUSED], plan=1))
+    core.outbox.settle([], Receipt(START + 21, [], plan=1))
+    assert not core.outbox.due(9, START + 21, set())
+    core.outbox.settle([], Receipt(START + 22, [], plan=2))
+    assert len(core.outbox.due(9, START + 22, set())) == 1
 
 
 @pytest.mark.parametrize("written_by", ["this release", "0.2.0"])
@@ -272,12 +272,12 @@ def test_an_added_sensors_messages_wait_until_the_nodes_have_been_heard(pole, mo
     else:
         receiver.intake.hear(datagram.encode(["s0", "new"], START + 20.4, np.full((2, 10), 20.0)), START + 40)
         asyncio.run(receiver.intake.save())
-    pole.core.flush(START + 41)
+    pole.core.filing.flush(START + 41)
     if meanwhile == "a crash":
         pole.start(START + 50)
         receiver = Receiver(Intake(pole.core, lambda: None), PayloadSettings())
     elif meanwhile == "a new clock":
-        pole.core._follow_slip(START + 50, None)
+        pole.core.clock_check._follow_slip(START + 50, None)
         pole.core.spool.trust(pole.core.clock.origin)
     pole.core.counters["stored"] += meanwhile == "an answer"
     take_held(START + 99)
@@ -315,7 +315,7 @@ def test_a_bundle_that_is_renewed_within_a_window_does_not_split_it(pole):
     pole.change(0, add=["new"])
     enrolment.update_gateways(pole.site)
     pole.send("s0", 2, START + 25, range(5))
-    pole.core.follow(GatewayFile.load(pole.site.path, "g0"), START + 25)
+    pole.core.filing.follow(GatewayFile.load(pole.site.path, "g0"), START + 25)
     pole.send("s0", 2, START + 30, range(5, 10))
     assert pole.counts(START + 31) == {("s0", 2): 10}
 
@@ -394,7 +394,7 @@ def test_every_reading_of_a_listed_sensor_counts_once_through_changes_and_restar
         if rng.random() < 0.3:
             pole.ask(now_s + 3)
         if rng.random() < 0.3:
-            pole.core.flush(now_s + 4)
+            pole.core.filing.flush(now_s + 4)
             pole.start(now_s + 5)
     pole.ask(START + 150)
     for name, at, half in waiting:
@@ -466,12 +466,12 @@ def test_a_list_that_came_with_no_schedule_is_not_forgotten_at_the_next(pole, se
     gateway = start()
     for begun, window, change in ((0, 1, {"add": ["new"]}), (2, 5, second)):
         pole.send("s0", begun, START + 29, range(5))
-        pole.core.flush(START + 29)
+        pole.core.filing.flush(START + 29)
         pole.change(window, **change)
         enrolment.update_gateways(pole.site)
         gateway = start() if restart else gateway
         asyncio.run(gateway._follow_changes(pole.core))
-        pole.core.follow(gateway._file, START + 29)
+        pole.core.filing.follow(gateway._file, START + 29)
     for begun in (0, 2):
         pole.send("s0", begun, START + 50, range(5, 10))
     assert pole.counts(START + 60) == {("s0", 0): 10, ("s0", 2): 10}

@@ -84,16 +84,18 @@ class Intake:
                 readings, data = datagram.decode(respelled), respelled
             readings.stamper, readings.delay_s = self._udp
             self._take(
-                self.core.job_of(readings, len(data), now_s), RawDatagram(now_s, data, *self._udp), now_s
+                self.core.filing.job_of(readings, len(data), now_s),
+                RawDatagram(now_s, data, *self._udp),
+                now_s,
             )
-            if unlisted := self.core.unlisted(readings):
+            if unlisted := self.core.filing.unlisted(readings):
                 self._strangers.hold(Message(unlisted, now_s), self.core.file)
 
     def take_held(self, now_s: float) -> bool:
         """Files what a change of sensors has made known of a held datagram. False if none waits."""
         if held := self._strangers.take(self.core.file, now_s):
             message = held[0]
-            if data := datagram.decode(message.payload).part(self.core.knows):
+            if data := datagram.decode(message.payload).part(self.core.filing.knows):
                 known = RawDatagram(message.received_s, data, *self._udp)
                 self._take(self._job(known, kept=False), known, now_s)
                 self.core.tally.retract("unknown_sensor", self.core.notices)
@@ -186,7 +188,7 @@ class Intake:
 
     def _append(self, basis: TimeBase, messages: list[Taken]) -> None:
         spool, logged = self.core.spool, [each.message for each in messages]
-        proved, ended = self._is_proved(basis), self.core.ended_clocks()
+        proved, ended = self._is_proved(basis), self.core.clock_check.ended_clocks()
         try:
             file = spool.making_room(lambda: self._log.append(basis, proved, ended, logged))
         except OSError as error:
@@ -249,7 +251,7 @@ class Intake:
 
     def follow_proof(self, now_s: float) -> None:
         """Once the clock is proved, the log must say so, and what was waiting for that can be filed."""
-        if not self.core.clock_verified:
+        if not self.core.clock_check.verified:
             return
         self._resume_parked(now_s)
         for file, progress in self._files.items():
@@ -270,7 +272,7 @@ class Intake:
         core, present = self.core, self.core.clock.basis
         if basis.boot != present.boot or abs(basis.name - present.name) > 1:
             proved = self._is_proved(basis)
-            if proved and not core.clock_verified:
+            if proved and not core.clock_check.verified:
                 return False
             if not proved or job.came_s > now_s + core.timing.window_s:
                 job.basis = basis.aside if proved else basis
@@ -302,7 +304,7 @@ class Intake:
         if sum(file.size for file in filed) > OPEN_BYTES_MAX:
             core.spool_open_windows(time.time())
             self._nudge()
-        unreported = core.unreported(time.time())
+        unreported = core.filing.unreported(time.time())
         for progress in filed.values():
             progress.unreported = (
                 unreported if progress.unreported is None else progress.unreported & unreported

@@ -30,7 +30,7 @@ def place_withheld(core: GatewayCore) -> Iterator[list[Entry]]:
 
     It takes one window at each step, and yields the reports whose readings are now all in others.
     """
-    clock, orders = core.clock, core.take_orders()
+    clock, orders = core.clock, core.clock_check.take_orders()
     for entries, record in core.spool.withheld():
         if core.clock is not clock:
             return
@@ -42,13 +42,13 @@ def place_withheld(core: GatewayCore) -> Iterator[list[Entry]]:
     yield []  # Those of the last step are dropped before their clock is trusted.
     for origin, shift_s in orders.items():
         if shift_s == 0 and core.clock is clock:
-            core.vouch_for(origin)
+            core.clock_check.vouch_for(origin)
 
 
 def _place(core: GatewayCore, origin: int, record: ReportRecord, ordered_s: float | None) -> bool:
     """Returns whether the record has become needless."""
     report, now_s = decode_report(record.report), time.time()
-    windows = next((each for each in core.lists if each.digest == report.roster), None)
+    windows = next((each for each in core.filing.lists if each.digest == report.roster), None)
     if not (windows and record.sheet):
         return not any(report.counts)
     sheet = Sheet.from_bytes(record.sheet, windows.shape)
@@ -61,12 +61,12 @@ def _place(core: GatewayCore, origin: int, record: ReportRecord, ordered_s: floa
         shift_s = _shift_s(core, record, sheet, row, error)
         if (shift_s := ordered_s if shift_s is None else shift_s) is not None:
             shifts_s[row] = shift_s
-    for window in sorted(core.refile(windows, record.window, sheet, shifts_s, now_s)):
-        if window in (each := core.windows_at(window)).buffer.changed:
+    for window in sorted(core.filing.refile(windows, record.window, sheet, shifts_s, now_s)):
+        if window in (each := core.filing.windows_at(window)).buffer.changed:
             each.report(window, now_s)
     if shifts_s and len(shifts_s) < len(heard):
         sheet.forget(list(shifts_s))  # Or a release would count them again.
-        core.withhold_again(record, origin, windows.digest, sheet)
+        core.filing.withhold_again(record, origin, windows.digest, sheet)
     return bool(shifts_s) or not heard
 
 
@@ -81,7 +81,7 @@ def _error_of(core: GatewayCore, basis: TimeBase | None, window: int, now_s: flo
     present = core.clock.basis
     if not (basis and basis.boot) or (ahead_s := basis.ahead_of(present)) is None:
         return None
-    if basis.epoch < 0 and abs(ahead_s) > DOUBT_S and not core.knows_clock(basis.name):
+    if basis.epoch < 0 and abs(ahead_s) > DOUBT_S and not core.clock_check.knows_clock(basis.name):
         return None  # They were set aside with no retraction, so the nodes may publish them as they are.
     shown_s = max(core.timing.start_s(window), basis.since_s) - ahead_s
     doubt_s = CRYSTAL * max(now_s - shown_s, 0.0)

@@ -106,7 +106,7 @@ class Gateway(asyncio.DatagramProtocol):
             set_trial_aside(self._data_dir, self._file, self._notices)
             spool = Spool(self._data_dir, self._notices, site=self._file.site)
             core = GatewayCore(self._file, spool, self._notices, time.time())
-            await asyncio.to_thread(core.sync_clocks)
+            await asyncio.to_thread(core.clock_check.sync_clocks)
             self._intake = intake = Intake(core, self._nudge.set, self._inputs.udp)
             intake.adopt_draft()
             intake.replay(time.time())
@@ -129,7 +129,7 @@ class Gateway(asyncio.DatagramProtocol):
         intake.follow_proof(time.time())
         await intake.save()
         core.spool_open_windows(time.time())
-        core.flush(time.time(), DRAIN_S)
+        core.filing.flush(time.time(), DRAIN_S)
         try:
             core.spool.save_unsaved()
         except OSError as error:
@@ -164,7 +164,7 @@ class Gateway(asyncio.DatagramProtocol):
         return control.is_held(self._data_dir)
 
     async def _close_windows(self, core: GatewayCore) -> None:
-        loop, changes = asyncio.get_running_loop(), core.clock_changes
+        loop, changes = asyncio.get_running_loop(), core.clock_check.changes
         while not self._stopping:
             self._nudge.clear()
             self._intake.follow_proof(time.time())
@@ -173,11 +173,11 @@ class Gateway(asyncio.DatagramProtocol):
                 await asyncio.wait([self._start_sync(core)], timeout=SYNC_WAIT_S)
             for entry in entries:
                 self._uplink.send(entry)
-            if core.clock_changes != changes:
-                changes = core.clock_changes
+            if core.clock_check.changes != changes:
+                changes = core.clock_check.changes
                 self._placeable.set()
                 self._uplink.wake()
-                self._tasks.spawn(asyncio.to_thread(core.sync_clocks))
+                self._tasks.spawn(asyncio.to_thread(core.clock_check.sync_clocks))
             # Timers count whole milliseconds, and the wall clock may be set meanwhile.
             timer = loop.call_later(min(again_s - time.time() + 0.001, CHORES_S), self._nudge.set)
             try:
@@ -216,7 +216,9 @@ class Gateway(asyncio.DatagramProtocol):
         seen = None
         while True:
             self._placeable.clear()
-            if core.clock_verified and seen != (news := (core.clock_changes, core.withholdings)):
+            if core.clock_check.verified and seen != (
+                news := (core.clock_check.changes, core.filing.quarantine.filings)
+            ):
                 began_s = time.monotonic()
                 seen = news if await self._place_withheld(core) else None
                 self._uplink.wake()
@@ -249,14 +251,14 @@ class Gateway(asyncio.DatagramProtocol):
             await self._follow_changes(core)
             self._uplink.warm()
             await self._keep_house(core)
-            await asyncio.to_thread(core.sync_clocks)
+            await asyncio.to_thread(core.clock_check.sync_clocks)
             await asyncio.sleep(CHORES_S * (0.5 + chance()))
 
     async def _keep_house(self, core: GatewayCore) -> None:
         core.tell_troubles(time.time())
         try:
-            if core.can_release and control.take_trust_clock(self._data_dir):
-                core.release()
+            if core.clock_check.can_release and control.take_trust_clock(self._data_dir):
+                core.clock_check.release()
                 self._nudge.set()
             if time.monotonic() - self._tidied_s >= STATUS_S:
                 self._tidied_s = time.monotonic()
@@ -279,7 +281,12 @@ class Gateway(asyncio.DatagramProtocol):
         # Format 1 has no checksum, and may be the cause. The centre sends the plan again.
         if not kept.is_for(file) or (kept.format == 1 and core.counters["refused"]):
             kept = Kept(FORMAT, file.site)
-        given, schedule, core.assignment, core.schedule = core.assignment, core.schedule, None, None
+        given, schedule, core.outbox.assignment, core.outbox.schedule = (
+            core.outbox.assignment,
+            core.outbox.schedule,
+            None,
+            None,
+        )
         if given and given.plan > file.plan:
             kept = kept.assigned(given, file)
         self._kept = kept.scheduled(schedule, file) if schedule else kept
@@ -296,7 +303,7 @@ class Gateway(asyncio.DatagramProtocol):
         file = self._kept.over(self._given)
         old, self._file = self._file, file
         if file != old:
-            core.follow(file, time.time())
+            core.filing.follow(file, time.time())
             self._nudge.set()
         if _LINKED_BY(file) != _LINKED_BY(old):
             self._uplink.relink(Link(file, self._data_dir))
@@ -306,14 +313,14 @@ class Gateway(asyncio.DatagramProtocol):
             gateway=core.gateway,
             time_s=time.time(),
             held=self._held(),
-            clock_vouched=core.clock_verified,
+            clock_vouched=core.clock_check.verified,
             backlog=core.spool.backlog(),
             withheld=core.withheld(),
             refused=core.spool.refused(),
             spool_bytes=core.spool.size(),
             counters=dict(core.counters),
             notices=list(core.notices.current().values()),
-            last_error=core.last_error,
+            last_error=core.outbox.last_error,
         )
         with contextlib.suppress(OSError):  # a full disk is reported by the spool
             control.write_status(self._data_dir, status)

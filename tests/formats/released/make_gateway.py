@@ -29,7 +29,7 @@ if __name__ == "__main__":
         pole.error_s = 0
         settle(pole)
         receipt = {"now_s": pole.true_s, "outcomes": [], "uptime": ["a machine", 500.0]}
-        pole.core.settle([], msgspec.convert(receipt, Receipt))
+        pole.core.outbox.settle([], msgspec.convert(receipt, Receipt))
         drift_offline(pole, 0.05)
         pole.error_s = 0
         live(pole, 2)

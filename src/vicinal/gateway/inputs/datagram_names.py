@@ -15,7 +15,7 @@ class DatagramNames:
         core, names = self._core, readings.sensors
         if core.file is not self._file:
             self._file, self._sensors = core.file, Sensors(core.file)
-        if names != core.lists[-1].buffer.names:
+        if names != core.filing.lists[-1].buffer.names:
             names = tuple(map(self._sensors.as_listed, names))
         if core.timing.window_at(readings.time_s) < self._file.added_window:
             for name in names:

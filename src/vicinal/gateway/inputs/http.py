@@ -63,7 +63,7 @@ class _Endpoint:
         counted = len(parsed.readings)
         later = {"Retry-After": str(RETRY_AFTER_S)}
         if parsed.readings:
-            if not intake.core.has_room(parsed.readings[0].sensor):
+            if not intake.core.filing.has_room(parsed.readings[0].sensor):
                 intake.core.counters["held_back"] += 1
                 return _refusal(429, "too many readings wait to be filed; send these again later", later)
             try:

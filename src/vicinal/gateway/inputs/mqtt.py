@@ -243,7 +243,7 @@ class Subscriber:
         fresh = not self._may_be_forwarded(came_s) and (
             is_datable(age_s, received_s, self._probe_gap_s + AGE_S_MAX, core.timing)
             or (
-                core.clock_verified
+                core.clock_check.verified
                 and 0 <= came_s - connection.stopped_s <= received_s % core.timing.window_s
             )
         )
@@ -276,7 +276,7 @@ class Subscriber:
                 self._send_acknowledgement(each)
 
     async def _until_room_for(self, taken: Taken | None) -> None:
-        while taken and not taken.job.done and not self._receiver.core.has_room(taken.job.sender):
+        while taken and not taken.job.done and not self._receiver.core.filing.has_room(taken.job.sender):
             self._notices.tell("backlog", "too many readings wait to be filed; the broker keeps the rest")
             await asyncio.sleep(PAUSE_S)
 

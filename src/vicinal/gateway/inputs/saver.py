@@ -84,7 +84,7 @@ class Saver:
                     return
                 if all(each.job.done for each in messages):
                     unreported = self._still_unreported(unreported)
-                    if not (unreported or self._any_lost(messages)) and core.is_delivered():
+                    if not (unreported or self._any_lost(messages)) and core.outbox.is_delivered():
                         return
             await asyncio.sleep(RETRY_S)
 
@@ -93,7 +93,7 @@ class Saver:
         return any(each.losses != self._intake.core.spool.losses for each in messages)
 
     def _still_unreported(self, before: set[Hashable] | None) -> set[Hashable]:
-        unreported = self._intake.core.unreported(time.time())
+        unreported = self._intake.core.filing.unreported(time.time())
         return unreported if before is None else before & unreported
 
     async def _log(self, messages: Sequence[Taken]) -> bool:

@@ -87,19 +87,19 @@ class Uplink:
         core, failures = self._core, 0
         while True:
             self._wake.clear()
-            if core.clock_verified and core.spool.backlog() <= len(self._live):
+            if core.clock_check.verified and core.spool.backlog() <= len(self._live):
                 self._backlog = BacklogOrder()
                 await self._wake.wait()
             elif self._held():
                 await asyncio.sleep(HOLD_POLL_S)
-            elif core.clock_verified and (pause_s := self._backlog_pause_s()) > 0:
+            elif core.clock_check.verified and (pause_s := self._backlog_pause_s()) > 0:
                 await asyncio.sleep(pause_s)
-            elif await (self._drain() if core.clock_verified else self._race([])):
+            elif await (self._drain() if core.clock_check.verified else self._race([])):
                 failures = 0
             else:
                 failures += 1
                 replicas = len(self.router.order_for_backlog())
-                if self._backlog.should_pause(replicas) or not core.clock_verified:
+                if self._backlog.should_pause(replicas) or not core.clock_check.verified:
                     # Asking again soon mends no clock, and a whole city's may have jumped at once.
                     tries = SLOWEST_TRY if core.clock.error_s else failures
                     await self._recovered.wait(retry_s(tries, self._random.random()))
@@ -111,7 +111,7 @@ class Uplink:
     async def _drain(self) -> bool:
         """Sends one batch. It is never hedged, since nobody is waiting for it."""
         backlog = self._backlog
-        entries = self._core.due(self._batch_size, time.time(), backlog.stuck.keys() | self._live)
+        entries = self._core.outbox.due(self._batch_size, time.time(), backlog.stuck.keys() | self._live)
         if not entries:
             if not backlog.stuck:
                 await asyncio.sleep(1.0)
@@ -142,7 +142,7 @@ class Uplink:
             while (
                 entry.key in self._live and self._is_live(entry) and self._core.clock.origin == entry.origin
             ):
-                if self._held() or not self._core.clock_verified:
+                if self._held() or not self._core.clock_check.verified:
                     await asyncio.sleep(HOLD_POLL_S)
                 elif failures and self._live_failed and not self._is_newest(entry):
                     # The newest finds out when the nodes are back. With short windows, many are live.
@@ -210,7 +210,7 @@ class Uplink:
         self._turning_away.discard(replica)
         try:
             await link.connect(replica)
-            if self._held() or (entries and not core.clock_verified):  # A proof can end within a race.
+            if self._held() or (entries and not core.clock_check.verified):  # A proof can end within a race.
                 return False
             clock, notices = core.clock, core.notices.current()
             backlog, reports = max(core.spool.backlog() - len(entries), 0), [e.report for e in entries]
@@ -224,10 +224,12 @@ class Uplink:
                 core.plan,
                 FORMAT,
                 core.withheld(),
-                core.schedule_number,
-                steady=core.clock_steady,
+                core.outbox.schedule_number,
+                steady=core.clock_check.steady,
                 dropped=core.dropped(),
-                periods=list(core.periods().values()) if time.monotonic() < self._listing_until_s else None,
+                periods=list(core.clock_check.periods().values())
+                if time.monotonic() < self._listing_until_s
+                else None,
                 acknowledged=core.spool.acknowledged,
             )
             started_s = time.monotonic()
@@ -235,7 +237,7 @@ class Uplink:
         except Unavailable as error:
             router.failed(replica, time.monotonic())
             router.ended(replica, time.monotonic() - asked_s, answered=False)
-            core.unreachable(str(error))
+            core.outbox.unreachable(str(error))
             if isinstance(error, TurnedAway):
                 self._turning_away.add(replica)
             return None
@@ -245,11 +247,11 @@ class Uplink:
         core.tally.losses.heard()
         returning = self._is_returning()
         ahead_s = clock.judge(batch.sent_s, now_s - started_s, receipt.now_s)
-        core.follow_retractions(receipt, clock, ahead_s)
+        core.clock_check.follow_retractions(receipt, clock, ahead_s)
         self._judge(clock, replica, ahead_s, abs(batch.sent_s - receipt.gateways_s) <= SKEW_S_MAX)
         self._returning = returning and core.clock.doubted
-        ordered = core.is_new_order(receipt) or core.is_new_plan(receipt)
-        for entry in core.settle(entries, receipt):
+        ordered = core.outbox.is_new_order(receipt) or core.outbox.is_new_plan(receipt)
+        for entry in core.outbox.settle(entries, receipt):
             if self._on_stored:
                 self._on_stored(entry)
         self._answer_order(replica, receipt)
@@ -286,7 +288,10 @@ class Uplink:
     def _judge(self, clock: Clock, replica: int, ahead_s: float | None, with_others: bool) -> None:
         """When one replica finds fault with a proved clock, the others are asked at once."""
         core, doubted, replicas = self._core, clock.doubted, self.link.replicas
-        if core.judge_clock(clock.origin, ahead_s, replica, replicas, with_others) or core.clock is not clock:
+        if (
+            core.clock_check.judge(clock.origin, ahead_s, replica, replicas, with_others)
+            or core.clock is not clock
+        ):
             self.wake()
         elif clock.doubted and not doubted:
             for other in set(range(replicas)) - {replica}:

@@ -1,0 +1,304 @@
+"""Files a gateway's readings in their windows under its present clock, and spools each window's report."""
+
+import math
+import sys
+import time
+from collections.abc import Hashable
+from itertools import groupby
+
+from vicinal.gateway.clock import Clock, TimeBase
+from vicinal.gateway.clock_history import ClockHistory
+from vicinal.gateway.datagram import Datagram
+from vicinal.gateway.notices import Tally
+from vicinal.gateway.spool.message_log import NAME_BYTES
+from vicinal.gateway.spool.records import ReportRecord
+from vicinal.gateway.spool.spool import UNSAVED_BYTES_MAX, Entry, Spool
+from vicinal.gateway.stamper import Stamper
+from vicinal.gateway.windowing.fair_queue import TURN_GAP_S, FairQueue, Job
+from vicinal.gateway.windowing.open_windows import OpenWindows, filed_by
+from vicinal.gateway.windowing.quarantine import Quarantine
+from vicinal.gateway.windowing.rhythms import Rhythms
+from vicinal.gateway.windowing.sheet import UNDATED, Sheet
+from vicinal.site.gateway_file import GatewayFile
+
+POSSIBLE_S = 1_577_836_800, 4_102_444_800
+"""From 2020 until 2100."""
+PIECE_WORK = 5
+WINDOW_WORK = 150
+"""What opening and reporting one more window takes, in the units of `FairQueue`."""
+
+
+class Filing:
+    def __init__(
+        self, file: GatewayFile, spool: Spool, tally: Tally, history: ClockHistory, now_s: float
+    ) -> None:
+        self.timing, self.spool, self.tally, self._history = file.timing, spool, tally, history
+        self.clock = history.present
+        self.quarantine = Quarantine(spool, history, self._lists_under)
+        self.lists: list[OpenWindows] = []
+        """One for each run of terms with the same sensors and ranges, oldest first."""
+        self._queue = FairQueue(self._file_piece)
+        self._made: list[Entry] = []
+        self._next = self.timing.window_at(now_s)
+        self._allowed_s = -math.inf
+        self._allowed = range(0)
+        """The windows that readings could be stamped in at `_allowed_s`."""
+        self._rhythms = Rhythms(spool.data_dir, self.timing, self._next)
+        self.follow(file, now_s)
+
+    def follow(self, file: GatewayFile, now_s: float) -> None:
+        """Takes up new terms. Windows that now fall under another are reported, and opened again there."""
+        self.file, self._allowed_s, old, self.lists = file, -math.inf, self.lists, []
+        self._names = {name for t in file.terms for name in t.roster.sensors + t.roster.names(t.kinds)}
+        terms = [next(run) for _, run in groupby(file.terms, filed_by)]
+        edges = [0, *(term.first_window for term in terms[1:]), sys.maxsize]
+        for term, first, end in zip(terms, edges, edges[1:], strict=False):
+            kept = next((each for each in old if each.suits(term, first, end)), None)
+            windows = kept or OpenWindows(term, file, self.spool, self.clock, self.tally, self._made)
+            old = [each for each in old if each is not kept]
+            windows.confine(range(first, end), file, now_s)
+            self._rhythms.teach(windows.buffer)
+            self.lists.append(windows)
+        for each in old:
+            each.flush(now_s)
+
+    @property
+    def present(self) -> OpenWindows:
+        """The list that the next window to close falls under."""
+        return self.windows_at(self._next)
+
+    def windows_at(self, window: int) -> OpenWindows:
+        return next((each for each in self.lists if window < each.buffer.windows.stop), self.lists[-1])
+
+    def job_of(self, readings: Datagram, size: int, now_s: float) -> Job:
+        sensors, instants = readings.values.shape
+        prompt = (
+            instants == 1
+            and sensors <= len(self.file.roster.sensors)
+            and readings.time_s >= now_s - self.timing.window_s
+        )
+        pieces = iter([readings]) if prompt else readings.pieces(self.timing)
+        return Job(readings.sensors[0], pieces, size + NAME_BYTES * sensors, now_s, prompt=prompt)
+
+    def take(self, job: Job, now_s: float) -> bool:
+        """Files a message or queues it. Returns whether `step` is now due sooner than it last said."""
+        idle = not self._queue
+        if job.prompt:
+            self._file_piece(next(job.pieces), job)
+            job.done = True
+            return self._is_behind(now_s)
+        job.sender = job.sender if self.knows(job.sender) else ""
+        if (greedy := self._queue.add(job, not self._is_crowded())) is not None:
+            self.tally.add("flood", greedy)
+        return idle if self._queue else self._is_behind(now_s)
+
+    def knows(self, name: str) -> bool:
+        """Whether any of its lists has the sensor."""
+        return name in self._names or any(name in each.buffer.rows for each in self.lists)
+
+    def unlisted(self, readings: Datagram) -> bytes | None:
+        """The part of a datagram that the newest list has no place for."""
+        buffer = self.lists[-1].buffer
+        return None if readings.sensors == buffer.names else readings.part(lambda n: n not in buffer.rows)
+
+    def has_room(self, sender: str) -> bool:
+        """Whether to take another of its messages that would have to be kept."""
+        return self._queue.has_room(sender)
+
+    def objection(self, kind: str, time_s: float, value: float, came_s: float) -> str:
+        """Which of `DROPS` a reading that waits is sure to meet, if any."""
+        window, allowed = self.timing.window_at(time_s), self._allowed_at(came_s)
+        if window not in allowed and not self._may_yet_be(time_s):
+            return "too_old" if window < allowed.start else "too_early"
+        spec = self.file.term_at(window).kinds.named(kind)
+        return "" if spec.low <= value <= spec.high else "impossible"
+
+    def unreported(self, now_s: float) -> set[Hashable]:
+        """Names the changes to windows that no report holds yet. A name is gone once one does."""
+        self.quarantine.flush(now_s)
+        return {change for each in self.lists for change in each.buffer.changed.items()}
+
+    def step(self, now_s: float) -> tuple[list[Entry], float]:
+        """Closes what is due. Returns the reports that were spooled, and when to step again."""
+        self.quarantine.flush(now_s)
+        self._history.keep_saved(now_s)
+        # After a long suspension, what is left of the older windows is closed as late readings are.
+        self._next = max(self._next, self.timing.window_at(now_s) - 1)
+        if self._may_work() and not self._is_crowded():
+            self._work(now_s)
+        windows = self.present
+        again_s: float = self.timing.close_s(self._next)
+        if again_s <= now_s:
+            again_s += windows.buffer.arrivals.wait_s()
+            if again_s <= now_s or not windows.buffer.awaited(self._next):
+                self._rhythms.before_close(windows.buffer, self._next)
+                windows.close(self._next, now_s)
+                self._rhythms.after_close(windows.buffer, self._next)
+                self._next += 1
+                again_s = now_s if self._queue or windows.buffer.changed else self.timing.close_s(self._next)
+                return self._take_made(), again_s
+        late_s = [due_s for each in self.lists for due_s in each.report_late(self._next, now_s)]
+        return self._take_made(), min(
+            [again_s, *late_s, now_s + TURN_GAP_S if self._may_work() else math.inf]
+        )
+
+    def flush(self, now_s: float, for_s: float = math.inf) -> None:
+        """Files what waits, for as long as given, and spools every open window."""
+        until_s = time.monotonic() + for_s
+        while True:
+            while self._queue and not self._is_crowded() and time.monotonic() < until_s:
+                self._queue.work()
+            self.spool_open_windows(now_s)
+            if not self._may_work() or time.monotonic() >= until_s:
+                return
+
+    def spool_open_windows(self, now_s: float) -> None:
+        for each in self.lists:
+            each.flush(now_s)
+            each.buffer.forget(self._next - 2, now_s)
+        self.quarantine.flush(now_s)
+
+    def refile(
+        self, stored: OpenWindows, window: int, sheet: Sheet, shifts_s: dict[int, float], now_s: float
+    ) -> set[int]:
+        """Files these rows of a sheet of `stored`'s roster again, each moved in time. Returns the windows."""
+        window_ms, windows, allowed = 1000 * self.timing.window_s, set(), self._allow(now_s)
+        for row, shift_s in shifts_s.items():
+            name = stored.buffer.full_names[row]
+            for stamp, value in sheet.readings(row):
+                if stamp == UNDATED:
+                    continue
+                onward, moved = divmod(stamp + round(1000 * shift_s), window_ms) if shift_s else (0, stamp)
+                buffer = self.windows_at(to := window + onward).buffer
+                if to not in allowed:
+                    self.tally.add("too_old" if to < allowed.start else "too_early", name)
+                elif (place := buffer.full_rows.get(name)) is None:
+                    self.tally.add("unknown_sensor", name)
+                else:
+                    buffer.stamper = sheet.stampers.item(row)
+                    buffer.file(place, to, moved, value, now_s, sheet.simulated)
+                    if row in sheet.doubtful and to in buffer.sheets:
+                        buffer.sheets[to].doubtful.add(place)
+                    windows.add(to)
+        return windows
+
+    def withhold_again(self, record: ReportRecord, origin: int, digest: int, sheet: Sheet) -> None:
+        """Spools what is left of a withheld report."""
+        lists = self.quarantine.lists_under(record.basis or TimeBase("", 0.0), origin)
+        windows = next(each for each in lists if each.digest == digest)
+        windows.buffer.sheets[record.window], windows.buffer.changed[record.window] = sheet, 0.0
+        windows.report(record.window, self.timing.close_s(record.window))
+
+    def leave_clock(self, then_s: float) -> None:
+        """Spools what the ending clock has filed. What still waits will be filed under it too."""
+        self.flush(then_s)
+        self._queue.leave_under(self.clock.basis)
+
+    def caught_up(self, then_s: float) -> set[str]:
+        """The sensors that had no backlog left to send."""
+        return {
+            names[row]
+            for each in self.lists
+            for names in (each.buffer.names, each.buffer.full_names)
+            for row in each.buffer.arrivals.caught_up(then_s).nonzero()[0]
+        }
+
+    def take_clock(self, now_s: float) -> None:
+        """Opens the windows afresh under the clock that has just begun."""
+        self.clock, self.lists, self._next = self._history.present, [], self.timing.window_at(now_s)
+        self.follow(self.file, now_s)
+
+    def shared_windows(self, now_s: float) -> dict[int, list[Entry]]:
+        """The present clock's reports of windows that a trusted clock has begun too."""
+        origin, spool = self.clock.origin, self.spool
+        for each in self.lists:
+            for window in list(each.buffer.sheets):
+                if window in each.buffer.changed and spool.newest(window, origin, own=False):
+                    each.report(window, now_s)
+        return spool.shared(origin)
+
+    def merge(self, shared: dict[int, list[Entry]], now_s: float) -> None:
+        """Joins the two parts of the `shared_windows`, once the present clock is trusted."""
+        for window, entries in sorted(shared.items()):
+            windows = self.windows_at(window)
+            if (ours := windows.rejoin(window)) is not None:
+                self.refile(windows, window, ours, dict.fromkeys(range(windows.shape[0]), 0.0), now_s)
+                windows.buffer.sheets[window].doubtful |= ours.doubtful
+                if window in windows.buffer.changed:
+                    windows.report(window, now_s)
+                if not self.spool.unsaved_bytes():
+                    self.spool.drop_refiled(entries)
+                    self._made[:] = [one for one in self._made if one.key not in {e.key for e in entries}]
+                windows.buffer.forget(self._next - 2, now_s)
+
+    def _lists_under(self, clock: Clock) -> list[OpenWindows]:
+        lists = [OpenWindows(each.term, self.file, self.spool, clock, self.tally, []) for each in self.lists]
+        for each, present in zip(lists, self.lists, strict=True):
+            each.buffer.windows = present.buffer.windows
+        return lists
+
+    def _is_behind(self, now_s: float) -> bool:
+        """Whether a window other than the present one has ended or changed."""
+        for each in self.lists:
+            if len(each.buffer.changed) > (self._next in each.buffer.changed):
+                return True
+        return now_s >= (self._next + 1) * self.timing.window_s
+
+    def _is_crowded(self) -> bool:
+        return any(each.buffer.crowded() and min(each.buffer.sheets) < self._next - 2 for each in self.lists)
+
+    def _allow(self, now_s: float) -> range:
+        """A clock that seems wrong accepts what is stamped by the right one too, for `recovery` to place."""
+        right_s, window_at = now_s - self.clock.error_s, self.timing.window_at
+        oldest_s = min(now_s, right_s) - self.file.term_at(window_at(right_s)).lateness_days * 86_400
+        return range(max(window_at(oldest_s), 0), window_at(max(now_s, right_s)) + 2)
+
+    def _may_yet_be(self, time_s: float) -> bool:
+        """A clock that is not verified can rule out no stamp that any right clock might make."""
+        return POSSIBLE_S[0] <= time_s < POSSIBLE_S[1] and not self.spool.trusts(self.clock.origin)
+
+    def _allowed_at(self, now_s: float) -> range:
+        if not 0 <= now_s - self._allowed_s < 0.5:
+            self._allowed_s, self._allowed = now_s, self._allow(now_s)
+        return self._allowed
+
+    def _file_piece(self, piece: Datagram, job: Job) -> int:
+        """Returns the work that it took."""
+        work, self.tally.drop = PIECE_WORK + len(piece.sensors) // 8, ""
+        if piece.stamper is Stamper.UNDATED:
+            counted = self.tally.counts["readings"]
+            self.quarantine.file_undated(piece, job.came_s)
+            self.tally.counts["readings"] = counted
+            return work + piece.values.size
+        if job.basis:
+            self.quarantine.file_under(job.basis, piece, job.came_s)
+            return work + piece.values.size
+        parts = self.quarantine.screen(piece, job.came_s, job.ended)
+        window = round(1000 * piece.time_s) // (1000 * self.timing.window_s)
+        if window not in self._allowed_at(job.came_s) and self._may_yet_be(piece.time_s):
+            for part in parts:
+                self.quarantine.file_under(self.clock.basis.aside, part, job.came_s)
+            return work + piece.values.size
+        buffer = self.windows_at(window).buffer
+        sheets, filings = len(buffer.sheets), buffer.filings
+        for part in parts:
+            buffer.hear(part, job.came_s, self._allowed_at(job.came_s))
+        if self.tally.drop:
+            job.drops.setdefault((piece.sensors[0], self.tally.drop), piece.time_s)
+        return work + buffer.filings - filings + WINDOW_WORK * (len(buffer.sheets) - sheets)
+
+    def _work(self, now_s: float) -> None:
+        """A window's late readings are gathered from when they are filed, however long they waited."""
+        before = [set(each.buffer.changed) for each in self.lists]
+        self._queue.work()
+        for each, known in zip(self.lists, before, strict=True):
+            each.buffer.changed.update(dict.fromkeys(each.buffer.changed.keys() - known, now_s))
+
+    def _may_work(self) -> bool:
+        """On a full disk a backlog waits, or its reports would push the live ones out of memory."""
+        return bool(self._queue) and self.spool.unsaved_bytes() < UNSAVED_BYTES_MAX // 2
+
+    def _take_made(self) -> list[Entry]:
+        made = self._made.copy()
+        self._made.clear()
+        return made

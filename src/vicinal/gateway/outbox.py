@@ -1,0 +1,71 @@
+"""Which spooled reports are due, and what the nodes' receipts say of them and ask of the gateway."""
+
+from vicinal.core.report import Assignment, Outcome, Receipt
+from vicinal.core.schedule import Schedule
+from vicinal.gateway.clock_check import ClockCheck
+from vicinal.gateway.notices import Notices, Tally
+from vicinal.gateway.spool.spool import Entry, Spool
+from vicinal.site.gateway_file import GatewayFile
+
+
+class Outbox:
+    def __init__(
+        self, file: GatewayFile, spool: Spool, tally: Tally, notices: Notices, clock_check: ClockCheck
+    ) -> None:
+        self._timing, self._spool, self._notices = file.timing, spool, notices
+        self._counters, self._clock_check = tally.counts, clock_check
+        self.last_error = ""
+        self.assignment: Assignment | None = None
+        self.schedule: Schedule | None = None
+        """Both are from a receipt, until the service takes them up."""
+        self.schedule_number = file.schedule.number if file.schedule and file.schedule.number > 1 else 0
+        """The first is asked for at each start, since it has the settings that the nodes started with."""
+        self._nodes_plan = 0
+        self._resent: set[tuple[float, float]] = set()
+
+    def due(self, count: int, now_s: float, busy: set[tuple[int, int]]) -> list[Entry]:
+        return self._spool.due(count, self._timing.window_at(now_s), busy)
+
+    def settle(self, entries: list[Entry], receipt: Receipt) -> list[Entry]:
+        """Records the outcomes, and returns the entries that were stored."""
+        pairs = [pair for pair in zip(entries, receipt.outcomes, strict=True) if pair[1] is not Outcome.RETRY]
+        self.assignment = receipt.assignment or self.assignment
+        if receipt.schedule and receipt.schedule.terms and receipt.schedule.number > self.schedule_number:
+            self.schedule, self.schedule_number = receipt.schedule, receipt.schedule.number
+        if self.is_new_plan(receipt):
+            self._nodes_plan = receipt.plan
+            self._spool.offer_refused()
+        if receipt.resend and self.is_new_order(receipt):
+            self._resent.add(receipt.resend)
+            self._spool.resend(*receipt.resend)
+        self._spool.settle(pairs, receipt.now_s)
+        if receipt.shifts_s:
+            self._clock_check.release(receipt.shifts_s)
+        self._counters.update(outcome.value for outcome in receipt.outcomes)
+        if Outcome.REFUSED in receipt.outcomes:
+            self._notices.tell("refused", f"reports were refused, and are kept: {receipt.detail}")
+        if Outcome.RETRY in receipt.outcomes:
+            self.last_error = receipt.detail
+        if pairs:
+            self._notices.withdraw("uplink")
+        return [entry for entry, outcome in pairs if outcome is Outcome.STORED]
+
+    def is_new_order(self, receipt: Receipt) -> bool:
+        """A node repeats `resend` in every receipt."""
+        return receipt.resend is not None and receipt.resend not in self._resent
+
+    def is_new_plan(self, receipt: Receipt) -> bool:
+        """A new configuration may admit what the last one refused."""
+        return receipt.plan > self._nodes_plan
+
+    def unreachable(self, error: str) -> None:
+        self._counters["failed_requests"] += 1
+        self.last_error = error
+        if self._spool.backlog() > 2 or (
+            not self._clock_check.verified and self._counters["failed_requests"] > 20
+        ):
+            self._notices.tell("uplink", f"reports are waiting in the spool: {error}")
+
+    def is_delivered(self) -> bool:
+        """Whether the nodes have answered every report, but for those that are withheld on the disk."""
+        return self._clock_check.verified and not (self._spool.backlog() or self._spool.unsaved_bytes())
