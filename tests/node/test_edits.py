@@ -4,6 +4,7 @@ import csv
 import json
 import shutil
 import signal
+from contextlib import suppress
 
 import psutil
 import pytest
@@ -11,6 +12,7 @@ import pytest
 from tests.node.changing import RULES, city_of, exact_throughout, history, level, now, sleep_until
 from tests.node.tier import until
 from tests.site.cities import vicinal
+from vicinal.core.errors import VicinalError
 from vicinal.gateway import control
 from vicinal.recording.sensors import write_sensors
 from vicinal.site.provisioning.port_allocation import loopback_addresses
@@ -218,9 +220,14 @@ def test_a_node_that_started_with_other_rules_takes_up_its_peers_and_says_so(tie
     shutil.rmtree(tier.data("n3"))
     (tier.root / "n3" / "alerts.toml").write_text("")
     tier.start("n3")
+
+    def has_started_again():
+        with suppress(VicinalError), tier.client("n3") as client:
+            return "are not those in force" in " ".join(client.status()["warnings"])
+
+    until(has_started_again)
     tier.ready()
     assert {rule.name for rule in Site.open(tier.root / "n3", tier.data("n3")).shared.rules} > {"warm"}
-    until(lambda: "are not those in force" in " ".join(tier.client("n3").status()["warnings"]))
     tier.kill("n1")
     exact_throughout(tier.client("n3"), next(iter(tier.rows)), start := now() + 1, start + 3)
     assert open_rules(tier.client("n3")) == {"warm"}
