@@ -10,7 +10,8 @@ import psutil
 import pytest
 
 CORES = len(os.sched_getaffinity(0)) if psutil.LINUX else psutil.cpu_count()
-WORKERS_MAX = 8
+FEW_CORES = 8
+WORKERS_MAX = 20
 """No more than the shares in `ports.py`."""
 COMPUTING = [Path(__file__).with_name(name) for name in ("estimator", "replay")]
 """Their tests wait for nothing but a core."""
@@ -26,8 +27,8 @@ for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
 
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers():
-    """One more than the cores that we may use, since the live tests mostly wait."""
-    return min(CORES + 1, WORKERS_MAX)
+    """One more than the cores that we may use, since live tests mostly wait. Of many cores, half."""
+    return min(CORES + 1, max(FEW_CORES, CORES // 2), WORKERS_MAX)
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -48,7 +49,7 @@ def pytest_collection_modifyitems(items):
     """Tests that run in real time go first, so that no worker is left with one at the end."""
     items.sort(key=lambda item: not in_real_time(item))
     for item in items:
-        if CORES < WORKERS_MAX and item.get_closest_marker("loaded"):
+        if CORES < FEW_CORES and item.get_closest_marker("loaded"):
             item.add_marker(pytest.mark.xdist_group("loaded"))
 
 
@@ -83,7 +84,7 @@ def pytest_runtest_setup(item):
 
     A node lowers the priority of its own children, so tests that only compute would starve them.
     """
-    if CORES < WORKERS_MAX and not (in_real_time(item) or item.get_closest_marker("xdist_group")):
+    if CORES < FEW_CORES and not (in_real_time(item) or item.get_closest_marker("xdist_group")):
         os.nice(19)
 
 

@@ -12,7 +12,7 @@ import pytest
 from vicinal.cli.main import main
 from vicinal.site.provisioning import port_allocation
 
-SHARES = 8
+SHARES = 20
 """It divides LINK_OFFSET, so a link port is in the same share as its reader port."""
 WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 SHARE = port_allocation.PORTS[WORKER % SHARES :: SHARES]

@@ -51,7 +51,7 @@ class Fork:
         return {each.id: each for each in alerts}
 
 
-@pytest.mark.parametrize(("past", "sequel"), itertools.product(PASTS, SEQUELS))
+@pytest.mark.parametrize(("past", "sequel"), list(itertools.product(PASTS, SEQUELS)))
 @pytest.mark.parametrize(("away", "empty"), [(0, False), (8, True)])
 def test_no_id_recurs_and_all_that_either_side_told_is_listed_once(tmp_path, past, sequel, away, empty):
     fork, levels = Fork(tmp_path, PASTS[past], empty=empty), SEQUELS[sequel]

@@ -191,7 +191,7 @@ def with_more(layout, body, place, values, lacking=0):
     return closer.amended(body, {place: Tallied(values, lacking)}, np.zeros(size, bool), received)
 
 
-@pytest.mark.parametrize("order", permutations(range(4)))
+@pytest.mark.parametrize("order", list(permutations(range(4))))
 def test_the_report_that_has_heard_most_stands_even_against_an_exact_one(order):
     layout = make_layout()
     readings, publisher, sensor = make_readings(layout), make_publisher(layout), layout.city.members[0][2]
