@@ -72,7 +72,7 @@ def test_through_any_run_of_changes_a_sensor_has_one_row_and_one_cell_until_a_re
         owners = owner_of(site, site.newest)
         assert owners.keys() == listed.keys()
         assert all(homes.get(name, cell) == cell for name, cell in owners.items())
-        assert all(site.homes("sensor", name)[0] == cell for name, cell in (homes | owners).items())
+        assert all(site.lists.homes("sensor", name)[0] == cell for name, cell in (homes | owners).items())
     assert 8 < edits < 24
     reopened = Site.open(site.path)
     assert [owner_of(reopened, each) for each in reopened.configurations] == [
@@ -169,13 +169,13 @@ def test_a_swap_is_a_change_of_its_own_and_counts_from_its_date(site):
     (line,) = proposed(site, city, (swap,)).lines
     assert line.startswith("Swaps of devices") and "s1" in line
     decide(site, 1, city, calibrations=(swap,))
-    configuration = site.of_cell(site.homes("sensor", "s1")[0], site.newest.name)
+    configuration = site.of_cell(site.lists.homes("sensor", "s1")[0], site.newest.name)
     assert configuration.swapped_s(99) is None
     assert configuration.swapped_s(100).nonzero()[0].tolist() == configuration.layout.city.places("s1")
 
 
 def test_a_calibration_holds_until_the_date_of_the_next(site):
-    cell = site.homes("sensor", "s1")[0]
+    cell = site.lists.homes("sensor", "s1")[0]
     city = city_of(rows(site) | {"s1": [*rows(site)["s1"][:2], Kind.PM25, *rows(site)["s1"][3:]]})
     decide(site, 1, city, calibrations=(SensorCalibration("s1", Kind.PM25, 0, 0.5, 1),))
     decide(site, 2, city, calibrations=(SensorCalibration("s1", Kind.PM25, 1000, 0.7, 2),))

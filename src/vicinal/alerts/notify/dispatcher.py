@@ -194,4 +194,4 @@ class Dispatcher:
         if district is None:
             return site.plan_at(max(self._host.newest().values(), default=0)).cells[0].replicas
         head = self._snapshot.status.heads.get(district) if self._snapshot else None
-        return site.cell(head.cell if head else site.homes("district", district)[0]).replicas
+        return site.cell(head.cell if head else site.lists.homes("district", district)[0]).replicas

@@ -193,9 +193,9 @@ async def _interest_of(node: ReadNode, request: web.Request) -> Interest:
     if names and form == "compact":
         raise InputError("the compact form holds every sensor, so it takes no id")
     for name in dict.fromkeys(names):
-        if not any(node.site.homes(scope, name) for scope in scopes):
+        if not any(node.site.lists.homes(scope, name) for scope in scopes):
             await node.reads.take_up_edits()
-        if not any(node.site.homes(scope, name) for scope in scopes):
+        if not any(node.site.lists.homes(scope, name) for scope in scopes):
             raise NotFound(f"there is no {' or '.join(scopes)} {name!r}; is scope right?")
     return Interest(selection_of(request, node.catalog.kinds), form, scopes, tuple(dict.fromkeys(names)))
 

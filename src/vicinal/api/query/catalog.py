@@ -40,7 +40,7 @@ class Catalog:
         self.data_dir = data_dir
         self._archives: dict[str, Archive] = {}
         self._indexes: dict[tuple[str, Name | None], Index] = {}
-        self._homes = lru_cache(HOMES_KEPT)(lambda _, scope, name: site.homes(scope, name))
+        self._homes = lru_cache(HOMES_KEPT)(lambda _, scope, name: site.lists.homes(scope, name))
 
     @property
     def kinds(self) -> Kinds:
@@ -56,13 +56,15 @@ class Catalog:
         """The index of the cell's blocks that name this configuration."""
         if (index := self._indexes.get((cell, configuration))) is None:
             layout = self.site.layout(cell, configuration)
-            kept = {key: each for key, each in list(self._indexes.items()) if self.site.has_loaded(*key)}
+            kept = {
+                key: each for key, each in list(self._indexes.items()) if self.site.lists.has_loaded(*key)
+            }
             index = next((each for each in kept.values() if each.layout is layout), None) or Index(layout)
             self._indexes = kept | {(cell, configuration): index}
         return index
 
     def homes(self, scope: str, name: str) -> list[str]:
-        """`Site.homes`, remembered until the next configuration."""
+        """`CellLists.homes`, remembered until the next configuration."""
         return self._homes(len(self.site.configurations), scope, name)
 
     def last_name(self, cell: str) -> Name:

@@ -201,7 +201,7 @@ class _Chosen:
         """A name that is unknown, or a pair that no rule watches, must not read as an all-clear."""
         confidence_of(request)
         site, chosen = node.site, cls(request.query.get("rule"), request.query.get("district"))
-        if chosen.district is not None and not site.homes("district", chosen.district):
+        if chosen.district is not None and not site.lists.homes("district", chosen.district):
             raise NotFound(f"there is no district {chosen.district!r}")
         if chosen.rule is not None:
             states = (head.state for head in set(status.heads.values()) if head.state)
