@@ -31,7 +31,8 @@ def install_level_before(folder: Path) -> list[str] | None:
     venv.create(folder, symlinks=True)
     subprocess.run(["tar", "-xC", folder], input=archive.stdout, check=True)
     packages = Path(sysconfig.get_path("purelib", "venv", {"base": folder}))
-    (packages / "vicinal.pth").write_text(f"{folder / 'src'}\n{sysconfig.get_path('purelib')}\n")
+    libraries = [path for path in sys.path if path.endswith("-packages")]
+    (packages / "vicinal.pth").write_text("\n".join([str(folder / "src"), *libraries]))
     python = str(folder / "bin" / "python")
     subprocess.run([python, "-m", "compileall", "-q", folder / "src"], check=True)
     return [python, "-Pm", "vicinal"]
