@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.admin import confirmation
+from vicinal.admin import confirmation, interrupted
 from vicinal.admin.changes import Change, Request
 from vicinal.admin.client import CONNECT_S, PATIENT_CONNECT_S, AdminClient, connected
 from vicinal.admin.dating import check_plan_begun, dated_header, start_text, work_out_in_time
@@ -110,6 +110,8 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
     change = _describe(site, request, news, say)
     if change is not None:
         await _make(client, request, change, acceptors, news, say)
+    else:
+        await interrupted.await_outcome(client, list(acceptors), say)
     if not request.mute and (number := await confirmation.confirm(client, list(acceptors))):
         say(_start_of_edit(site, site.configurations[number - 1], await ask_news(client, list(acceptors))))
 

@@ -14,6 +14,7 @@ from vicinal.replication.reconfiguration.messages import AcceptorState, AskAccep
 from vicinal.replication.reconfiguration.quorums import Quorum
 from vicinal.site import paths
 from vicinal.site.files import write_atomic
+from vicinal.site.site import Site
 
 
 class _Unconfirmed(msgspec.Struct, frozen=True):
@@ -46,6 +47,11 @@ def expect(site_path: Path, number: int, quorums: Sequence[Quorum]) -> None:
     earlier = _read(site_path)
     owed = dict.fromkeys([*quorums, *(earlier.quorums if earlier else ())])
     write_atomic(site_path / paths.UNCONFIRMED, msgspec.json.encode(_Unconfirmed(number, list(owed))))
+
+
+def is_offered(site: Site) -> bool:
+    """Whether `expect` has noted a change that is not known to be made."""
+    return (owed := _read(site.path)) is not None and owed.number > site.newest.number
 
 
 def forget(site_path: Path) -> None:
