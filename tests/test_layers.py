@@ -16,6 +16,7 @@ LAYERS = [
     "gateway",
     "estimator",
     "results",
+    "places",
     "screening",
     "alerts",
     "outages",

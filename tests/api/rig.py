@@ -18,6 +18,7 @@ from tests.publisher.town import make_publisher, make_readings, reports
 from vicinal.api.http.server import serve
 from vicinal.client import Client
 from vicinal.core.city import City
+from vicinal.core.configuration import CellConfiguration
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.replication.store import Value
 from vicinal.results import codec
@@ -254,6 +255,7 @@ class Rig:
     def _block(self, cell, silent, seed, name):
         layout = self.site.layout(cell, name)
         publisher = make_publisher(layout, unknown_gateways=[REMOTE])
+        publisher.configuration = CellConfiguration(layout, places=self.site.of_cell(cell, name).places)
         heard = reports(layout, make_readings(layout, seed), silent, W)
         return codec.decode(*publisher.build(W, None, heard, []))
 

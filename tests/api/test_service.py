@@ -12,6 +12,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
+from yarl import URL
 
 from tests.api.rig import DARK, REMOTE, START_S, Rig, Stream, W, until
 from tests.site.cities import vicinal
@@ -37,7 +38,9 @@ OWN = [route for route in server.routes() if not re.search(r"\.(alerts|web)", ro
 def example(route, rig):
     if route.path.startswith("/v1/blocks"):
         return rig.get("/v1/latest")["cells"][0]["url"]
-    name = "s9" if "sensors" in route.path else "d%2F0"
+    if route.path == "/v1/point":
+        return "/v1/point?lat=50&lon=5"
+    name = "s9" if "sensors" in route.path else "school" if "places" in route.path else "d%2F0"
     path = re.sub(
         r"\{(\w+)\}", lambda m: {"id": name, "start": "latest", "cell": "p1-c1"}.get(m[1], "x"), route.path
     )
@@ -175,8 +178,10 @@ def test_the_description_is_true_to_the_routes(town):
                     )
             for param in operation["parameters"]:
                 for value in param["schema"].get("enum", ()):
-                    more = "&id=s9" if (route.path, value) == ("/v1/history", "sensor") else ""
-                    with town.open(f"{example(route, town)}?{param['name']}={value}{more}") as response:
+                    name = {"sensor": "s9", "place": "school"}.get(value)
+                    more = {"id": name} if route.path == "/v1/history" and name else {}
+                    url = URL(example(route, town), encoded=True).update_query({param["name"]: value} | more)
+                    with town.open(str(url)) as response:
                         assert response.status == 200, (route.path, value)
 
 

@@ -14,12 +14,14 @@ from vicinal.core.city import City
 from vicinal.core.configuration import District, Mute, SensorCalibration, SharedSettings
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
+from vicinal.core.places import Places
 from vicinal.core.rules import check_districts
 from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS, NeedsRecut, cut_cells, districts_ever, edited_cells
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.placement import REPLICAS, check_zones, is_spread, zones_for
-from vicinal.site.plan import Cell, Configuration, Contents, Header
+from vicinal.site.places import check_sizes, kept_in_cells, located
+from vicinal.site.plan import Cell, Configuration, Contents, Header, place_lists
 from vicinal.site.pool import Pool
 from vicinal.site.provisioning import port_allocation
 from vicinal.site.provisioning.create import check_city, check_contents
@@ -35,6 +37,8 @@ class Request:
     sensors: Callable[[Kinds], Contents] | None = None
     """Reads the whole new list, with its calibrations, against the new table of kinds."""
     districts: dict[str, District] | None = None
+    places: Places | None = None
+    """The whole new list."""
     add_nodes: tuple[str, ...] = ()
     """Each is HOST:PORT."""
     retire_nodes: tuple[str, ...] = ()
@@ -122,6 +126,8 @@ def work_out(
     found |= differences.of_mappings("District names and boundaries", old.districts, districts)
     pool = _chosen_pool(site, request, nodes)
     found["Nodes given a zone"] = [f"{n} in {z}" for n, z in pool.zones.items() if old.pool.zones.get(n) != z]
+    places = old.places if request.places is None else request.places
+    found |= differences.of_places(old.places, places)
     lines = differences.lines_of(found) + differences.describe_settings(in_force, settings)
 
     if back_dated := {
@@ -152,6 +158,7 @@ def work_out(
             cells = edited_cells(site.plans[-1].cells, old, city, sensors_max)
         except NeedsRecut as reason:
             because = str(reason)
+    places, because = _placed_in_cells(site, places, city, cells, because)
     if because:
         cells = cut()
         lines.append(f"Cells: {len(cells):,}, on {', '.join(sorted({n for c in cells for n in c.replicas}))}")
@@ -160,12 +167,14 @@ def work_out(
     if reassigned and because:
         raise InputError("a recut and --hand-over are two changes; make the recut first")
     lines += differences.lines_of({f"Cells that {request.hand_over} hands over": reassigned})
+    check_sizes(places, cells)
     retired = {} if because else _retired(old, city) if relisted else old.retired
     contents = Contents(
         city if because or relisted else None,
         retired if retired != old.retired else None,
         calibrations if calibrations != old.calibrations else None,
         districts if districts != old.districts else None,
+        places=places if places != old.places else None,
     )
     called_off = [each.from_s for each in set(old.calibrations) - set(calibrations) if each.from_s > now_s]
     stale_s = min(called_off, default=math.inf)
@@ -181,6 +190,19 @@ def work_out(
         stale_s=stale_s,
         pool=None if pool == old.pool else pool,
     )
+
+
+def _placed_in_cells(
+    site: Site, places: Places, city: City, cells: list[Cell], because: str
+) -> tuple[Places, str]:
+    """The places with their districts, and why the change needs a recut. Without one it keeps the `cells`."""
+    if places:
+        levels.require(site.level, 2, "a list of places")
+    places = located(places, city)
+    if because:
+        return places, because
+    kept = kept_in_cells(places, place_lists(site.configurations[site.plans[-1].number - 1 :]), cells)
+    return (places, "a place moves to another cell") if kept is None else (kept, "")
 
 
 def _placed(cells: list[Cell]) -> list[tuple[tuple[str, ...], tuple[str, ...]]]:

@@ -7,6 +7,7 @@ import msgspec
 
 from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration, SharedSettings
+from vicinal.core.places import Places
 
 NAMED_MAX = 5
 Found = dict[str, Collection[str]]
@@ -47,6 +48,11 @@ def of_cities(old_city: City, new_city: City) -> Found:
         ]
     found["Sensors changed"] = set(altered).difference(*found.values())
     return found
+
+
+def of_places(old: Places, new: Places) -> Found:
+    rows = (zip(each.ids, each.lat, each.lon, each.population, strict=True) for each in (old, new))
+    return of_mappings("Places", *({name: rest for name, *rest in each} for each in rows))
 
 
 def of_calibrations(old: Sequence[SensorCalibration], new: Sequence[SensorCalibration]) -> Found:

@@ -5,7 +5,9 @@ import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 from cachetools import LRUCache
@@ -27,6 +29,9 @@ from vicinal.schema.errors import NotFound
 from vicinal.schema.upstream import NodeStatus, Upstream
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
+
+if TYPE_CHECKING:
+    from vicinal.api.points import Points
 
 RENDERED_BYTES_MAX = 64 << 20
 VALUE_ROWS_MAX = 300_000
@@ -66,6 +71,13 @@ class ReadNode:
     @property
     def site(self) -> Site:
         return self.catalog.site
+
+    @cached_property
+    def points(self) -> "Points":
+        # A node that is never asked for a point need not load SciPy.
+        from vicinal.api.points import Points
+
+        return Points(self.catalog, self.limits.renders)
 
     def replica(self, cell: str) -> LocalReplica:
         if cell not in self._replicas:
@@ -165,6 +177,8 @@ class ReadNode:
         self.reads.close()
         for replica in self._replicas.values():
             replica.close()
+        if "points" in vars(self):
+            self.points.close()
         await self.workers.close()
         self._disk.shutdown(wait=False, cancel_futures=True)
 

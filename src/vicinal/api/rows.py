@@ -31,11 +31,11 @@ GAPS = REASONS.index("gaps")
 
 
 class Result(msgspec.Struct, gc=False):
-    """One statistic of one sensor or district over [window_start, window_end)."""
+    """One statistic of one sensor, district or place over [window_start, window_end)."""
 
     window_start: str
     window_end: str
-    scope: Literal["sensor", "district"]
+    scope: Literal["sensor", "district", "place"]
     id: str
     kind: str
     stat: Literal["avg", "sum", "leq"]

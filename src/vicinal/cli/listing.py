@@ -14,6 +14,13 @@ if TYPE_CHECKING:
 DistrictsOption = Annotated[
     Path | None, typer.Option(metavar="FILE", help="GeoJSON with the districts' boundaries and names.")
 ]
+PlacesOption = Annotated[
+    Path | None,
+    typer.Option(
+        metavar="FILE",
+        help="All the spots that are to have results: place_id, lat, lon, and optionally population.",
+    ),
+]
 DistrictIdOption = Annotated[
     str | None,
     typer.Option(

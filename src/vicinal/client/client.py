@@ -156,6 +156,20 @@ class Client:
     def sensor(self, id: str, at: Time | None = None, **filters: Unpack[Filters]) -> pa.Table:
         return self._results(_path("sensor", id), at=at, **filters)
 
+    def place(self, id: str, at: Time | None = None, **filters: Unpack[Filters]) -> pa.Table:
+        return self._results(_path("place", id), at=at, **filters)
+
+    def places(self, bbox: Sequence[float] | None = None, **filters: Unpack[Filters]) -> pa.Table:
+        return self.window(scope="place", bbox=bbox, **filters)
+
+    def point(self, lat: float, lon: float, at: Time | None = None, **filters: Unpack[Filters]) -> pa.Table:
+        """What a sensor would read at any spot. The rows have no version."""
+        return self._results("/v1/point", lat=lat, lon=lon, at=at, **filters).drop_columns("version")
+
+    def exposure(self, at: Time | None = None, confidence: float | None = None) -> list[dict[str, Any]]:
+        """For each district and rule: the people at listed places who are surely over, and who may be."""
+        return list(self.get("/v1/exposure", at=at, confidence=confidence)["exposure"])
+
     def evidence(self, id: str, at: Time | None = None) -> dict[str, list[str]] | None:
         """The `sensors` and `gateways` that a sensor's estimate used."""
         evidence: dict[str, list[str]] | None = self.get(_path("sensor", id), at=at, explain=True)["evidence"]
@@ -208,9 +222,20 @@ class Client:
     ) -> pa.Table:
         return self.history("sensor", [id], start, end, step, tz, **filters)
 
+    def place_history(
+        self,
+        id: str,
+        start: Time | None = None,
+        end: Time | None = None,
+        step: Step = "window",
+        tz: str | None = None,
+        **filters: Unpack[Filters],
+    ) -> pa.Table:
+        return self.history("place", [id], start, end, step, tz, **filters)
+
     def history(
         self,
-        scope: Literal["sensor", "district"] = "district",
+        scope: Literal["sensor", "district", "place"] = "district",
         ids: Sequence[str] = (),
         start: Time | None = None,
         end: Time | None = None,
@@ -233,7 +258,7 @@ class Client:
 
     def rolling(
         self,
-        scope: Literal["sensor", "district"],
+        scope: Literal["sensor", "district", "place"],
         id: str,
         period: Literal["hour", "day"] = "hour",
         at: Time | None = None,

@@ -33,7 +33,7 @@ from vicinal.core.timing import DAY_S, FOREVER, SPAN, Timing
 from vicinal.results.codec import PackedDistricts, decode_configuration, decode_sensors
 from vicinal.results.index import Index
 from vicinal.results.selection import Selection
-from vicinal.results.table import district_values, raw_values, sensor_values
+from vicinal.results.table import district_values, place_values, raw_values, sensor_values
 from vicinal.schema.cells import CellInfo, Cells, CellSensors
 from vicinal.schema.csv import csv_head, csv_rows
 from vicinal.schema.limits import BLOCKS_MAX, IDS_MAX, SUMMARIES_MAX
@@ -176,7 +176,7 @@ class Export:
         codes = np.array([kinds.by_name[kind].code for kind in sensors.kind], np.uint8)
         places = np.array(sensors.lat), np.array(sensors.lon)
         city = City.from_columns(sensors.id, sensors.gateway, sensors.district, codes, *places)
-        return Index(Layout(city, len(city), self.timing, kinds))
+        return Index(Layout(city, len(city), self.timing, kinds), listed.places)
 
     def _indexes(self, cell: CellInfo, scope: str) -> list[Index]:
         """Enough of the cell's lists to find the chosen ids in."""
@@ -211,10 +211,10 @@ class Export:
             for part in (part for part in parts if span in part.spans):
                 first, end = max(part.first, span * SPAN), min(part.end, (span + 1) * SPAN)
                 moved = self._choice.coordinates and len(part.cell.sensor_lists) > 1
-                if part.scope == "sensor" and len(part.ids) <= FEW_IDS and not moved:
+                if part.scope != "district" and len(part.ids) <= FEW_IDS and not moved:
                     yield partial(self._history, [part], part.ids, *map(self.timing.start_s, (first, end)))
                     continue
-                most = BLOCKS_MAX if part.scope == "sensor" else SUMMARIES_MAX
+                most = BLOCKS_MAX if part.scope != "district" else SUMMARIES_MAX
                 step = min(most, GROUP_ROWS // (len(part.ids) * len(self._choice.selection.stats)) + 1)
                 yield from (
                     partial(self._blocks, part, at, min(at + step, end)) for at in range(first, end, step)
@@ -255,7 +255,7 @@ class Export:
                 indexes = _nearest_first(lists, changes[place])
                 wanted = (in_force == place) & (starts_s >= self._start_s)
                 # An id may have a sensor of another kind in another cell, which has a job of its own.
-                wanted &= scope == "district" or _places(table, scope, indexes) >= 0
+                wanted &= scope != "sensor" or _places(table, scope, indexes) >= 0
                 yield self._finished(table.filter(wanted), scope, indexes)
 
     def _dated_indexes(self, cell: CellInfo, scope: str) -> list[tuple[int, Index]]:
@@ -265,7 +265,7 @@ class Export:
 
     def _blocks(self, part: _Part, first: int, end: int) -> Iterator[pa.Table]:
         bounds = {"from": self.timing.start_s(first), "to": self.timing.start_s(end)}
-        path = path_with(f"/v1/cells/{part.cell.id}/blocks", detail=part.scope == "sensor", **bounds)
+        path = path_with(f"/v1/cells/{part.cell.id}/blocks", detail=part.scope != "district", **bounds)
         body, selection, lists = (
             self._client.transport.get(path).body,
             self._choice.selection,
@@ -288,6 +288,11 @@ class Export:
                 if part.scope == "sensor":
                     values = sensor_values(index.layout, decode_sensors(detail, None, selection.view), *how)
                     values = raw_values(values, configuration, [window]) if undone else values
+                elif part.scope == "place":
+                    places = decode_sensors(detail, None, scope="place")
+                    values = place_values(
+                        index.layout, places, selection.confidence, rows, likely=selection.likely
+                    )
                 else:
                     values = district_values(
                         index.layout, PackedDistricts(summary, selection.view).decode(), *how
@@ -329,7 +334,7 @@ def _places(table: pa.Table, scope: str, indexes: list[Index]) -> Ints:
     known = pa.concat_arrays([index.id_arrays[scope] for index in indexes])
     ids, kinds = (table[name].combine_chunks() for name in ("id", "kind"))
     keys = pc.index_in(ids.dictionary, known).take(ids.indices).fill_null(-1).to_numpy().astype(np.int64)
-    if scope == "district":
+    if scope != "sensor":
         return np.asarray(keys)
     codes = {spec.name: spec.code for index in indexes for spec in index.layout.kinds}
     code = np.array([codes.get(name, LEQ) for name in kinds.dictionary.to_pylist()], np.int64)

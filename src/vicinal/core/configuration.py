@@ -14,6 +14,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
+from vicinal.core.places import NO_PLACES, Places
 from vicinal.core.rules import DEFAULT_RULES, Rule
 
 Name = tuple[int, bytes]
@@ -97,6 +98,8 @@ class CellConfiguration:
     """Those of later configurations, oldest first. A mute does not wait behind a scheduled change."""
     level: int = levels.NEWEST
     """The level at which its blocks are built, and at which anything is derived from them."""
+    places: Places = NO_PLACES
+    """Those of the cell's districts."""
 
     def muted(self, window: int) -> Bools:
         """Which of the layout's sensors are muted in this window."""

@@ -53,6 +53,11 @@ class Layout:
         return channel
 
     @cached_property
+    def channels(self) -> Ints:
+        """Those that the cell has, rising. A place has a row for each."""
+        return np.unique(self.row_channel)
+
+    @cached_property
     def _districts(self) -> tuple[Ints, Ints]:
         keys = self.city.district[self.row_sensor].astype(np.int64) * CHANNELS + self.row_channel
         return np.unique(keys, return_inverse=True)

@@ -13,6 +13,7 @@ import numpy as np
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.history import History
 from vicinal.core.arrays import Bools, Floats
+from vicinal.core.channels import limits_of
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
 from vicinal.core.layout import Layout
@@ -20,6 +21,7 @@ from vicinal.core.rules import Rule
 from vicinal.core.timing import SPAN
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.history import SPAN_MAX
+from vicinal.places.interpolator import ListedPlaces
 from vicinal.publisher.blocks import first_block, revised_block
 from vicinal.publisher.district_errors import first_holes
 from vicinal.publisher.heard import heard_in
@@ -34,7 +36,7 @@ from vicinal.publisher.sensors import (
 )
 from vicinal.publisher.steps import allow_for_steps, steps_in
 from vicinal.results import codec
-from vicinal.results.block import NO_STANDING, Block, Cause, SensorRows, Standing, Summary
+from vicinal.results.block import NO_STANDING, Block, Cause, SensorRows, Standing, Summary, View
 from vicinal.results.columns import Column
 from vicinal.screening.memory import NEVER, Memory
 from vicinal.screening.screen import Screen
@@ -90,6 +92,10 @@ class Publisher:
     def estimator(self) -> Estimator:
         return Estimator(self.layout)
 
+    @cached_property
+    def places(self) -> ListedPlaces:
+        return ListedPlaces(self.layout)
+
     def build(
         self,
         window: int,
@@ -139,9 +145,21 @@ class Publisher:
             with self._guard("screen", window):
                 block = replace(block, steps=steps_in(received, self.screen.memory, window))
         block = replace(block, summary=replace(block.summary, configuration=self.configuration.name))
+        if self.configuration.places:
+            block = replace(block, places=self._place_rows(block, overloaded))
         with self._guard("alerts", window):
             return self._with_heard(block, received)
         return block
+
+    def _place_rows(self, block: Block, overloaded: bool) -> SensorRows:
+        places = self.configuration.places
+        if not overloaded:
+            with self._guard("estimator", block.summary.window):
+                return self.places.rows(places, block.view(View.SCREENED))
+        reason = Reason.OVERLOADED if overloaded else Reason.FAILED
+        return SensorRows.unknown(
+            len(places) * len(self.layout.channels), reason, limits_of(self.layout.kinds)
+        )
 
     def revise(self, block: Block, reports: list[bytes]) -> Block:
         """Adds late reports to a block, without the estimator.

@@ -7,7 +7,6 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import limits_of
 from vicinal.core.estimates import DistrictError, Estimates, Reason
-from vicinal.core.spread import NORMAL_CURVE
 from vicinal.publisher import limits
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import GainsAndOffsets, Received
@@ -21,18 +20,7 @@ TAILS = SENSOR_CURVES.astype(np.float32)
 
 def silent_rows(indices: Indices, reason: Reason) -> SensorRows:
     """Every row unknown."""
-    rows = len(indices.layout.row_sensor)
-    return SensorRows(
-        mean=np.full(rows, np.nan, np.float32),
-        count=np.zeros(rows, np.uint16),
-        reason=np.full(rows, reason, np.uint8),
-        suspect=np.zeros(rows, bool),
-        version=np.ones(rows, np.uint32),
-        sd=np.zeros(rows, np.float32),
-        shape=np.zeros(rows, np.uint16),
-        curves=NORMAL_CURVE[None].astype(np.float32),
-        limits=limits_of(indices.layout.kinds),
-    )
+    return SensorRows.unknown(len(indices.layout.row_sensor), reason, limits_of(indices.layout.kinds))
 
 
 def estimated_rows(indices: Indices, estimates: Estimates, calibration: GainsAndOffsets | None) -> SensorRows:

@@ -10,13 +10,13 @@ from vicinal.recording.tables.table import column_name
 
 COLUMNS = ("sensor_id", "gateway_id", "district_id", "kind", "lat", "lon")
 CALIBRATION = ("gain", "offset", "calibrated_from", "swapped_at")
+POSITION_NAMES = {"lat": ("lat", "latitude", "y"), "lon": ("lon", "longitude", "long", "lng", "x")}
 
 _NAMES = {column: (column,) for column in (*COLUMNS, *CALIBRATION)} | {
     "sensor_id": ("sensor_id", "sensor"),
     "gateway_id": ("gateway_id", "gateway"),
     "district_id": ("district_id", "district"),
-    "lat": ("lat", "latitude", "y"),
-    "lon": ("lon", "longitude", "long", "lng", "x"),
+    **POSITION_NAMES,
     "gain": ("calibration_gain", "gain"),
     "offset": ("calibration_offset", "offset"),
     "calibrated_from": (

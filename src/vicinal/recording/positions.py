@@ -5,7 +5,8 @@ from collections.abc import Iterator
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.city import EARTH_RADIUS_M, City
+from vicinal.core.city import City
+from vicinal.core.places import geocentric_m
 
 REACH_M_MIN = 10_000.0
 """A sensor this near the others of its gateway is always believed: long-range radio reaches so far."""
@@ -16,7 +17,7 @@ SPREADS = 10.0
 
 def misplaced(city: City) -> Iterator[tuple[int, str]]:
     """Yields each sensor that is far from its gateway's others, or whose lat and lon look mixed up."""
-    points = _points_m(city.lat, city.lon)
+    points = geocentric_m(city.lat, city.lon)
     middle = np.median(points, axis=0)
     from_city_m = np.linalg.norm(points - middle, axis=1)
     city_m = max(CITY_M_MIN, SPREADS * float(np.median(from_city_m)))
@@ -28,7 +29,7 @@ def misplaced(city: City) -> Iterator[tuple[int, str]]:
     found: dict[int, str] = {}
     if len(far := np.flatnonzero(from_city_m > city_m)):
         for slip, (lat, lon) in slips.items():
-            mended = np.linalg.norm(_points_m(lat[far], lon[far]) - middle, axis=1) < city_m
+            mended = np.linalg.norm(geocentric_m(lat[far], lon[far]) - middle, axis=1) < city_m
             found |= {
                 i: f"{from_city_m[i] / 1000:,.0f} km from the city; {slip}" for i in far[mended].tolist()
             }
@@ -41,14 +42,6 @@ def misplaced(city: City) -> Iterator[tuple[int, str]]:
         found.setdefault(i, f"{apart_m[i] / 1000:,.0f} km from the other sensors of gateway {gateway!r}")
     for i, problem in found.items():
         yield i, f"position {city.lat[i]},{city.lon[i]} is {problem}"
-
-
-def _points_m(lat: Floats, lon: Floats) -> Floats:
-    """Positions in three dimensions, so that neither a pole nor the 180th meridian is special."""
-    lat, lon = np.radians(lat), np.radians(lon)
-    return np.asarray(
-        EARTH_RADIUS_M * np.column_stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])
-    )
 
 
 def _medians(group: Ints, values: Floats, doubt: Floats) -> Floats:

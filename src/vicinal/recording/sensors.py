@@ -19,7 +19,7 @@ from vicinal.core.roster import SENSORS_MAX
 from vicinal.recording.list_columns import CALIBRATION, COLUMNS, Columns, ListFormat, choose_columns
 from vicinal.recording.positions import misplaced
 from vicinal.recording.tables.decimal_marks import DecimalMarks
-from vicinal.recording.tables.points import read_points
+from vicinal.recording.tables.points import is_geojson, read_points
 from vicinal.recording.tables.table import (
     Mistakes,
     column_name,
@@ -89,8 +89,12 @@ def parse_kind(label: str, kinds: Kinds) -> KindSpec:
 def parse_sensor(cells: list[str], kinds: Kinds = DEFAULT_KINDS) -> SensorRow:
     """Checks one sensor, given as text in the order of `COLUMNS`."""
     sensor, gateway, district, label, lat_text, lon_text = cells
-    _check_id("sensor_id", sensor)
+    check_id("sensor_id", sensor)
     gateway, district, kind = _shared_cells(gateway, district, label, kinds)
+    return sensor, gateway, district, kind, *parse_position(lat_text, lon_text)
+
+
+def parse_position(lat_text: str, lon_text: str) -> tuple[float, float]:
     lat, lon = parse_number("lat", lat_text), parse_number("lon", lon_text)
     if abs(lat) > 90 or abs(lon) > 180:
         raise InputError(
@@ -98,18 +102,18 @@ def parse_sensor(cells: list[str], kinds: Kinds = DEFAULT_KINDS) -> SensorRow:
         )
     if lat == lon == 0:
         raise InputError("position 0,0 is what a receiver with no fix reports; give the real one")
-    return sensor, gateway, district, kind, lat, lon
+    return lat, lon
 
 
 @lru_cache(maxsize=1 << 16)
 def _shared_cells(gateway: str, district: str, label: str, kinds: Kinds) -> tuple[str, str, int]:
     """Checks the cells that many rows repeat. The cache checks and stores each combination once."""
-    _check_id("gateway_id", gateway)
-    _check_id("district_id", district)
+    check_id("gateway_id", gateway)
+    check_id("district_id", district)
     return gateway, unicodedata.normalize("NFC", district), parse_kind(label, kinds).code
 
 
-def _check_id(column: str, name: str) -> None:
+def check_id(column: str, name: str) -> None:
     if not name:
         raise InputError(f"{column} is empty")
     if len(name.encode()) > ID_BYTES_MAX:
@@ -123,9 +127,8 @@ def _check_id(column: str, name: str) -> None:
 
 
 def _read(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorList:
-    is_geojson = path.name.lower().removesuffix(".gz").endswith((".geojson", ".json"))
-    mistakes = Mistakes(path, "feature" if is_geojson else "row")
-    columns, cells_by_row = (_features if is_geojson else _rows)(path, form, mistakes, of_site)
+    mistakes = Mistakes(path, "feature" if is_geojson(path) else "row")
+    columns, cells_by_row = (_features if is_geojson(path) else _rows)(path, form, mistakes, of_site)
     sensors: dict[tuple[str, int], tuple[int, SensorRow]] = {}
     dated: dict[tuple[str, int, float], tuple[int, SensorCalibration]] = {}
     calibrated: list[tuple[int, list[str]]] = []

@@ -1,8 +1,9 @@
 """Every version of every average and sum of a replay, as tables."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from dataclasses import fields, replace
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -10,9 +11,18 @@ import pyarrow as pa
 from vicinal.core.arrays import Ints
 from vicinal.core.channels import is_leq
 from vicinal.core.layout import Layout
-from vicinal.replay.run import Publication
+from vicinal.replay.run import Publication, Replay
 from vicinal.results.block import Rows
-from vicinal.results.table import ResultTable, Values, district_values, sensor_values
+from vicinal.results.parquet import results_writer
+from vicinal.results.table import (
+    PLAIN,
+    ResultTable,
+    Values,
+    district_values,
+    place_values,
+    schema_of,
+    sensor_values,
+)
 
 GROUP_VALUES = 250_000
 GROUP_PIECES = 2_000
@@ -34,28 +44,59 @@ def changed_values(
     yield district_values(layout, districts, confidence, rows, likely=likely)
 
 
+class Grouper:
+    """Gathers values into tables of many windows each, in the order in which they come."""
+
+    def __init__(self, tables: list[ResultTable], stats: Sequence[str]) -> None:
+        self._tables, self._stats, self._size, self._pieces = tables, stats, 0, 0
+        self._held: dict[tuple[int, str], list[tuple[int, Values]]] = defaultdict(list)
+
+    def add(self, publication: Publication, values: Iterable[Values]) -> list[pa.Table]:
+        """Returns a table once enough is held."""
+        for each in values:
+            self._held[publication.cell, each.scope].append((publication.window, each))
+            self._size += len(each.mean)
+        self._pieces += 1
+        return self.flush() if self._size >= GROUP_VALUES or self._pieces >= GROUP_PIECES else []
+
+    def flush(self) -> list[pa.Table]:
+        parts = [
+            self._tables[cell].arrow(*_joined(pieces), self._stats)
+            for (cell, _), pieces in self._held.items()
+        ]
+        self._held.clear()
+        self._size = self._pieces = 0
+        return [pa.concat_tables(parts)] if parts else []
+
+
 def result_tables(
     layouts: list[Layout], publications: Iterable[Publication], confidence: float, likely: bool = False
 ) -> Iterator[pa.Table]:
     """Tables of many windows each. The versions of one result come in rising order."""
-    tables = [ResultTable(layout) for layout in layouts]
-    held: dict[tuple[int, str], list[tuple[int, Values]]] = defaultdict(list)
-    size = 0
+    grouper = Grouper([ResultTable(layout) for layout in layouts], PLAIN)
+    for each in publications:
+        yield from grouper.add(each, changed_values(layouts[each.cell], each, confidence, likely))
+    yield from grouper.flush()
 
-    def flush() -> pa.Table:
-        parts = [tables[cell].arrow(*_joined(pieces)) for (cell, _), pieces in held.items()]
-        held.clear()
-        return pa.concat_tables(parts)
 
-    for number, publication in enumerate(publications, 1):
-        for values in changed_values(layouts[publication.cell], publication, confidence, likely):
-            held[publication.cell, values.scope].append((publication.window, values))
-            size += len(values.mean)
-        if size >= GROUP_VALUES or number % GROUP_PIECES == 0:
-            size = 0
-            yield flush()
-    if held:
-        yield flush()
+def writing_places(
+    replay: Replay, path: Path, confidence: float, likely: bool
+) -> Generator[Publication, None, None]:
+    """Runs the replay, and meanwhile writes each place's plain averages to a Parquet file."""
+    grouper = Grouper(
+        [ResultTable(each.layout, each.configuration.places) for each in replay.publishers], ["avg"]
+    )
+    with results_writer(schema_of(likely), replay.timing, path) as write:
+        for publication in replay:
+            layout, places = replay.layouts[publication.cell], publication.block.places
+            if places and publication.previous is None:
+                plain = ~is_leq(layout.channels).repeat(len(places.mean) // len(layout.channels))
+                values = place_values(layout, places, confidence, np.flatnonzero(plain), likely=likely)
+                for table in grouper.add(publication, [values]):
+                    write(table)
+            yield publication
+        for table in grouper.flush():
+            write(table)
 
 
 def _joined(pieces: list[tuple[int, Values]]) -> tuple[Ints, Values]:

@@ -6,7 +6,9 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from vicinal.core.configuration import CellConfiguration
 from vicinal.core.layout import Layout
+from vicinal.core.places import NO_PLACES, Places
 from vicinal.core.rules import DEFAULT_RULES, Rule
 from vicinal.core.timing import Timing
 from vicinal.publisher.publisher import Publisher
@@ -50,6 +52,7 @@ class Replay:
         cell_sensors: int = CELL_SENSORS,
         rules: Sequence[Rule] = DEFAULT_RULES,
         workers: int = 0,
+        places: Places = NO_PLACES,
     ) -> None:
         """Give `layouts` to run only those cells. Otherwise the city is cut as a site would cut it.
 
@@ -61,6 +64,9 @@ class Replay:
             layouts = [layout_of(city, cell, timing, kinds_of(source)) for cell in cells]
         self.source, self.timing, self.layouts = source, timing, list(layouts)
         self.publishers = [Publisher(layout, rules) for layout in layouts]
+        for publisher, layout in zip(self.publishers, layouts, strict=True):
+            own_places = places.within([layout.city.district_ids[each] for each in layout.total_district])
+            publisher.configuration = CellConfiguration(layout, places=own_places)
         self._workers = workers
         self._routes: dict[int, list[tuple[int, bool]]] = defaultdict(list)
         """For each gateway, the cells that hear it, and whether only as halo."""

@@ -1,13 +1,14 @@
 """One cell's results for one window. `Layout` gives the order of the rows."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, fields, replace
 from enum import IntEnum, StrEnum
 
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.estimates import DistrictError, Evidence, Observations
+from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
+from vicinal.core.spread import NORMAL_CURVE
 
 CADENCE_S_MAX = 900
 """Slow sensors may be this long between readings, unless they are known to take longer."""
@@ -86,6 +87,31 @@ class SensorRows(Rows):
     curves: Floats
     likely_curves: Floats | None = None
     """As `curves`, for the likely range. None if that is the bound itself, as before format 5."""
+
+    @classmethod
+    def unknown(cls, rows: int, reason: Reason, limits: Floats | None = None) -> "SensorRows":
+        return cls(
+            mean=np.full(rows, np.nan, np.float32),
+            count=np.zeros(rows, np.uint16),
+            reason=np.full(rows, reason, np.uint8),
+            suspect=np.zeros(rows, bool),
+            version=np.ones(rows, np.uint32),
+            sd=np.zeros(rows, np.float32),
+            shape=np.zeros(rows, np.uint16),
+            curves=NORMAL_CURVE[None].astype(np.float32),
+            limits=limits,
+        )
+
+    @staticmethod
+    def joined(parts: "Sequence[SensorRows]") -> "SensorRows":
+        """The rows of all, end to end. Each part has as many, and the same limits."""
+        columns = {n: np.concatenate([vars(part)[n] for part in parts]) for n in (*SENSOR_COLUMNS, "curves")}
+        if any(part.likely_curves is not None for part in parts):
+            columns["likely_curves"] = np.concatenate([part.likely().curves for part in parts])
+        first_curves = np.cumsum([0, *(len(part.curves) for part in parts[:-1])], dtype=np.int32)
+        return replace(
+            parts[0], **columns | {"shape": columns["shape"] + first_curves.repeat(len(parts[0].mean))}
+        )
 
     def take(self, rows: Ints) -> "SensorRows":
         return replace(self, **{name: getattr(self, name)[rows] for name in SENSOR_COLUMNS})
@@ -279,6 +305,11 @@ class Block:
     """For each sensor of the layout, the `Report.extra` that it was last taken with. None if all are zero."""
     steps: Floats | None = None
     """For each district row, the sudden step that a late report may have missed. None if there was none."""
+    places: SensorRows | None = None
+    """Each listed place's row for the first of `Layout.channels`, then for the second, and so on.
+
+    They are never revised, and are the same in every view. None if the cell has no places.
+    """
 
     def view(self, view: View) -> SensorRows:
         return self.overlays[view].over(self.sensors) if view in self.overlays else self.sensors

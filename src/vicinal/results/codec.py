@@ -34,7 +34,7 @@ from vicinal.results.block import (
 from vicinal.results.columns import Column, pack, unpack, unpack_at, unpack_many
 
 FORMAT = 5
-"""Format 4 lacks likely ranges and outages. Format 3 also lacks `extra`, and format 2 some columns of
+"""Format 4 lacks likely ranges, places and outages. Format 3 also lacks `extra`, and format 2 some columns of
 `Heard` and `Suspects`. Format 1 also lacks the fields that have defaults here, and `_lift` does the rest."""
 PLAIN_FORMAT = 4
 """A part that holds nothing newer is written in this format, which nodes at level 1 read too."""
@@ -95,6 +95,7 @@ class _Detail(msgspec.Struct, array_like=True):
     standing: Columns | None = None
     extra: Column | None = None
     steps: Column | None = None
+    places: Columns | None = None
 
 
 _PLAIN_FIELDS: dict[type, int] = {_Summary: 9, _Detail: 11}
@@ -138,6 +139,7 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         _pack_fields(block.standing) if len(block.standing.sensor) else None,
         None if block.extra is None else pack(block.extra),
         None if block.steps is None else pack(block.steps),
+        _pack_fields(block.places) if block.places else None,
     )
     return (
         _wrap(summary, likely=any(head.view(view).likely_offsets is not None for view in View)),
@@ -212,14 +214,18 @@ def decode(summary: bytes, detail: bytes) -> Block:
         Standing(**_unpack_fields(stored.standing)) if stored.standing else NO_STANDING,
         unpack(stored.extra) if stored.extra else None,
         unpack(stored.steps) if stored.steps else None,
+        SensorRows(**_unpack_fields(stored.places)) if stored.places else None,
     )
 
 
 class PackedSensors:
-    """A block's sensor rows, decompressed but still packed, so that a few are quick to pick out."""
+    """A block's rows of sensors or places, decompressed but still packed, so that a few are quick to pick."""
 
-    def __init__(self, detail: bytes) -> None:
+    def __init__(self, detail: bytes, scope: str = "sensor") -> None:
         stored = _unwrap(detail, _Detail)
+        if scope == "place":
+            stored.sensors = stored.places or _pack_fields(SensorRows.unknown(0, Reason.FAILED))
+            stored.overlays = {}
         self._columns = {name: stored.sensors.pop(name) for name in SENSOR_COLUMNS}
         self._shared = _unpack_fields(stored.sensors)
         self._overlays, self.limits = stored.overlays, stored.sensors.get("limits")
@@ -238,18 +244,13 @@ class PackedSensors:
     @staticmethod
     def decode_many(blocks: "Iterable[PackedSensors]", rows: Ints | None, view: View) -> SensorRows:
         """Decodes these rows of each block, end to end. All must have one layout."""
-        parts = [block.decode(rows, view) for block in blocks]
-        columns = {n: np.concatenate([vars(part)[n] for part in parts]) for n in (*SENSOR_COLUMNS, "curves")}
-        if any(part.likely_curves is not None for part in parts):
-            columns["likely_curves"] = np.concatenate([part.likely().curves for part in parts])
-        first_curves = np.cumsum([0, *(len(part.curves) for part in parts[:-1])])
-        return replace(
-            parts[0], **columns | {"shape": columns["shape"] + first_curves.repeat(len(parts[0].mean))}
-        )
+        return SensorRows.joined([block.decode(rows, view) for block in blocks])
 
 
-def decode_sensors(detail: bytes, rows: Ints | None, view: View = View.READ) -> SensorRows:
-    return PackedSensors(detail).decode(rows, view)
+def decode_sensors(
+    detail: bytes, rows: Ints | None, view: View = View.READ, scope: str = "sensor"
+) -> SensorRows:
+    return PackedSensors(detail, scope).decode(rows, view)
 
 
 def _pack_fields(arrays: Any, names: Iterable[str] | None = None) -> Columns:

@@ -6,26 +6,32 @@ from functools import cached_property
 import numpy as np
 import pyarrow as pa
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.kinds import CHANNELS
 from vicinal.core.layout import Layout
+from vicinal.core.places import NO_PLACES, Places
 from vicinal.results.selection import Box, Selection
 from vicinal.results.table import ResultTable
 
 
 class Index:
-    """Finds a layout's rows by id. An *owner* is a sensor or a district, by its place in the layout's ids."""
+    """Finds a layout's rows by id. An *owner* is a sensor, a district or a place, by its number in `ids`."""
 
-    def __init__(self, layout: Layout) -> None:
-        self.layout = layout
-        self.ids = {"sensor": layout.city.sensor_ids, "district": layout.city.district_ids}
-        self.owner = {"sensor": layout.row_sensor, "district": layout.total_district}
-        self.channel = {"sensor": layout.row_channel, "district": layout.total_channel}
+    def __init__(self, layout: Layout, places: Places = NO_PLACES) -> None:
+        self.layout, self.places, city = layout, places, layout.city
+        channel, owner = np.meshgrid(layout.channels, np.arange(len(places)), indexing="ij")
+        self.ids = {"sensor": city.sensor_ids, "district": city.district_ids, "place": list(places.ids)}
+        self.owner = {"sensor": layout.row_sensor, "district": layout.total_district, "place": owner.ravel()}
+        self.channel = {
+            "sensor": layout.row_channel,
+            "district": layout.total_channel,
+            "place": channel.ravel(),
+        }
         self._by_hash: dict[str, tuple[Ints, Ints]] = {}
 
     @cached_property
     def table(self) -> ResultTable:
-        return ResultTable(self.layout)
+        return ResultTable(self.layout, self.places)
 
     @cached_property
     def positions(self) -> dict[str, Floats]:
@@ -38,7 +44,8 @@ class Index:
             np.bincount(district, part, size) for part in (np.cos(turn), np.sin(turn), city.lat[:owned])
         )
         middles = np.column_stack([np.degrees(np.arctan2(north, east)), lat / sensors]).round(6)
-        return {"sensor": np.column_stack([city.lon, city.lat]), "district": middles}
+        places = np.column_stack([self.places.lon, self.places.lat])
+        return {"sensor": np.column_stack([city.lon, city.lat]), "district": middles, "place": places}
 
     @cached_property
     def id_arrays(self) -> dict[str, pa.Array]:
@@ -77,16 +84,23 @@ class Index:
         chosen = np.zeros(CHANNELS, bool)
         chosen[selection.channels(self.layout.kinds)] = True
         wanted = chosen.take(self.channel[scope])
-        if box is not None:
+        if box is not None and scope == "place":
+            wanted &= _inside(box, *self.positions[scope].T)[self.owner[scope]]
+        elif box is not None:
             sensors = self.sensors_in(box)
             owners = sensors if scope == "sensor" else self.layout.city.district[sensors]
             wanted &= np.isin(self.owner[scope], owners, kind="table")
         return np.flatnonzero(wanted)
 
     def sensors_in(self, box: Box) -> Ints:
-        west, south, east, north = box
+        _, south, _, north = box
         lon, lat = self.layout.city.lon[: self.layout.owned], self.layout.city.lat[: self.layout.owned]
         if not (south <= self._latitudes[1] and self._latitudes[0] <= north):
             return np.zeros(0, np.intp)
-        across = (west <= lon) & (lon <= east) if west <= east else (west <= lon) | (lon <= east)
-        return np.flatnonzero(across & (south <= lat) & (lat <= north))
+        return np.flatnonzero(_inside(box, lon, lat))
+
+
+def _inside(box: Box, lon: Floats, lat: Floats) -> Bools:
+    west, south, east, north = box
+    across = (west <= lon) & (lon <= east) if west <= east else (west <= lon) | (lon <= east)
+    return across & (south <= lat) & (lat <= north)

@@ -2,8 +2,9 @@
 
 import itertools
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import pyarrow as pa
@@ -18,12 +19,22 @@ BATCH_ROWS = 1 << 16
 
 
 def write_results(tables: Iterable[pa.Table], timing: Timing, path: Path) -> int:
-    """Returns the rows written. `path` is replaced only by a whole file. Tables may have further columns."""
-    tables = iter(tables)
+    """Returns the rows written. Tables may have further columns."""
+    tables, rows = iter(tables), 0
     first = next(tables, SCHEMA.empty_table())
+    with results_writer(first.schema, timing, path) as write:
+        for table in itertools.chain([first], tables):
+            write(table)
+            rows += len(table)
+    return rows
+
+
+@contextmanager
+def results_writer(schema: pa.Schema, timing: Timing, path: Path) -> Iterator[Callable[[pa.Table], None]]:
+    """Gives a function that writes a table, in the background. `path` is replaced only by a whole file."""
     # A column that is never null is quicker to write.
-    stored = pa.schema(field.with_nullable(field.name in (*NUMBERS, "reason")) for field in first.schema)
-    draft, rows = path.with_name(f".{path.name}.{os.getpid()}.part"), 0
+    stored = pa.schema(field.with_nullable(field.name in (*NUMBERS, "reason")) for field in schema)
+    draft = path.with_name(f".{path.name}.{os.getpid()}.part")
     try:
         with (
             draft.open("wb") as file,
@@ -43,14 +54,16 @@ def write_results(tables: Iterable[pa.Table], timing: Timing, path: Path) -> int
                 {WINDOW_KEY: str(timing.window_s), PERIOD_KEY: str(timing.period_s)}
             )
             writing: Future[None] = thread.submit(lambda: None)
-            for table in itertools.chain([first], tables):
+
+            def write(table: pa.Table) -> None:
+                nonlocal writing
                 writing.result()
                 writing = thread.submit(
                     writer.write_table, pa.Table.from_arrays(table.columns, schema=stored)
                 )
-                rows += len(table)
+
+            yield write
             writing.result()
         draft.replace(path)
     finally:
         draft.unlink(missing_ok=True)
-    return rows

@@ -15,6 +15,7 @@ from vicinal.core.configuration import CellConfiguration
 from vicinal.core.estimates import Reason
 from vicinal.core.kinds import CHANNELS, CODES
 from vicinal.core.layout import Layout
+from vicinal.core.places import NO_PLACES, Places
 from vicinal.core.spread import offsets_at
 from vicinal.results.block import Block, DistrictRows, Rows, SensorRows, Summary
 from vicinal.results.fullness import fullness
@@ -28,6 +29,8 @@ class Status(IntEnum):
 
 STATUSES = tuple(status.name.lower() for status in Status)
 SCOPES = ("sensor", "district")
+"""Those that have readings."""
+ALL_SCOPES = (*SCOPES, "place")
 STATS = ("avg", "sum", "leq")
 REASONS = tuple(reason.name.lower() for reason in Reason)
 PLAIN = STATS[:2]
@@ -71,7 +74,7 @@ class Values:
     scope: str
     confidence: float
     owner: Ints
-    """Indexes the layout's sensor ids or district ids."""
+    """Indexes the layout's sensor ids or district ids, or the cell's places."""
     channel: Ints
     readings: Ints
     """How many the row covers. A sum is the average times this."""
@@ -112,6 +115,21 @@ def sensor_values(
     readings = np.full(len(owner), layout.timing.readings)
     about = ("sensor", confidence, owner, layout.row_channel[pick], readings)
     return _curved_values(about, sensors, held, likely)
+
+
+def place_values(
+    layout: Layout,
+    places: SensorRows,
+    confidence: float,
+    rows: Ints | None = None,
+    listed: int = 0,
+    likely: bool = False,
+) -> Values:
+    """`rows` are by default all. Given how many places are `listed`, `places` holds just those rows."""
+    rows = np.arange(len(places.mean)) if rows is None else rows
+    channel, owner = np.divmod(rows, listed or len(places.mean) // len(layout.channels) or 1)
+    about = ("place", confidence, owner, layout.channels[channel], np.full(len(rows), layout.timing.readings))
+    return _curved_values(about, places, slice(None) if listed else rows, likely)
 
 
 def _curved_values(about: _About, rows: SensorRows, pick: slice | Ints, likely: bool) -> Values:
@@ -187,11 +205,12 @@ def places_of(values: Values, stats: Sequence[str]) -> list[Ints]:
 class ResultTable:
     """Makes Arrow tables of `SCHEMA` for one layout. Keep one, since it holds the ids as Arrow."""
 
-    def __init__(self, layout: Layout) -> None:
+    def __init__(self, layout: Layout, places: Places = NO_PLACES) -> None:
         self.layout = layout
         self._ids = {
             "sensor": pa.array(layout.city.sensor_ids[: layout.owned], pa.string()),
             "district": pa.array(layout.city.district_ids, pa.string()),
+            "place": pa.array(places.ids, pa.string()),
         }
         specs = layout.kinds.specs
         place = np.zeros(CODES, np.int8)
@@ -233,7 +252,7 @@ class ResultTable:
         columns = [
             np.ascontiguousarray(start_ms),
             start_ms + window_ms,
-            _labels(np.full(size, SCOPES.index(values.scope), np.int8), _SCOPES),
+            _labels(np.full(size, ALL_SCOPES.index(values.scope), np.int8), _SCOPES),
             pa.DictionaryArray.from_arrays(
                 pick(values.owner).astype(np.int32), self._ids[values.scope], safe=False
             ),
@@ -252,7 +271,7 @@ class ResultTable:
         return pa.Table.from_arrays(columns, schema=schema_of(bool(values.likely)))
 
 
-_SCOPES, _STATS, _STATUSES, _REASONS = map(pa.array, (SCOPES, STATS, STATUSES, REASONS))
+_SCOPES, _STATS, _STATUSES, _REASONS = map(pa.array, (ALL_SCOPES, STATS, STATUSES, REASONS))
 
 
 def _labels(codes: Ints, names: pa.Array, valid: Bools | None = None) -> pa.Array:

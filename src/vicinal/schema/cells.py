@@ -4,6 +4,7 @@ import msgspec
 
 from vicinal.core.configuration import SensorCalibration
 from vicinal.core.kinds import KindSpec
+from vicinal.core.places import NO_PLACES, Places
 
 
 class CellInfo(msgspec.Struct):
@@ -18,7 +19,7 @@ class CellInfo(msgspec.Struct):
     configuration: int
     """The number of its newest. Each block names the configuration that its rows follow."""
     sensor_lists: list[int]
-    """The configurations at which its sensors or kinds changed, beginning with its plan."""
+    """The configurations at which its sensors, places or kinds changed, beginning with its plan."""
     sensor_lists_from: list[int] = []
     """The first window of each of those."""
 
@@ -49,3 +50,4 @@ class CellSensors(msgspec.Struct):
     kinds: list[KindSpec]
     calibrations: list[SensorCalibration] = msgspec.field(default=[], name="corrections")
     """Gains and offsets, each as [sensor, its kind's code, from in Unix seconds, gain, offset]."""
+    places: Places = NO_PLACES

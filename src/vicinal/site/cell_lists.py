@@ -8,7 +8,7 @@ from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
 from vicinal.site.cells import layout_of
 from vicinal.site.chain import Chain
-from vicinal.site.plan import Configuration
+from vicinal.site.plan import Configuration, place_lists
 
 OLD_LAYOUTS_LOADED = 3
 """Configurations whose sensors stay in memory, besides the two newest."""
@@ -26,11 +26,14 @@ class CellLists:
         self._of_cells: dict[tuple[str, int], CellConfiguration] = loaded._of_cells if loaded else {}
 
     def homes(self, scope: str, name: str) -> list[str]:
-        """The cells of a sensor or district under each plan that had it at any time. Newest first."""
+        """The cells of a sensor, district or place under each plan that had it at any time. Newest first."""
         homes = []
         for plan in reversed(self._chain.plans):
             last = self._chain.last_of(plan)
             districts = last.districts_of(name) if scope == "sensor" else {name}
+            if scope == "place":
+                lists = place_lists(self._chain.configurations[plan.number - 1 : last.number])
+                districts = {each.districts[each.index[name]] for each in lists if name in each.index}
             homes += [cell.id for cell in last.cells if not districts.isdisjoint(cell.districts)]
         return homes
 
@@ -49,6 +52,7 @@ class CellLists:
                 configuration.name,
                 later_mutes,
                 configuration.level,
+                configuration.places.within(self._chain.cell(cell_id).districts),
             )
             self._of_cells[key] = found
             self._forget_old_layouts()

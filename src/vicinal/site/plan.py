@@ -8,7 +8,7 @@ a configuration stores only those that it replaces.
 import hashlib
 import logging
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -24,6 +24,7 @@ from vicinal.core.city import City
 from vicinal.core.configuration import District, Name, SensorCalibration, SharedSettings, TimeEntry
 from vicinal.core.errors import Damaged, InputError
 from vicinal.core.kinds import Kinds
+from vicinal.core.places import NO_PLACES, Places
 from vicinal.core.timing import Timing
 from vicinal.site import paths
 from vicinal.site.auth.signatures import Sign, make_proof, proves
@@ -37,7 +38,7 @@ FORMAT = 6
 
 Format 1 ends at `proof`, and lists sensors.
 """
-PARTS = ("city", "retired", "corrections", "districts")
+PARTS = ("city", "retired", "corrections", "districts", "places")
 """What the fields of `Contents` are called on disk."""
 """Also the suffixes of their files."""
 NAME_BYTES = 8
@@ -107,6 +108,7 @@ class Contents(msgspec.Struct, frozen=True):
     """The last district of each sensor that edits have retired since the recut."""
     calibrations: tuple[SensorCalibration, ...] | None = msgspec.field(default=None, name="corrections")
     districts: dict[str, District] | None = None
+    places: Places | None = None
 
 
 class _Part:
@@ -139,7 +141,9 @@ class _Part:
 
 
 _TYPES = dict(
-    zip(PARTS, (City, dict[str, str], tuple[SensorCalibration, ...], dict[str, District]), strict=True)
+    zip(
+        PARTS, (City, dict[str, str], tuple[SensorCalibration, ...], dict[str, District], Places), strict=True
+    )
 )
 
 
@@ -234,6 +238,10 @@ class Configuration:
         """Names and boundaries, by id, of the districts for which the operator gave any."""
         return self.parts["districts"].value if "districts" in self.parts else {}
 
+    @property
+    def places(self) -> Places:
+        return self.parts["places"].value if "places" in self.parts else NO_PLACES
+
     def districts_of(self, sensor: str) -> set[str]:
         """The districts of the sensors with this id, which may be one for each kind, or else its last one.
 
@@ -244,6 +252,11 @@ class Configuration:
         if not len(found) and sensor in self.retired:
             return {self.retired[sensor]}
         return {names[district] for district in found.tolist()}
+
+
+def place_lists(configurations: Iterable[Configuration]) -> list[Places]:
+    """Their distinct lists of places, oldest first."""
+    return list({each.parts.get("places"): each.places for each in configurations}.values())
 
 
 def _sharing(cells: list[Cell], earlier: list[Cell]) -> list[Cell]:

@@ -61,7 +61,7 @@ class Interest:
 
     @property
     def detail(self) -> bool:
-        return self.form == "compact" or (self.form == "rows" and "sensor" in self.scopes)
+        return self.form == "compact" or (self.form == "rows" and self.scopes != ("district",))
 
 
 async def changes(node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -242,7 +242,7 @@ ROUTES = [
         "New and revised windows, at least once each",
         (
             *SELECTION,
-            Param("scope", "sensor, district, or both separated by a comma. By default district"),
+            Param("scope", "Any of sensor, district and place, separated by commas. By default district"),
             Param("id", "Only these ids", {"type": "array", "items": {"type": "string"}}),
             Param("form", "What an event holds", choice(*FORMS)),
             Param("cursor", "The id of the last event handled. The Last-Event-ID header overrides it"),

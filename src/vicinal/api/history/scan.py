@@ -61,7 +61,7 @@ def scan(
         rows, packed = choose(index) if choose else np.arange(len(index.owner[scope])), _noted(run, serials)
         part = (
             PackedSensors.decode_many(packed, rows if choose else None, view)
-            if scope == "sensor"
+            if scope != "district"
             else PackedDistricts.decode_many(list(packed), rows)
         )
         yield Run(name, index, rows, serials, part)
@@ -80,7 +80,9 @@ def _blocks(
     archive, kind = catalog.archive(cell), view if scope == "district" else None
     serials = archive.serials(windows[0], windows[-1] + 1) if windows else {}
     known = {
-        window: _recent.get((cell, kind, window, serials[window])) for window in windows if window in serials
+        window: _recent.get((cell, scope, kind, window, serials[window]))
+        for window in windows
+        if window in serials
     }
     missing = [window for window, block in known.items() if block is None]
     summaries = (
@@ -94,9 +96,9 @@ def _blocks(
                 block = _Opened(window, serial, districts.configuration, districts)
             elif kind is None and (value := archive.value(window, serials[window])):
                 name = decode_configuration(value.summary)
-                block = _Opened(window, value.serial, name, PackedSensors(value.detail))
+                block = _Opened(window, value.serial, name, PackedSensors(value.detail, scope))
             else:
                 continue
             if keep:
-                _recent[cell, kind, window, block.serial] = block
+                _recent[cell, scope, kind, window, block.serial] = block
         yield block

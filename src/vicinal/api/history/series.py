@@ -12,7 +12,7 @@ from vicinal.api.rows import items, results_of, table_of_values
 from vicinal.core.arrays import Ints
 from vicinal.results.block import SensorRows
 from vicinal.results.index import Index
-from vicinal.results.table import Values, district_values, places_of, raw_values, sensor_values
+from vicinal.results.table import Values, district_values, place_values, places_of, raw_values, sensor_values
 from vicinal.schema.arrow import arrow_fragment
 
 
@@ -25,7 +25,10 @@ def load(catalog: Catalog, cell: str, request: Series, windows: list[int]) -> di
 
     for run in scan(catalog, cell, scope, selection.view, windows, choose):
         layout, rows = run.index.layout, np.tile(run.rows, len(run.serials))
-        if isinstance(run.part, SensorRows):
+        if isinstance(run.part, SensorRows) and scope == "place":
+            listed = len(run.index.places)
+            values = place_values(layout, run.part, selection.confidence, rows, listed, selection.likely)
+        elif isinstance(run.part, SensorRows):
             values = sensor_values(
                 layout, run.part, selection.confidence, rows, taken=True, likely=selection.likely
             )

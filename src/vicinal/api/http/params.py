@@ -12,7 +12,7 @@ from vicinal.core.kinds import Kinds
 from vicinal.core.spread import CONFIDENCE_DEFAULT, CONFIDENCES, check_confidence
 from vicinal.results.block import View
 from vicinal.results.selection import Box, Selection
-from vicinal.results.table import PLAIN, SCOPES, STATS
+from vicinal.results.table import ALL_SCOPES, PLAIN, STATS
 from vicinal.schema.text import number, one_of, some_of
 
 CONFIDENCE = Param(
@@ -24,6 +24,7 @@ VIEWS = tuple(view.value for view in View)
 MEDIA = {"arrow": ARROW, "geojson": GEOJSON, "csv": CSV, "json": JSON}
 """Of those that a reader names and likes equally, it gets the first."""
 KIND = Param("kind", "Any of the site's kinds, separated by commas. By default all")
+STAT = Param("stat", f"Any of {', '.join(STATS)}, separated by commas. By default {','.join(PLAIN)}")
 LIKELY = Param(
     "likely",
     "Adds likely_lo and likely_hi: the range at the same confidence if nothing unseen is happening",
@@ -33,7 +34,7 @@ SELECTORS = ("confidence", "kind", "stat", "view", "likely")
 """The parameters of `parse_selection`."""
 SELECTION = (
     KIND,
-    Param("stat", f"Any of {', '.join(STATS)}, separated by commas. By default {','.join(PLAIN)}"),
+    STAT,
     Param("view", "As read, with suspect sensors estimated, or as first published", choice(*VIEWS)),
     LIKELY,
 )
@@ -70,7 +71,7 @@ def _confidence(text: str | None) -> float:
 
 
 def scopes_of(request: web.Request, default: str) -> tuple[str, ...]:
-    return some_of("scope", request.query.get("scope", default), SCOPES)
+    return some_of("scope", request.query.get("scope", default), ALL_SCOPES)
 
 
 def flag_of(request: web.Request, name: str) -> bool:

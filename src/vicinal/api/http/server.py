@@ -19,7 +19,18 @@ from vicinal.api.http.routing import JSON, Route
 from vicinal.api.http.streaming import LIMITS
 from vicinal.api.node import ReadNode
 from vicinal.api.rollups import builder
-from vicinal.api.routes import alerts, cells, history, immutable, latest, metrics, rolling, status, windows
+from vicinal.api.routes import (
+    alerts,
+    cells,
+    history,
+    immutable,
+    latest,
+    metrics,
+    places,
+    rolling,
+    status,
+    windows,
+)
 from vicinal.core.errors import InputError, VicinalError
 from vicinal.rpc.acceptor import Acceptor
 from vicinal.schema.upstream import Upstream
@@ -27,7 +38,7 @@ from vicinal.site.auth.tls import reader_server_context
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
 
-MODULES = (latest, immutable, windows, history, rolling, cells, status, metrics, alerts, sse)
+MODULES = (latest, immutable, windows, history, rolling, places, cells, status, metrics, alerts, sse)
 NEVER_S = 1e9
 """For aiohttp's idle timer, as it does not see every request. `Connections` closes those that are idle."""
 RESTART_S = 1.0

@@ -55,11 +55,12 @@ class Catalog:
     def index(self, cell: str, configuration: Name | None) -> Index:
         """The index of the cell's blocks that name this configuration."""
         if (index := self._indexes.get((cell, configuration))) is None:
-            layout = self.site.layout(cell, configuration)
+            own = self.site.of_cell(cell, configuration)
             kept = {
                 key: each for key, each in list(self._indexes.items()) if self.site.lists.has_loaded(*key)
             }
-            index = next((each for each in kept.values() if each.layout is layout), None) or Index(layout)
+            alike = (each for each in kept.values() if (each.layout, each.places) == (own.layout, own.places))
+            index = next(alike, None) or Index(own.layout, own.places)
             self._indexes = kept | {(cell, configuration): index}
         return index
 

@@ -11,7 +11,7 @@ from vicinal.results.block import Block, SensorRows, Summary, View
 from vicinal.results.codec import decode, decode_sensors, decode_summary
 from vicinal.results.index import Index
 from vicinal.results.selection import Selection
-from vicinal.results.table import Values, district_values, sensor_values
+from vicinal.results.table import Values, district_values, place_values, sensor_values
 
 
 class Entry:
@@ -35,6 +35,10 @@ class Entry:
         return decode(self.stored.summary, self.stored.detail)
 
     @cached_property
+    def places(self) -> SensorRows:
+        return decode_sensors(self.stored.detail, None, scope="place")
+
+    @cached_property
     def index(self) -> Index:
         return self._catalog.index(self.cell, self.summary.configuration)
 
@@ -53,6 +57,11 @@ class Entry:
         layout, view, likely = self.index.layout, selection.view, selection.likely
         if scope == "district":
             return district_values(layout, self.summary.view(view), selection.confidence, rows, likely=likely)
+        if scope == "place":
+            return place_values(layout, self.places, selection.confidence, rows, likely=likely)
+        return sensor_values(layout, self.sensors(view), selection.confidence, rows, likely=likely)
+
+    def sensors(self, view: View) -> SensorRows:
         if view not in self._sensors:
             self._sensors[view] = decode_sensors(self.stored.detail, None, view)
-        return sensor_values(layout, self._sensors[view], selection.confidence, rows, likely=likely)
+        return self._sensors[view]

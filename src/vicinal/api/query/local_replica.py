@@ -256,7 +256,7 @@ class LocalReplica:
     async def _series(self, request: Series) -> dict[int, bytes]:
         async def load(windows: list[int]) -> dict[int, tuple[int, bytes]]:
             loaded = {}
-            for group in _groups(windows, JOB_WINDOWS if request.scope == "sensor" else SPAN):
+            for group in _groups(windows, SPAN if request.scope == "district" else JOB_WINDOWS):
                 loaded.update(await self.workers.run(series.load, self.cell, request, group))
             return loaded
 

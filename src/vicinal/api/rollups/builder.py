@@ -18,8 +18,8 @@ CHECK_S = 30.0
 RETRY_S = 900.0
 """Before a span is built a third time with the same digest, as when the disk refuses it."""
 NICENESS = 19
-USUAL_SPANS = dict(zip(cache.TABLES, (170, 13, 26), strict=True))
-"""How far back each table is mostly read: a district's week, the NowCast's hours, a sensor's day."""
+USUAL_SPANS = dict(zip(cache.TABLES, (170, 13, 26, 26), strict=True))
+"""How far back each table is mostly read: a district's week, the NowCast's hours, or a day."""
 
 Spans = dict[int, tuple[int, int]]
 Job = tuple[str, cache.Key]
@@ -74,6 +74,7 @@ async def _wanted(node: ReadNode, seen: dict[str, Spans]) -> list[Job]:
         if len(spans) > 1:
             missing = await asyncio.to_thread(_tidy, cache.folder_of(node.catalog, cell.id), spans)
             newest = max(spans)
+            missing = [key for key in missing if key.scope != "place" or node.site.newest.places]
             jobs += [(cell.id, k) for k in missing if k.span < newest and before.get(k.span) == spans[k.span]]
     return jobs
 

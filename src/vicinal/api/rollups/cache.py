@@ -34,7 +34,7 @@ FORMAT = 4
 FOLDER = "hourly"
 PARTS = ((0, SPAN), (0, SPAN // 2), (SPAN // 2, SPAN))
 """The pieces of a span that are kept. Its halves serve the time zones whose days begin at half past."""
-TABLES = (("district", View.READ), ("district", View.SCREENED), ("sensor", View.READ))
+TABLES = (("district", View.READ), ("district", View.SCREENED), ("sensor", View.READ), ("place", View.READ))
 CHUNK_ROWS = 128
 BUILD_ROWS = 500_000
 """Rows times windows that are tallied in one step."""
@@ -155,7 +155,8 @@ def _tally_all(
 ) -> tuple[int, dict[Name | None, Tally]]:
     windows, digest = sorted(catalog.archive(cell).serials(first, end)), 0
     tallies: dict[Name | None, list[Tally]] = defaultdict(list)
-    step = max(1, BUILD_ROWS // max(catalog.site.cell(cell).sensors, 1)) if scope == "sensor" else SPAN
+    owners = {"sensor": catalog.site.cell(cell).sensors, "place": len(catalog.site.newest.places)}
+    step = max(1, BUILD_ROWS // (owners.get(scope) or 1))
     for at in range(0, len(windows), step):
         for run in scan(catalog, cell, scope, view, windows[at : at + step], None):
             digest ^= digest_of(run.serials.items())

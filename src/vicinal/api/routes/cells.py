@@ -13,6 +13,7 @@ from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
 from vicinal.api.query.requests import Blocks
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.places import NO_PLACES
 from vicinal.replication.store import FOREVER
 from vicinal.schema.cells import CellInfo, Cells, CellSensors, Sensors
 from vicinal.schema.errors import NotFound
@@ -27,7 +28,10 @@ async def cells(node: ReadNode, request: web.Request) -> web.StreamResponse:
         cell = site.cell(name)
         ends = None if end == FOREVER else end
         chain = _configurations(node, name)
-        alike = itertools.groupby(chain, lambda each: (each.parts["city"], site.shared_settings(each).kinds))
+        alike = itertools.groupby(
+            chain,
+            lambda each: (each.parts["city"], each.parts.get("places"), site.shared_settings(each).kinds),
+        )
         lists = [next(run) for _, run in alike]
         numbers = chain[-1].number, [each.number for each in lists], [each.first_window for each in lists]
         infos.append(
@@ -60,7 +64,14 @@ async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamRespon
         own = set(sensors.id)
         calibrations = [each for each in configuration.calibrations if each.sensor in own]
         return msgspec.json.encode(
-            CellSensors(cell, sensors, configuration.number, list(layout.kinds), calibrations)
+            CellSensors(
+                cell,
+                sensors,
+                configuration.number,
+                list(layout.kinds),
+                calibrations,
+                NO_PLACES if names else index.places,
+            )
         )
 
     body = await node.render((cell, configuration.number, names), lambda: asyncio.to_thread(make))

@@ -38,7 +38,7 @@ STEPS = {"window": HOUR_S, "hour": DAY_S, "day": 30 * DAY_S}
 """With how far back `from` lies by default."""
 ARROW_IDS = 16
 """With fewer, a window's rows are smaller than the head of an Arrow message, so they are gathered as JSON."""
-SCOPES = ("district", "sensor")
+SCOPES = ("district", "sensor", "place")
 
 
 class Page(Results):
@@ -78,7 +78,7 @@ async def _query_of(node: ReadNode, request: web.Request, scope: str | None, for
         raise InputError("from must not be later than to")
     names = [request.match_info["id"]] if scope else query.getall("id", [])
     scope = scope or one_of("scope", query.get("scope"), SCOPES)
-    if len(names) > IDS_MAX or (scope == "sensor" and not names):
+    if len(names) > IDS_MAX or (scope != "district" and not names):
         raise InputError(
             f"name 1 to {IDS_MAX} {scope}s with id, not {len(names)}; `vicinal export` takes all"
         )

@@ -46,7 +46,7 @@ async def block(node: ReadNode, request: web.Request) -> web.StreamResponse:
     )
     excerpt = Excerpt(selection_of(request, node.catalog.kinds), form)
     entry = await named_entry(
-        node, request.match_info["cell"], request.match_info["name"], "sensor" in scopes
+        node, request.match_info["cell"], request.match_info["name"], scopes != ("district",)
     )
     fragments = [await excerpt_fragment(node, entry, scope, excerpt) for scope in scopes]
     return await send(
@@ -84,7 +84,7 @@ ROUTES = [
         "One version of one cell's window. Caches may keep it for ever",
         (
             *SELECTION,
-            Param("scope", "sensor, district, or both separated by a comma. By default district"),
+            Param("scope", "Any of sensor, district and place, separated by commas. By default district"),
             Param("format", "The form of the answer", choice(*LASTING_FORMS)),
         ),
         answer=Results,

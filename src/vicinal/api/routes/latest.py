@@ -119,7 +119,7 @@ async def entries_of(node: ReadNode, scope: str, name: str, at: str | None = Non
 
     There are several if the id has sensors of different kinds in different cells.
     """
-    reads, detail = node.reads, scope == "sensor"
+    reads, detail = node.reads, scope != "district"
     window = None if at is None else node.site.settings.timing.window_at(time_s(at, "at"))
 
     async def entry_in(cell: str) -> Entry | None:
@@ -229,6 +229,14 @@ ROUTES = [
         "A sensor's newest results",
         (*SELECTION, AT, EXPLAIN, FORMAT),
         answer=SensorResults,
+        media=(JSON, CSV),
+    ),
+    Route(
+        "/v1/places/{id}",
+        partial(owner, "place"),
+        "A listed place's newest results",
+        (*SELECTION, AT, FORMAT),
+        answer=rows.Results,
         media=(JSON, CSV),
     ),
     Route(

@@ -24,7 +24,7 @@ from vicinal.results.block import View
 from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.rollup_aqi import NOWCAST_HOURS, PM25, aqi, nowcast
 from vicinal.results.selection import Selection
-from vicinal.results.table import SCOPES
+from vicinal.results.table import ALL_SCOPES
 from vicinal.schema.errors import NotPublished
 from vicinal.schema.text import one_of, time_s
 
@@ -150,7 +150,7 @@ ROUTES = [
             answer=Results,
             media=(JSON, ARROW, CSV),
         )
-        for scope in SCOPES
+        for scope in ALL_SCOPES
     ),
     Route(
         "/v1/districts/{id}/nowcast",

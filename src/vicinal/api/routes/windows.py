@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 
 from aiohttp import web
 from msgspec.structs import replace
@@ -44,22 +45,22 @@ class _Wait:
                 self._gate.__exit__()
 
 
-async def window(node: ReadNode, request: web.Request) -> web.StreamResponse:
+async def window(node: ReadNode, request: web.Request, scope: str = "sensor,district") -> web.StreamResponse:
     excerpt = Excerpt(
         selection_of(request, node.catalog.kinds), format_of(request, list(FORMS)), box_of(request)
     )
-    scopes, only = scopes_of(request, "sensor,district"), request.query.get("cell")
+    scopes, only = scopes_of(request, scope), request.query.get("cell")
     wait_s = number("wait", request.query.get("wait", "0"))
     if not 0 <= wait_s <= WAIT_S_MAX:
         raise InputError(f"wait must be from 0 to {WAIT_S_MAX:g} seconds, not {wait_s:g}")
     if only is not None and not node.catalog.knows(only):
         raise NotFound(f"there is no cell {only!r}")
-    start, detail = request.match_info["start"], "sensor" in scopes
+    start, detail = request.match_info.get("start", "latest"), scopes != ("district",)
     wait = _Wait(node.limits.waiters, time.monotonic() + wait_s)
 
     def cells_of(plan: Plan) -> list[str]:
         cells = [cell.id for cell in plan.cells if only in (None, cell.id)]
-        if (box := excerpt.box) is None:
+        if (box := excerpt.box) is None or "place" in scopes:
             return cells
         # An empty box still asks one cell, so that it cannot answer for a window that is yet to come.
         return [cell for cell in cells if node.catalog.reaches_into(cell, box)] or cells[:1]
@@ -119,10 +120,11 @@ async def _newest_shared(node: ReadNode, cells: list[str]) -> int | None:
 
 
 def _check_size(node: ReadNode, cells: list[str], scopes: tuple[str, ...], excerpt: Excerpt) -> None:
-    if excerpt.form != "arrow" and "sensor" in scopes and len(cells) > 1:
+    if excerpt.form != "arrow" and scopes != ("district",) and len(cells) > 1:
         indexes = (node.catalog.index(cell, node.catalog.last_name(cell)) for cell in cells)
         each_stat = [replace(excerpt.selection, stats=(stat,)) for stat in excerpt.selection.stats]
-        rows = sum(len(index.rows_in("sensor", each, excerpt.box)) for index in indexes for each in each_stat)
+        wanted = [(scope, each, excerpt.box) for scope in scopes if scope != "district" for each in each_stat]
+        rows = sum(len(index.rows_in(*each)) for index in indexes for each in wanted)
         if rows > admission.JSON_ROWS_MAX:
             raise InputError(
                 f"an answer in JSON or CSV holds at most {admission.JSON_ROWS_MAX} rows; "
@@ -151,7 +153,9 @@ ROUTES = [
         "One window, by its start or `latest`",
         (
             *SELECTION,
-            Param("scope", "sensor, district, or both separated by a comma. By default both"),
+            Param(
+                "scope", "Any of sensor, district and place, separated by commas. By default the first two"
+            ),
             Param("bbox", "west,south,east,north in degrees: the sensors inside, and their districts"),
             Param("cell", "Only this cell"),
             format_param(*FORMS),
@@ -163,5 +167,18 @@ ROUTES = [
         ),
         answer=Results,
         media=tuple(form.media for form in FORMS.values()),
-    )
+    ),
+    Route(
+        "/v1/places",
+        partial(window, scope="place"),
+        "The newest results of every listed place",
+        (
+            *SELECTION,
+            Param("bbox", "west,south,east,north in degrees"),
+            Param("cell", "Only this cell"),
+            format_param(*FORMS),
+        ),
+        answer=Results,
+        media=tuple(form.media for form in FORMS.values()),
+    ),
 ]

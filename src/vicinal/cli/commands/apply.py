@@ -18,6 +18,7 @@ def command(
     districts: listing.DistrictsOption = None,
     district_id_property: listing.DistrictIdOption = None,
     district_name_property: listing.DistrictNameOption = None,
+    places: listing.PlacesOption = None,
     add_node: Annotated[
         list[str] | None, typer.Option(metavar="HOST:PORT", help="A new central node. May be repeated.")
     ] = None,
@@ -71,6 +72,7 @@ def command(
     """
     from vicinal.admin.apply import apply
     from vicinal.admin.changes import Request
+    from vicinal.recording.places import read_places
     from vicinal.site.boundaries import read_districts
     from vicinal.site.site import Site
 
@@ -81,6 +83,7 @@ def command(
         districts=read_districts(districts, district_id_property, district_name_property)
         if districts
         else None,
+        places=read_places(places, encoding) if places else None,
         add_nodes=tuple(add_node or ()),
         zones=() if zones is None else tuple(zones.split(",")),
         retire_nodes=tuple(retire_node or ()),

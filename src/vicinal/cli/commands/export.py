@@ -27,7 +27,9 @@ def command(
     tz: Annotated[
         str, typer.Option(metavar="ZONE", help="The time zone of days, and of a time that has no offset.")
     ] = "UTC",
-    scope: Annotated[str | None, typer.Option(help="sensor, district or, by default, both.")] = None,
+    scope: Annotated[
+        str | None, typer.Option(help="Any of sensor, district and place. By default the first two.")
+    ] = None,
     kind: Annotated[str | None, typer.Option(help="Separated by commas. By default all.")] = None,
     stat: Annotated[str, typer.Option(help="avg, sum or leq, separated by commas.")] = "avg,sum",
     ids: Annotated[
@@ -55,7 +57,7 @@ def command(
     from vicinal.results.block import View
     from vicinal.results.parquet import write_results
     from vicinal.results.selection import Selection
-    from vicinal.results.table import SCOPES, STATS
+    from vicinal.results.table import ALL_SCOPES, STATS
     from vicinal.schema.text import one_of, some_of, time_s, zone_of
 
     if out.suffix.lower() not in (".parquet", ".csv") or out.is_dir() or not out.parent.is_dir():
@@ -69,8 +71,8 @@ def command(
     viewed = View(one_of("--view", view, list(View)))
     selection = Selection(check_confidence(confidence), kinds, some_of("--stat", stat, STATS), viewed, likely)
     stepped = cast(Step, one_of("--step", step, get_args(Step)))
-    scopes = some_of("--scope", scope or ("sensor" if raw else "sensor,district"), SCOPES)
-    if raw and ("district" in scopes or stepped != "window"):
+    scopes = some_of("--scope", scope or ("sensor" if raw else "sensor,district"), ALL_SCOPES)
+    if raw and (scopes != ("sensor",) or stepped != "window"):
         raise InputError("--raw is for sensors, with --step window")
     choice = Choice(scopes, selection, ids or (), stepped, tz, coordinates, raw)
 

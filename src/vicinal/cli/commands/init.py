@@ -32,6 +32,7 @@ def command(
     districts: listing.DistrictsOption = None,
     district_id_property: listing.DistrictIdOption = None,
     district_name_property: listing.DistrictNameOption = None,
+    places: listing.PlacesOption = None,
     kinds: Annotated[
         Path | None, typer.Option(metavar="FILE", help="TOML tables that define kinds, to go into site.toml.")
     ] = None,
@@ -55,6 +56,7 @@ def command(
 
     from vicinal.core.kinds import DEFAULT_KINDS, read_kinds
     from vicinal.core.timing import Timing
+    from vicinal.recording.places import read_places
     from vicinal.site import paths
     from vicinal.site.boundaries import read_districts
     from vicinal.site.provisioning.create import create_site
@@ -66,6 +68,8 @@ def command(
         contents = replace(
             contents, districts=read_districts(districts, district_id_property, district_name_property)
         )
+    if places:
+        contents = replace(contents, places=read_places(places, encoding))
     addresses = None if nodes is None else nodes.split(",")
     made = create_site(
         site,
@@ -82,6 +86,8 @@ def command(
         f"Districts: {len(city.district_ids):,}. Cells: {len(made.plans[0].cells):,}."
     )
     pool = made.newest.pool
+    if contents.places:
+        print(f"Places: {len(contents.places):,}.")
     if contents.districts and (lacking := set(city.district_ids) - contents.districts.keys()):
         print(f"Districts with no boundary: {len(lacking):,}, such as {min(lacking)!r}.")
     for node, url in zip(made.settings.nodes, made.reader_urls(), strict=True):

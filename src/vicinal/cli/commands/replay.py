@@ -1,17 +1,21 @@
 """`vicinal replay`"""
 
-from contextlib import ExitStack
+from collections.abc import Iterable
+from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from vicinal.cli.listing import PlacesOption
 from vicinal.cli.progress import progress_bars
+from vicinal.core.errors import InputError
 
 CELL_HELP = "Cut the city into cells of about this many sensors. By default, as a site would."
 ALERTS_HELP = "Where to write each rule's level in each district and window. DIR/alerts.toml may hold rules."
 REPAIRS_HELP = "Where to write the order in which to repair the gateways that are silent at --repairs-at."
 LIKELY_HELP = "Add likely_lo and likely_hi: the range if nothing unseen is happening."
+PLACES_HELP = "Where to write each place's average of each kind, in each window."
 WORKERS_MAX = 4
 WORKER_GATEWAYS = 100
 
@@ -27,38 +31,39 @@ def command(
     repairs: Annotated[Path | None, typer.Option(metavar="FILE.csv", help=REPAIRS_HELP)] = None,
     repairs_at: Annotated[str | None, typer.Option(metavar="TIME", help="RFC 3339, or Unix seconds.")] = None,
     likely: Annotated[bool, typer.Option("--likely", help=LIKELY_HELP)] = False,
+    places: PlacesOption = None,
+    places_out: Annotated[Path | None, typer.Option(metavar="FILE.parquet", help=PLACES_HELP)] = None,
 ) -> None:
     """Run a recording through the gateway and central logic, and write every version of every result."""
 
-    from vicinal.core.errors import InputError
+    from vicinal.core.places import NO_PLACES
     from vicinal.core.process import core_count
     from vicinal.core.rules import check_districts
     from vicinal.core.spread import check_confidence
     from vicinal.core.timing import Timing
     from vicinal.recording.folder import Recording
+    from vicinal.recording.places import read_places
     from vicinal.recording.source import kinds_of, window_range
     from vicinal.replay.alert_levels import LevelWriter
     from vicinal.replay.density import check_density
-    from vicinal.replay.output import result_tables
+    from vicinal.replay.output import result_tables, writing_places
     from vicinal.replay.repairs import RepairsWriter
     from vicinal.replay.run import Publication, Replay
     from vicinal.results.parquet import write_results
     from vicinal.site import alerts_file
     from vicinal.site.cells import CELL_SENSORS
+    from vicinal.site.places import located
 
     check_confidence(confidence)
     timing = Timing(window, period)
-    taken = {(folder / name).resolve() for name in ("readings.parquet", "drops.parquet")}
-    for option, path in (("--out", out), *([("--alerts", alerts)] if alerts else [])):
-        if path.is_dir() or not path.parent.is_dir() or path.suffix.lower() == ".csv":
-            raise InputError(f"{option} must name a Parquet file in a folder that exists, not {path}")
-        if path.resolve() in taken:
-            raise InputError(
-                f"{path} is part of the recording or its results; choose another name for {option}"
-            )
-        taken.add(path.resolve())
+    if places_out and not places:
+        raise InputError("--places-out needs the list of places; give it with --places")
+    if places and not (places_out or alerts):
+        raise InputError("--places needs a file for their results; name it with --places-out")
+    _check_outputs(folder, {"--out": out, "--alerts": alerts, "--places-out": places_out})
     recording = Recording.open(folder)
     check_density(recording, timing)
+    listed = located(read_places(places), recording.city) if places else NO_PLACES
     rules = alerts_file.load(folder, kinds_of(recording)).rules_in_force if alerts else ()
     check_districts(rules, recording.city.district_ids)
     order = RepairsWriter(repairs, repairs_at, recording, timing) if repairs or repairs_at else None
@@ -66,7 +71,12 @@ def command(
     cores = core_count()
     workers = min(WORKERS_MAX, cores if cores > 1 else 0, len(recording.city.gateway_ids) // WORKER_GATEWAYS)
     replay = Replay(
-        recording, timing, cell_sensors=cell_sensors or CELL_SENSORS, rules=rules, workers=workers
+        recording,
+        timing,
+        cell_sensors=cell_sensors or CELL_SENSORS,
+        rules=rules,
+        workers=workers,
+        places=listed,
     )
     windows = window_range(recording, timing)
     with (
@@ -84,10 +94,27 @@ def command(
                 order.add(replay.layouts[publication.cell], publication)
             return publication
 
-        tables = result_tables(replay.layouts, map(counted, replay), confidence, likely)
+        run: Iterable[Publication] = replay
+        if places_out:
+            run = stack.enter_context(closing(writing_places(replay, places_out, confidence, likely)))
+        tables = result_tables(replay.layouts, map(counted, run), confidence, likely)
         rows = write_results(tables, timing, out)
     print(f"Wrote {out}: {rows:,} results of {len(recording.city):,} sensors over {len(windows):,} windows")
     if order:
         print(order.write())
     for notice in recording.notices():
         print(notice)
+
+
+def _check_outputs(folder: Path, outputs: dict[str, Path | None]) -> None:
+    taken = {(folder / name).resolve() for name in ("readings.parquet", "drops.parquet")}
+    for option, path in outputs.items():
+        if path is None:
+            continue
+        if path.is_dir() or not path.parent.is_dir() or path.suffix.lower() == ".csv":
+            raise InputError(f"{option} must name a Parquet file in a folder that exists, not {path}")
+        if path.resolve() in taken:
+            raise InputError(
+                f"{path} is part of the recording or its results; choose another name for {option}"
+            )
+        taken.add(path.resolve())

@@ -46,6 +46,10 @@ class RootScale(Scale):
     def slope(self, scaled: Floats) -> Floats:
         return self._base(scaled) ** (1 / ROOT - 1)
 
+    def relative(self, scaled: Floats, sd: Floats) -> Floats:
+        """A deviation as a share of the number that is raised to a power, which says how far bounds lean."""
+        return np.asarray(sd * (ROOT / KNEE) / self._base(scaled) * (scaled > 0))
+
     def _base(self, scaled: Floats) -> Floats:
         return np.asarray(1 + scaled.clip(0, np.inf) * (ROOT / KNEE))
 

@@ -91,6 +91,7 @@ class Publishers:
     def _carry(source: Publisher, target: Publisher) -> None:
         if source.layout is target.layout:
             target.estimator, target.screen = source.estimator, source.screen
+            target.places = source.places
         else:
             target.restore(source.snapshot())
 

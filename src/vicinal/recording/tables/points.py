@@ -31,6 +31,10 @@ class _Collection(msgspec.Struct):
     crs: _Crs | None = None
 
 
+def is_geojson(path: Path) -> bool:
+    return path.name.lower().removesuffix(".gz").endswith((".geojson", ".json"))
+
+
 def read_points(path: Path, encoding: str, mistakes: Mistakes) -> list[tuple[int, dict[str, str]]]:
     """Each feature's number, from 1, and its properties as text, with its point as `lat` and `lon`."""
     with text_lines(path, encoding) as lines:

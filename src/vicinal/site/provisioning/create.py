@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from vicinal.core import levels
 from vicinal.core.city import City
@@ -22,6 +23,7 @@ from vicinal.site.cells import CELL_SENSORS, cut_cells, gateway_replicas
 from vicinal.site.files import SECRET, new_folder, write_new
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.placement import REPLICAS
+from vicinal.site.places import check_sizes, located
 from vicinal.site.plan import (
     Contents,
     Header,
@@ -77,6 +79,9 @@ def create_site(
     check_contents(contents, settings.kind_table)
     with new_folder(Path(path)) as draft:
         cells = cut_cells(city, pool.without_spares(names), 1, sensors_max, pool.zones)
+        if contents.places:
+            contents = replace(contents, places=(places := located(contents.places, city)))
+            check_sizes(places, cells)
         header = Header(
             secrets.token_hex(8),
             settings.timing,

@@ -1,0 +1,150 @@
+"""Places where sensors were taken off the list, judged by what those sensors read.
+
+python -m benchmarks.accuracy.places [--real FOLDER] [--part late] [--seed 17000] [--rounds 1]
+
+A synthetic city of 100 gateways loses a tenth of its sensors, and a real network a sixth. The peer is
+ordinary kriging from the live ones of the 24 nearest sensors. It gets, with hindsight for each run and kind,
+the best of twelve variograms and the best width: fixed, or in step with the spread of the live sensors.
+Scores are compared where most of a place's nearest sensors are live.
+"""
+
+import argparse
+import os
+from collections import defaultdict
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.accuracy import cases
+from benchmarks.accuracy.excerpt import PARTS, Excerpt
+from benchmarks.accuracy.real import TRIALS
+from benchmarks.accuracy.tables import show
+from benchmarks.accuracy.tape import CONFIDENCES, KEPT_CONFIDENCE
+from vicinal.core.layout import Layout
+from vicinal.core.places import geocentric_m
+from vicinal.core.timing import Timing
+from vicinal.places.interpolator import Interpolator
+from vicinal.places.kriging import VARIOGRAMS
+from vicinal.recording.folder import Recording
+from vicinal.recording.source import Source, window_range
+from vicinal.replay.run import Replay
+from vicinal.replay.scoreboard import interval_score
+from vicinal.replay.scoring.verdict import COVERAGE_SLACK
+from vicinal.results.block import View
+from vicinal.results.table import place_values
+
+WINDOWS_MAX = {"synthetic": 40, "real": 300}
+
+
+def replayed(source: Source, timing: Timing, part: str, seed: int) -> tuple:
+    """The layout, the hidden sensors, and for some windows the screened rows and those sensors' truth."""
+    real = isinstance(source, Recording)
+    order = np.random.default_rng(seed).permutation(len(source.city))
+    hidden, rest = (
+        Excerpt(source, np.sort(x), part) for x in np.split(order, [round(len(order) / (6 if real else 10))])
+    )
+    step = len(window_range(rest, timing)) // WINDOWS_MAX["real" if real else "synthetic"] | 1
+    truths = {
+        each.window: each.truth.mean(axis=1) for each in hidden.windows(timing) if not each.window % step
+    }
+    replay = Replay(rest, timing, rules=())
+    firsts = (each for each in replay if each.frame and each.window in truths)
+    return replay.layouts[0], hidden.city, [(x.block.view(View.SCREENED), truths[x.window]) for x in firsts]
+
+
+def judged(layout: Layout, hidden, windows: list) -> list[tuple]:
+    """For each kind: its name, estimates, those that held at each confidence, share unknown and ratio."""
+    interpolator, xyz_m, found = Interpolator(layout), geocentric_m(hidden.lat, hidden.lon), defaultdict(list)
+    spots, peers = interpolator.spots(xyz_m), interpolator.spots(xyz_m)
+    own = np.searchsorted(layout.channels, hidden.kind) * len(hidden) + np.arange(len(hidden))
+    for screened, truth in windows:
+        rows = interpolator.rows(interpolator.fields(screened), spots)
+        bounds = [place_values(layout, rows, confidence, own) for confidence in CONFIDENCES]
+        held = [(each.lo <= truth) & (truth <= each.hi) for each in bounds]
+        usual = bounds[CONFIDENCES.index(KEPT_CONFIDENCE)]
+        score = interval_score(usual.lo, usual.hi, truth, KEPT_CONFIDENCE)
+        for code, peer in peers.items():
+            sensors = screened.take(np.flatnonzero(layout.row_channel == code))
+            peer.use(live := sensors.count > 0)
+            solutions = np.array([peer.solution(each) for each in range(len(VARIOGRAMS))])
+            error = (solutions[:, :-1] * np.where(live, sensors.mean, 0)[peer.near]).sum(axis=1) - truth
+            spread = np.full(len(truth), sensors.mean[live].std() + 1e-6 if live.any() else 1)
+            columns = [
+                live[peer.near].mean(axis=0) > 0.75,
+                score,
+                spread,
+                *held,
+                *error,
+                *np.sqrt(solutions[:, -1]),
+            ]
+            found[code].append(np.array(columns)[:, (hidden.kind == code) & np.isfinite(truth)])
+    return [(layout.kinds[code].name, *_figures(np.hstack(parts))) for code, parts in found.items()]
+
+
+def _figures(columns: np.ndarray) -> tuple:
+    (among_live, score, spread), held, errors, sds = np.split(
+        columns, np.cumsum([3, len(CONFIDENCES), len(VARIOGRAMS)])
+    )
+    known, best = np.isfinite(score), np.inf
+    compared = known & (among_live > 0)
+    for error, sd in zip(errors[:, compared], sds[:, compared], strict=True) if compared.any() else ():
+        for unit in (sd, sd * spread[compared]):
+            half = unit * np.quantile(
+                np.abs(error) / unit, KEPT_CONFIDENCE, weights=unit, method="inverted_cdf"
+            )
+            best = min(best, interval_score(-half, half, error, KEPT_CONFIDENCE).mean())
+    return known.sum(), held.sum(axis=1), 1 - known[among_live > 0].mean(), score[compared].mean() / best
+
+
+def run(
+    name: str, source: cases.Case | Path, timing: Timing, part: str, seed: int
+) -> tuple[str, list[tuple]]:
+    opened = Recording.open(source) if isinstance(source, Path) else source.source()
+    return name, judged(*replayed(opened, timing, part, seed))
+
+
+def plan(arguments: argparse.Namespace) -> list[tuple]:
+    if arguments.real:
+        seeds = range(arguments.seed, arguments.seed + 6 * arguments.rounds)
+        return [
+            (f"{name}, {timing.window_s} s", arguments.real / name, timing, arguments.part, seed)
+            for name, timing in TRIALS
+            for seed in seeds
+        ]
+    every = (case for name in cases.SCENARIOS for case in cases.plan(name, arguments.seed, arguments.rounds))
+    chosen = (case._replace(gateways=100, minutes=30) for case in every if case.scenario != "long")
+    return [(case.generator, case, cases.TIMING, "all", case.seed) for case in chosen]
+
+
+def report(runs: list[tuple[str, list[tuple]]]) -> None:
+    by_kind, pooled = defaultdict(list), defaultdict(list)
+    for name, kinds in runs:
+        pooled[name].append(sum(each[2] for each in kinds) / sum(each[1] for each in kinds))
+        for kind, count, held, unknown, ratio in kinds:
+            by_kind[name, kind].append((held[CONFIDENCES.index(KEPT_CONFIDENCE)] / count, unknown, ratio))
+    least = np.array(CONFIDENCES) - COVERAGE_SLACK
+    rows = [[name, len(held), *(np.array(held) >= least).sum(axis=0)] for name, held in pooled.items()]
+    show("Runs that hold", ["Network", "Runs", *CONFIDENCES], rows)
+    rows = []
+    for key, figures in by_kind.items():
+        held, unknown, ratio = np.array(figures).T
+        shares = (
+            f"{each:.1%}" for each in (held.mean(), held.min(), np.nanmean(unknown), np.nanmax(unknown))
+        )
+        rows.append([*key, *shares, f"{np.exp(np.nanmean(np.log(ratio))):.2f}", f"{np.nanmax(ratio):.2f}"])
+    show(
+        "At 0.95",
+        ["Network", "Kind", "Held", "Worst", "Unknown", "Worst", "Over kriging's score", "Worst"],
+        rows,
+    )
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--real", type=Path, help="the folder of the real recordings, to run on those")
+    parser.add_argument("--part", choices=PARTS, default="all", help="of the real recordings")
+    parser.add_argument("--seed", type=int, default=17_000)
+    parser.add_argument("--rounds", type=int, default=1)
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    arguments = parser.parse_args()
+    report(cases.in_parallel(run, plan(arguments), arguments.jobs))

@@ -1,0 +1,1 @@
+"""Estimates for spots that have no sensor, made from one block alone."""

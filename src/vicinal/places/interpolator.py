@@ -1,0 +1,159 @@
+"""Result rows for spots, from a block's sensor rows.
+
+A silent neighbour counts at its estimate, and passes on its bound by its weight. That adds, in quadrature, to
+what the spot has of its own. Its room for an unseen source passes on only as far as such a source reaches.
+"""
+
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import numpy as np
+
+from vicinal.core.arrays import Floats, Ints
+from vicinal.core.channels import limits_of
+from vicinal.core.estimates import Reason
+from vicinal.core.kinds import KindSpec
+from vicinal.core.layout import Layout
+from vicinal.core.places import NO_PLACES, Places, geocentric_m
+from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
+from vicinal.estimator.covariance.transforms import ROOT, RootScale, scale_of
+from vicinal.places.kriging import Neighbourhoods
+from vicinal.places.surface import RESOLUTION, Network, Surface, summed
+from vicinal.results.block import SensorRows
+from vicinal.results.columns import rounded_up
+
+STEP, STEPS = 1.2, 64
+"""What shapes a curve is rounded up to a power of the first, so that rows share curves."""
+NEGLIGIBLE = 0.1
+"""A neighbours' share of the bound that is so small beside the spot's own is left out."""
+MEAN_STEPS = 32
+"""A mean is kept to at least this many steps in its deviation. More digits would double its storage."""
+SIDES = np.array([[-1.0], [1.0]])
+
+Spots = dict[int, Neighbourhoods]
+"""By the code of the kind."""
+
+
+@dataclass(frozen=True)
+class Field:
+    """One channel of one window."""
+
+    spec: KindSpec
+    network: Network
+    sensors: SensorRows
+    surface: Surface | None
+
+
+class Interpolator:
+    """For one layout. It keeps solved weights, so only one thread may use it at a time."""
+
+    def __init__(self, layout: Layout) -> None:
+        self._layout, city = layout, layout.city
+        xyz_m = geocentric_m(city.lat[: layout.owned], city.lon[: layout.owned])
+        kind = city.kind[: layout.owned]
+        self._networks = {code: Network(xyz_m[kind == code]) for code in np.unique(kind).tolist()}
+        self._rows = {each: np.flatnonzero(layout.row_channel == each) for each in layout.channels.tolist()}
+
+    def spots(self, xyz_m: Floats) -> Spots:
+        return {code: network.around(xyz_m) for code, network in self._networks.items()}
+
+    def fields(self, screened: SensorRows) -> list[Field]:
+        """Learns from a block's screened view, in which no suspect is evidence."""
+        fields = []
+        for channel, rows in self._rows.items():
+            spec, sensors = self._layout.kinds[channel], screened.take(rows)
+            values = scale_of(spec).forward(
+                np.where(sensors.reason == Reason.KNOWN.value, sensors.mean, np.nan)
+            )
+            network = self._networks[spec.code]
+            fields.append(Field(spec, network, sensors, Surface.fit(network, values, sensors.count > 0)))
+        return fields
+
+    def rows(self, fields: list[Field], spots: Spots) -> SensorRows:
+        """Each spot's row for the first of `Layout.channels`, then for the second, and so on."""
+        parts = [_rows(field, spots[field.spec.code]) for field in fields]
+        return replace(SensorRows.joined(parts), limits=limits_of(self._layout.kinds))
+
+
+class ListedPlaces:
+    """A cell's interpolator, with the weights of its list of places. It costs nothing until it is used."""
+
+    def __init__(self, layout: Layout) -> None:
+        self._layout, self._places, self._spots = layout, NO_PLACES, Spots()
+
+    @cached_property
+    def _interpolator(self) -> Interpolator:
+        return Interpolator(self._layout)
+
+    def rows(self, places: Places, screened: SensorRows) -> SensorRows:
+        if places is not self._places and places != self._places:
+            self._spots = self._interpolator.spots(places.xyz_m)
+        self._places = places
+        return self._interpolator.rows(self._interpolator.fields(screened), self._spots)
+
+
+def _rows(field: Field, spots: Neighbourhoods) -> SensorRows:
+    spec, surface, count = field.spec, field.surface, spots.near.shape[1]
+    # Where the nearest sensor is unknown, the spot is so for the same reason.
+    reason = field.sensors.reason.take(spots.near[0])
+    rows = SensorRows.unknown(count, Reason.NO_NEIGHBOURS if surface else Reason.UNVOUCHED)
+    np.copyto(rows.reason, reason, where=(reason != Reason.KNOWN.value) & (reason != Reason.NEVER_SEEN.value))
+    if surface is None:
+        return rows
+    (kriged, sd), scale = surface.at(spots), scale_of(spec)
+    if not len(at := np.flatnonzero(spots.nearest <= surface.reach)):
+        return rows
+    scaled, sd = kriged.mean[at].astype(np.float64), sd[at].clip(RESOLUTION)
+    slope = scale.slope(scaled)
+    # On the root scale, the curve leans upward by the deviation over the base of the root.
+    lean = scale.relative(scaled, sd) if isinstance(scale, RootScale) else np.zeros(len(at))
+    sd = rounded_up(sd * slope)
+    passed, source = _passed_on(field.sensors, spots, kriged.weights)
+    away = spots.nearest[at] * field.network.spacing_m / spec.source_width_m
+    bound, likely, shape = _curves(field.sensors, surface.quantiles, lean, passed[at] / sd, source[at], away)
+    grid = np.ldexp(1.0, np.frexp(sd / MEAN_STEPS)[1] - 1)
+    rows.mean[at] = (np.rint(scale.backward(scaled) / grid) * grid).clip(spec.low, spec.high)
+    rows.reason[at], rows.sd[at], rows.shape[at] = Reason.KNOWN, sd, shape
+    return replace(rows, curves=rounded_up(bound), likely_curves=rounded_up(likely))
+
+
+def _passed_on(sensors: SensorRows, spots: Neighbourhoods, weights: Floats) -> tuple[Floats, Ints]:
+    """For each spot: the weighted width of its silent neighbours' bounds, and the shape of the chief one."""
+    passed, source = np.zeros(weights.shape[1]), np.zeros(weights.shape[1], np.int64)
+    if (silent := (sensors.count == 0) & (sensors.reason == Reason.KNOWN.value)).any():
+        at = np.flatnonzero(silent.take(spots.near).any(axis=0))
+        widths, near = _widths(sensors.curves)[sensors.shape] * sensors.sd * silent, spots.near[:, at]
+        terms = weights[:, at] * widths.take(near)
+        passed[at], source[at] = summed(terms), sensors.shape[near[terms.argmax(axis=0), np.arange(len(at))]]
+    return passed, source
+
+
+def _curves(
+    sensors: SensorRows, quantiles: Floats, lean: Floats, passed: Floats, source: Ints, away: Floats
+) -> tuple[Floats, Floats, Ints]:
+    """The curves of the bound and of the likely range, and each spot's shape.
+
+    `passed` is in units of the spot's sd, and `away` from the nearest sensor in widths of a source.
+    """
+    counted = passed > NEGLIGIBLE * _widths(quantiles)
+    halves = (4 - away).clip(0, 2).astype(np.int64)  # Of the room: all within two widths, none beyond three.
+    traits = _steps(lean), counted * _steps(passed), counted * halves, counted * source
+    sizes = 2 * STEPS + 1, 2 * STEPS + 1, 3, len(sensors.curves)
+    keys, shape = np.unique(np.ravel_multi_index(traits, sizes), return_inverse=True)
+    leans, amounts, halves, source = np.unravel_index(keys, sizes)
+    lean, passed = (STEP ** (each[:, None, None] - float(STEPS)) for each in (leans, amounts))
+    own = np.abs((1 + SIDES * quantiles * lean).clip(0) ** (1 / ROOT) - 1) * ROOT / lean
+    bound, likely = sensors.curves[source], sensors.likely().curves[source]
+    passed *= ((amounts > 0) / _widths(bound).clip(1e-9))[:, None, None]
+    bound = likely + (bound - likely) * halves[:, None, None] / 2
+    return np.hypot(own, passed * bound), np.hypot(own, passed * likely), shape
+
+
+def _steps(values: Floats) -> Ints:
+    """The powers of `STEP`, rounded up and counted from -`STEPS`."""
+    powers = np.ceil(np.log(values.clip(1e-30)) / np.log(STEP))
+    return np.asarray(powers.clip(-STEPS, STEPS).astype(np.int64) + STEPS)
+
+
+def _widths(curves: Floats) -> Floats:
+    return np.asarray(offsets_at(curves, CONFIDENCE_DEFAULT).sum(axis=-1))

@@ -1,0 +1,58 @@
+"""A list of places, as a spreadsheet or a GIS tool exports it."""
+
+import re
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from vicinal.core.errors import InputError
+from vicinal.core.places import PLACES_MAX, Places
+from vicinal.recording.list_columns import POSITION_NAMES
+from vicinal.recording.sensors import check_id, parse_position
+from vicinal.recording.tables.points import is_geojson, read_points
+from vicinal.recording.tables.table import Mistakes, column_name, read_header, read_rows
+
+_NAMES = {"place_id": ("place_id", "place", "id"), **POSITION_NAMES, "population": ("population",)}
+"""The headings that each column may have, the preferred one first. The last column may be missing."""
+_WHOLE = re.compile(r"(\d{1,10})(?:[.,]0{1,2})?|([1-9]\d{0,2}(?:[.,'\s]\d{3}){1,3})")
+"""With any separator of thousands, since a count of people has no decimals."""
+
+
+def read_places(path: Path, encoding: str | None = None) -> Places:
+    """The places in the file's order, with no districts yet. Raises `InputError`, naming every wrong row."""
+    mistakes = Mistakes(path, "feature" if is_geojson(path) else "row")
+    places: dict[str, tuple[int, tuple[float, float, int]]] = {}
+    for row, (name, lat, lon, people) in _cells(path, encoding or "utf-8-sig", mistakes):
+        try:
+            check_id("place_id", name)
+            if name in places:
+                raise InputError(f"place_id {name!r} is already on {mistakes.unit} {places[name][0]}")
+            places[name] = row, (*parse_position(lat, lon), _population(people))
+        except InputError as error:
+            mistakes.add(row, error)
+        if len(places) > PLACES_MAX:
+            raise InputError(f"{path} lists over {PLACES_MAX:,} places; ask /v1/point for the others")
+    mistakes.raise_any()
+    return Places(tuple(places), *zip(*(figures for _, figures in places.values()), strict=True))
+
+
+def _population(text: str) -> int:
+    if not (match := _WHOLE.fullmatch(text or "0")):
+        raise InputError(f"population must be a whole number of people, or empty, not {text!r}")
+    return int(re.sub(r"\D", "", match[1] or match[2]))
+
+
+def _cells(path: Path, encoding: str, mistakes: Mistakes) -> Iterable[tuple[int, list[str]]]:
+    if not is_geojson(path):
+        header = read_header(path, [name for each in _NAMES.values() for name in each], encoding, enough=3)
+        return read_rows(path, _chosen(path, header.names), mistakes, header)
+    features = read_points(path, encoding, mistakes)
+    named = [(number, {column_name(key): cells[key] for key in cells}) for number, cells in features]
+    chosen = _chosen(path, sorted({name for _, cells in named for name in cells})) if named else []
+    return [(number, [cells.get(name or "", "") for name in chosen]) for number, cells in named]
+
+
+def _chosen(path: Path, names: Sequence[str]) -> list[str | None]:
+    chosen = {column: next((name for name in each if name in names), None) for column, each in _NAMES.items()}
+    if lacking := [column for column, name in chosen.items() if not name and column != "population"]:
+        raise InputError(f"{path} has no column {lacking[0]!r}; its columns are {', '.join(names)}")
+    return list(chosen.values())

@@ -1,0 +1,90 @@
+"""Estimates for spots, judged by sensors that are taken off the list."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from tests.estimator.towns import METRES_PER_DEGREE, hole, town, weather
+from vicinal.core.estimates import Reason
+from vicinal.core.kinds import Kind
+from vicinal.core.layout import Layout
+from vicinal.core.places import geocentric_m
+from vicinal.core.spread import NORMAL_CURVE
+from vicinal.places.interpolator import Interpolator
+from vicinal.results.block import SensorRows
+from vicinal.results.table import Status, place_values
+
+TOWN = town(kind=Kind.PM25)
+VALUES = weather(TOWN, 1)[0]
+
+
+def heard(values):
+    rows = SensorRows.unknown(len(values), Reason.KNOWN)
+    rows.mean[:], rows.count[:] = values, 10
+    return rows
+
+
+def at(layout, rows, xy_m, confidence=0.95, interpolator=None):
+    interpolator = interpolator or Interpolator(layout)
+    spots = interpolator.spots(geocentric_m(*np.array(xy_m).T[::-1] / METRES_PER_DEGREE))
+    return place_values(layout, interpolator.rows(interpolator.fields(rows), spots), confidence, likely=True)
+
+
+@pytest.mark.parametrize("kind", [Kind.TEMPERATURE, Kind.PM25])
+@pytest.mark.parametrize("confidence", [0.5, 0.8, 0.95, 0.99])
+def test_bounds_hold_what_hidden_sensors_read_and_are_not_much_wider(kind, confidence):
+    whole = town(16, 8, kind=kind)
+    values, city, hidden = weather(whole, 1)[0], whole.city, np.arange(whole.owned) % 3 == 0
+    layout = Layout(city.take(np.flatnonzero(~hidden)), np.count_nonzero(~hidden))
+    spots_m = np.column_stack([city.lon, city.lat])[hidden] * METRES_PER_DEGREE
+    found, truth = at(layout, heard(values[~hidden]), spots_m, confidence), values[hidden]
+    assert np.mean((found.lo <= truth) & (truth <= found.hi)) >= confidence - 0.02
+    assert np.nanmean(found.hi - found.lo) < 1.5 * 2 * np.nanquantile(np.abs(found.mean - truth), confidence)
+    assert np.nanstd(found.mean - truth) < 0.8 * truth.std()
+
+
+def test_twins_on_one_pole_do_not_vouch_for_each_other():
+    layout = Layout(TOWN.city.take(np.arange(TOWN.owned).repeat(2)), 2 * TOWN.owned)
+    single, twinned = (
+        at(TOWN, heard(VALUES), [(1500, 1500)]),
+        at(layout, heard(VALUES.repeat(2)), [(1500, 1500)]),
+    )
+    assert twinned.hi - twinned.lo == pytest.approx(single.hi - single.lo, rel=0.3)
+
+
+def test_a_spot_is_unknown_far_away_among_unknown_sensors_and_in_a_tiny_network():
+    rows, dark = heard(VALUES), hole(TOWN, 30, (-1500, -1500))
+    rows.count[dark], rows.reason[dark] = 0, Reason.LEARNING
+    found = at(TOWN, rows, [(2500, 2500), (4500, 1500), (100, 100)])
+    assert found.reason.tolist() == [Reason.KNOWN, Reason.NO_NEIGHBOURS, Reason.LEARNING]
+    assert found.status.tolist() == [Status.PARTIAL, Status.UNKNOWN, Status.UNKNOWN]
+    tiny = at(Layout(TOWN.city.take(np.arange(3)), 3), heard(VALUES[:3]), [(100, 100)])
+    assert tiny.reason == Reason.UNVOUCHED
+
+
+def test_in_a_hole_a_spot_has_its_neighbours_room_but_its_likely_range_does_not():
+    rows, dark = heard(VALUES), hole(TOWN, 30, (-1500, -1500))
+    rows.count[dark], rows.sd[dark] = 0, 1
+    rows = replace(rows, curves=NORMAL_CURVE[None] * [[1], [50]], likely_curves=NORMAL_CURVE[None])
+    found = at(TOWN, rows, [(400, 400), (2500, 2500)])
+    assert (found.hi - found.mean > 98).tolist() == [True, False]
+    assert 2 < found.likely_hi[0] - found.mean[0] < 4
+    assert found.likely_hi[1] == found.hi[1]
+
+
+def test_a_spot_has_the_same_result_whatever_else_was_asked_for():
+    spots_m, interpolator = np.random.default_rng(0).uniform(0, 3000, (40, 2)), Interpolator(TOWN)
+    at(TOWN, heard(VALUES + 1), spots_m, interpolator=interpolator)
+    rows, dark = heard(VALUES), hole(TOWN, 30, (-1500, -1500))
+    rows.count[dark], rows.sd[dark], rows.reason[::17], rows.count[::17] = 0, 1, Reason.NEVER_SEEN, 0
+    together, fresh = at(TOWN, rows, spots_m, interpolator=interpolator), Interpolator(TOWN)
+    alone = [at(TOWN, rows, [spot], interpolator=fresh) for spot in spots_m]
+    for name in ("mean", "lo", "hi", "likely_hi"):
+        np.testing.assert_array_equal(getattr(together, name), [getattr(each, name)[0] for each in alone])
+
+
+def test_sensors_that_all_read_the_same_give_that_value():
+    found = at(TOWN, heard(np.full(TOWN.owned, 7.0)), [(1500, 1500)])
+    assert found.lo <= 7 <= found.hi
+    assert found.hi - found.lo < 0.01
