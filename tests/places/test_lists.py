@@ -54,10 +54,10 @@ def test_a_place_has_one_cell_until_a_recut(tmp_path):
     site = create_site(tmp_path / "site", grid_city(64), sensors_max=130)
     change = decide(site, 1, places=SCHOOL)
     assert (change.lines, change.recut_because) == (["Places added: 1 (007)"], "")
-    (home,) = site.homes("place", "007")
+    (home,) = site.lists.homes("place", "007")
     assert [cell.id for cell in site.newest.cells if site.of_cell(cell.id, site.newest.name).places] == [home]
     assert not decide(site, 2, places=Places()).recut_because
-    assert site.homes("place", "007") == [home]
+    assert site.lists.homes("place", "007") == [home]
     assert "another cell" in decide(site, 3, places=Places(("007",), (50.023,), (4.036,), (0,))).recut_because
 
 

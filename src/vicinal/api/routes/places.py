@@ -1,6 +1,7 @@
 """Any spot's results, and the people at listed places."""
 
 from dataclasses import replace
+from operator import attrgetter
 from typing import Any, Literal
 
 import msgspec
@@ -22,9 +23,16 @@ from vicinal.schema.text import number, time_s
 from vicinal.site.plan import Plan
 
 DEGREES = {"lat": 90, "lon": 180}
-_FIELDS = {each.name: each.type for each in msgspec.structs.fields(Result) if each.name != "version"}
-PointResult: Any = msgspec.defstruct("PointResult", (_FIELDS | {"scope": Literal["point"]}).items())
+PointResult: Any = msgspec.defstruct(
+    "PointResult",
+    [
+        (each.name, Literal["point"] if each.name == "scope" else each.type, each.default)
+        for each in msgspec.structs.fields(Result)
+        if each.name != "version"
+    ],
+)
 PointResults = msgspec.defstruct("PointResults", [("results", list[PointResult])])
+_point_fields = attrgetter(*PointResult.__struct_fields__)
 
 
 class Exposures(msgspec.Struct):
@@ -50,7 +58,7 @@ async def point(node: ReadNode, request: web.Request) -> web.StreamResponse:
     periods = [(layout.timing.start_s(entry.window), layout.timing.close_s(entry.window))] * len(rows.mean)
     results = results_of([f"{spot[0]},{spot[1]}"], layout.kinds, periods, values, selection.stats)
     chosen = (row for row in results if row.kind in selection.kinds or not selection.kinds)
-    return json_response(msgspec.convert({"results": list(chosen)}, PointResults, from_attributes=True))
+    return json_response(PointResults([PointResult(*_point_fields(row)) for row in chosen]))
 
 
 async def exposure(node: ReadNode, request: web.Request) -> web.StreamResponse:
