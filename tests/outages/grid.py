@@ -2,13 +2,16 @@
 
 import numpy as np
 
+from tests.api.rig import W
 from tests.publisher.town import LEVELS, WINDOW, KnownErrors, reports
 from vicinal.core.city import City
 from vicinal.core.layout import Layout
 from vicinal.core.rules import Rule
 from vicinal.publisher.publisher import Publisher
+from vicinal.replication.store import Value
+from vicinal.results import codec
 
-RULES = (Rule("smoke", "pm25", 12.2, average_s=10),)
+RULES = (Rule("smoke", "pm25", 12.1, average_s=10),)
 """Readings are 12, so a few silent gateways leave it undecided."""
 
 
@@ -45,3 +48,37 @@ class Cell:
         block = self.publisher.first(window, self.reports(window, silent), [])
         self.publisher.absorb_block(block, [])
         return block
+
+
+class Town:
+    """Publishes every cell of a rig's site, one window after another."""
+
+    def __init__(self, rig, clock):
+        self.rig, self.clock, self.window, self.cells = rig, clock, W - 1, {}
+
+    def publish(self, windows=1, silent=(), deaf=()):
+        for _ in range(windows):
+            self.window += 1
+            self.clock.set(self.window)
+            for cell in self.rig.site.plan_at(self.window).cells:
+                self.fill(cell.id, self.window, [*silent, *deaf], deaf)
+
+    def fill(self, cell, window, silent=(), deaf=()):
+        configuration = self.rig.site.of_cell(cell, self.rig.site.due(window).name)
+        builder = self.cells.get(cell) or self.cells.setdefault(cell, Cell(configuration.layout))
+        builder.publisher.configuration = configuration
+        builder.publisher.outages.heartbeats = dict.fromkeys(deaf, window)
+        self._commit(cell, builder.publish(window, silent), 1)
+
+    def deliver_late(self, window):
+        for cell in self.rig.site.plan_at(window).cells:
+            value, builder = (
+                self.rig.run(self.rig.stores[cell.replicas[0], cell.id].value(window)),
+                self.cells[cell.id],
+            )
+            block = codec.decode(value.summary, value.detail)
+            self._commit(cell.id, builder.publisher.revise(block, builder.reports(window)), 2)
+
+    def _commit(self, cell, block, serial):
+        value = Value(block.summary.window, serial, b"", *codec.encode(block))
+        self.rig.run(self.rig.commit(cell, [value], self.rig.site.cell(cell).replicas))

@@ -118,7 +118,7 @@ def test_a_failing_estimator_and_failing_alerts_do_not_hold_back_real_readings(c
     publisher.learn()
     block = publisher.build(WINDOW, block, reports(LAYOUT, READINGS), [])
     assert {row["status"] for row in seen_by_reader(LAYOUT, block).values()} == {"exact"}
-    assert publisher.errors == {"estimator": 3, "screen": 0, "alerts": 3}
+    assert publisher.errors == {"estimator": 3, "screen": 0, "alerts": 3, "outages": 0}
     assert "a bug" in caplog.text
 
 

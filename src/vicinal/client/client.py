@@ -274,6 +274,21 @@ class Client:
     def alerts(self, **parameters: Any) -> dict[str, Any]:
         return dict(self.get("/v1/alerts", **parameters))
 
+    def outages(
+        self, start: Time | None = None, end: Time | None = None, **parameters: Any
+    ) -> dict[str, Any]:
+        """The `open` outages, with their order of repair, and all the `past` ones that ended in a period."""
+        page = answer = dict(self.get("/v1/outages", **{"from": start, "to": end} | parameters))
+        while page["next"] and start is not None:
+            page = self.get(
+                "/v1/outages", **parameters | {"from": start, "to": page["next"], "state": "past"}
+            )
+            answer |= {"past": answer["past"] + page["past"], "next": page["next"]}
+        return answer
+
+    def outage(self, id: str, at: Time | None = None) -> dict[str, Any]:
+        return dict(self.get(_path("outage", id), at=at))
+
     def suspects(self) -> list[dict[str, Any]]:
         """The sensors that are suspect or muted now, and why."""
         return list(self.get("/v1/suspects")["suspects"])

@@ -30,6 +30,10 @@ def display(survey: Survey) -> Iterator[RenderableType]:
             survey.silent_gateways
         )
     yield from _section(f"Silent gateways: {silent}", _silent(survey))
+    if survey.outages:
+        yield from _section(
+            f"Open outages: {len(survey.outages):,}", [each.summary for each in survey.outages]
+        )
     behind = [f"{each.gateway}: {each.backlog:,}" for each in survey.gateways if each.backlog]
     yield from _section(f"Backlog: {survey.backlog:,} reports on {len(behind):,} gateways", behind)
     if notices := [f"{each.gateway}: {notice}" for each in survey.gateways for notice in each.notices]:

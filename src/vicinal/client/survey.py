@@ -5,8 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from vicinal.client.transport import Transport
-from vicinal.core.errors import Unavailable
+from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.schema.health import Coverage, SilentGateway, Status, coverage_of
+from vicinal.schema.outages import Outage, Outages
 from vicinal.schema.upstream import CellStatus, GatewayStatus
 
 PATIENCE_S = 2.0
@@ -51,6 +52,8 @@ class Survey(msgspec.Struct):
     backlog: int
     silence_unknown: list[str] = []
     """The cells whose silent gateways no node could list."""
+    outages: list[Outage] | None = None
+    """The open ones. Null if no node could list them."""
 
 
 def survey(transport: Transport, names: list[str], endings: tuple[int, str] | None = None) -> Survey:
@@ -108,6 +111,7 @@ def survey(transport: Transport, names: list[str], endings: tuple[int, str] | No
         and all(cell.majority and cell.caught_up for _, cell in views)
         and all(cell.majority and not cell.overdue for cell in cells),
         nodes=nodes,
+        outages=_outages(transport, nodes) if silent else [],
         cells=cells,
         silent_gateways=sorted(silent.values(), key=lambda each: (each.since, each.gateway)),
         gateways=gateways,
@@ -118,6 +122,16 @@ def survey(transport: Transport, names: list[str], endings: tuple[int, str] | No
             if status.silent_gateways is None and name in status.current_cells
         ),
     )
+
+
+def _outages(transport: Transport, nodes: list[NodeView]) -> list[Outage] | None:
+    """From the node that hears the most peers."""
+    best = max(nodes, key=lambda node: sum(node.status.peers.values()) if node.status else -1)
+    try:
+        body = transport.get_from(best.url, "/v1/outages?state=open", PATIENCE_S).body
+    except VicinalError:
+        return None
+    return msgspec.json.decode(body, type=Outages).open
 
 
 def _knowledge(status: Status) -> tuple[int, bool]:

@@ -154,6 +154,10 @@ class HeldCell:
         builder.worker.hear_halo(window, reports)
         replica.hear_halo(window, reports)
 
+    def hear_heartbeat(self, gateway: str, now_s: float) -> None:
+        if self._boot:
+            self._boot[2].worker.heartbeats[gateway] = self.config.timing.window_at(now_s)
+
     async def verify(self, window: int) -> None:
         """Checks a window on disk. If it is damaged, it is set aside and fetched again."""
         store, replica, _ = self._booted()

@@ -125,6 +125,7 @@ class Node:
                 key: each.newest_window for key, cell in self._cells.items() for each in cell.states
             },
             call=mesh.call,
+            read_outages=self._reads.outages,
         )
         self.clean_stop = CleanStop(self._cells, self._reads, self._ingest, self._notifier)
         self._failed: asyncio.Queue[asyncio.Task[None]] = asyncio.Queue()

@@ -18,12 +18,13 @@ from vicinal.replication.messages import Done
 from vicinal.replication.store import Claim, Value
 from vicinal.rpc.child import child
 from vicinal.rpc.connection import RpcConnection
-from vicinal.schema.upstream import NodeStatus
+from vicinal.schema.upstream import OUTAGE_NEWS, NodeStatus
 from vicinal.site.auth.tokens import RELOAD_S, Access
 
 log = logging.getLogger(__name__)
 RESTART_S = 1.0
 HINT_S = 5.0
+OUTAGES_S = 60.0
 SILENCE_S = 120.0
 """A read process that has answered no hint for this long has hung."""
 ALLOCATORS = {
@@ -129,6 +130,14 @@ class ReadProcess:
         answer: asks.Relayed = await self._connection.call(request, request.timeout_s, cancellable=True)
         self._check_plan(plan)
         return answer
+
+    async def outages(self, request: bytes) -> bytes:
+        """Asks this node's read process what receivers should know of outages."""
+        if self._connection is None:
+            raise Unavailable("the read process is starting")
+        relay = asks.Relay(OUTAGE_NEWS, request, OUTAGES_S)
+        relayed: asks.Relayed = await self._connection.call(relay, OUTAGES_S, cancellable=True)
+        return relayed.answer
 
     def _at_once(self, ask: asks.Ask) -> asks.Confirmed | None:
         if not (type(ask) is asks.Confirm and ask.alone):

@@ -21,6 +21,7 @@ from vicinal.core.rules import Rule
 from vicinal.core.timing import SPAN
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.history import SPAN_MAX
+from vicinal.outages.tracker import Tracker
 from vicinal.places.interpolator import ListedPlaces
 from vicinal.publisher.blocks import first_block, revised_block
 from vicinal.publisher.district_errors import first_holes
@@ -77,7 +78,8 @@ class Publisher:
         """Starts cold. Without a `history`, alerts know only what is absorbed, and make no corrections."""
         self.layout, self._rules = layout, rules
         self.alerts = Evaluator(layout, rules, history)
-        self.errors = Counter(estimator=0, screen=0, alerts=0)
+        self.outages = Tracker(layout)
+        self.errors = Counter(estimator=0, screen=0, alerts=0, outages=0)
         self.skipped_reports = 0
         self.configuration = CellConfiguration(layout)
         """Set it to any that has this layout. A revision needs the one that its block names."""
@@ -126,7 +128,12 @@ class Publisher:
         block = self._unjudged(window, reports, halo, overloaded)
         with self._guard("alerts", window):
             trial, draft = self.configuration.settings.simulated, None if overloaded else self._draft
-            return _with_alerts(block, self.alerts.decide(block.summary, trial, draft))
+            block = _with_alerts(block, self.alerts.decide(block.summary, trial, draft))
+        if self.configuration.level >= 2:
+            with self._guard("outages", window):
+                block = replace(
+                    block, summary=replace(block.summary, outages=self.outages.record(block.summary))
+                )
         return block
 
     def _draft(self, window: int, reports: list[bytes]) -> Summary:
@@ -191,6 +198,8 @@ class Publisher:
             self.screen.memory.observe(window, received.mean, block.standing, made_up)
         with self._guard("alerts", window):
             self.alerts.note(block.summary)
+        with self._guard("outages", window):
+            self.outages.note(block.summary)
 
     def keep_suspects(self, block: Block) -> None:
         """Takes only the suspects of the newest block, for a build that cannot wait until it is absorbed."""

@@ -7,6 +7,9 @@ import msgspec
 
 from vicinal.replication.store import Claim
 
+OUTAGE_NEWS = "outage news"
+"""In place of a cell, for the handler of `answer_with`: the node's own notifier asks about all cells."""
+
 
 class CellStatus(msgspec.Struct, frozen=True):
     cell: str

@@ -19,6 +19,7 @@ from vicinal.site.settings import is_loopback
 
 log = logging.getLogger(__name__)
 RULES_MAX = 32
+RECEIVERS = ("alertmanagers", "webhooks", "outage_alertmanagers", "outage_webhooks")
 KEPT = "alerts"
 """The folder in a node's data with the last sound copy of the file, and the log of deliveries."""
 _SECRET = re.compile("token|key|secret|pass|pwd|auth|credential|^sig|^code$", re.IGNORECASE)
@@ -33,6 +34,9 @@ class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     alertmanagers: tuple[str, ...] = ()
     """The base address of every instance."""
     webhooks: tuple[str, ...] = ()
+    outage_alertmanagers: tuple[str, ...] = ()
+    outage_webhooks: tuple[str, ...] = ()
+    """These two are told when gateways fall silent, and when they are back."""
     webhook_watchdog_s: Annotated[int, Meta(ge=0, le=SPAN_S_MAX)] = 300
     """How often a webhook is told that publishing goes on. Zero means never."""
     sender: str = "vicinal"
@@ -49,7 +53,7 @@ class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         defaults = [rule.name for rule in DEFAULT_RULES]
         if isinstance(self.default_rules, tuple) and (unknown := set(self.default_rules) - set(defaults)):
             raise InputError(f"default_rules has {min(unknown)!r}, but they are {', '.join(defaults)}")
-        for field in ("alertmanagers", "webhooks"):
+        for field in RECEIVERS:
             for place, url in enumerate(getattr(self, field), 1):
                 _check_url(url, name := f"entry {place} of {field}")
                 if _exposes_secret(url) and not self.cleartext_password:
@@ -61,6 +65,10 @@ class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             _check_url(self.map_url, "map_url")
         if not re.fullmatch(r"[A-Za-z0-9@_.-]{1,128}", self.sender):
             raise InputError(f"sender is 1 to 128 letters, digits, '@', '-', '_' or '.', not {self.sender!r}")
+
+    @property
+    def has_receivers(self) -> bool:
+        return any(getattr(self, field) for field in RECEIVERS)
 
     @property
     def rules_in_force(self) -> tuple[Rule, ...]:

@@ -3,9 +3,12 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
+from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 import aiohttp
+import msgspec
 
 from vicinal.alerts.notify.progress import Progress
 from vicinal.alerts.notify.receiver import DeliveryLog
@@ -21,6 +24,21 @@ class Intervals:
     retry_s: float = 0.5
     retry_s_max: float = 4.0
     post_s_max: float = 10.0
+
+
+class OutageNews(msgspec.Struct):
+    id: str
+    start: datetime
+    end: datetime | None
+    simulated: bool
+    summary: str
+    link: str
+    outage: dict[str, Any]
+    """As `/v1/outages` gives it."""
+
+
+async def no_outages(ranked: list[str]) -> list[OutageNews]:
+    return []
 
 
 @dataclass(frozen=True)
@@ -43,6 +61,8 @@ class SenderContext:
     """Takes a node, a receiver and keys. It gives `SILENCE` if the node does not answer."""
     lost_s: tuple[float, float]
     """The times of the backup and of the restore, if this disk was restored. Otherwise zeros."""
+    outages: Callable[[list[str]], Awaitable[list[OutageNews]]] = no_outages
+    """Those that are open, or ended in the last day. It takes the ids that need their order of repair."""
 
     async def ask_all(self, nodes: Iterable[str], receiver: str, keys: list[str]) -> list[Progress]:
         peers = sorted(set(nodes) - {self.node})

@@ -11,7 +11,8 @@ from pathlib import Path
 import aiohttp
 
 from vicinal.alerts.notify.alertmanager import AlertmanagerSender
-from vicinal.alerts.notify.context import Intervals, SenderContext
+from vicinal.alerts.notify.context import Intervals, OutageNews, SenderContext, no_outages
+from vicinal.alerts.notify.outages import OutageAlertmanagerSender, OutageWebhookSender
 from vicinal.alerts.notify.progress import Progress
 from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, receivers_of
 from vicinal.alerts.notify.snapshot import RECENT_MAX, RECENT_S, Snapshot
@@ -43,6 +44,8 @@ class Host:
     """The newest window of each cell, as far as this node has heard."""
     lost_s: tuple[float, float] = (0.0, 0.0)
     """As `SenderContext.lost_s`."""
+    outages: Callable[[list[str]], Awaitable[list[OutageNews]]] = no_outages
+    """As `SenderContext.outages`."""
 
 
 class Dispatcher:
@@ -51,7 +54,7 @@ class Dispatcher:
         self._host, self._settings, self._intervals = host, settings, intervals or Intervals()
         self._statuses = StatusReader(lambda: host.site, host.reads)
         self._past = RecordReader(lambda: host.site, host.reads)
-        self._webhooks: dict[str, WebhookSender] = {}
+        self._webhooks: dict[str, WebhookSender | OutageWebhookSender] = {}
         self._wakers = [asyncio.Event() for _ in self.receivers]
         self._reading = asyncio.Lock()
         self._snapshot: Snapshot | None = None
@@ -102,10 +105,15 @@ class Dispatcher:
                 self._senders,
                 host.ask,
                 host.lost_s,
+                host.outages,
             )
             for receiver, waker in zip(self.receivers, self._wakers, strict=True):
-                sender: WebhookSender | AlertmanagerSender
-                if receiver.kind == "webhook":
+                sender: WebhookSender | AlertmanagerSender | OutageWebhookSender | OutageAlertmanagerSender
+                if receiver.for_outages and receiver.kind == "webhook":
+                    sender = self._webhooks[receiver.id] = OutageWebhookSender(receiver, context)
+                elif receiver.for_outages:
+                    sender = OutageAlertmanagerSender(receiver, context)
+                elif receiver.kind == "webhook":
                     sender = self._webhooks[receiver.id] = WebhookSender(receiver, context)
                     tasks.create_task(sender.survey(waker.set))
                 else:

@@ -26,11 +26,15 @@ About = tuple[str, str, str, str]
 
 
 class Receiver:
-    def __init__(self, kind: str, url: str) -> None:
+    def __init__(self, kind: str, url: str, for_outages: bool = False) -> None:
+        self.for_outages = for_outages
+        """Whether it is told of outages, and not of alerts. One address can be listed for both."""
         parts = urlsplit(url)
         self.kind, self.host = kind, parts.hostname or ""
         """Not the whole address, which may hold a secret."""
-        self.id = hashlib.blake2b(f"{kind} {url}".encode(), digest_size=8).hexdigest()
+        self.id = hashlib.blake2b(
+            f"{'outage ' * for_outages}{kind} {url}".encode(), digest_size=8
+        ).hexdigest()
         self.accepted_s: float | None = None
         self.error: str | None = None
         self.pending = 0
@@ -94,8 +98,13 @@ def proxy_for(url: str) -> str | None:
 
 
 def receivers_of(settings: AlertSettings) -> list[Receiver]:
-    listed = (("alertmanager", settings.alertmanagers), ("webhook", settings.webhooks))
-    return [Receiver(kind, url) for kind, urls in listed for url in dict.fromkeys(urls)]
+    listed = (
+        ("alertmanager", settings.alertmanagers, False),
+        ("webhook", settings.webhooks, False),
+        ("alertmanager", settings.outage_alertmanagers, True),
+        ("webhook", settings.outage_webhooks, True),
+    )
+    return [Receiver(kind, url, outages) for kind, urls, outages in listed for url in dict.fromkeys(urls)]
 
 
 class Delivery(msgspec.Struct):

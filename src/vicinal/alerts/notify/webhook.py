@@ -14,7 +14,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Container, Iterable, Iterator
 from datetime import UTC, datetime
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 from urllib.parse import quote
 
 import msgspec
@@ -60,6 +60,7 @@ class Message(msgspec.Struct, omit_defaults=True):
     district: str | None = None
     open: list[str] | None = None
     """With `RESTORED`, the district's open ids. Any other that began by `time` is no longer followed."""
+    outage: dict[str, Any] | None = None
 
 
 class Receipts(msgspec.Struct):

@@ -18,6 +18,7 @@ from vicinal.api.http.middleware import add_headers, guarded, refusal
 from vicinal.api.http.routing import JSON, Route
 from vicinal.api.http.streaming import LIMITS
 from vicinal.api.node import ReadNode
+from vicinal.api.outages.views import news
 from vicinal.api.rollups import builder
 from vicinal.api.routes import (
     alerts,
@@ -26,6 +27,7 @@ from vicinal.api.routes import (
     immutable,
     latest,
     metrics,
+    outages,
     places,
     rolling,
     status,
@@ -33,12 +35,12 @@ from vicinal.api.routes import (
 )
 from vicinal.core.errors import InputError, VicinalError
 from vicinal.rpc.acceptor import Acceptor
-from vicinal.schema.upstream import Upstream
+from vicinal.schema.upstream import OUTAGE_NEWS, Upstream
 from vicinal.site.auth.tls import reader_server_context
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
 
-MODULES = (latest, immutable, windows, history, rolling, places, cells, status, metrics, alerts, sse)
+MODULES = (latest, immutable, windows, history, rolling, places, cells, status, metrics, alerts, outages, sse)
 NEVER_S = 1e9
 """For aiohttp's idle timer, as it does not see every request. `Connections` closes those that are idle."""
 RESTART_S = 1.0
@@ -97,7 +99,7 @@ async def serve(
             raise InputError(
                 f"node {node_name} cannot listen for readers on port {address.port}: {error}"
             ) from None
-        upstream.answer_with(node.answer_peer)
+        upstream.answer_with(partial(_answer, node))
         on_listening(partial(_drain, acceptor, connections))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(node.limits.watch_lag())
@@ -143,6 +145,12 @@ def application(node: ReadNode, pages: Sequence[Route] = ()) -> web.Application:
         resource.add_route("*", partial(_wrong_method, sorted(each.method for each in resource)))
     app.router.add_route("*", "/{rest:(?s:.*)}", _no_route)
     return app
+
+
+async def _answer(node: ReadNode, cell: str, request: bytes) -> bytes:
+    if cell == OUTAGE_NEWS:
+        return msgspec.msgpack.encode(await news(node, msgspec.msgpack.decode(request, type=list[str])))
+    return await node.answer_peer(cell, request)
 
 
 async def _wrong_method(allowed: list[str], request: web.Request) -> web.StreamResponse:

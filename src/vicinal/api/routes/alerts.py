@@ -77,8 +77,8 @@ class Deliveries(msgspec.Struct):
 
 async def alerts(node: ReadNode, request: web.Request) -> web.Response:
     reader, state = reader_of(node), one_of("state", request.query.get("state"), STATES)
-    first, end = _closing_from(node, request, "from") or 0, _closing_from(node, request, "to")
-    limit, status, page = _limit(request), await reader.status(), Page()
+    first, end = closing_from(node, request, "from") or 0, closing_from(node, request, "to")
+    limit, status, page = limit_of(request), await reader.status(), Page()
     chosen = _Chosen.of(node, request, status)
     if state != "open":
         page = await reader.past.page(status, chosen.has, first, end, limit)
@@ -173,7 +173,7 @@ async def receivers(node: ReadNode, request: web.Request) -> web.Response:
 
 
 async def deliveries(node: ReadNode, request: web.Request) -> web.Response:
-    query, limit = request.query, _limit(request)
+    query, limit = request.query, limit_of(request)
     first_s = time_s(query["from"], "from") if "from" in query else node.access.now_s() - RECENT_S
     end_s = time_s(query["to"], "to") if "to" in query else float("inf")
 
@@ -258,14 +258,14 @@ def _misleads(link: Link, snapshot: Snapshot) -> bool:
     return record.district in snapshot.status.stale or not snapshot.is_true(record)
 
 
-def _limit(request: web.Request) -> int:
+def limit_of(request: web.Request) -> int:
     limit = int(number("limit", request.query.get("limit", str(LIMIT_DEFAULT))))
     if not 1 <= limit <= LIMIT_MAX:
         raise InputError(f"limit must be from 1 to {LIMIT_MAX}, not {limit}")
     return limit
 
 
-def _closing_from(node: ReadNode, request: web.Request, name: str) -> int | None:
+def closing_from(node: ReadNode, request: web.Request, name: str) -> int | None:
     """The first window that closes at or after the time in this parameter."""
     if (text := request.query.get(name)) is None:
         return None

@@ -19,7 +19,7 @@ def command(
     from vicinal.site.site import Site
 
     opened, settings = Site.open(site), alerts_file.load(site)
-    if not (settings.alertmanagers or settings.webhooks):
+    if not settings.has_receivers:
         raise InputError(f"{site / paths.ALERTS} lists no alertmanagers and no webhooks")
     receivers = asyncio.run(send_test(settings, map_url(opened, settings)))
     for receiver in receivers:

@@ -1,7 +1,8 @@
 """Runs a node's dispatcher, follows edits to `alerts.toml`, and reports what does not get through.
 
 The dispatcher has a thread of this process, and reads the blocks on this disk. So it does not depend on the
-read process, which is at its busiest just when an alert has sent residents to the map.
+read process, which is at its busiest just when an alert has sent residents to the map. Only outages,
+which need every cell and are less urgent, are read there.
 """
 
 import asyncio
@@ -42,7 +43,7 @@ ASK_S = 1.0
 HAND_OVER_S = 5.0
 FILE_POLL_S = 2.0
 SURVEY_S = 10.0
-_LOCAL_SETTINGS = ("alertmanagers", "webhooks", "webhook_watchdog_s", "sender", "map_url")
+_LOCAL_SETTINGS = (*alerts_file.RECEIVERS, "webhook_watchdog_s", "sender", "map_url")
 
 
 class Notifier:
@@ -54,12 +55,14 @@ class Notifier:
         now_s: Callable[[], float],
         newest: Callable[[], dict[str, int]],
         call: Callable[[str, str, AlertRequest | AskInheritance, float], Awaitable[Any]],
+        read_outages: Callable[[bytes], Awaitable[bytes]],
     ) -> None:
-        """`newest` gives the newest window of each cell on this disk.
+        """`newest` gives the newest window of each cell on this disk. `read_outages` asks the read process.
 
         A mistake in the file stops only a node that has no sound copy of it.
         """
         self._site, self._name, self._data_dir, self._now_s, self._call = site, name, data_dir, now_s, call
+        self._read_outages = read_outages
         self._stamp, self._mistake = self._file_stamp(), ""
         try:
             self._settings = alerts_file.keep(site.path, data_dir)
@@ -96,7 +99,7 @@ class Notifier:
 
     async def hand_over(self) -> None:
         """Stops sending to webhooks, and gives its receipts to the nodes that will send in its place."""
-        if not ((running := self._running) and self._settings.webhooks):
+        if not ((running := self._running) and (self._settings.webhooks or self._settings.outage_webhooks)):
             return
 
         async def tell(peer: str) -> None:
@@ -131,7 +134,7 @@ class Notifier:
 
     async def _deliver(self) -> None:
         while True:
-            if self._settings.alertmanagers or self._settings.webhooks:
+            if self._settings.has_receivers:
                 await together(self._dispatch(), self._until_edited())
             else:
                 await self._until_edited()
@@ -164,13 +167,20 @@ class Notifier:
 
         async def dispatch() -> None:
             # A node with no receivers never pays for these.
+            from vicinal.alerts.notify.context import OutageNews
             from vicinal.alerts.notify.dispatcher import Dispatcher, Host
             from vicinal.node.alerting.disk import LocalReads
+
+            async def outages(ranked: list[str]) -> list[OutageNews]:
+                asked = asyncio.run_coroutine_threadsafe(self._outages(ranked), home)
+                return msgspec.msgpack.decode(await asyncio.wrap_future(asked), type=list[OutageNews])
 
             with closing(LocalReads(self._data_dir, lambda: self._own, fetch)) as reads:
                 folder = self._data_dir
                 lost_s = backed_up_s(folder), restored_s(folder)
-                host = Host(self._site, self._name, folder, reads, self._now_s, ask, self._heard, lost_s)
+                host = Host(
+                    self._site, self._name, folder, reads, self._now_s, ask, self._heard, lost_s, outages
+                )
                 self._running = loop, Dispatcher(host, self._settings)
                 await self._running[1].run()
 
@@ -185,6 +195,12 @@ class Notifier:
             self._running = None
             loop.close()
             thread.shutdown(wait=False)
+
+    async def _outages(self, ranked: list[str]) -> bytes:
+        """While the read process is starting there is nothing to tell, and the next round asks again."""
+        with suppress(Unavailable):
+            return await self._read_outages(msgspec.msgpack.encode(ranked))
+        return msgspec.msgpack.encode([])
 
     async def _ask(self, peer: str, receiver: str, keys: list[str]) -> Progress:
         with suppress(Unavailable, TimeoutError):
@@ -220,7 +236,7 @@ class Notifier:
                 status: AlertStatus = await self._call(peer, SITE, AskAlertStatus(), SURVEY_S / 2)
                 theirs.update(_joined(theirs, status.newest))
                 ours = self._digests()
-                if names := [name for name in ours if status.settings.get(name) != ours[name]]:
+                if names := [name for name in ours if status.settings.get(name, ours[name]) != ours[name]]:
                     differing[peer] = names
 
         while True:

@@ -54,6 +54,11 @@ class Forwarder:
             with suppress(Unavailable):
                 self._cells[cell].replica.gatherer.arrivals.note_return([gateway])
 
+    def hear_heartbeat(self, gateway: str, now_s: float) -> None:
+        """Notes that the gateway is connected, although it gave nothing to store."""
+        for cell in self._cells.keys() & self._in_use.waiting_cells.get(gateway, ()):
+            self._cells[cell].hear_heartbeat(gateway, now_s)
+
     def stands_aside(self) -> bool:
         """Whether this node is still loading some cell whose other replicas can publish."""
         if (now_s := monotonic_s()) - self._aside[0] > RECHECK_S:

@@ -200,6 +200,8 @@ class Ingest:
             log.exception("batches of reports could not be handled")
         for submission in submissions:
             self._note(submission, now_s)
+            if not submission.written:
+                self._forwarder.hear_heartbeat(submission.batch.gateway, now_s)
         self._answer([submission for submission in submissions if not submission.writes])
 
     def _look_for_losses(self, submissions: list[_Submission], booted_s: float) -> None:

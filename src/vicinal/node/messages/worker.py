@@ -43,6 +43,8 @@ class Build(Message, frozen=True, tag="Build"):
     halo: list[bytes]
     overloaded: bool = False
     """Publish silent sensors as unknown, which costs little, instead of estimating them."""
+    heartbeats: dict[str, int] = msgspec.field(default_factory=dict)
+    """The newest window in which each gateway called this node with nothing to store."""
 
 
 class Built(Message, frozen=True, tag="Built"):

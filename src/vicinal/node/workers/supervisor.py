@@ -62,6 +62,8 @@ class WorkerBuilder:
         self._fresh = Signal()
         self._absorbed = asyncio.Event()
         self._halo: dict[int, dict[str, bytes]] = {}
+        self.heartbeats: dict[str, int] = {}
+        """`Build.heartbeats`"""
         self._newest = self._saved = -1
         self._build_s = 0.0
         """How long the last build with estimates took."""
@@ -112,7 +114,8 @@ class WorkerBuilder:
             overloaded, began_s = late or not self._warm.is_set(), monotonic_s()
             if window - 1 in self._unseen and not overloaded:
                 await self._absorb(window - 1)
-            built = await self._call(jobs.Build(window, None, reports, self._halo_of(window), overloaded))
+            job = jobs.Build(window, None, reports, self._halo_of(window), overloaded, self.heartbeats)
+            built = await self._call(job)
         self._build_s = self._build_s / 2 if overloaded else monotonic_s() - began_s
         unhindered = self._replica.scheduler.live.get(window) and gatherer.taking_s() > gatherer.age_s(window)
         if late and unhindered:  # Or else a break, or a refusal to vote, made it late.

@@ -1,0 +1,1 @@
+"""Outages, and what if there were one, for the routes and for receivers."""

@@ -1,0 +1,52 @@
+"""Where a cell's gateways stand, and which are next to each other."""
+
+import numpy as np
+from scipy.spatial import KDTree
+from scipy.spatial.distance import cdist
+
+from vicinal.core.arrays import Ints, group_means
+from vicinal.core.city import City
+from vicinal.outages.record import Gateway
+
+NEAREST = 12
+BETWEEN = 0.8
+"""A gateway lies between two others if it is within this share of their distance from their midpoint.
+
+With 1 this is the Gabriel graph. A little less lets in the diagonals of an uneven grid.
+"""
+
+
+def middle_of(city: City, sensors: Ints) -> tuple[float, float]:
+    """Their mean latitude and longitude, which stand for their gateway's. Safe across the 180th meridian."""
+    lon = np.angle(np.exp(1j * np.radians(city.lon[sensors])).sum(), deg=True)
+    return round(float(city.lat[sensors].mean()), 6), round(float(lon), 6)
+
+
+class Adjacency:
+    """Two gateways are adjacent if no third lies between them. That suits a city of any spacing."""
+
+    def __init__(self, city: City) -> None:
+        self._city, self._tree = city, KDTree(group_means(city.xy_m, city.gateway))
+
+    def neighbours(self, gateway: int) -> Ints:
+        xy_m = self._tree.data
+        apart, near = self._tree.query(xy_m[gateway], range(1, min(NEAREST + 1, len(xy_m)) + 1))
+        between = cdist((xy_m[near] + xy_m[gateway]) / 2, xy_m[near]) < BETWEEN * apart[:, None] / 2
+        return np.sort(near[~between.any(axis=1) & (near != gateway)])
+
+    def describe(self, gateway: int) -> Gateway:
+        city, neighbours = self._city, self.neighbours(gateway).tolist()
+        own = self._districts([gateway])
+        return Gateway(
+            city.gateway_ids[gateway],
+            *middle_of(city, city.members[gateway]),
+            len(city.members[gateway]),
+            own,
+            tuple(city.gateway_ids[each] for each in neighbours),
+            tuple(name for name in self._districts([gateway, *neighbours]) if name not in own),
+        )
+
+    def _districts(self, gateways: list[int]) -> tuple[str, ...]:
+        city = self._city
+        districts = np.unique(city.district[np.concatenate([city.members[each] for each in gateways])])
+        return tuple(city.district_ids[each] for each in districts.tolist())

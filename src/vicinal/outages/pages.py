@@ -1,0 +1,134 @@
+"""Collects the pages of every cell, back to where the outages that are asked for began."""
+
+import asyncio
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+
+from cachetools import LRUCache
+
+from vicinal.alerts.status import Reads
+from vicinal.core.errors import VicinalError
+from vicinal.core.timing import FOREVER
+from vicinal.outages.incidents import Incident, Page, incidents, together_windows
+from vicinal.outages.record import Record, decode, hold_windows
+from vicinal.site.site import Site
+
+PAGES_MAX = 1000
+"""Of one cell, for one answer. That is years, unless gateways fail all the time."""
+PAGES_CACHED_MAX = 4000
+
+
+@dataclass
+class Findings:
+    incidents: list[Incident] = field(default_factory=list)
+    pages: list[Page] = field(default_factory=list)
+    newest: dict[str, int] = field(default_factory=dict)
+    """The window that each cell of the plan in force was read at."""
+    unread: dict[str, int] = field(default_factory=dict)
+    """For some districts, the window before which their records could not be read."""
+
+    def is_complete(self, incident: Incident, together: int) -> bool:
+        lacking = {name for name, end in self.unread.items() if end > incident.first - together}
+        return not (lacking and incident.may_reach(lacking))
+
+
+@dataclass
+class _Walk:
+    """One cell's records, newest first."""
+
+    cell: str
+    end: int
+    """What lies before this window has yet to be read."""
+    records: list[Record] = field(default_factory=list)
+    failed: bool = False
+
+
+class PageReader:
+    def __init__(self, site: Callable[[], Site], reads: Reads) -> None:
+        self._site, self._reads = site, reads
+        self._newest: dict[str, Record] = {}
+        self._before: LRUCache[tuple[str, int], Record | None] = LRUCache(PAGES_CACHED_MAX)
+        self._grouped: LRUCache[tuple[object, ...], list[Incident]] = LRUCache(8)
+
+    async def find(self, first: int, at: int | None = None) -> Findings:
+        """The incidents that were open in any window from `first`, as known now or at the window `at`."""
+        site, walks, end = self._site(), dict[str, _Walk](), FOREVER if at is None else at + 1
+        together, reached = together_windows(site.settings.timing), first
+        while True:
+            for cell in (cell.id for plan in site.plans for cell in plan.cells):
+                if site.span(cell)[0] < end and reached - together < site.span(cell)[1]:
+                    walks.setdefault(cell, _Walk(cell, end))
+            await asyncio.gather(*(self._extend(walk, reached - together) for walk in walks.values()))
+            found = self._findings(walks)
+            found.incidents = [each for each in found.incidents if each.end >= first]
+            if (began := min((each.first for each in found.incidents), default=reached)) >= reached:
+                return found
+            reached = began
+
+    def _findings(self, walks: Mapping[str, _Walk]) -> Findings:
+        site, found, key = self._site(), Findings(), list[object]()
+        timing = site.settings.timing
+        in_force = max((site.span(cell)[0] for cell, walk in walks.items() if walk.records), default=FOREVER)
+        for cell, walk in walks.items():
+            first, end = site.span(cell)
+            # The next plan's cells may have begun a few windows late, and their spells still follow on.
+            following = end + hold_windows(timing) if first < in_force else None
+            for record in walk.records:
+                found.pages.append(Page(record, following))
+                key.append((cell, record.window, following))
+                following = record.first
+            if first <= in_force and (walk.failed or (first == in_force and not walk.records)):
+                found.unread |= dict.fromkeys(site.cell(cell).districts, walk.end if walk.failed else FOREVER)
+            if first == in_force and walk.records and walk.end <= walk.records[0].window:
+                found.newest[cell] = walk.records[0].window
+        if tuple(key) not in self._grouped:
+            self._grouped[tuple(key)] = incidents(found.pages, timing)
+        found.incidents = self._grouped[tuple(key)]
+        return found
+
+    async def _extend(self, walk: _Walk, first: int) -> None:
+        """A cell that cannot be confirmed keeps the outages that it last had."""
+        try:
+            while not walk.failed and walk.end > max(first, self._site().span(walk.cell)[0]):
+                if record := await self._next(walk):
+                    walk.records.append(record)
+                walk.end, walk.failed = record.first if record else 0, len(walk.records) >= PAGES_MAX
+        except VicinalError:
+            walk.failed = True
+            if walk.end == FOREVER and walk.cell in self._newest:
+                walk.records.append(self._newest[walk.cell])
+
+    async def _next(self, walk: _Walk) -> Record | None:
+        cell, end = walk.cell, min(walk.end, self._site().span(walk.cell)[1])
+        if walk.end == FOREVER:
+            entry = await self._reads.newest(cell)
+            if entry and (record := decode(entry.summary.outages)):
+                self._newest[cell] = record
+                return record
+            if entry is None or end == FOREVER:
+                return None
+        if not walk.records:
+            return await self._last_before(cell, end, -1)
+        if (cell, end) not in self._before:
+            self._before[cell, end] = await self._last_before(cell, end, walk.records[-1].after)
+        return self._before[cell, end]
+
+    async def _last_before(self, cell: str, end: int, known: int) -> Record | None:
+        """Windows that were filled in have no record, so it gallops back over them, and then bisects.
+
+        `known` is a window that has one, or -1.
+        """
+        floor, found, low, step = max(known, self._site().span(cell)[0]), None, end, 1
+        while found is None and low > floor:
+            end, low, step = low, max(low - step, floor), 2 * step
+            found = await self._record(cell, low)
+        while found and end - low > 1:
+            if record := await self._record(cell, middle := (low + end) // 2):
+                found, low = record, middle
+            else:
+                end = middle
+        return found
+
+    async def _record(self, cell: str, window: int) -> Record | None:
+        entry = await self._reads.window(cell, window)
+        return decode(entry.summary.outages) if entry else None

@@ -1,0 +1,93 @@
+"""What a block records of its cell's silent gateways, and its stored form.
+
+Late data takes a gateway out of `Summary.silent_gateways`, but revisions keep this record as it is.
+
+A cell's past is a series of *pages*. Each live block has the whole of its page so far, so a reader needs only
+the last block of each. A builder that does not know the blocks just before its own starts a new page, and
+`incidents.joined` puts the pieces together. So no replica waits for another, and no fault can drop a page.
+
+Fields are stored by position: add new ones at the end, with a default.
+"""
+
+import msgspec
+
+from vicinal.core.errors import Damaged
+from vicinal.core.timing import Timing
+
+FORMAT = 1
+HOLD_S = 30
+"""Longer than a change of node takes, and than the time between an idle gateway's heartbeats."""
+
+
+def hold_windows(timing: Timing) -> int:
+    """A silence counts once it has lasted this long, and ends once the gateway has reported for as long."""
+    return max(2, -(-HOLD_S // timing.window_s))
+
+
+class Gateway(msgspec.Struct, frozen=True, array_like=True):
+    """A gateway as it was listed then, so that no later edit regroups an outage."""
+
+    id: str
+    lat: float
+    lon: float
+    sensors: int
+    districts: tuple[str, ...]
+    neighbours: tuple[str, ...]
+    neighbours_districts: tuple[str, ...]
+    """Those that are not among its own."""
+
+
+class Spell(msgspec.Struct, frozen=True, array_like=True):
+    """A gateway sent no report in the windows [first, end)."""
+
+    gateway: Gateway
+    first: int
+    end: int | None = None
+    """None while it is silent."""
+    connected_until: int = -1
+    """The last window for which its newest heartbeat vouches."""
+    connected_windows: int = 0
+    """In how many it was connected."""
+
+    def is_over(self, window: int, hold: int) -> bool:
+        """Whether a silence after that window would be another spell."""
+        return self.end is not None and (window + 1 - self.end >= hold or self.end - self.first < hold)
+
+
+class Undecided(msgspec.Struct, frozen=True, array_like=True):
+    """A rule had no verdict in the windows [first, end), in a district with a silent gateway."""
+
+    rule: str
+    district: str
+    first: int
+    end: int
+
+
+class Record(msgspec.Struct, frozen=True, array_like=True):
+    """A page, from its `first` window up to that of the block."""
+
+    window: int
+    first: int
+    after: int = -1
+    """A window of some earlier page, if the builder knew one. The page before this ends no sooner."""
+    spells: tuple[Spell, ...] = ()
+    undecided: tuple[Undecided, ...] = ()
+
+
+_DECODER = msgspec.msgpack.Decoder(Record)
+
+
+def encode(record: Record) -> bytes:
+    return bytes([FORMAT]) + msgspec.msgpack.encode(record)
+
+
+def decode(data: bytes) -> Record | None:
+    """None for a block that was filled in after later ones, or built at level 1."""
+    if not data:
+        return None
+    if data[0] > FORMAT:
+        raise Damaged(f"the record of outages has format {data[0]}, which needs a later release")
+    try:
+        return _DECODER.decode(data[1:])
+    except msgspec.DecodeError as error:
+        raise Damaged(f"the record of outages cannot be read: {error}") from error

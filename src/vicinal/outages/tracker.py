@@ -1,0 +1,105 @@
+"""Writes each live block's record of silent gateways, from the newest that has been committed."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from functools import cached_property
+
+import numpy as np
+from msgspec.structs import replace
+
+from vicinal.alerts import state as alert_state
+from vicinal.core.layout import Layout
+from vicinal.core.timing import DAY_S
+from vicinal.outages.adjacency import Adjacency
+from vicinal.outages.record import Record, Spell, Undecided, decode, encode, hold_windows
+from vicinal.results.block import Summary
+
+PAGE_ENTRIES = 64
+"""A page ends once it has so many that are over, since every block repeats them. With fewer, after a day."""
+
+
+class Tracker:
+    def __init__(self, layout: Layout) -> None:
+        self.heartbeats: Mapping[str, int] = {}
+        """The newest window in which each gateway called this node with nothing to store."""
+        self._layout, self._hold = layout, hold_windows(layout.timing)
+        self._newest: Record | None = None
+        self._reported, self._heard = np.full((2, len(layout.city.gateway_ids)), -1)
+        """Each gateway's newest window with a report, and the window in which that arrived."""
+
+    @cached_property
+    def _adjacency(self) -> Adjacency:
+        return Adjacency(self._layout.city)
+
+    def note(self, summary: Summary) -> None:
+        """Takes committed summaries in any order. A gateway that is only late is heard in revisions."""
+        newest = self._newest.window if self._newest else -1
+        advanced = self._reported < summary.window
+        advanced[summary.silent_gateways] = False
+        self._reported[advanced], self._heard[advanced] = summary.window, max(summary.window, newest + 1)
+        if summary.window > newest:
+            self._newest = decode(summary.outages) or self._newest
+
+    def record(self, summary: Summary) -> bytes:
+        """For a block's first version, which may yet lose the vote."""
+        window, before = summary.window, self._newest
+        if before and before.window >= window:
+            return b""
+        if before is None or window - before.window > self._hold:
+            before = Record(window - 1, window, before.window if before else -1)
+        elif self._is_full(before, window):
+            going_on = tuple(spell for spell in before.spells if not spell.is_over(before.window, self._hold))
+            before = Record(before.window, window, before.window, going_on)
+        silent = summary.silent_gateways[self._heard[summary.silent_gateways] < window]
+        spells = tuple(self._spells(before, silent.tolist(), window))
+        undecided = tuple(_extended(before, _undecided_now(summary, spells), window))
+        return encode(replace(before, window=window, spells=spells, undecided=undecided))
+
+    def _is_full(self, page: Record, window: int) -> bool:
+        over = sum(spell.is_over(page.window, self._hold) for spell in page.spells)
+        over += sum(run.end <= page.window for run in page.undecided)
+        is_old = (window - page.first) * self._layout.timing.window_s >= DAY_S
+        return over >= (1 if is_old else PAGE_ENTRIES)
+
+    def _spells(self, before: Record, gateways: list[int], window: int) -> Iterator[Spell]:
+        """Those of the page, given the gateways that are silent in this window.
+
+        One that ends before it counts is dropped, unless it may have begun on the page before.
+        """
+        silent = {self._layout.city.gateway_ids[gateway]: gateway for gateway in gateways}
+        for spell in before.spells:
+            if spell.is_over(window - 1, self._hold):
+                yield spell
+            elif silent.pop(spell.gateway.id, None) is not None:
+                yield self._continued(spell, window)
+            elif spell.end is not None:
+                yield spell
+            elif window - spell.first >= self._hold or spell.first <= before.first:
+                yield replace(spell, end=window)
+        for gateway in silent.values():
+            yield self._continued(Spell(self._adjacency.describe(gateway), window), window)
+
+    def _continued(self, spell: Spell, window: int) -> Spell:
+        """A heartbeat in the first window shows nothing, since the gateway may have died just after it."""
+        until = spell.connected_until
+        if (heartbeat := self.heartbeats.get(spell.gateway.id, -1)) > spell.first:
+            until = max(until, heartbeat + 2 * self._hold)
+        return Spell(spell.gateway, spell.first, None, until, spell.connected_windows + (window <= until))
+
+
+def _undecided_now(summary: Summary, spells: Iterable[Spell]) -> set[alert_state.Key]:
+    districts = {name for spell in spells if spell.end is None for name in spell.gateway.districts}
+    if not (districts and (state := alert_state.decode(summary.alerts)) and state.index):
+        return set()
+    series = zip(state.index.keys(state.rules), state.judged["verdict"].tolist(), strict=True)
+    undecided = (key for key, verdict in series if verdict == alert_state.Verdict.UNDECIDED)
+    return {(terms.name, district) for terms, district in undecided if district in districts}
+
+
+def _extended(before: Record, undecided: set[alert_state.Key], window: int) -> Iterator[Undecided]:
+    for run in before.undecided:
+        if run.end > before.window and (run.rule, run.district) in undecided:
+            undecided = undecided - {(run.rule, run.district)}
+            yield replace(run, end=window + 1)
+        else:
+            yield run
+    yield from (Undecided(*key, window, window + 1) for key in sorted(undecided))

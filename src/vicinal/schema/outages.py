@@ -1,0 +1,68 @@
+"""The answers of `/v1/outages`."""
+
+from datetime import datetime
+from typing import Literal
+
+import msgspec
+
+
+class VerdictKey(msgspec.Struct):
+    rule: str
+    district: str
+
+
+class LostVerdict(VerdictKey):
+    undecided_s: int
+    """For how much of the outage the rule was undecided there, as first published."""
+
+
+class OutageGateway(msgspec.Struct):
+    id: str
+    link: Literal["unreachable", "connected"]
+    """A `connected` one calls the nodes but has nothing to report, so look at its sensors or their radio."""
+    start: datetime
+    end: datetime | None
+    """Since when it has reported again."""
+    sensors: int
+    districts: tuple[str, ...]
+    lat: float
+    lon: float
+    """With `lat`, the middle of its sensors."""
+    rank: int | None = None
+    """Its place in the order of repair, from 1. Null once it needs none, or late data has filled its gap."""
+    gain: float | None = None
+    """The share of the districts' summed width that its repair should take away, after those before."""
+    settles: list[VerdictKey] = []
+    """The undecided verdicts that should then be decided, if the estimates are right."""
+
+
+class Outage(msgspec.Struct):
+    """Adjacent gateways that fell silent at about the same time."""
+
+    id: str
+    state: Literal["open", "ended", "merged"]
+    start: datetime
+    end: datetime | None
+    merged_into: str | None
+    """The older outage that it has grown into, and goes on as."""
+    districts: list[str]
+    lost_verdicts: list[LostVerdict]
+    gateways: list[OutageGateway]
+    """In the order of repair, and then those that are back, in the order of their return."""
+    complete: bool
+    """False if it may have more gateways in a cell that cannot be read now. Its id may then change."""
+    link: str
+    summary: str = ""
+
+
+class Outages(msgspec.Struct):
+    as_of: datetime | None
+    """The close of the newest window that every cell has published, but for the unavailable."""
+    unavailable: list[str]
+    """Districts whose outages cannot all be confirmed now. They are given as far as this node knows them."""
+    open: list[Outage]
+    """The largest first."""
+    past: list[Outage]
+    """The last to end first."""
+    next: datetime | None
+    """The `to` of the next page of `past`."""

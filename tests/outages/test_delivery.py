@@ -1,0 +1,111 @@
+"""Three nodes' senders, a round at a time, against a real webhook."""
+
+import asyncio
+import time
+from datetime import UTC, datetime
+from types import SimpleNamespace
+
+import aiohttp
+from msgspec.structs import replace
+
+from tests.alerts.test_delivery import Hook
+from vicinal.alerts.notify.context import Intervals, OutageNews, SenderContext
+from vicinal.alerts.notify.outages import OutageAlertmanagerSender, OutageWebhookSender
+from vicinal.alerts.notify.progress import SILENCE, Progress
+from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, receivers_of
+from vicinal.site.alerts_file import AlertSettings
+
+NODES = ("n1", "n2", "n3")
+OPEN = OutageNews("7-a", datetime.now(UTC), None, False, "Outage.", "http://map", {"state": "open"})
+ENDED = replace(OPEN, end=datetime.now(UTC), outage={"state": "ended"})
+
+
+def with_nodes(story):
+    def test(tmp_path):
+        async def run():
+            site = SimpleNamespace(news=[OPEN], senders={}, hook=Hook(), ranked=[])
+
+            async def ask(peer, receiver, keys):
+                sender = site.senders.get(peer)
+                return Progress(sender.delivered(keys), {}, None, {}) if sender else SILENCE
+
+            async def outages(ranked):
+                site.ranked += ranked
+                return site.news
+
+            def start(name, kind=OutageWebhookSender):
+                (folder := tmp_path / name).mkdir(exist_ok=True)
+                own = (
+                    name,
+                    AlertSettings(),
+                    folder,
+                    DeliveryLog(folder),
+                    session,
+                    Intervals(rank_s=0),
+                    time.time,
+                )
+                context = SenderContext(*own, None, lambda _: NODES, None, None, ask, (0, 0), outages)
+                site.senders[name] = kind(Receiver("webhook", site.hook.url, for_outages=True), context)
+                return site.senders[name]
+
+            async with site.hook.server, aiohttp.ClientSession() as session:
+                await story(site, start)
+
+        asyncio.run(run())
+
+    return test
+
+
+def keys(site):
+    return [message["key"] for message in site.hook.accepted]
+
+
+@with_nodes
+async def test_start_and_end_are_each_told_once_whichever_node_dies_or_returns(site, start):
+    for sender in [start(name) for name in NODES]:
+        await sender.send()
+    del site.senders["n1"]
+    site.news = [ENDED]
+    await site.senders["n2"].send()
+    await site.senders["n3"].send()
+    await start("n1").send()
+    site.senders.clear()
+    await start("n3").send()
+    assert keys(site) == ["7-a.outage_started", "7-a.outage_ended"]
+
+
+@with_nodes
+async def test_a_webhook_that_was_down_gets_the_start_before_the_end(site, start):
+    site.hook.refuse, site.news = lambda message: message["event"] == "outage_started", [ENDED]
+    sender = start("n1")
+    assert (await sender.send(), keys(site), sender.receiver.pending) == (None, [], 2)
+    site.hook.refuse = lambda message: False
+    await sender.send()
+    assert (keys(site), sender.receiver.error) == (["7-a.outage_started", "7-a.outage_ended"], None)
+    assert site.hook.accepted[0]["text"].startswith("Delayed, and since ended")
+
+
+@with_nodes
+async def test_a_node_of_other_cells_sends_nothing(site, start):
+    await start("n4").send()
+    assert site.hook.tries == []
+
+
+@with_nodes
+async def test_alertmanager_gets_one_alert_which_is_ranked_once_and_resolved_at_the_end(site, start):
+    sender = start("n1", OutageAlertmanagerSender)
+    await sender.send()
+    await sender.send()
+    assert site.ranked == ["7-a"]
+    site.news = [replace(ENDED, summary="Over.")]
+    await sender.send()
+    [first], _, [last] = site.hook.accepted
+    assert first["labels"] == last["labels"]
+    assert datetime.fromisoformat(last["endsAt"]) == ENDED.end < datetime.fromisoformat(first["endsAt"])
+
+
+def test_only_the_receivers_that_ask_are_told_of_outages():
+    settings = AlertSettings(webhooks=("https://a", "https://b"), outage_webhooks=("https://b",))
+    receivers = receivers_of(settings)
+    assert [(each.host, each.for_outages) for each in receivers] == [("a", False), ("b", False), ("b", True)]
+    assert len({each.id for each in receivers}) == 3

@@ -1,0 +1,57 @@
+"""Real gateways die across two cells, and so does the node that was telling of it."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tests.alerts.test_delivery import Hook, until
+from vicinal.client import Client
+from vicinal.core.timing import Timing
+from vicinal.live.harness import LiveCity, prepare
+from vicinal.outages.adjacency import Adjacency
+
+
+@pytest.mark.live
+def test_an_outage_is_told_once_and_kept_although_a_node_dies(tmp_path):
+    async def story(hook, live):
+        await asyncio.to_thread(live.start_all)
+        city, (west, east) = live.site.plans[0].city, (set(cell.gateways) for cell in live.cells[:2])
+        around = {name: Adjacency(city).describe(city.gateway_index[name]).neighbours for name in west}
+        dead = min((name, other) for name in west for other in around[name] if other in east)
+
+        def told():
+            about = (
+                each for each in hook.accepted if {g["id"] for g in each["outage"]["gateways"]} >= {*dead}
+            )
+            return [(each["event"], each["outage"]["id"]) for each in about]
+
+        def has_receipt(node):
+            return any(
+                told()[0][1] in path.read_text() for path in live.node_data(node).glob("webhook-*.json")
+            )
+
+        live.kill_gateways(dead)
+        await until(told, 120)
+        await until(lambda: has_receipt("n2"), 60)
+        live.kill_node("n1")
+        live.restart_gateways(dead)
+        await until(lambda: len(told()) > 1, 150)
+        name = told()[0][1]
+        assert told() == [("outage_started", name), ("outage_ended", name)]
+        with Client(live.site.reader_urls()[2], timeout_s=60) as client:
+            await until(lambda: client.outage(name)["state"] == "ended")
+
+    async def run():
+        hook = Hook()
+        async with hook.server:
+            timing = Timing(2, 1)
+            planned = prepare(
+                tmp_path, 8, 30, timing=timing, history=0, lead_in_s=4, cell_sensors=200, open_reads=True
+            )
+            replace(planned, dark=(), late=()).save(tmp_path)  # Its own outage would outlast this test's.
+            (tmp_path / "alerts.toml").write_text(f'outage_webhooks = ["{hook.url}"]')
+            with LiveCity(tmp_path) as live:
+                await story(hook, live)
+
+    asyncio.run(run())

@@ -1,0 +1,96 @@
+import pytest
+
+from tests.api.rig import START_S, Rig, W
+from vicinal.core.timing import time_text
+from vicinal.outages import tracker
+
+BORDER = ["g22", "g23", "g32", "g33"]
+
+
+def ids(outage):
+    return sorted(each["id"] for each in outage["gateways"])
+
+
+def test_an_outage_across_two_cells_is_one_on_every_node_and_outlives_its_late_data(town):
+    rig = town.rig
+    town.publish(2)
+    town.publish(5, silent=BORDER[:3], deaf=BORDER[3:])
+    rig.stop("n1")
+    rig.cut.add("n1")
+    [outage] = rig.client().outages()["open"]
+    assert rig.get("/v1/outages", "n3")["open"] == [outage]
+    assert (outage["start"], outage["districts"], ids(outage)) == (
+        time_text(START_S + 20),
+        ["east", "west"],
+        BORDER,
+    )
+    assert [each["rank"] for each in outage["gateways"]] == [1, 2, 3, 4]
+    assert [each["id"] for each in outage["gateways"] if each["link"] == "connected"] == ["g33"]
+    assert {each["district"] for one in outage["gateways"] for each in one["settles"]} == {"east", "west"}
+    assert "3 unreachable, 1 connected but hearing no sensor. Repair in this order" in outage["summary"]
+
+    town.publish(3)
+    for window in range(W + 2, W + 7):
+        town.deliver_late(window)
+    answer = rig.client().outages()
+    [past] = answer["past"]
+    assert (answer["open"], past["id"], past["end"], ids(past)) == (
+        [],
+        outage["id"],
+        time_text(START_S + 70),
+        BORDER,
+    )
+    assert [each["undecided_s"] for each in past["lost_verdicts"]] == [50, 50]
+    assert rig.client().outage(past["id"]) == past
+    assert rig.client().outage(past["id"], at=START_S + 60)["state"] == "open"
+
+
+def test_old_outages_are_found_across_pages_and_windows_that_were_filled_in(town, monkeypatch):
+    monkeypatch.setattr(tracker, "PAGE_ENTRIES", 1)
+    for gateway in ("g00", "g55", "g05"):
+        town.publish(3, silent=[gateway])
+        town.publish(5)
+    town.publish(3, silent=["g50"])
+    stopped, town.window = town.window, town.window + 21
+    town.cells.clear()
+    town.publish(1, silent=["g50"])
+    for window in range(stopped + 1, town.window):
+        for cell in town.cells:
+            town.fill(cell, window)
+    client = town.rig.client()
+    answer = client.outages(START_S, limit=1)
+    assert [ids(each) for each in answer["past"]] == [["g05"], ["g55"], ["g00"]]
+    assert [each["start"] for each in answer["open"]] == [time_text(START_S + 240)]
+    assert client.outages(state="open")["open"] == answer["open"]
+    assert [ids(each) for each in client.outages(district="east")["past"]] == [["g55"]]
+    assert [ids(each) for each in client.outages(START_S + 110, START_S + 190)["past"]] == [["g55"]]
+
+
+def test_an_outage_beside_a_cell_that_cannot_be_read_is_marked_incomplete(town):
+    west = next(cell.id for cell in town.rig.site.newest.cells if cell.districts == ("west",))
+    for window in range(W - 3, W + 1):
+        town.fill(west, window, ["g00", "g24"])
+    answer = town.rig.get("/v1/outages")
+    assert answer["unavailable"] == ["east"]
+    assert {ids(each)[0]: each["complete"] for each in answer["open"]} == {"g00": True, "g24": False}
+
+
+def test_bad_requests_are_refused(town):
+    town.publish(1)
+    for query, status in {
+        "?state=some": 400,
+        "?from=soon": 400,
+        "?limit=0": 400,
+        "?district=north": 404,
+        f"?at={START_S + 9000}": 404,
+        "/nonsense": 404,
+        f"/{W}-00000000": 404,
+        "/999999999999-0": 404,
+    }.items():
+        town.rig.get(f"/v1/outages{query}", expect=status)
+
+
+@pytest.mark.parametrize("path", ["/v1/outages", "/v1/outages/1-0"])
+def test_a_site_at_level_1_says_how_to_get_outages(tmp_path, path):
+    with Rig(tmp_path / "site", level=1) as rig:
+        assert "vicinal upgrade" in rig.get(path, expect=400)["detail"]
