@@ -20,7 +20,8 @@ import psutil
 
 from tests.node.changing import ChangingTier
 from tests.node.tier import until
-from vicinal.admin.changes import Request, work_out
+from vicinal.admin.changes import work_out
+from vicinal.admin.request import Request
 from vicinal.client import Client
 from vicinal.live.harness import prepare, usable_cores
 from vicinal.node.ingest.routing_table import routes_of

@@ -29,6 +29,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down. One more failure can stop its cells."
 
+      - alert: VicinalUnderReplicated
+        expr: min(vicinal_under_replicated_cells) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} cells lack a replica, and one more failure can stop them. See `vicinal status`."
+
       - alert: VicinalPeerUnheard
         expr: vicinal_peer_up == 0
         for: 5m

@@ -1,8 +1,10 @@
 """Makes changes to a site's folder as `apply` does, but with no nodes."""
 
-from vicinal.admin.changes import Request, work_out
+from vicinal.admin.changes import work_out
+from vicinal.admin.request import Request
 from vicinal.site.auth.ca import Authority
-from vicinal.site.plan import Configuration, Contents, checked_header, pack_configuration, write_packed
+from vicinal.site.healing import Observation, next_step
+from vicinal.site.plan import Configuration, Contents, Step, checked_header, pack_configuration, write_packed
 from vicinal.site.settings import read_settings
 from vicinal.site.shared import wanted_settings
 
@@ -24,3 +26,15 @@ def write(site, first_window, change, folder=None):
     checked_header(packed, site.newest, site.path)
     site.extend([Configuration.read(write_packed(folder or site.path, packed), site.newest)])
     return change
+
+
+def settle(site, dead=()):
+    """Adds the steps that the registrars take, if every other node runs and catches up at once."""
+    while True:
+        old = site.membership
+        running = dict.fromkeys(old.needed().difference(dead), old.replicas)
+        if (new := next_step(old, Observation(running, dead, dead, confirmed=True))) == old:
+            return
+        step = Step(site.newest.number + 1, site.newest.first_window, 0.0, new.changes_since(old), new.pool)
+        packed = pack_configuration(step.header(site.newest), Contents(), None)
+        site.extend([Configuration.read(write_packed(site.path, packed), site.newest)])

@@ -15,8 +15,8 @@ from tests.node.changing import city_of, rows_of
 from tests.node.members import member_of
 from tests.site.cities import grid_city
 from vicinal.admin import apply
-from vicinal.admin.changes import Request
 from vicinal.admin.client import AdminClient
+from vicinal.admin.request import Request
 from vicinal.aio import Background
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.replication.timeline import Timeline

@@ -9,8 +9,8 @@ from tests.admin.editing import decide, proposed
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import files_in, grid_city, vicinal
 from vicinal.admin.apply import _founding
-from vicinal.admin.changes import Request
 from vicinal.admin.dating import dated_header, work_out_in_time
+from vicinal.admin.request import Request
 from vicinal.core.configuration import District, SensorCalibration
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import Kind
@@ -280,7 +280,7 @@ def test_a_retired_node_that_never_held_a_cell_is_gone_at_once(tmp_path):
     site = create_site(tmp_path / "site", grid_city(4), [f"host{n}.invalid:8400" for n in range(5)])
     holder, spare = site.newest.cells[0].replicas[0], "n5"
     assert not site.cells_of(spare)
-    decide(site, 1, retire_nodes=(holder, spare))
+    decide(site, 1, retire_nodes=(holder, spare), recut=True)
     assert site.gone == Site.open(site.path).gone == {spare}
 
 
@@ -288,5 +288,5 @@ def test_an_added_nodes_link_port_is_not_that_of_a_stopped_gateway(site):
     ports = [GatewayFile.read(site.path, name).udp_port for name in site.newest.city.gateway_ids]
     nodes = {port for node in site.settings.nodes for port in (node.port, node.link_port)}
     port = next(port for port in ports if port - LINK_OFFSET not in nodes)
-    added = proposed(site, add_nodes=[f"127.0.0.1:{port - LINK_OFFSET}"]).nodes[-1]
+    added = proposed(site, add_nodes=(f"127.0.0.1:{port - LINK_OFFSET}",)).nodes[-1]
     assert added.port == port - LINK_OFFSET and added.link_port not in ports

@@ -6,8 +6,8 @@ import pytest
 
 from tests.admin.test_apply import run  # noqa: F401
 from vicinal.admin import apply, interrupted
-from vicinal.admin.changes import Request
 from vicinal.admin.exchange import Overtaken
+from vicinal.admin.request import Request
 from vicinal.core.errors import Unavailable
 from vicinal.replication.reconfiguration import protocol
 from vicinal.site import paths

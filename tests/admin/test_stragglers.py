@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.admin.editing import decide
+from tests.admin.editing import decide, settle
 from tests.site.cities import grid_city
 from vicinal.admin import stragglers
 from vicinal.site.gateway_file import GatewayFile
@@ -14,7 +14,7 @@ HOSTS = tuple(f"host{number}.invalid:8400" for number in range(6))
 
 def moved(tmp_path, nodes, retired):
     site = create_site(tmp_path / "site", grid_city(), HOSTS[:nodes])
-    decide(site, 180_000_010, add_nodes=HOSTS[3:], retire_nodes=retired)
+    decide(site, 180_000_010, add_nodes=HOSTS[3:], retire_nodes=retired, recut=True)
     return site
 
 
@@ -30,6 +30,7 @@ def test_it_names_them_only_as_the_last_of_their_three_nodes_goes(tmp_path, monk
     site, named = moved(tmp_path, 3, ("n1", "n2", "n3")), []
     for at, node in enumerate(("n1", "n2", "n3")):
         decide(site, 180_000_020 + at, hand_over=node)
+        settle(site)
         named.append("g1" in stragglers.advice_on(site, node))
     assert named == [False, False, True]
 
@@ -43,6 +44,7 @@ def test_a_gateway_that_missed_the_move_has_a_node_left_to_call_only_on_a_new_bu
     site = moved(tmp_path, 1, ("n1",))
     for at in range(2):
         decide(site, 180_000_020 + at, hand_over="n1")
+        settle(site)
     if renewed:
         enrolment.update_gateways(site)
     assert bool({link.name for link in GatewayFile.load(site.path, "g0").links} - site.gone) == renewed

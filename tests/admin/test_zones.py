@@ -1,6 +1,6 @@
 import pytest
 
-from tests.admin.editing import decide, proposed
+from tests.admin.editing import decide, proposed, settle
 from tests.site.cities import grid_city
 from vicinal.core.errors import InputError
 from vicinal.site.provisioning.create import create_site
@@ -21,7 +21,8 @@ def zones_of_cells(site, plan=-1):
 
 def test_a_site_gets_zones_with_one_apply_and_keeps_them(tmp_path):
     site = make(tmp_path)
-    assert decide(site, 100, zones=tuple("aabbcc")).recut_because == "a cell has two replicas in one zone"
+    assert decide(site, 100, zones=tuple("aabbcc")).recut_because == ""
+    settle(site)
     assert zones_of_cells(site) == {"abc"}
     assert proposed(site, zones=tuple("aabbcc")).lines == []
     decide(site, 200, sensors_max=200)
@@ -38,8 +39,9 @@ def test_an_added_node_needs_a_zone(tmp_path):
     site = make(tmp_path, zones=list("aabbcc"))
     with pytest.raises(InputError, match="give one for n7 with --zones"):
         proposed(site, add_nodes=ADDED)
-    change = decide(site, 100, add_nodes=ADDED, zones=("b",))
-    assert any("n7" in cell.replicas for cell in change.cells)
+    decide(site, 100, add_nodes=ADDED, zones=("b",))
+    settle(site)
+    assert site.cells_of("n7")
     assert zones_of_cells(site) == {"abc"}
     assert proposed(site, add_nodes=ADDED, zones=("b",)).lines == []
 
@@ -51,8 +53,9 @@ def test_the_last_node_of_a_third_zone_cannot_be_retired(tmp_path):
 
 def test_history_is_handed_over_within_its_zone(tmp_path):
     site = make(tmp_path, zones=list("aabbcc"))
-    decide(site, 100, retire_nodes=("n6",))
+    decide(site, 100, retire_nodes=("n6",), recut=True)
     decide(site, 200, hand_over="n6")
+    settle(site)
     assert (site.cells_of("n6"), zones_of_cells(site, 0)) == ([], {"abc"})
 
 

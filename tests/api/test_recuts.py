@@ -42,7 +42,7 @@ def change(rig, sites, *given, **options):
 def test_a_plan_that_is_only_scheduled_needs_no_majority(tmp_path):
     rig = Rig(tmp_path / "site", nodes=4)
     old = rig.site.cell(rig.cell).replicas
-    decide(rig.site, int(time.time()) // 10 + 360, retire_nodes=old[:1])
+    decide(rig.site, int(time.time()) // 10 + 360, retire_nodes=old[:1], recut=True)
     with rig:
         rig.publish(W)
         rig.cut.update({old[1], *set(rig.names).difference(old)})
@@ -58,7 +58,7 @@ def test_a_plan_that_is_only_scheduled_needs_no_majority(tmp_path):
 def test_the_feed_goes_on_without_an_ended_cell_and_owes_its_revisions(tmp_path, fault, resumed):
     rig = Rig(tmp_path / "site", nodes=4)
     old = rig.site.cell(rig.cell).replicas
-    decide(rig.site, RECUT, retire_nodes=old[:1])
+    decide(rig.site, RECUT, retire_nodes=old[:1], recut=True)
     with rig:
         rig.publish([W, W + 1], silent=[DARK])
         rig.publish(RECUT)
@@ -97,7 +97,7 @@ def test_the_history_of_a_sensor_that_a_recut_dropped_is_refused_after_a_restart
 def test_a_degraded_cell_that_has_ended_refuses_only_the_ranges_that_reach_into_it(tmp_path):
     rig = Rig(tmp_path / "site", nodes=4)
     old = rig.site.cell(rig.cell).replicas
-    decide(rig.site, RECUT, retire_nodes=old[:1])
+    decide(rig.site, RECUT, retire_nodes=old[:1], recut=True)
     with rig:
         rig.publish([W, W + 1])
         rig.publish([RECUT, RECUT + 1])
@@ -157,7 +157,7 @@ def test_a_retired_sensor_keeps_its_last_result_when_its_return_is_called_off(tm
 def test_a_stale_time_does_not_hide_a_plan_that_has_published(tmp_path):
     """By the nodes' time the plan begins in an hour."""
     rig, first = Rig(tmp_path / "site", nodes=4), int(time.time()) // 10 + 360
-    decide(rig.site, first, retire_nodes=rig.site.cell(rig.cell).replicas[:1])
+    decide(rig.site, first, retire_nodes=rig.site.cell(rig.cell).replicas[:1], recut=True)
     with rig:
         rig.publish(first - 1)
         rig.publish(first)

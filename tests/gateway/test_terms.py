@@ -326,6 +326,7 @@ def test_a_retired_gateway_learns_of_the_nodes_that_replace_its_own(pole, monkey
     change = {
         "add_nodes": tuple(f"127.0.0.1:{port}" for port in (9, 19, 29)),
         "retire_nodes": ("n1", "n2", "n3"),
+        "recut": True,
     }
     decide(pole.site, WINDOW + 1, city_of(rows), **change)
     enrolment.update_gateways(pole.site)

@@ -10,8 +10,8 @@ from tests.node.members import member_of
 from tests.site.cities import grid_city
 from verification.simulation.loop import VirtualLoop
 from vicinal.admin import apply
-from vicinal.admin.changes import Request
 from vicinal.admin.client import AdminClient
+from vicinal.admin.request import Request
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import Unavailable

@@ -239,7 +239,7 @@ def test_a_retired_node_hands_its_history_over(tier):
     tier.apply(None, "--add-node", *loopback_addresses(1), "--retire-node", "n1")
     assert "only begins at" in vicinal("apply", tier.site.path, "--hand-over", "n1", code=2)
     sleep_until((switch := tier.site.newest.first_window) + 3)
-    assert "n4 must run" in vicinal("apply", tier.site.path, "--hand-over", "n1", code=2)
+    assert "wait for n4 to run" in vicinal("apply", tier.site.path, "--hand-over", "n1")
     tier.start("n4")
     tier.ready()
     assert "n1 can now be switched off" in vicinal("apply", tier.site.path, "--hand-over", "n1")

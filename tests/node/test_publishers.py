@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from tests.admin.editing import decide, write
 from tests.node.changing import city_of, rows_of
-from vicinal.admin.changes import Request, work_out
+from vicinal.admin.changes import work_out
+from vicinal.admin.request import Request
 from vicinal.core.configuration import Mute, SensorCalibration
 from vicinal.core.errors import Unavailable
 from vicinal.core.estimates import Reason

@@ -11,8 +11,8 @@ from tests.node.changing import exact_throughout, history, now, sleep_until, wit
 from tests.node.tier import until
 from tests.site.cities import vicinal
 from vicinal.admin.apply import apply
-from vicinal.admin.changes import Request
 from vicinal.admin.client import connected
+from vicinal.admin.request import Request
 from vicinal.gateway import control
 from vicinal.node.cluster.fence_file import write_acceptor
 from vicinal.replication.reconfiguration.messages import AcceptorState, Fence

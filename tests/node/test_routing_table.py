@@ -43,7 +43,7 @@ def test_a_route_says_if_the_list_has_no_cell_for_one_of_the_reports_sensors(tmp
 def test_gateways_keep_the_present_nodes_until_a_recut_is_near(tmp_path):
     site = create_site(tmp_path / "site", grid_city(), [f"c{at}.invalid:8400" for at in range(6)])
     present, first = site.plans[0].cells[0].replicas, int(time.time()) // 10 + 8640
-    decide(site, first, retire_nodes=present)
+    decide(site, first, retire_nodes=present, recut=True)
     routes, batch = Routes(site, Background(), time.time), Batch("g0", 0.0, [], plan=1, format=FORMAT)
     before, after = (routes.assignment(batch, 10 * window).links for window in (first - 13, first - 12))
     assert before[:3] == after and tuple(name for name, _, _ in before[3:]) == present
@@ -54,7 +54,7 @@ def test_gateways_keep_the_present_nodes_until_a_recut_is_near(tmp_path):
 def test_a_gateway_that_has_left_a_cell_on_other_nodes_is_still_told_of_their_outages(tmp_path):
     site = create_site(tmp_path / "site", grid_city(), [f"c{at}.invalid:8400" for at in range(6)])
     former, routes = site.plans[0].cells[0].replicas, Routes(site, Background(), time.time)
-    decide(site, int(time.time()) // 10 - 100, retire_nodes=former)
+    decide(site, int(time.time()) // 10 - 100, retire_nodes=former, recut=True)
     node = site.newest.cells[0].replicas[0]
     assert routes.holders_apart("g0", node) == set(former)
     assert not Routes(site, Background(), lambda: time.time() + 40 * 86_400).holders_apart("g0", node)

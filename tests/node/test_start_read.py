@@ -13,10 +13,10 @@ from tests.node.starting import now_s
 from vicinal.aio import monotonic_s
 from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.quorums import Quorum, read_quorum, write_quorum
 from vicinal.core.report import Batch
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.replication.reconfiguration.messages import AcceptorState
-from vicinal.replication.reconfiguration.quorums import Quorum, read_quorum, write_quorum
 from vicinal.site.auth import credentials
 from vicinal.site.auth.tokens import Role
 from vicinal.site.site import Site

@@ -1,11 +1,11 @@
 import pytest
 
 from verification.simulation.changes.mutants import MUTANTS
-from verification.simulation.changes.run import BLACKOUT_EVERY, FORGETTING, PASSING_EVERY, run
+from verification.simulation.changes.run import BLACKOUT_EVERY, FORGETTING, PASSING_EVERY, UNSHARED, run
 
 # The rarer mutants are looked for here first: among the blackouts, or where one was last caught.
 LIKELY_SEEDS = {
-    "a node stops when gateways know a newer edit": [10 * BLACKOUT_EVERY],
+    "a node stops when gateways know a newer edit": [UNSHARED],
     "an edit takes fences": range(0, 400, BLACKOUT_EVERY),
     "an edit is confirmed by a majority": range(FORGETTING, 400, PASSING_EVERY),
     "a recut takes no fences": [PASSING_EVERY],
@@ -25,6 +25,10 @@ def test_no_schedule_of_changes_breaks_a_promise(first):
 def test_no_recut_passes_another_without_a_node_of_the_present_cells(seed):
     verdict = run(seed)
     assert (verdict.violations, verdict.recuts) == ((), 1)
+
+
+def test_two_nodes_publish_after_a_blackout_without_an_edit_that_only_the_third_had():
+    assert run(UNSHARED).violations == ()
 
 
 def test_a_recut_takes_the_windows_of_one_that_a_leap_dated():

@@ -5,16 +5,10 @@ import asyncio
 import pytest
 
 from verification.simulation.changes import run as changes
-from vicinal.admin.changes import Request
+from vicinal.admin.request import Request
 
 
-@pytest.mark.parametrize(
-    "heir_lives_s",
-    [
-        10,
-        pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="a reassignment restarts every replica")),
-    ],
-)
+@pytest.mark.parametrize("heir_lives_s", [10, 4, 0])
 def test_the_two_replicas_that_stay_are_trusted_with_their_history_if_the_heir_dies(
     monkeypatch, heir_lives_s
 ):
@@ -25,7 +19,7 @@ def test_the_two_replicas_that_stay_are_trusted_with_their_history_if_the_heir_d
         retired, *staying = cell.replicas
         [heir] = world.hosts.keys() - set(cell.replicas)
         await asyncio.sleep(10)
-        await world.propose(Request(retire_nodes=(retired,)), 3)
+        await world.propose(Request(retire_nodes=(retired,), recut=True), 3)
         await asyncio.sleep(30)
         await world.propose(Request(hand_over=retired), 0)
         await asyncio.sleep(heir_lives_s)

@@ -39,7 +39,7 @@ def test_configurations_share_what_they_leave_alone(tmp_path):
 def test_until_a_scheduled_recut_a_gateway_keeps_the_nodes_of_its_own_cell(tmp_path):
     site = create_site(tmp_path / "site", grid_city(16), HOSTS, sensors_max=60)
     second = site.newest.cells[1]
-    decide(site, 400_000_000, retire_nodes=second.replicas)
+    decide(site, 400_000_000, retire_nodes=second.replicas, recut=True)
     enrolment.update_gateways(site)
     for gateway in second.gateways:
         assert {link.name for link in GatewayFile.load(site.path, gateway).links} >= set(second.replicas)

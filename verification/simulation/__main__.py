@@ -1,4 +1,4 @@
-"""python -m verification.simulation [--schedules N] [--first SEED] [--mutants] [--changes | --clocks]"""
+"""python -m verification.simulation [--schedules N] [--first SEED] [--mutants] [SUITE]"""
 
 import argparse
 import multiprocessing
@@ -7,12 +7,14 @@ from collections import Counter
 from functools import partial
 
 from verification.simulation import clock_mutants, clocks, mutants, schedule
+from verification.simulation.changes import healing
 from verification.simulation.changes import mutants as changes_mutants
 from verification.simulation.changes import run as changes
 
 SUITES = {
     "protocol": (schedule.run_mixed, mutants.MUTANTS),
     "changes": (changes.run, changes_mutants.MUTANTS),
+    "healing": (healing.run, healing.MUTANTS),
     "clocks": (clocks.run, clock_mutants.MUTANTS),
 }
 
@@ -53,6 +55,7 @@ def main():
     parser.set_defaults(suite="protocol")
     for suite, text in (
         ("changes", "make edits, recuts and reassignments"),
+        ("healing", "replace dead nodes, and move replicas"),
         ("clocks", "set all clocks wrong"),
     ):
         parser.add_argument(f"--{suite}", dest="suite", action="store_const", const=suite, help=text)

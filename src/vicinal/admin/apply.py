@@ -9,8 +9,8 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.admin import confirmation, interrupted
-from vicinal.admin.changes import Change, Request
+from vicinal.admin import confirmation, interrupted, moves
+from vicinal.admin.changes import Change
 from vicinal.admin.client import CONNECT_S, PATIENT_CONNECT_S, AdminClient, connected
 from vicinal.admin.dating import check_plan_begun, dated_header, start_text, work_out_in_time
 from vicinal.admin.differences import describe_settings, districts_concerned
@@ -26,13 +26,14 @@ from vicinal.admin.exchange import (
     propose,
     title,
 )
+from vicinal.admin.request import Request
 from vicinal.admin.stragglers import advice_on
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Unavailable
+from vicinal.core.quorums import Quorum
 from vicinal.core.timing import FOREVER, time_text
 from vicinal.node.messages.cluster import News
 from vicinal.replication.reconfiguration.messages import AcceptorState, AskAcceptor
-from vicinal.replication.reconfiguration.quorums import Quorum
 from vicinal.replication.recovery.voting_floor import EARLY_S
 from vicinal.site import paths
 from vicinal.site.locks import lock_folder
@@ -114,6 +115,8 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
         await interrupted.await_outcome(client, list(acceptors), say)
     if not request.mute and (number := await confirmation.confirm(client, list(acceptors))):
         say(_start_of_edit(site, site.configurations[number - 1], await ask_news(client, list(acceptors))))
+    if site.level >= 2 and (request.leaving() or request.add_nodes or request.zones):
+        await moves.follow(client, request, list(await client.call_all(AskAcceptor(False))), say)
 
 
 async def _make(
@@ -131,6 +134,7 @@ async def _make(
     else:
         confirmation.require(quorums := _quorums(site, change), acceptors)
         _check_heirs(site, change, news)
+        acceptors = await _admit_nodes(client, change, acceptors, say)
         if alters_results:
             confirmation.expect(site.path, site.newest.number + 1, quorums)
 
@@ -150,7 +154,7 @@ async def _make(
         say(f"{title(made)} waits behind a scheduled change, but its mutes apply at once.")
     else:
         say(f"{title(made)} applies from {start_text(site, made)}.")
-    if request.hand_over and site.cells_of(request.hand_over):
+    if any(request.hand_over in replicas for replicas in change.reassigned.values()):
         say(
             f"{request.hand_over} had the only copy of some history, which two more nodes now fetch. "
             "Keep it running, and run this command again once `vicinal status` is healthy."
@@ -168,6 +172,7 @@ async def _make(
 
 def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> Change | None:
     """Says what would change. None if nothing would."""
+    request = replace(request, absent=frozenset(n.name for n in site.settings.nodes if n.name not in news))
     signed = site.newest.signed_settings
     held = {name: each.founding for name, each in news.items() if each.founding}
     founding = _founding(site, held)
@@ -240,7 +245,7 @@ def _quorums(site: Site, change: Change) -> list[Quorum]:
         return [Quorum.of_majority(site.registrars)]
     groups = dict.fromkeys(tuple(sorted(cell.replicas)) for cell in _concerned(site, change))
     groups.pop(tuple(sorted(site.registrars)), None)
-    return [Quorum.of_registrars(site.registrars), *map(Quorum.of_majority, groups)]
+    return [*site.membership.quorums(), *map(Quorum.of_majority, groups)]
 
 
 def _concerned(site: Site, change: Change) -> list[Cell]:
@@ -271,12 +276,18 @@ async def _prepare_recut(
             f"the plan is unchanged, because every node that holds a cell must know of a recut, and there "
             f"is no answer from {' or '.join(absent)}; start or replace it, and run this command again"
         )
-    if admitted := enrolment.admit_nodes(site, change.nodes):
+    _check_majorities(change.cells, acceptors := await _admit_nodes(client, change, acceptors, say))
+    return acceptors
+
+
+async def _admit_nodes(
+    client: AdminClient, change: Change, acceptors: dict[str, AcceptorState], say: Say
+) -> dict[str, AcceptorState]:
+    if admitted := enrolment.admit_nodes(client.site, change.nodes):
         await client.send_credentials(list(acceptors))
         for name in admitted:
             say(f"Make the files of node {name} with: vicinal bundle SITE --node {name} --out DIR")
         acceptors = await client.call_all(AskAcceptor(False))
-    _check_majorities(change.cells, acceptors)
     return acceptors
 
 

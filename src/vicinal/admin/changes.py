@@ -1,64 +1,27 @@
 """Works out the configuration that an operator asks for: what differs, and whether an edit will do."""
 
 import math
-from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
 
-import msgspec
-
 from vicinal.admin import differences
+from vicinal.admin import nodes as node_changes
+from vicinal.admin.request import Request
 from vicinal.core import levels
 from vicinal.core.city import City
-from vicinal.core.configuration import District, Mute, SensorCalibration, SharedSettings
+from vicinal.core.configuration import SensorCalibration, SharedSettings
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
 from vicinal.core.places import Places
 from vicinal.core.rules import check_districts
 from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS, NeedsRecut, cut_cells, districts_ever, edited_cells
-from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.placement import REPLICAS, check_zones, is_spread, zones_for
 from vicinal.site.places import check_sizes, kept_in_cells, located
 from vicinal.site.plan import Cell, Configuration, Contents, Header, place_lists
 from vicinal.site.pool import Pool
-from vicinal.site.provisioning import port_allocation
 from vicinal.site.provisioning.create import check_city, check_contents
-from vicinal.site.provisioning.port_allocation import is_local
-from vicinal.site.settings import Node, is_loopback
+from vicinal.site.settings import Node
 from vicinal.site.site import Site
-
-
-@dataclass(frozen=True)
-class Request:
-    """What the operator asks for. Whatever it leaves out stays as it is."""
-
-    sensors: Callable[[Kinds], Contents] | None = None
-    """Reads the whole new list, with its calibrations, against the new table of kinds."""
-    districts: dict[str, District] | None = None
-    places: Places | None = None
-    """The whole new list."""
-    add_nodes: tuple[str, ...] = ()
-    """Each is HOST:PORT."""
-    retire_nodes: tuple[str, ...] = ()
-    hand_over: str | None = None
-    """A retired node whose history goes to others."""
-    sensors_max: int | None = None
-    recut: bool = False
-    retire_most: bool = False
-    mute: Callable[[Site, tuple[Mute, ...]], tuple[Mute, ...]] | None = None
-    """Changes the mutes. The settings in the site's files are then left for `apply`."""
-    accept_loss: bool = False
-    """Go on without a change that gateways know of, but neither the folder nor any node has."""
-    lead_s: int | None = None
-    dry_run: bool = False
-    zones: tuple[str, ...] = ()
-    """Of every node after the change, or of each added one."""
-
-    def is_bare(self) -> bool:
-        """Whether it asks only for the settings in the site's files."""
-        return self == Request(accept_loss=self.accept_loss, lead_s=self.lead_s, dry_run=self.dry_run)
 
 
 @dataclass(frozen=True)
@@ -112,7 +75,7 @@ def work_out(
         _with_earlier(old.calibrations, given.calibrations or (), now_s),
     )
     districts = old.districts if request.districts is None else request.districts
-    nodes = _chosen_nodes(site, request.add_nodes, request.retire_nodes)
+    nodes = node_changes.chosen_nodes(site, request)
     listed = _checked_list(old.city, city, request, sensors_max) if given.city else {}
     check_contents(Contents(city, None, calibrations, request.districts), settings.kinds)
     ending = set(old.city.district_ids) - set(city.district_ids)
@@ -124,8 +87,7 @@ def work_out(
     found = listed | differences.of_members("Nodes", [node.name for node in site.placed_on()], names)
     found |= differences.of_calibrations(old.calibrations, calibrations)
     found |= differences.of_mappings("District names and boundaries", old.districts, districts)
-    pool = _chosen_pool(site, request, nodes)
-    found["Nodes given a zone"] = [f"{n} in {z}" for n, z in pool.zones.items() if old.pool.zones.get(n) != z]
+    pool = node_changes.chosen_pool(site, request, nodes)
     places = old.places if request.places is None else request.places
     found |= differences.of_places(old.places, places)
     lines = differences.lines_of(found) + differences.describe_settings(in_force, settings)
@@ -140,18 +102,19 @@ def work_out(
             {"Districts with no boundary": set(city.district_ids) - districts.keys()}
         )
 
+    reassigned = node_changes.heirs(site, request.hand_over) if request.hand_over else {}
     cells, because = old.cells, ""
     holders = pool.without_spares(names)
     cut = partial(cut_cells, city, holders, old.number + 1, sensors_max, pool.zones)
-    if nodes != site.placed_on():
-        because = "the nodes change"
-    elif request.zones and is_spread(holders, pool.zones) and _exposed(cells, pool):
-        because = "a cell has two replicas in one zone"
+    if of_nodes := node_changes.recut_because(site, request, holders, pool):
+        because = of_nodes
     elif not request.mute and site.plans[-1].made_in_a_leap(now_s):
         because = f"plan {site.plans[-1].number} was dated by clocks that have since been set back"
     elif request.sensors_max and [cell.districts for cell in cut()] != [cell.districts for cell in cells]:
         because = "the size of the cells changes"
-    elif request.recut and (lines or old.edit or not old.signed_settings or _placed(cut()) != _placed(cells)):
+    elif request.recut and (
+        lines or pool != old.pool or old.edit or not old.signed_settings or _placed(cut()) != _placed(cells)
+    ):
         because = "it was asked for"
     elif relisted:
         try:
@@ -162,9 +125,12 @@ def work_out(
     if because:
         cells = cut()
         lines.append(f"Cells: {len(cells):,}, on {', '.join(sorted({n for c in cells for n in c.replicas}))}")
+        pool = node_changes.after_recut(site, request, nodes, pool, cells)
+    else:
+        pool = node_changes.after_edit(site, request, nodes, pool)
+    lines += node_changes.differences_of(site.membership, pool)
 
-    reassigned = _heirs(site, request.hand_over) if request.hand_over else {}
-    if reassigned and because:
+    if request.hand_over and because:
         raise InputError("a recut and --hand-over are two changes; make the recut first")
     lines += differences.lines_of({f"Cells that {request.hand_over} hands over": reassigned})
     check_sizes(places, cells)
@@ -234,87 +200,6 @@ def _check_settings(site: Site, request: Request, old: SharedSettings, new: Shar
             f"{site.path / paths.SETTINGS} shortens the retention, which deletes history; "
             "if that is meant, first run `vicinal apply` with no other change"
         )
-
-
-def _local_gateway_ports(site: Site) -> set[int]:
-    """On one machine, their HTTP inputs listen beside the nodes."""
-    names = site.newest.city.gateway_ids if is_local(site.settings.nodes) else ()
-    return {
-        GatewayFile.read(site.path, name).udp_port
-        for name in names
-        if paths.gateway_file(site.path, name).exists()
-    }
-
-
-def _chosen_nodes(site: Site, add: Sequence[str], retire: Sequence[str]) -> list[Node]:
-    """The nodes after the change. An address that the site already has means that node."""
-    known = {(node.host, node.port): node for node in site.settings.nodes}
-    places = {address: port_allocation.parse_address(address) for address in add}
-    unknown = [address for address, place in places.items() if place not in known]
-    if is_local(site.settings.nodes) and not all(is_loopback(places[address][0]) for address in unknown):
-        raise InputError("this site is on loopback, where a node on another machine could not reach it")
-    added = [known[place] for place in places.values() if place in known]
-    added += port_allocation.name_nodes(
-        unknown, site.settings.nodes, _local_gateway_ports(site) if unknown else ()
-    )
-    retired = [site.node(name) for name in retire]
-    nodes = [node for node in dict.fromkeys([*site.placed_on(), *added]) if node not in retired]
-    if retired and len(nodes) < REPLICAS:
-        raise InputError(f"that would leave {len(nodes)} nodes, and a cell needs {REPLICAS}; add others too")
-    return nodes
-
-
-def _chosen_pool(site: Site, request: Request, nodes: list[Node]) -> Pool:
-    """The pool after the change. A retired node keeps its zone, as it may still hold history."""
-    old, names = site.newest.pool, [node.name for node in nodes]
-    by_address = {(node.host, node.port): node.name for node in nodes}
-    added = [
-        name for each in request.add_nodes if (name := by_address.get(port_allocation.parse_address(each)))
-    ]
-    zones = old.zones
-    if request.zones:
-        levels.require(site.level, 2, "giving nodes zones")
-        zones = zones | zones_for(
-            added if zones and len(request.zones) == len(added) else names, request.zones
-        )
-    if zones and (lacking := [name for name in names if name not in zones]):
-        known = ", ".join(sorted(set(zones.values())))
-        raise InputError(
-            f"this site has the zones {known}; give one for {' and '.join(lacking)} with --zones"
-        )
-    pool = msgspec.structs.replace(
-        old, zones=zones, spares=tuple(name for name in old.spares if name in names)
-    )
-    check_zones(pool.without_spares(names), zones)
-    return pool
-
-
-def _exposed(cells: Sequence[Cell], pool: Pool) -> list[str]:
-    """The cells that the loss of one zone would stop."""
-    return [cell.id for cell in cells if not is_spread(cell.replicas, pool.zones)]
-
-
-def _heirs(site: Site, retired: str) -> dict[str, tuple[str, ...]]:
-    """The new replicas of each of a retired node's cells. Its places go to the nodes that have fewest.
-
-    A cell that it holds alone first gains two more, since an heir needs peers to fetch it from.
-    """
-    if site.node(retired) in site.placed_on():
-        raise InputError(f"{retired} still gets cells; first run `vicinal apply --retire-node {retired}`")
-    seats = Counter({node.name: len(site.cells_of(node.name)) for node in site.placed_on()})
-    heirs, zones = {}, site.newest.pool.zones
-    for cell in site.cells_of(retired):
-        if len(cell.replicas) == 1:
-            peers = sorted(seats, key=seats.__getitem__)[: REPLICAS - 1]
-            seats.update(peers)
-            heirs[cell.id] = (retired, *peers)
-            continue
-        taken = {zones.get(name) for name in cell.replicas if name != retired}
-        free = (name for name in seats if name not in cell.replicas)
-        heir = min(free, key=lambda name: (zones.get(name) in taken, seats[name]))
-        seats[heir] += 1
-        heirs[cell.id] = tuple(heir if name == retired else name for name in cell.replicas)
-    return heirs
 
 
 def _with_earlier(

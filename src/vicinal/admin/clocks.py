@@ -13,10 +13,10 @@ from vicinal.admin.exchange import Say, catch_up, propose, title
 from vicinal.aio import monotonic_s
 from vicinal.core.configuration import TimeEntry
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.quorums import Quorum
 from vicinal.core.timing import DAY_S, FOREVER, time_text
 from vicinal.replication.acceptance import AskTime, Step, TimeView, entry_for, step_of
 from vicinal.replication.clock import AGREEMENT_S
-from vicinal.replication.reconfiguration.quorums import Quorum
 from vicinal.site import paths
 from vicinal.site.locks import lock_folder
 from vicinal.site.plan import Configuration, Contents, Header, pack_configuration

@@ -10,8 +10,8 @@ import msgspec
 
 from vicinal.admin.client import AdminClient
 from vicinal.core.errors import Unavailable
-from vicinal.replication.reconfiguration.messages import AcceptorState, AskAcceptor
-from vicinal.replication.reconfiguration.quorums import Quorum
+from vicinal.core.quorums import Quorum
+from vicinal.replication.reconfiguration.confirmation import holders_of
 from vicinal.site import paths
 from vicinal.site.files import write_atomic
 from vicinal.site.site import Site
@@ -59,19 +59,11 @@ def forget(site_path: Path) -> None:
 
 
 async def confirm(client: AdminClient, names: list[str]) -> int | None:
-    """The number of the change that `expect` noted, if it was made. `Unavailable` unless its quorums have it.
-
-    Each node is asked twice, and counts only if one boot gave both answers. So all held it at one moment,
-    and one that then loses its disk finds it again on another's.
-    """
+    """The number of the change that `expect` noted, if it was made. Raises unless its quorums have it."""
     owed = _read(client.site.path)
     if owed is None or owed.number > client.site.newest.number:
         return None
-    once: dict[str, AcceptorState] = await client.call_all(AskAcceptor(False), names)
-    twice: dict[str, AcceptorState] = await client.call_all(AskAcceptor(False), list(once))
-    holders = {
-        name for name in twice if once[name].attempt[0] >= owed.number and once[name].boot == twice[name].boot
-    }
+    holders = await holders_of(owed.number, names, client.call_all)
     if unmet := _first_unmet(owed.quorums, holders):
         raise Unavailable(
             f"change {owed.number} is made, but is not safe until {describe(unmet)} have it, and it has not "

@@ -6,7 +6,8 @@ from functools import cache
 
 import msgspec
 
-from vicinal.admin.changes import Change, Request, work_out
+from vicinal.admin.changes import Change, work_out
+from vicinal.admin.request import Request
 from vicinal.core.configuration import Mute, SharedSettings
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import time_text

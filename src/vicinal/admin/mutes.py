@@ -5,7 +5,7 @@ from functools import partial
 from pathlib import Path
 
 from vicinal.admin.apply import apply
-from vicinal.admin.changes import Request
+from vicinal.admin.request import Request
 from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError
 from vicinal.site.site import Site

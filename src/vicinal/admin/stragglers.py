@@ -1,5 +1,7 @@
 """Finds the gateways that would have no way left to the site, once a retired node is switched off."""
 
+from msgspec.structs import replace
+
 from vicinal.client import Client
 from vicinal.client.survey import survey
 from vicinal.core.errors import VicinalError
@@ -26,13 +28,14 @@ def advice_on(site: Site, node: str) -> str:
 
 
 def _once_reliant_on(site: Site, node: str) -> set[str]:
-    """The gateways that an earlier plan sent only to this node and to others that are gone."""
+    """The gateways that a plan first sent only to this node and to others that are gone."""
     gone, found = site.gone | {node}, set[str]()
-    for plan in site.plans[:-1]:
-        if any(node in cell.replicas and gone.issuperset(cell.replicas) for cell in plan.cells):
+    for plan in site.plans:
+        first = {cell.id: cell.replicas for cell in plan.signed_cells}
+        if any(node in replicas and gone.issuperset(replicas) for replicas in first.values()):
             last = site.configurations[site.last_of(plan).listed_in - 1]
-            city = last.read_city()
-            for gateway, nodes in zip(city.gateway_ids, gateway_replicas(city, last.cells), strict=True):
+            city, cells = last.read_city(), [replace(cell, replicas=first[cell.id]) for cell in last.cells]
+            for gateway, nodes in zip(city.gateway_ids, gateway_replicas(city, cells), strict=True):
                 if node in nodes and gone.issuperset(nodes):
                     found.add(gateway)
     return found

@@ -11,8 +11,8 @@ from vicinal.admin.dating import empty_edit
 from vicinal.admin.exchange import Say, agreed_now_s, ask_news, catch_up, peek, propose
 from vicinal.core import levels
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.quorums import Quorum
 from vicinal.node.messages.restarts import AskFitness, AskToStop, Fitness, Obstacles
-from vicinal.replication.reconfiguration.quorums import Quorum
 from vicinal.site import paths
 from vicinal.site.locks import lock_folder
 from vicinal.site.plan import Contents, pack_configuration

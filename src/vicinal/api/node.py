@@ -80,9 +80,11 @@ class ReadNode:
         return Points(self.catalog, self.limits.renders)
 
     def replica(self, cell: str) -> LocalReplica:
+        if not self.catalog.knows(cell):
+            raise NotFound(f"node {self.name} does not replicate a cell {cell!r}")
+        if self.name not in self.site.cell(cell).replicas:
+            raise Unavailable(f"node {self.name} is not a replica of cell {cell}")
         if cell not in self._replicas:
-            if not self.catalog.knows(cell) or self.name not in self.site.cell(cell).replicas:
-                raise NotFound(f"node {self.name} does not replicate a cell {cell!r}")
             self._replicas[cell] = LocalReplica(
                 cell, self.catalog, self.upstream, self._disk, self.workers, self._series
             )

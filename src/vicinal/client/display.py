@@ -24,6 +24,10 @@ def display(survey: Survey) -> Iterator[RenderableType]:
     yield _table(
         ("Cell", "State", "Newest window closed", "Delay", "Reports to absorb"), map(_cell, survey.cells)
     )
+    if survey.under_replicated:
+        yield Text(f"Cells with under three working replicas: {survey.under_replicated:,}", "bold")
+    if survey.moving:
+        yield Text(f"Cells with a replica that is moving: {len(survey.moving):,}", "bold")
     silent = f"{len(survey.silent_gateways):,}"
     if cells := ", ".join(survey.silence_unknown):
         silent = f"not known for {cells}, so ask again" + f"; {silent} elsewhere" * bool(
@@ -62,7 +66,7 @@ def _state(status: Status) -> str:
         notes.append("no majority")
     if unheard := [peer for peer, heard in status.peers.items() if not heard]:
         notes.append(f"cannot hear {', '.join(unheard)}")
-    return "; ".join(notes) or "up"
+    return "; ".join(notes) or ("up, spare" if status.node in status.spares else "up")
 
 
 def _cell(cell: CellView) -> tuple[str, ...]:

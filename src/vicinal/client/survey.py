@@ -9,6 +9,7 @@ from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.schema.health import Coverage, SilentGateway, Status, coverage_of
 from vicinal.schema.outages import Outage, Outages
 from vicinal.schema.upstream import CellStatus, GatewayStatus
+from vicinal.site.membership import under_replicated
 
 PATIENCE_S = 2.0
 NODES_AT_ONCE = 64
@@ -42,8 +43,8 @@ class CellView(msgspec.Struct):
 
 class Survey(msgspec.Struct):
     healthy: bool
-    """Every node is up, hears its peers and has caught up, every cell is on time, and no node or gateway has
-    a problem."""
+    """Every node is up, hears its peers and has caught up, every cell is on time and in place, and no node
+    or gateway has a problem."""
     nodes: list[NodeView]
     cells: list[CellView]
     silent_gateways: list[SilentGateway]
@@ -54,6 +55,10 @@ class Survey(msgspec.Struct):
     """The cells whose silent gateways no node could list."""
     outages: list[Outage] | None = None
     """The open ones. Null if no node could list them."""
+    under_replicated: int = 0
+    """How many cells, ended ones included, have under three replicas that are running and caught up."""
+    moving: list[str] = []
+    """The cells with a replica that is moving to another node, or is about to."""
 
 
 def survey(transport: Transport, names: list[str], endings: tuple[int, str] | None = None) -> Survey:
@@ -103,9 +108,12 @@ def survey(transport: Transport, names: list[str], endings: tuple[int, str] | No
     )
     latest = {each.gateway: each for each in heard}.values()
     gateways = sorted((g for g in latest if not g.is_quiet()), key=lambda each: -each.backlog)
+    caught_up = {s.node: {*s.caught_up, *(c.cell for c in s.cells if c.caught_up)} for s in statuses}
+    moving = informed.moving if informed else []
     return Survey(
         healthy=bool(cells)
         and len(statuses) == len(nodes)
+        and not moving
         and not any(gateway.problems() for gateway in gateways)
         and not any(status.problems or not all(status.peers.values()) for status in statuses)
         and all(cell.majority and cell.caught_up for _, cell in views)
@@ -116,6 +124,8 @@ def survey(transport: Transport, names: list[str], endings: tuple[int, str] | No
         silent_gateways=sorted(silent.values(), key=lambda each: (each.since, each.gateway)),
         gateways=gateways,
         backlog=sum(gateway.backlog for gateway in gateways),
+        under_replicated=len(under_replicated(informed.replicas if informed else {}, caught_up)),
+        moving=moving,
         silence_unknown=sorted(
             name
             for name, (status, _) in best.items()

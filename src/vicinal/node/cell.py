@@ -42,7 +42,6 @@ _PROCESS = secrets.token_hex(8)
 
 def replica_config(site: Site, cell: str, node: str) -> ReplicaConfig:
     timing = site.settings.timing
-    first = next(each for each in site.named(cell, None).cells if each.id == cell)
     return ReplicaConfig(
         cell,
         node,
@@ -51,7 +50,8 @@ def replica_config(site: Site, cell: str, node: str) -> ReplicaConfig:
         site.longest_lateness_days * DAY_S // timing.window_s,
         *site.span(cell),
         process=_PROCESS,
-        reassigned=site.cell(cell).replicas != first.replicas,
+        sources=site.newest.pool.sources(cell),
+        reassigned=cell in site.epochs.handed_over,
     )
 
 
@@ -71,7 +71,8 @@ class HeldCell:
         """It has ended, and only answers its peers."""
         self._site = node.site
         self._ask = ask
-        self._booted_s: float | None = node.booted_s
+        self._booted_s = None if node.site.newest.pool.is_heir(config.node, config.cell) else node.booted_s
+        """For the first `Replica`. An heir answers for another node's votes, up to when it opens the cell."""
         self._wanted = Signal()
         self._reconfigured = asyncio.Event()
         self._wanted_s = self._woken_s = float("-inf")
@@ -81,6 +82,8 @@ class HeldCell:
         self._clock = node.clock
         self._on_commit = on_commit
         self._boot: tuple[SqliteStore, Replica, InheritingBuilder] | None = None
+        self._replica: Replica | None = None
+        """It may still be loading."""
         self._delay: tuple[int, float | None] = (-1, None)
         self._trouble = ""
 
@@ -96,6 +99,9 @@ class HeldCell:
     def outage(self) -> tuple[float, float] | None:
         return self._boot[1].outage() if self._boot else None
 
+    def has_caught_up(self) -> bool:
+        return self._boot is not None and self._boot[1].voting.caught_up
+
     def awake(self) -> Replica:
         if self.resting:
             self.resting, self._woken_s = False, monotonic_s()
@@ -110,10 +116,18 @@ class HeldCell:
         return await replica.confirm(claims)
 
     def take_up(self, config: ReplicaConfig) -> None:
-        """Applies a new configuration. If the replicas differ, it boots again, as a restart would."""
-        if config.replicas == self.config.replicas:
-            self.config.end_window, self.config.lateness_windows = config.end_window, config.lateness_windows
+        """Applies a new configuration. The replica runs on, unless it loses its seat or is handed over."""
+        ours = self.config
+        stays = config.node in config.replicas and len(config.replicas) == len(ours.replicas)
+        handed_over = config.replicas != ours.replicas and config.cell not in self._site.epochs.moved
+        if stays and not handed_over:
+            ours.end_window, ours.lateness_windows = config.end_window, config.lateness_windows
+            ours.replicas, ours.sources = config.replicas, config.sources
+            if self._replica:
+                self._replica.change_peers()
         else:
+            if self._replica:
+                self._replica.peers.change(())
             self.config, self._boot = config, None
             self._reconfigured.set()
 
@@ -230,13 +244,14 @@ class HeldCell:
             replica = Replica(
                 self.config, self.services, store, self._mesh, builder, self._clock, SystemRandom(), booted_s
             )
+            self._replica = replica
             await replica.load()
             self._boot = (store, replica, builder)
             await together(
                 replica.run(self._work(replica)), builder.run(replica), keep_history(store, replica)
             )
         finally:
-            self._boot, self.resting = None, False
+            self._replica, self._boot, self.resting = None, None, False
             await store.close()
 
     async def _work(self, replica: Replica) -> None:

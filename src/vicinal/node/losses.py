@@ -47,7 +47,7 @@ class LossRecords:
         if ((since_s := losses.next_blank_s()) is None) != (losses.marks.blank_s is None):
             await asyncio.to_thread(mark_blank, CellFiles(self._data_dir, cell), since_s)
             losses.marks.blank_s = since_s
-        first = self._site.named(cell, None).cells[0].replicas
+        first = self._site.named(cell, None).signed_cells[0].replicas
         # Heirs of a one-node site's history both start with nothing.
         if (lost := losses.take()) and (len(first) > 1 or first[0] in lost):
             await asyncio.to_thread(note_loss, CellFiles(self._data_dir, cell), lost)

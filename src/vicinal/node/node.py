@@ -25,11 +25,13 @@ from vicinal.node.cell import HeldCell, replica_config
 from vicinal.node.cluster.config_repair import ConfigRepair
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.cluster.member import Listeners, Member
+from vicinal.node.holdings import Holdings
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.intake import CellIntake
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.routing_table import Routes
+from vicinal.node.leftovers import erase_leftovers
 from vicinal.node.losses import LossRecords
 from vicinal.node.messages import reader
 from vicinal.node.messages.alerts import AlertRequest
@@ -89,6 +91,7 @@ class Node:
             on_credentials=lambda: self._reads.credentials_changed.fire(),
         )
         self._member = member = Member(self._context, access, self._cells, listeners)
+        self._holdings = Holdings(self._context, member.chain, self._cells, self._open_cell)
         self._forwarder = Forwarder(site, name, self._cells, mesh, background)
         self._ingest = Ingest(
             site,
@@ -128,13 +131,12 @@ class Node:
             read_outages=self._reads.outages,
         )
         self.clean_stop = CleanStop(self._cells, self._reads, self._ingest, self._notifier)
-        self._failed: asyncio.Queue[asyncio.Task[None]] = asyncio.Queue()
 
     async def run(self) -> None:
         """Serves until it is cancelled."""
         self._server = self._link.listen(self._site, self._name, self._site.node(self._name).listen_host)
         try:
-            self._hold_cells()
+            self._holdings.take_up()
             log.info("holding cells %s in %s", ", ".join(self._cells) or "(none)", self._data_dir)
             await together(
                 self._reads.run(),
@@ -144,7 +146,8 @@ class Node:
                 self._timekeeper.run(),
                 self._member.resends.run(),
                 self._losses.run(),
-                self._until_a_cell_fails(),
+                self._holdings.run(),
+                erase_leftovers(self._context, self._holdings.is_open, self._member.under_replicated),
             )
         finally:
             self._server.close()
@@ -159,18 +162,9 @@ class Node:
 
     def _take_up(self, configuration: Configuration) -> None:
         self._timekeeper.take_up()
-        for name, cell in list(self._cells.items()):
-            cell.take_up(replica_config(self._site, name, self._name))
-            if self._name not in cell.config.replicas:
-                del self._cells[name]
         self._routes.prepare(configuration)
-        self._hold_cells()
+        self._holdings.take_up()
         self._reads.configured()
-
-    def _hold_cells(self) -> None:
-        for name in [cell.id for cell in self._site.cells_of(self._name) if cell.id not in self._cells]:
-            self._cells[name] = cell = self._open_cell(name)
-            self._background.spawn(cell.run()).add_done_callback(self._failed.put_nowait)
 
     def _open_cell(self, name: str) -> HeldCell:
         site, config = self._site, replica_config(self._site, name, self._name)
@@ -184,18 +178,9 @@ class Node:
         )
         return HeldCell(self._context, config, services, self._pool, self._committed, self._ask)
 
-    async def _until_a_cell_fails(self) -> None:
-        while True:
-            (await self._failed.get()).result()
-
-    def _cell(self, cell: str) -> HeldCell:
-        if cell not in self._cells:
-            raise Unavailable(f"{self._name} does not hold cell {cell}")
-        return self._cells[cell]
-
     async def _ask(self, node: str, cell: str, request: CellRequest, timeout_s: float) -> object:
         if node == self._name:
-            return await self._cell(cell).handle(request)
+            return await self._holdings.handle(cell, request)
         return await self._mesh.call(node, cell, request, timeout_s)
 
     def _from_peer_at_once(self, routed: ToCell) -> object:
@@ -225,7 +210,7 @@ class Node:
             return await self._reads.answer_peer(request, routed.plan)
         if isinstance(request, Check):
             self._member.check_read(routed.plan)
-        return await self._cell(routed.cell).handle(cast(CellRequest, request))
+        return await self._holdings.handle(routed.cell, cast(CellRequest, request))
 
     def _committed(self, cell: str, value: Value) -> None:
         self._member.epochs.note_window(value.window)
@@ -277,6 +262,8 @@ class Node:
             release=__version__,
             levels=levels.SPOKEN,
             level=self._site.level,
+            caught_up=self._member.caught_up(),
+            under_replicated=self._member.under_replicated(),
         )
 
 

@@ -3,7 +3,6 @@
 from collections.abc import Awaitable, Callable, Set
 from dataclasses import dataclass, field
 from enum import Enum
-from functools import cached_property
 from typing import Protocol
 
 from vicinal.core.timing import Timing
@@ -70,7 +69,7 @@ class ReplicaConfig:
     cell: str
     node: str
     replicas: tuple[str, ...]
-    """In the order of their turns."""
+    """In the order of their turns. See `Replica.change_peers`."""
     timing: Timing
     lateness_windows: int
     first_window: int = 0
@@ -78,12 +77,14 @@ class ReplicaConfig:
     """Lowered once, when a later plan is decided."""
     process: str = ""
     """Tells two processes of one node apart."""
+    sources: tuple[str, ...] = ()
+    """Former replicas that may hold the only copy of something, so that a catch-up must include them."""
     reassigned: bool = False
-    """Whether its replicas have changed, so that others may have voted in this node's place."""
+    """Whether its replicas were changed without a move, so that former ones may still vote."""
     resigned: bool = False
     """The node is stopping, so the replica takes the last turn."""
 
-    @cached_property
+    @property
     def peers(self) -> tuple[str, ...]:
         return tuple(name for name in self.replicas if name != self.node)
 

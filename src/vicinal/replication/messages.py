@@ -218,3 +218,4 @@ Request = (
     | AskChecksums
 )
 Reply = Done | Found | Heartbeat | Promise | Nack | Decided | Checked | OpenWindows | Spans | Numbers | Values
+CatchUpRequest = AskOpen | AskWindows | AskSpans | AskSerials | AskValues | AskChecksums

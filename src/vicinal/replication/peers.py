@@ -1,14 +1,14 @@
 """A replica's peers: asking them, and what they last said of themselves."""
 
-from collections import deque
-from collections.abc import Callable
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection
 from functools import partial
 from typing import TypeVar
 
 from vicinal.aio import Background, first_good, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.interfaces import Network, ReplicaConfig
-from vicinal.replication.messages import Heartbeat, Hello, Reply, Request
+from vicinal.replication.messages import CatchUpRequest, Heartbeat, Hello, Reply, Request
 from vicinal.replication.store import FOREVER
 from vicinal.replication.timeline import Timeline
 
@@ -42,11 +42,12 @@ class Peers:
         self._background = background
         self._heard: dict[str, tuple[float, Heartbeat]] = {}
         self._greeted_s: dict[str, float] = {}
-        self._round_trips_s = {peer: deque([0.0], maxlen=12) for peer in config.peers}
+        self._round_trips_s: dict[str, deque[float]] = defaultdict(lambda: deque([0.0], maxlen=12))
+        self._seated = set(config.peers)
         self._answered_s = self._since_s = self._slow_link_s = float("-inf")
 
     async def ask(self, peer: str, request: Request, expected: type[R], timeout_s: float = TIMEOUT_S) -> R:
-        reply = await self._network.call(peer, self._config.cell, request, timeout_s)
+        reply = await self._call(peer, request, timeout_s)
         if not isinstance(reply, expected):
             raise Unavailable(f"{peer} answered {type(request).__name__} with {type(reply).__name__}")
         return reply
@@ -59,13 +60,24 @@ class Peers:
         timeout_s: float = TIMEOUT_S,
     ) -> Reply:
         """One peer's reply. With this replica's own, that is a majority."""
-
-        async def ask(peer: str) -> Reply:
-            return await self._network.call(peer, self._config.cell, request, timeout_s)
-
         prompt = self.prompt()
         order = sorted(self._config.peers, key=lambda peer: not (peer in prompt and prompt[peer].able))
-        return await first_good(self._background, [partial(ask, peer) for peer in order], good, stagger_s)
+        calls = [partial(self._call, peer, request, timeout_s) for peer in order]
+        return await first_good(self._background, calls, good, stagger_s)
+
+    def change(self, peers: Collection[str]) -> None:
+        """From now on only these count, even in the answers to what has already been asked."""
+        self._seated = set(peers)
+        for known in self._heard, self._round_trips_s:
+            for peer in known.keys() - self._seated:
+                del known[peer]
+
+    async def _call(self, peer: str, request: Request, timeout_s: float) -> Reply:
+        was_source = peer in self._config.sources and isinstance(request, CatchUpRequest)
+        reply = await self._network.call(peer, self._config.cell, request, timeout_s)
+        if peer not in self._seated and not was_source:
+            raise Unavailable(f"{self._config.node} and {peer} no longer share cell {self._config.cell}")
+        return reply
 
     async def greet(self, peer: str) -> Heartbeat:
         """One heartbeat."""
@@ -95,7 +107,7 @@ class Peers:
 
     def _note_round_trip(self, peer: str, round_trip_s: float) -> None:
         self._round_trips_s[peer].append(round_trip_s)
-        least_s = {each: min(list(trips_s)[-3:]) for each, trips_s in self._round_trips_s.items()}
+        least_s = {each: min(list(self._round_trips_s[each])[-3:]) for each in self._config.peers}
         if least_s[peer] > SLOW_LINK_S + 2 * min(least_s.values()):
             self._slow_link_s = monotonic_s()
 

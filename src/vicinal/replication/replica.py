@@ -7,8 +7,9 @@ from contextlib import suppress
 from random import Random
 from typing import Any
 
-from vicinal.aio import Background, Batcher, monotonic_s, together, until_tick_s
+from vicinal.aio import Background, Batcher, Signal, monotonic_s, together, until_tick_s
 from vicinal.core.errors import Unavailable
+from vicinal.core.timing import DAY_S
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import Builder, Network, NodeServices, ReplicaConfig
@@ -102,6 +103,7 @@ class Replica:
         )
         self._intake: Batcher[tuple[StoredReport, str]] = Batcher(background, self._replicate, self._linger_s)
         self._direct_senders = DirectSenders()
+        self._peers_changed = Signal()
         self._unsynced = 0
         self._loaded_window = -1
         self._started_s = monotonic_s()
@@ -131,10 +133,24 @@ class Replica:
 
     async def keep_up(self) -> None:
         """All that it does unasked. Without it, a replica still answers its peers."""
+        seats = [at for at, node in enumerate(self.config.replicas) if node != self.config.node]
         loops = [self.scheduler.run(), self._backfill.run(), self.repair.keep_history()]
-        for peer in self.config.peers:
-            loops += [self._greet(peer), self.repair.keep_recent(peer)]
-        await together(*loops)
+        await together(*loops, *map(self._follow_seat, seats))
+
+    def change_peers(self) -> None:
+        """Call it as soon as `config.replicas` has changed. It keeps its store, its ballots and its trust."""
+        self.peers.change(self.config.peers)
+        self.losses.forget_former()
+        self._peers_changed.fire()
+
+    async def _follow_seat(self, seat: int) -> None:
+        async def until_replaced(peer: str) -> None:
+            while self.config.replicas[seat] == peer:
+                await self._peers_changed.wait(DAY_S)
+
+        while True:
+            peer = self.config.replicas[seat]
+            await together(self._greet(peer), self.repair.keep_recent(peer), until_replaced(peer))
 
     def settled(self) -> bool:
         """Whether it has caught up, and knows of no window that waits for a proposal."""

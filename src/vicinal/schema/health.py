@@ -27,6 +27,11 @@ class Status(NodeStatus, frozen=True, kw_only=True):
     nodes: dict[str, str] = msgspec.field(default_factory=dict)
     """The URL of every node that the site has not let go."""
     gone: tuple[str, ...] = ()
+    spares: tuple[str, ...] = ()
+    replicas: dict[str, tuple[str, ...]] = msgspec.field(default_factory=dict)
+    """Of every cell of the site, but for new replicas that are still being filled."""
+    moving: list[str] = msgspec.field(default_factory=list)
+    """The cells with a replica that is moving to another node, or is about to."""
     silent_gateways: list[SilentGateway] | None
     """Null if the node is too busy to look, or cannot read its disk."""
     subscribers: int

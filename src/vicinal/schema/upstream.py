@@ -91,6 +91,10 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """Those at which its release can run."""
     level: int = 0
     """The site's."""
+    caught_up: tuple[str, ...] = ()
+    """The cells whose whole history it has, ended ones included."""
+    under_replicated: list[str] = []
+    """The site's cells with under three replicas that it hears, and that have caught up."""
 
 
 class Upstream(Protocol):

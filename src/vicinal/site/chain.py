@@ -3,7 +3,7 @@
 import dataclasses
 import math
 from bisect import bisect_right
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import cached_property
 from itertools import takewhile
 from pathlib import Path
@@ -14,6 +14,8 @@ from vicinal.core.configuration import Mute, Name, SharedSettings
 from vicinal.core.errors import Unavailable
 from vicinal.core.kinds import Kinds
 from vicinal.core.timing import FOREVER, NOTICE_S
+from vicinal.site.epochs import CellEpochs
+from vicinal.site.membership import Membership
 from vicinal.site.plan import Cell, Configuration, Plan, read_learned
 
 SOON_S = 120.0
@@ -56,25 +58,15 @@ class Chain:
             return
         if recorded := next((each.founding for each in later if each.founding), None):
             self._founding = recorded
-        plans, cells = list(self.plans), dict(self._cells)
-        placed = {node.name for each in self.configurations[-1:] for node in each.nodes}
-        for each in later:
-            plans += [] if each.edit else [each]
-            cells |= {cell.id: (len(plans) - 1, cell) for cell in each.cells}
-            for name, replicas in each.reassigned.items():
-                index, cell = cells[name]
-                cells[name] = (index, msgspec.structs.replace(cell, replicas=replicas))
-                self.gone |= set(cell.replicas).difference(replicas)
-            placed, before = {node.name for node in each.nodes}, placed
-            if retired := before - placed if placed else None:
-                self.gone |= retired.difference(*(cell.replicas for _, cell in cells.values()))
-            self.gone -= placed
-        chain = _in_order(self.configurations + later)
-        self.configurations, self.plans, self._cells = (
-            chain,
-            [chain[each.number - 1] for each in plans],
-            cells,
-        )
+        epochs = CellEpochs(chain := _in_order(self.configurations + later))
+        chain = epochs.applied_to(chain)
+        plans = [each for each in chain if not each.edit]
+        lasts = [*(chain[plan.number - 2] for plan in plans[1:]), newest := chain[-1]]
+        cells = {cell.id: (index, cell) for index, last in enumerate(lasts) for cell in last.cells}
+        nodes = tuple(node.name for node in newest.nodes) or tuple(sorted(epochs.nodes))
+        self.configurations, self.plans, self._cells, self.epochs = chain, plans, cells, epochs
+        self.membership = Membership(nodes, epochs.replicas, tuple(c.id for c in newest.cells), newest.pool)
+        self.gone = epochs.nodes - self.membership.needed()
         for derived in ("listing", "last_to_alter_results", "longest_lateness_days"):
             vars(self).pop(derived, None)
 
@@ -142,7 +134,7 @@ class Chain:
     @property
     def registrars(self) -> tuple[str, ...]:
         """The nodes that decide the next configuration, and that a starting node asks for the chain."""
-        return self.plans[-1].cells[0].replicas
+        return self.newest.registrars
 
     @cached_property
     def longest_lateness_days(self) -> int:
@@ -176,6 +168,10 @@ class Chain:
                 nodes |= {name: nodes.get(name, ()) + cell.replicas for name in cell.gateways}
             self._present_nodes = cells, nodes
         return tuple(dict.fromkeys(replicas + self._present_nodes[1].get(gateway, cells[0].replicas)))
+
+    def last_to_concern(self, cells: Collection[str]) -> int:
+        """The number of the newest configuration that a gateway of these cells must know of."""
+        return max([self.listing.number, *map(self.epochs.numbers.__getitem__, cells)])
 
     def plan_at(self, window: int) -> Plan:
         return self.plans[bisect_right(self.plans, window, lo=1, key=lambda plan: plan.first_window) - 1]

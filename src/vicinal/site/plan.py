@@ -1,7 +1,7 @@
 """The chain of signed configurations, and its files.
 
 Each configuration applies from some window on. A *recut*, which the manual calls a plan, makes new cells. An
-*edit* keeps the cells and their replicas, and changes anything else. Large parts have files of their own, and
+*edit* keeps the cells, and changes anything else. Large parts have files of their own, and
 a configuration stores only those that it replaces.
 """
 
@@ -25,6 +25,7 @@ from vicinal.core.configuration import District, Name, SensorCalibration, Shared
 from vicinal.core.errors import Damaged, InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.places import NO_PLACES, Places
+from vicinal.core.quorums import Quorum
 from vicinal.core.timing import Timing
 from vicinal.site import paths
 from vicinal.site.auth.signatures import Sign, make_proof, proves
@@ -34,7 +35,7 @@ from vicinal.site.settings import Node
 
 log = logging.getLogger(__name__)
 FORMAT = 6
-"""Format 5 lacks `pool`, 4 `time` and `level` too, 3 `founding` too, and 2 `made_s`.
+"""Format 5 lacks `pool` and `endorsements`, 4 also `time` and `level`, 3 `founding`, and 2 `made_s`.
 
 Format 1 ends at `proof`, and lists sensors.
 """
@@ -50,7 +51,7 @@ _COLUMNS = {"gateway": "<i4", "district": "<i4", "kind": "u1", "lat": "<f8", "lo
 
 
 class Cell(msgspec.Struct, frozen=True):
-    """A compact group of whole districts. Its replicas are fixed until a recut has ended it."""
+    """A compact group of whole districts. A recut ends it."""
 
     id: str
     """Unique across plans, and safe as a file name."""
@@ -85,7 +86,7 @@ class Header(msgspec.Struct, frozen=True):
     kinds: Kinds | None = None
     """The kinds that the site was made with, which fixes their codes while `settings` is None."""
     reassigned: dict[str, tuple[str, ...]] = msgspec.field(default={}, name="handed_over")
-    """New replicas for cells of earlier plans. In each, one takes a retired node's place, or two join it."""
+    """Cells' new replicas. In each, one node takes another's place, or two join a lone one."""
     parts: dict[str, bytes] = {}
     """The digest of each part that it replaces."""
     made_s: float = 0.0
@@ -97,7 +98,37 @@ class Header(msgspec.Struct, frozen=True):
     level: int = levels.FIRST
     """The site's level from this configuration on, unless an earlier one has a higher."""
     pool: Pool | None = None
-    """The nodes' zones and the spares, from level 2 on. None keeps the previous configuration's."""
+    """From level 2 on. None keeps the previous configuration's."""
+    endorsements: tuple[bytes, ...] = ()
+    """In a `Step`, the registrars' signatures, in place of `proof`."""
+
+
+class Step(msgspec.Struct, frozen=True):
+    """All that the nodes may change without the authority: cells' replicas, and nodes' roles."""
+
+    number: int
+    first_window: int
+    made_s: float
+    reassigned: dict[str, tuple[str, ...]]
+    pool: Pool
+
+    def header(self, previous: "Configuration") -> Header:
+        signed = {"zones": previous.pool.zones, "replace_after_s": previous.pool.replace_after_s}
+        return Header(
+            previous.site,
+            previous.timing,
+            self.number,
+            self.first_window,
+            previous.signed_cells,
+            previous.nodes,
+            previous.sensors_max,
+            edit=True,
+            settings=previous.signed_settings,
+            reassigned=self.reassigned,
+            made_s=self.made_s,
+            level=previous.level,
+            pool=msgspec.structs.replace(self.pool, **signed),
+        )
 
 
 class Contents(msgspec.Struct, frozen=True):
@@ -157,6 +188,11 @@ class Configuration:
     number: int
     first_window: int
     cells: list[Cell]
+    """Once it is part of a chain, they have their present replicas."""
+    signed_cells: list[Cell]
+    """`Header.cells`"""
+    first_replicas: tuple[str, ...] = field(repr=False)
+    """The first cell's, as it left them."""
     site: str
     timing: Timing
     nodes: tuple[Node, ...]
@@ -187,8 +223,17 @@ class Configuration:
         fields["cells"] = _sharing(header.cells, previous.cells) if previous else header.cells
         fields["level"] = max(header.level, previous.level) if previous else header.level
         fields["pool"] = header.pool or (previous.pool if previous else Pool())
+        fields["signed_cells"], first = fields["cells"], header.cells[0]
+        before = previous.first_replicas if previous and header.edit else first.replicas
+        fields["first_replicas"] = header.reassigned.get(first.id, before)
         fields["signed_settings"] = fields.pop("settings")
+        del fields["endorsements"]
         return cls(**fields, name=(header.number, hashlib.sha256(data).digest()[:NAME_BYTES]), path=path)
+
+    @property
+    def registrars(self) -> tuple[str, ...]:
+        """The nodes that decide the next configuration."""
+        return self.pool.registrars or self.first_replicas
 
     def made_in_a_leap(self, now_s: float) -> bool:
         """Whether it was dated by clocks which have since been set back."""
@@ -315,7 +360,7 @@ def pack_configuration(header: Header, contents: City | Contents, sign: Sign | N
 def checked_header(packed: bytes, previous: Configuration, site_path: Path) -> Header:
     """The header of a packed configuration.
 
-    Raises `InputError` unless the site's authority signed it, and it follows `previous`.
+    Raises `InputError` unless it follows `previous`, and the site's authority or enough registrars signed it.
     """
     source = Path("a plan that was sent")
     try:
@@ -330,9 +375,32 @@ def checked_header(packed: bytes, previous: Configuration, site_path: Path) -> H
     if header.first_window < previous.first_window and not passes:
         raise InputError("the plan begins before the one that it follows")
     whole = header.proof.startswith(_digest(unwrap(_PLAN_MAGIC, FORMAT, wrapped, source), parts))
-    if not (whole and proves(header.proof, header.number, site_path)):
+    endorsed = not parts and _is_endorsed(header, previous, site_path)
+    if not (endorsed or (whole and proves(header.proof, header.number, site_path))):
         raise InputError(f"plan {header.number} is refused, as the site's authority did not sign it")
     return header
+
+
+def endorsed_message(header: Header, previous: Configuration) -> bytes:
+    """What a registrar signs to endorse a `Step`."""
+    return b"vicinal step " + msgspec.msgpack.encode([header.site, previous.name, _step_of(header)])
+
+
+def _step_of(header: Header) -> Step:
+    return Step(header.number, header.first_window, header.made_s, header.reassigned, header.pool or Pool())
+
+
+def _is_endorsed(header: Header, previous: Configuration, site_path: Path) -> bool:
+    """Whether it is a `Step` and no more, which a write quorum of the registrars have signed."""
+    from vicinal.site.auth.endorsements import endorser
+
+    if previous.level < 2 or msgspec.structs.replace(header, endorsements=()) != _step_of(header).header(
+        previous
+    ):
+        return False
+    message = endorsed_message(header, previous)
+    signers = filter(None, (endorser(site_path, message, each) for each in header.endorsements))
+    return Quorum.of_registrars(previous.registrars).is_met_by(set(signers))
 
 
 def write_packed(site_path: Path, packed: bytes) -> Path:

@@ -1,23 +1,64 @@
-"""What the operator has signed about the nodes: where they stand, and which of them are spares."""
+"""What the chain says of the nodes: their zones and roles, and the replicas that are moving between them."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.site.placement import REPLICAS, check_zones, zones_for
+from vicinal.core.quorums import Quorum
+from vicinal.site.placement import REPLICAS, check_zones, is_spread, zones_for
 
 REPLACE_AFTER_S = 300
 """Long enough to outlast a machine's restart."""
 
 
-class Pool(msgspec.Struct, frozen=True):
+class Move(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A replica has a new node, its *heir*, which has yet to catch up."""
+
+    heir: str
+    sources: tuple[str, ...] = ()
+    """Former replicas that may hold the only copy of something. Every catch-up in the cell needs them."""
+
+    def without(self, nodes: Collection[str]) -> "Move":
+        return Move(self.heir, tuple(node for node in self.sources if node not in nodes))
+
+
+class Pool(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Defaults are omitted, so that a field which is added later changes nothing that was endorsed."""
+
     zones: dict[str, str] = {}
     """Each node's zone, by its name. Empty if the site has none."""
     spares: tuple[str, ...] = ()
     """Nodes that run, but get no cells until they replace another."""
     replace_after_s: int = REPLACE_AFTER_S
     """How long a node may be silent before a spare replaces it."""
+    registrars: tuple[str, ...] = ()
+    """The nodes that decide the next configuration. Empty if they are the first cell's replicas."""
+    outgoing: tuple[Quorum, ...] = ()
+    """Earlier registrars. A node on an old disk may still ask them, until enough are known to be replaced."""
+    out: tuple[str, ...] = ()
+    """Nodes that were given up for dead, and have not come back."""
+    targets: dict[str, tuple[str, ...]] = {}
+    """For each cell with a move yet to begin, the node that each of its seats is to have."""
+    moves: dict[str, Move] = {}
+    """By cell."""
+
+    def has_zones(self) -> bool:
+        return is_spread(list(self.zones), self.zones)
+
+    def is_heir(self, node: str, cell: str) -> bool:
+        return cell in self.moves and self.moves[cell].heir == node
+
+    def sources(self, cell: str) -> tuple[str, ...]:
+        return self.moves[cell].sources if cell in self.moves else ()
+
+    def drawing_on(self, node: str) -> list[str]:
+        """The cells of which the node is a source."""
+        return [cell for cell, move in self.moves.items() if node in move.sources]
+
+    def moving(self) -> list[str]:
+        """The cells with a move that is unfinished, or yet to begin."""
+        return list(self.moves | self.targets)
 
     def without_spares(self, nodes: Sequence[str]) -> list[str]:
         return [node for node in nodes if node not in self.spares]

@@ -14,10 +14,12 @@ from verification.simulation.world import EPOCH_S, TIMING, true_s
 from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
 from vicinal.node import cell as cell_module
+from vicinal.node import former_replica
 from vicinal.node.cell import HeldCell, replica_config
 from vicinal.node.cluster import chain_keeper
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.cluster.member import Listeners, Member
+from vicinal.node.holdings import Holdings
 from vicinal.node.rpc.peers import SITE, ToCell
 from vicinal.node.workers import inheritance
 from vicinal.replication.clock import AgreedClock
@@ -116,8 +118,12 @@ class Machine:
         )
         access.gateway_proofs, access.gateway_with = lambda gateway: [gateway], str
         node = NodeContext(self.site, self.name, self.data_dir, self, self.clock, self.tasks)
-        self.member = Member(node, access, self.cells, Listeners(self._take_up))
-        self._take_up(None)
+        self.member = Member(node, access, self.cells, Listeners(lambda _: holdings.take_up()))
+        self.holdings = holdings = Holdings(
+            replace(node, data_dir=self), self.member.chain, self.cells, self._open_cell
+        )
+        holdings.take_up()
+        self.tasks.spawn(holdings.run())
         self.tasks.spawn(self.member.run())
 
     async def crash(self):
@@ -184,24 +190,18 @@ class Machine:
     async def _ask(self, node, cell, request, timeout_s):
         if node != self.name:
             return await self.call(node, cell, request, timeout_s)
-        if cell not in self.cells:
-            raise Unavailable("no such cell")
-        return await self.cells[cell].handle(request)
+        return await self.holdings.handle(cell, request)
 
-    def _take_up(self, _):
-        for name, cell in list(self.cells.items()):
-            cell.take_up(self._config(name))
-            if self.name not in cell.config.replicas:
-                del self.cells[name]
-        for name in [cell.id for cell in self.site.cells_of(self.name) if cell.id not in self.cells]:
-            note = lambda _, value, member=self.member: member.epochs.note_window(value.window)  # noqa: E731
-            node, site = replace(self.member.node, data_dir=self), self.site
-            services = NodeServices(self.member.admit, lambda window, site=site: site.due(window).number)
-            self.cells[name] = HeldCell(node, self._config(name), services, self, note, self._ask)
-            self.tasks.spawn(self.cells[name].run())
-
-    def _config(self, cell):
-        return replica_config(self.site, cell, self.name)
+    def _open_cell(self, name):
+        site, member = self.site, self.member
+        return HeldCell(
+            replace(member.node, data_dir=self),
+            replica_config(site, name, self.name),
+            NodeServices(member.admit, lambda window: site.due(window).number),
+            self,
+            lambda _, value: member.epochs.note_window(value.window),
+            self._ask,
+        )
 
 
 def simulated(random):
@@ -226,6 +226,7 @@ def simulated(random):
     stack.enter_context(
         patch.object(inheritance, "CellFiles", lambda machine, cell: CellFiles(machine.data_dir, cell))
     )
+    stack.enter_context(patch.object(former_replica, "SqliteStore", parts["SqliteStore"]))
     stack.enter_context(patch.object(chain_keeper, "SystemRandom", seeded))
     for module in files, datadir:
         stack.enter_context(patch.object(module, "sync", lambda path: None))

@@ -2,13 +2,13 @@
 
 from unittest.mock import patch
 
+from vicinal.core import quorums
 from vicinal.node.cell import HeldCell
 from vicinal.node.cluster.chain_keeper import ChainKeeper
 from vicinal.node.cluster.epochs import EpochCheck
 from vicinal.node.cluster.start_read import StartRead
-from vicinal.replication.reconfiguration import quorums
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
-from vicinal.site import site
+from vicinal.site import chain
 
 
 async def _nothing(*_):
@@ -44,6 +44,6 @@ MUTANTS = {
         "holders",
         lambda self, _: {node for cell in self._site.newest.cells for node in cell.replicas},
     ),
-    "a plan that a leap dated keeps its first window": lambda: patch.object(site, "_in_order", list),
+    "a plan that a leap dated keeps its first window": lambda: patch.object(chain, "_in_order", list),
     "a cell does not take up a change": lambda: patch.object(HeldCell, "take_up", lambda *_: None),
 }

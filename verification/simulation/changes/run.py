@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
 from types import SimpleNamespace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,13 +19,13 @@ from verification.simulation.judge import Judge
 from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import TIMING, World, true_s
 from vicinal.admin import confirmation
-from vicinal.admin.changes import Request, work_out
+from vicinal.admin.changes import work_out
+from vicinal.admin.request import Request
 from vicinal.aio import Background, monotonic_s, outcome
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.report import Batch
 from vicinal.node.messages.cluster import Propose
 from vicinal.replication.permissions import STORE
-from vicinal.replication.reconfiguration.quorums import Quorum
 from vicinal.replication.store import StoredReport
 from vicinal.site import paths
 from vicinal.site.auth.ca import Authority
@@ -48,6 +49,8 @@ The seed before it has no node cut off, so that the recut succeeds.
 """
 FORGETTING = 13
 """And with this remainder, a disk is lost just after an edit."""
+UNSHARED = 99
+"""And with this remainder of 100, a blackout comes while only one node and the gateways know of an edit."""
 
 
 @dataclass(frozen=True)
@@ -66,11 +69,20 @@ class _Loop(VirtualLoop):
         return super().call_at(max(when, self.time() + 1e-6), *arguments, **options)
 
 
+class Shape(NamedTuple):
+    nodes: int = len(NAMES)
+    zones: tuple[str, ...] = ()
+    spares: int = 0
+    replace_after_s: int = 300
+
+
 @cache
-def _template():
+def _template(shape):
     folder = tempfile.TemporaryDirectory()
-    addresses = [f"{name}.invalid:8400" for name in NAMES]
-    site = create_site(Path(folder.name) / "site", make_city(4, 1), addresses, timing=TIMING)
+    addresses = [f"n{at + 1}.invalid:8400" for at in range(shape.nodes)]
+    site = create_site(
+        Path(folder.name) / "site", make_city(4, 1), timing=TIMING, **shape._asdict() | {"nodes": addresses}
+    )
     shutil.copytree(
         site.path, Path(folder.name) / "bundle", ignore=shutil.ignore_patterns(paths.AUTHORITY_KEY)
     )
@@ -78,16 +90,14 @@ def _template():
 
 
 class ChangingWorld(World):
-    def __init__(self, seed, folder):
+    def __init__(self, seed, folder, shape):
         super().__init__(seed)
-        self.folder, self.bundle = folder, Path(_template().name) / "bundle"
+        self.folder, self.bundle = folder, Path(_template(shape).name) / "bundle"
         self.operator = Site.open(shutil.copytree(self.bundle.with_name("site"), folder / "operator"))
-        self.hosts = {name: Machine(self, name) for name in NAMES}
+        self.hosts = {node.name: Machine(self, node.name) for node in self.operator.settings.nodes}
         self.fail = self.judge.fail
         self.judges = defaultdict(Judge)
         """By cell."""
-        self.reassigning = 0
-        """The configuration that a reassignment was proposed to follow, until its heirs have caught up."""
         self.confirmed = []
         """Each edit that `apply` would have called safe, and the first window that it would have named."""
 
@@ -100,14 +110,17 @@ class ChangingWorld(World):
     def running(self):
         return [host for host in self.hosts.values() if host.tasks]
 
+    def isolate(self, *names):
+        self.cut.clear()
+        self.cut.update((a, b) for a in self.hosts for b in self.hosts if (a in names) != (b in names))
+
     def none_lost(self):
+        """An heir counts as a lost disk until its move is finished."""
         self.learn_the_chain()
         for host in self.hosts.values():
             host.lost = host.lost and not host.caught_up()
-        settled = all(host.caught_up() for host in self.hosts.values())
-        if settled and self.operator.newest.number > self.reassigning:
-            self.reassigning = 0
-        return not self.reassigning and not any(host.lost for host in self.hosts.values())
+        moving = self.operator.newest.pool.moving()
+        return not moving and not any(host.lost for host in self.hosts.values())
 
     def learn_the_chain(self):
         """The operator's copy is of every configuration that any node has ever taken up."""
@@ -128,7 +141,7 @@ class ChangingWorld(World):
         earliest = site.earliest_change(now_s, bool(change.recut_because))
         header = change.header(site, max(TIMING.window_at(now_s) + lead_windows, earliest), now_s)
         packed = pack_configuration(header, change.contents, Authority.load(site.path).sign)
-        host = self.hosts[self.random.choice(site.newest.cells[0].replicas)]
+        host = self.hosts[self.random.choice(site.registrars)]
         if host.tasks and (attempt := host.member.chain.protocol.state.attempt)[0] == site.newest.number:
             await asyncio.wait([host.tasks.spawn(host.member.handle(Propose(attempt, packed)))], timeout=5)
 
@@ -148,10 +161,8 @@ class ChangingWorld(World):
         client = SimpleNamespace(site=SimpleNamespace(newest=made), call_all=call_all)
         with tempfile.TemporaryDirectory() as folder, suppress(Unavailable):
             client.site.path = Path(folder)
-            confirmation.expect(
-                client.site.path, made.number, [Quorum.of_registrars(self.operator.registrars)]
-            )
-            await confirmation.confirm(client, NAMES)
+            confirmation.expect(client.site.path, made.number, self.operator.membership.quorums())
+            await confirmation.confirm(client, list(self.hosts))
             if made.edit:
                 self.confirmed.append((made.number, max(made.first_window, TIMING.window_at(true_s() + 1))))
             return True
@@ -163,19 +174,25 @@ class ChangingWorld(World):
         return Request(lambda _: Contents(city.take(kept)))
 
 
-def run(seed):
+def played(seed, story, shape):
+    """The world, after the story and the calm that follows it."""
     loop, log = _Loop(), logging.getLogger("vicinal")
     with tempfile.TemporaryDirectory() as folder:
-        world = ChangingWorld(seed, Path(folder))
+        world = ChangingWorld(seed, Path(folder), shape)
         bugs = logging.Handler(logging.ERROR)
         bugs.emit = lambda record: record.exc_info and world.fail(f"a bug: {bugs.format(record)}")
         log.addHandler(bugs)
         try:
             with simulated(world.random):
-                loop.run_until_complete(_play(world, _story_of(seed)))
+                loop.run_until_complete(_play(world, story))
         finally:
             log.removeHandler(bugs)
             loop.close()
+    return world
+
+
+def run(seed):
+    world = played(seed, _story_of(seed), Shape())
     chain = world.operator.configurations[1:]
     reassignments, edits = sum(bool(each.reassigned) for each in chain), sum(each.edit for each in chain)
     commits = sum(len(judge.committed) for judge in world.judges.values())
@@ -184,6 +201,8 @@ def run(seed):
 
 
 def _story_of(seed):
+    if seed % 100 == UNSHARED:
+        return _unshared
     if seed % BLACKOUT_EVERY == 0:
         return _blackout
     return {0: _passing, FORGETTING: _forgetting, PASSING_EVERY - 1: _passed}.get(
@@ -243,7 +262,7 @@ async def _deliver(world, name, known, report):
 
     await asyncio.sleep(world.random.choice([0, 0, 0, world.random.uniform(0, 20)]))
     while True:
-        host = world.hosts[world.random.choice(NAMES)]
+        host = world.hosts[world.random.choice(list(world.hosts))]
         if host.tasks:
             posting = host.tasks.spawn(post(host))
             await asyncio.wait([posting], timeout=3)
@@ -258,10 +277,23 @@ async def _blackout(world):
     world.tasks.spawn(world.propose(world.an_edit(), 0))
     await asyncio.sleep(random.uniform(0, 1.2))
     await world.hosts[absent := random.choice(NAMES[:3])].crash()
+    await _two_return(world, absent)
+
+
+async def _unshared(world):
+    await asyncio.sleep(10)
+    world.deaf.update((name, "Packed") for name in NAMES)
+    await world.propose(world.an_edit(), 0)
+    await asyncio.sleep(3)
+    await _two_return(world, max(NAMES, key=lambda name: world.hosts[name].site.newest.number))
+
+
+async def _two_return(world, absent):
     world.learn_the_chain()
     for host in world.hosts.values():
         await host.crash()
-    await asyncio.sleep(random.uniform(0, 10))
+    world.deaf.clear()
+    await asyncio.sleep(world.random.uniform(0, 10))
     for name in NAMES[:3]:
         if name != absent:
             world.hosts[name].boot()
@@ -307,14 +339,10 @@ async def _passing(world):
     """That node and one that then loses its disk are a majority of the present cell."""
     retiring, forgetful = world.random.sample(NAMES[:3], 2)
 
-    def isolate(*names):
-        world.cut.clear()
-        world.cut.update((a, b) for a in NAMES for b in NAMES if (a in names) != (b in names))
-
     await asyncio.sleep(10)
-    await world.propose(Request(retire_nodes=(retiring,)), 2, LEAP_S)
+    await world.propose(Request(retire_nodes=(retiring,), recut=True), 2, LEAP_S)
     await asyncio.sleep(5)
-    isolate(retiring)
+    world.isolate(retiring)
     await world.propose(world.an_edit(), 8)
     await asyncio.sleep(15)
     world.learn_the_chain()
@@ -322,14 +350,14 @@ async def _passing(world):
         world.fail("a recut was decided with a replica of the present cell unfenced")
     await world.hosts[forgetful].crash()
     world.hosts[forgetful].lose_disk(restore=False)
-    isolate(retiring, forgetful)
+    world.isolate(retiring, forgetful)
     world.hosts[forgetful].boot()
     await asyncio.sleep(30)
 
 
 async def _passed(world):
     await asyncio.sleep(10)
-    await world.propose(Request(retire_nodes=(world.random.choice(NAMES[:3]),)), 2, LEAP_S)
+    await world.propose(Request(retire_nodes=(world.random.choice(NAMES[:3]),), recut=True), 2, LEAP_S)
     await asyncio.sleep(5)
     await world.propose(world.an_edit(), 8)
     await asyncio.sleep(45)
@@ -378,19 +406,11 @@ async def _operate(world):
                 await asyncio.sleep(random.uniform(0, 1))
                 await world.confirm()
             elif retired and site.cells_of(retired[0].name):
-                await _reassign(world, retired[0].name)
+                await world.propose(Request(hand_over=retired[0].name), 0)
             else:
                 back = tuple(f"{node.host}:{node.port}" for node in retired)
                 request = Request(add_nodes=back, retire_nodes=(random.choice(NAMES),), recut=True)
                 await world.propose(request, random.randrange(1, 4), random.choice([0, 0, LEAP_S]))
-
-
-async def _reassign(world, name):
-    """As `apply` does, only while the others have caught up. The heirs then count as the one lost disk."""
-    others = [host for host in world.hosts.values() if host.name != name]
-    if world.none_lost() and all(host.caught_up() for host in others):
-        world.reassigning = world.operator.newest.number
-        await world.propose(Request(hand_over=name), 0)
 
 
 async def _settle(world, end):
@@ -409,6 +429,7 @@ async def _settle(world, end):
 def _unsettled(world, end):
     site, found = world.operator, []
     found += [f"{host.name} never caught up" for host in world.hosts.values() if not host.caught_up()]
+    found += [f"cell {cell} never finished moving" for cell in site.newest.pool.moving()]
     found += [problem for host in world.hosts.values() for problem in host.member.problems()]
     plans, publishers = {each.id: plan.number for plan in site.plans for each in plan.cells}, {}
     for cell, judge in world.judges.items():

@@ -75,6 +75,9 @@ async def metrics(node: ReadNode, request: web.Request) -> web.StreamResponse:
         _add_results(scrape, node, entry)
         _add_verdicts(scrape, entry)
         await asyncio.sleep(0)
+    pool = node.site.newest.pool
+    scrape.add("moving_cells", "The site's cells with a replica that is moving", len(pool.moving()))
+    scrape.add("spares", "The site's spares, but for dead ones", len(set(pool.spares) - set(pool.out)))
     scrape.add("subscribers", "Open streams of changes", node.limits.subscribers.inside)
     scrape.add("read_lag_seconds", "How long a read waits for its turn", max(node.limits.lag_s, 0.0))
     scrape.add("heavy_reads_waiting", "Reads that wait for a worker", node.workers.queued)
@@ -89,6 +92,8 @@ async def metrics(node: ReadNode, request: web.Request) -> web.StreamResponse:
 def _add_node(scrape: Scrape, status: NodeStatus) -> None:
     scrape.add("clock_offset_seconds", "This machine's clock, less the agreed one", status.clock_offset_s)
     scrape.add("problems", "Troubles that /v1/status lists", len(status.problems))
+    meaning = "The site's cells with under three replicas that are running and caught up"
+    scrape.add("under_replicated_cells", meaning, len(status.under_replicated))
     backlog = sum(gateway.backlog for gateway in status.gateways)
     scrape.add("gateway_backlog_reports", "Reports that gateways say they have yet to deliver", backlog)
     noticed = sum(bool(gateway.notices) for gateway in status.gateways)

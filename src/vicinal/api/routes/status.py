@@ -34,6 +34,7 @@ async def status(node: ReadNode, request: web.Request) -> web.StreamResponse:
             silent = await _silent_gateways(node, cells)
     urls = zip([each.name for each in node.site.settings.nodes], node.site.reader_urls(), strict=True)
     window_s, subscribers = node.site.settings.timing.window_s, node.limits.subscribers.inside
+    membership = node.site.membership
     return json_response(
         Status(
             **msgspec.structs.asdict(own),
@@ -43,6 +44,9 @@ async def status(node: ReadNode, request: web.Request) -> web.StreamResponse:
             planned_cells=node.planned_cells(own),
             nodes={name: url for name, url in urls if name not in node.site.gone},
             gone=tuple(sorted(node.site.gone)),
+            spares=membership.pool.spares,
+            replicas={cell: membership.full_replicas(cell) for cell in membership.replicas},
+            moving=membership.pool.moving(),
             silent_gateways=silent,
             subscribers=subscribers,
         )
@@ -71,7 +75,7 @@ async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
     try:
         async with asyncio.timeout(Fetch.deadline_s):
             own = await node.replica_status()
-            if blank := [cell.cell for cell in own.cells if cell.blank]:
+            if blank := _settled(node, [cell.cell for cell in own.cells if cell.blank]):
                 raise Unavailable(f"node {node.name} has yet to catch up with cell {', '.join(blank)}")
             await _confirm_reads(node, own)
     except TimeoutError:
@@ -86,12 +90,17 @@ async def safe_to_stop(node: ReadNode, request: web.Request) -> web.StreamRespon
     return json_response({"node": node.name})
 
 
+def _settled(node: ReadNode, cells: list[str]) -> list[str]:
+    """Leaves out those that are moving to this node, since every node may be taking some at once."""
+    return [cell for cell in cells if not node.site.newest.pool.is_heir(node.name, cell)]
+
+
 async def _confirm_reads(node: ReadNode, own: NodeStatus) -> None:
     """Borrows nothing for its own cells, so that a rollout waits until the node carries its share again.
 
     A cell that has lost its other replicas is left out, as long as any other cell can be read.
     """
-    held = node.current_cells(own if len(node.site.plans) > 1 else None)
+    held = _settled(node, node.current_cells(own if len(node.site.plans) > 1 else None))
     peers = {cell: set(node.site.cell(cell).replicas) - {node.name} for cell in held}
     if manned := [cell for cell in held if any(map(own.peers.get, peers[cell]))]:
         await gather(node.replica(cell).answer(Fetch(None, False)) for cell in manned)

@@ -20,7 +20,23 @@ def command(
     district_name_property: listing.DistrictNameOption = None,
     places: listing.PlacesOption = None,
     add_node: Annotated[
-        list[str] | None, typer.Option(metavar="HOST:PORT", help="A new central node. May be repeated.")
+        list[str] | None,
+        typer.Option(
+            metavar="HOST:PORT", help="A new node, to take its share of the cells. May be repeated."
+        ),
+    ] = None,
+    add_spare: Annotated[
+        list[str] | None,
+        typer.Option(metavar="HOST:PORT", help="A new node that waits to replace one. May be repeated."),
+    ] = None,
+    replace_after: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            metavar="SECONDS",
+            help="The silence after which a spare replaces a node.",
+            show_default="as before",
+        ),
     ] = None,
     zones: Annotated[
         str | None,
@@ -28,11 +44,15 @@ def command(
     ] = None,
     retire_node: Annotated[
         list[str] | None,
-        typer.Option(metavar="NAME", help="Give it no new cells. It serves its history until --hand-over."),
+        typer.Option(metavar="NAME", help="Move its cells to other nodes. It may be dead. May be repeated."),
+    ] = None,
+    lost: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME", help="Retire a node whose disk is gone, and wait for nothing on it."),
     ] = None,
     hand_over: Annotated[
         str | None,
-        typer.Option(metavar="NAME", help="Give a retired node's history to others, so that it can go."),
+        typer.Option(metavar="NAME", help="Move the history that a recut has left on a retired node."),
     ] = None,
     cell_sensors: Annotated[
         int | None,
@@ -44,7 +64,7 @@ def command(
         typer.Option(
             min=10,
             max=86_400,
-            help="How soon the change applies.",
+            help="How soon the change applies. It makes a change of nodes a recut.",
             show_default="the next window; two windows for sensors; 60 for a recut",
         ),
     ] = None,
@@ -71,7 +91,7 @@ def command(
     Rules and settings are taken from SITE's alerts.toml and site.toml.
     """
     from vicinal.admin.apply import apply
-    from vicinal.admin.changes import Request
+    from vicinal.admin.request import Request
     from vicinal.recording.places import read_places
     from vicinal.site.boundaries import read_districts
     from vicinal.site.site import Site
@@ -87,6 +107,9 @@ def command(
         add_nodes=tuple(add_node or ()),
         zones=() if zones is None else tuple(zones.split(",")),
         retire_nodes=tuple(retire_node or ()),
+        add_spares=tuple(add_spare or ()),
+        replace_after_s=replace_after,
+        lost=tuple(lost or ()),
         hand_over=hand_over,
         sensors_max=cell_sensors,
         recut=recut,

@@ -29,6 +29,15 @@ def command(
             help="The rack, building or cloud zone of each node, in order. Each cell is kept in three zones.",
         ),
     ] = None,
+    spares: Annotated[
+        int,
+        typer.Option(
+            min=0, max=100, help="The last so many nodes hold no cells until they replace a dead one."
+        ),
+    ] = 0,
+    replace_after: Annotated[
+        int, typer.Option(min=1, metavar="SECONDS", help="The silence after which a spare replaces a node.")
+    ] = 300,
     districts: listing.DistrictsOption = None,
     district_id_property: listing.DistrictIdOption = None,
     district_name_property: listing.DistrictNameOption = None,
@@ -79,6 +88,8 @@ def command(
         timing=Timing(window, period),
         kinds=own_kinds,
         zones=() if zones is None else zones.split(","),
+        spares=spares,
+        replace_after_s=replace_after,
     )
     city = made.newest.city
     print(
@@ -92,7 +103,11 @@ def command(
         print(f"Districts with no boundary: {len(lacking):,}, such as {min(lacking)!r}.")
     for node, url in zip(made.settings.nodes, made.reader_urls(), strict=True):
         zone = f"  zone {pool.zones[node.name]}" if pool.zones else ""
-        print(f"  {node.name}  readers {url}  gateways and peers on port {node.link_port}{zone}")
+        spare = "  spare" * (node.name in pool.spares)
+        print(f"  {node.name}  readers {url}  gateways and peers on port {node.link_port}{zone}{spare}")
+    bare = set(pool.zones.values()) - {pool.zones.get(name) for name in pool.spares}
+    if pool.spares and bare:
+        print(f"A spare serves only its own zone, so no node is replaced in {' or '.join(sorted(bare))}.")
     if len(set(pool.zones.values())) == 1:
         print("All nodes are in one zone. Use three to survive its loss.")
     if len(made.settings.nodes) == 1:

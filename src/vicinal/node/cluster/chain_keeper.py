@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
 from functools import partial
 from random import SystemRandom
 from typing import Any
@@ -18,8 +19,9 @@ from vicinal.node.cluster.fence_file import read_acceptor, write_acceptor
 from vicinal.node.cluster.start_read import SPREAD_S, StartRead
 from vicinal.node.messages.cluster import SiteRequest
 from vicinal.node.rpc.peers import SITE
+from vicinal.replication.reconfiguration.confirmation import holders_of
 from vicinal.replication.reconfiguration.messages import AcceptorState, Attempt, Poll, Request, Standing
-from vicinal.replication.reconfiguration.protocol import Reconfiguration
+from vicinal.replication.reconfiguration.protocol import HEAR_S, Reconfiguration
 from vicinal.site import paths
 from vicinal.site.plan import Configuration, Header, checked_header, keep_configurations, write_packed
 
@@ -73,6 +75,24 @@ class ChainKeeper:
         if isinstance(request, Poll) and request.choice:
             await self._checked(request.choice, request.attempt[0])
         return await self.protocol.handle(request)
+
+    async def ask_peers(self, request: SiteRequest, nodes: Collection[str]) -> dict[str, Any]:
+        """Asks these nodes, but for this one, at once. Returns the answers of those that give one soon."""
+        answers = {}
+
+        async def ask(peer: str) -> None:
+            with suppress(Unavailable):
+                answers[peer] = await self.call(peer, request, HEAR_S)
+
+        await asyncio.gather(*(ask(peer) for peer in sorted(nodes) if peer != self._name))
+        return answers
+
+    async def confirm_newest(self, others: Collection[str] = ()) -> set[str]:
+        """Those registrars and `others` that hold the newest configuration, if every quorum does."""
+        quorums = self._site.membership.quorums()
+        asked = list(set(others).union(*(quorum.nodes for quorum in quorums)))
+        holders = {self._name} | await holders_of(self.newest_configuration(), asked, self.ask_peers)
+        return holders if all(quorum.is_met_by(holders) for quorum in quorums) else set()
 
     def problems(self) -> list[str]:
         found = [self._refusal] if self._refusal else []
@@ -128,8 +148,9 @@ class ChainKeeper:
 
     def check_untouched(self, window: int) -> None:
         plan, cells = self._site.plan_at(window), self._site.cells_from(window)
-        replicas = [self._cells[cell.id].replica for cell in cells if self._name in cell.replicas]
-        if any(replica.voting.first > window for replica in replicas):
+        own = [cell.id for cell in cells if self._name in cell.replicas]
+        replicas = [self._cells[cell].replica for cell in own if cell in self._cells]
+        if len(replicas) < len(own) or any(replica.voting.first > window for replica in replicas):
             raise Unavailable(f"{self._name} is still catching up")
         states = [replica.state for replica in replicas]
         stored = [w for state in states for w in (state.newest_window, *state.votes, *state.waiting)]

@@ -58,7 +58,7 @@ def _is_alone_by_its_bundle(site: Site, node: str) -> bool:
     if site.is_alone(node) or node in site.gone:
         return False
     bundled = [plan for plan in site.plans if paths.plan_file(site.path, plan.number).exists()]
-    return bool(bundled) and bundled[-1].cells[0].replicas == (node,)
+    return bool(bundled) and bundled[-1].signed_cells[0].replicas == (node,)
 
 
 def _edited_since(site: Site) -> bool:

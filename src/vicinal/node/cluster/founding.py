@@ -11,13 +11,13 @@ from contextlib import suppress
 from vicinal.aio import until_tick_s
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Unavailable
+from vicinal.core.quorums import read_quorum
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.cluster.disk import on_disk
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.node.timekeeper import Restart
 from vicinal.replication.peers import IDLE_S
 from vicinal.replication.reconfiguration.messages import Disk
-from vicinal.replication.reconfiguration.quorums import read_quorum
 from vicinal.site.shared import Started, keep_started
 
 

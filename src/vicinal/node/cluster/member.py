@@ -11,14 +11,16 @@ from vicinal.core.timing import FOREVER
 from vicinal.node.cell import HeldCell
 from vicinal.node.cluster.chain_keeper import ChainKeeper
 from vicinal.node.cluster.context import NodeContext
+from vicinal.node.cluster.controller import Controller
 from vicinal.node.cluster.credentials import CredentialKeeper
 from vicinal.node.cluster.epochs import EpochCheck
+from vicinal.node.cluster.failure_detector import FailureDetector
 from vicinal.node.cluster.file_watch import FileWatch
 from vicinal.node.cluster.founding import FoundingVote
 from vicinal.node.cluster.gossip import Gossip
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.node.cluster.witnesses import Witnesses
-from vicinal.node.messages.cluster import AskNews, Grants, Learn, News, Propose, SiteRequest
+from vicinal.node.messages.cluster import AskEndorsement, AskNews, Grants, Learn, News, Propose, SiteRequest
 from vicinal.node.resends import Period, Resends
 from vicinal.node.retention import Retention
 from vicinal.replication.interfaces import Act
@@ -26,6 +28,7 @@ from vicinal.replication.messages import Done
 from vicinal.replication.permissions import SERVE, NodePermissions
 from vicinal.replication.reconfiguration.messages import Disk
 from vicinal.site.auth.tokens import Access
+from vicinal.site.membership import under_replicated
 from vicinal.site.plan import Configuration
 
 UPKEEP_S = 5.0
@@ -62,6 +65,8 @@ class Member:
         self.gossip = Gossip(node, self.credentials, self._hear_news)
         self.resends = Resends(node.data_dir, self._outages)
         self.retention = Retention(site, node.data_dir, node.clock, self._may_delete)
+        self._detector = FailureDetector(name)
+        self._controller = Controller(node, self.chain, self._detector, self.caught_up)
         self._founding = FoundingVote(node, start_read)
         self._files = FileWatch(site, name)
         self._followed = {name}
@@ -69,7 +74,12 @@ class Member:
     async def run(self) -> None:
         await self.chain.copy_bundled()
         self._follow_nodes()
-        await together(self.chain.protocol.end_abandoned_attempts(), self._keep_up(), self._founding.run())
+        await together(
+            self.chain.protocol.end_abandoned_attempts(),
+            self._keep_up(),
+            self._founding.run(),
+            self._controller.run(),
+        )
 
     async def handle(self, request: SiteRequest) -> object:
         match request:
@@ -86,6 +96,8 @@ class Member:
                     self._start_read.hear_operator(written_off)
             case Propose(attempt, packed):
                 await self.chain.propose(attempt, packed)
+            case AskEndorsement():
+                return await self._controller.endorse(request)
             case _:
                 return await self.chain.handle(request)
         return Done()
@@ -115,23 +127,46 @@ class Member:
         """Whether it has made its start read, and counts in another node's."""
         return self._start_read.disk is Disk.SOUND and not self.chain.waits_for()
 
+    def under_replicated(self) -> list[str]:
+        """The site's cells with under three replicas that this node hears, and that have caught up."""
+        membership = self.node.site.membership
+        running = self._detector.running() | {self.node.name: self.caught_up()}
+        return under_replicated(
+            {cell: membership.full_replicas(cell) for cell in membership.replicas}, running
+        )
+
     def problems(self) -> list[str]:
         damage = self.credentials.access.damage.values()
-        return [*self.gossip.problems(), *damage, *self._files.problems, *self.chain.problems()]
+        return [
+            *self.gossip.problems(),
+            *damage,
+            *self._files.problems,
+            *self.chain.problems(),
+            *self._stalled_moves(),
+        ]
 
     def warnings(self) -> list[str]:
         return [*self._files.warnings, *self.chain.warnings()]
 
+    def _stalled_moves(self) -> list[str]:
+        pool, (silent, _) = self.node.site.newest.pool, self._detector.look(self.node.site.membership)
+        return [
+            f"cell {cell} cannot catch up without {source}, which may have the only copy of some data; start "
+            f"it, or if its disk is gone for good, run `vicinal apply --lost {source}`"
+            for cell, move in pool.moves.items()
+            for source in move.sources
+            if source in silent and move.heir == self.node.name
+        ]
+
     def _news(self, revision: int, for_operator: bool) -> News:
         site, clock, access, at_s = self.node.site, self.node.clock, self.credentials.access, monotonic_s()
         access.reload()
-        cells = self._cells.items() if for_operator else ()
         return News(
             wall_s=clock.wall_s(),
             now_s=clock.now_s(at_s),
             grants=access.data if access.revision != revision else None,
             founding=self._founding.unrecorded(),
-            caught_up=tuple(name for name, cell in cells if cell.status().caught_up),
+            caught_up=self.caught_up(),
             witnessed_s=clock.witnessed_s(at_s),
             deleted_before=self.retention.deleted_before,
             retention_days=site.retention_days(self.node.now_s()),
@@ -143,10 +178,16 @@ class Member:
             lacking=self._start_read.lacking(),
             running_s=self.node.running_s(),
             outdated=self._start_read.is_outdated(),
+            configuration=site.newest.number,
         )
+
+    def caught_up(self) -> tuple[str, ...]:
+        """The cells whose whole history this node has."""
+        return tuple(name for name, cell in self._cells.items() if cell.has_caught_up())
 
     def _hear_news(self, peer: str, asked_s: float, news: News) -> None:
         self._hear_time(peer, asked_s, news)
+        self._detector.hear(peer, asked_s, news.configuration, news.caught_up)
         self.resends.hear(peer, news.outages)
         self._founding.hear(peer, news.founding, news.disk)
         self.retention.hear(peer, news.deleted_before, news.retention_days)

@@ -36,8 +36,8 @@ import msgspec
 
 from vicinal.aio import monotonic_s
 from vicinal.core.configuration import SharedSettings
+from vicinal.core.quorums import Quorum
 from vicinal.replication.reconfiguration.messages import AcceptorState, Disk, Standing
-from vicinal.replication.reconfiguration.quorums import Quorum
 from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.site import paths
 from vicinal.site.site import Site

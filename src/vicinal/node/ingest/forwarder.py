@@ -39,7 +39,7 @@ class Forwarder:
         self._background = background
         self._forwards: dict[str, Batcher[tuple[StoredReport, str]]] = {}
         self._halos: dict[str, Batcher[tuple[StoredReport, str]]] = {}
-        self._tables: dict[tuple[int, bool], HaloTable] = {}
+        self._tables: dict[tuple[int, int, bool], HaloTable] = {}
         self._current: tuple[tuple[int, int], list[HaloTable]] = ((-1, -1), [])
         self._in_use = self._table(site.newest)
         self._ranked = -1
@@ -167,7 +167,7 @@ class Forwarder:
         return set().union(*(wanted for silent, wanted in largest if silent >= OUTAGE_GATEWAYS))
 
     def _table(self, configuration: Configuration, begun: bool = True) -> HaloTable:
-        if (key := (configuration.number, begun)) not in self._tables:
+        if (key := (self._site.epochs.newest, configuration.number, begun)) not in self._tables:
             if len(self._tables) >= TABLES_KEPT:
                 del self._tables[min(self._tables)]
             self._tables[key] = HaloTable(configuration.cells, self.node, begun)

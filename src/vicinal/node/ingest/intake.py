@@ -28,12 +28,19 @@ class CellIntake(Intake):
         self._gateways: tuple[Set[str], Set[str]] = frozenset(), frozenset()
         self._others: list[tuple[str, ...]] = []
         """The replicas of each cell that shares gateways with this one, and is on other nodes."""
-        self.cells = sum(site.span(cell.id) == site.span(config.cell) for cell in site.cells_of(config.node))
+        self._count_cells()
+
+    def _count_cells(self) -> None:
+        site, config = self._site, self._config
+        self.cells = (
+            sum(site.span(cell.id) == site.span(config.cell) for cell in site.cells_of(config.node)) or 1
+        )
 
     def gateways(self, window: int) -> tuple[Set[str], Set[str]]:
         cells = self._site.due(window).cells
         cell = next((cell for cell in cells if cell.id == self._config.cell), None)
         if cell and cell is not self._cell:
+            self._count_cells()
             own = frozenset(cell.gateways)
             self._cell, self._gateways = cell, (own, own.union(cell.halo))
             self._others = [

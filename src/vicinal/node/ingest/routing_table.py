@@ -124,17 +124,20 @@ class Routes:
         return Route(RosterFacts.of(roster, due.site), b"", (), owners, all(each))
 
     def assignment(self, batch: Batch, now_s: float = FOREVER) -> Assignment | None:
-        """The newest sensors and kinds, for a gateway that lacks them and can read them."""
-        site = self._site
-        if not 0 < batch.plan < site.newest.number or batch.plan >= (listing := site.listing).number:
+        """The newest sensors, kinds and nodes, for a gateway that lacks them and can read them."""
+        site, listing = self._site, self._site.listing
+        if not 0 < batch.plan < max(listing.number, site.epochs.newest):
             return None
         with suppress(Unavailable):
             route = self.under(listing, batch.gateway) or self._retired(batch.gateway)
-            if route and route.roster().format() <= batch.format:
-                nodes = site.links_for(batch.gateway, route.replicas, now_s)
+            number = site.last_to_concern(route.owners) if route else 0
+            if route and batch.plan < number and route.roster().format() <= batch.format:
+                nodes = site.links_for(
+                    batch.gateway, site.epochs.relinked(route.replicas, route.owners), now_s
+                )
                 links = tuple((link.name, link.host, link.port) for link in links_to(nodes, site.settings))
                 kinds = site.shared.kinds if batch.format > 1 else None
-                return Assignment(listing.number, listing.first_window, route.roster(), links, kinds=kinds)
+                return Assignment(number, listing.first_window, route.roster(), links, kinds=kinds)
         return None
 
     def holders_apart(self, gateway: str, node: str) -> set[str]:
@@ -158,7 +161,8 @@ class Routes:
         for key in sorted(self._packed, reverse=True):
             if packed := self._packed[key].get(gateway):
                 facts = RosterFacts.of(msgspec.msgpack.decode(packed, type=Roster), self._site.id)
-                return Route(facts, packed, self._site.listing.cells[0].replicas)
+                first = self._site.listing.cells[0]
+                return Route(facts, packed, first.replicas, [first.id])
         return None
 
     def schedule(self, batch: Batch, now_s: float) -> Schedule | None:

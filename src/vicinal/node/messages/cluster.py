@@ -7,6 +7,7 @@ from vicinal.core.report import Withheld
 from vicinal.replication.messages import Message
 from vicinal.replication.reconfiguration.messages import Attempt, Disk, Reply, Request
 from vicinal.replication.timeline import Timeline
+from vicinal.site.plan import Step
 from vicinal.site.settings import Node
 
 
@@ -28,7 +29,7 @@ class News(Message, frozen=True, tag="News"):
     founding: SharedSettings | None = None
     """The node's settings, from before the first `apply`, until a configuration records them."""
     caught_up: tuple[str, ...] = ()
-    """The cells whose whole history it has. Only the operator is told."""
+    """The cells whose whole history it has."""
     witnessed_s: float | None = None
     """`now_s`, if gateways or the site's last run bear it out."""
     deleted_before: int = 0
@@ -48,6 +49,8 @@ class News(Message, frozen=True, tag="News"):
     running_s: float = math.inf
     outdated: bool = False
     """Whether `lacking` has stopped it."""
+    configuration: int = 0
+    """The number of its newest."""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):
@@ -80,6 +83,16 @@ class Learn(Message, frozen=True, tag="Learn"):
     """A later configuration that gateways know of, and that the operator gives up as lost."""
 
 
+class AskEndorsement(Message, frozen=True, tag="AskEndorsement"):
+    """Asks a registrar to sign a step, if it would take that step too. Answered by `Endorsement`."""
+
+    step: Step
+
+
+class Endorsement(Message, frozen=True, tag="Endorsement"):
+    data: bytes
+
+
 class Release(Message, frozen=True, tag="Release"):
     """Orders a gateway, for the operator, to send what it withholds. Answered by `Released`."""
 
@@ -98,5 +111,5 @@ class Released(Message, frozen=True, tag="Released"):
     periods: list[Withheld] | None = None
 
 
-SiteRequest = Request | AskNews | Grants | Propose | Learn
-SiteReply = Reply | News | Stranger | Released
+SiteRequest = Request | AskNews | Grants | Propose | Learn | AskEndorsement
+SiteReply = Reply | News | Stranger | Released | Endorsement

@@ -10,10 +10,10 @@ from collections.abc import Callable, Iterator, Mapping
 from vicinal import __version__
 from vicinal.core import levels
 from vicinal.core.errors import Unavailable
+from vicinal.core.quorums import majority
 from vicinal.node.cell import HeldCell
 from vicinal.node.messages.restarts import AskFitness, Fitness, Obstacles, RestartReply, RestartRequest
 from vicinal.node.rpc.peers import SITE, Mesh
-from vicinal.replication.reconfiguration.quorums import majority
 from vicinal.site.site import Site
 
 ASK_S = 2.0

@@ -1,9 +1,9 @@
 """Decides which configuration follows the newest one, so that all nodes have the same chain.
 
-Attempts are numbered. The *registrars*, who are the first cell's replicas, choose by single-decree Paxos
+Attempts are numbered. The *registrars*, whom the newest configuration names, choose by single-decree Paxos
 between the configuration and no change. No change may be proposed at any time, which is how an abandoned
 attempt ends. An edit takes no fences, since each block names the configuration that it was built under.
-One that alters results is safe only once the operator has found it on a write quorum: see `quorums`.
+One that alters results is safe only once it has been found on a write quorum: see `core.quorums`.
 
 A recut must give each window to exactly one plan's cells. So nodes first *fence* the old cells: they promise
 to leave alone every window from the new plan's first, until the attempt is decided. A recut may be proposed
@@ -11,21 +11,22 @@ only once every replica of every old cell is fenced. A majority's fences would n
 the change and one that has since lost its disk are a majority too, and to them it would look like a power
 cut, after which they must publish.
 
-A registrar that has started may have forgotten votes, so it first hears all the others. If they show that the
-open attempt is undecided, it cannot have voted in a later one, and need not hear that one's new registrars.
+A registrar that has started may have forgotten votes, so it first takes over those of enough others to meet
+every majority that it was part of. With itself, they are a write quorum. If they show that the open attempt
+is undecided, it cannot have voted in a later one, and need not hear that one's new registrars.
 """
 
 import asyncio
 from collections.abc import Callable, Collection
 from contextlib import suppress
-from functools import partial
 from random import Random
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 from msgspec.structs import replace
 
-from vicinal.aio import Background, Signal, first_good, monotonic_s, outcome, until_tick_s
+from vicinal.aio import Background, Signal, monotonic_s, outcome, until_tick_s
 from vicinal.core.errors import Unavailable
+from vicinal.core.quorums import Quorum, majority
 from vicinal.replication import acceptor
 from vicinal.replication.messages import Done, Nack, Promise
 from vicinal.replication.reconfiguration.messages import (
@@ -45,6 +46,7 @@ from vicinal.replication.reconfiguration.messages import (
 )
 from vicinal.replication.store import FOREVER, Ballot, Value
 
+T = TypeVar("T")
 ASK_S = 10.0
 TRANSFER_S = 60.0
 HEAR_S = 1.5
@@ -66,7 +68,7 @@ class Host(Protocol):
         """The newest configuration's number."""
 
     def registrars(self) -> tuple[str, ...]:
-        """Those of the newest plan."""
+        """Those of the newest configuration."""
 
     def standing(self) -> Standing: ...
 
@@ -127,8 +129,8 @@ class Reconfiguration:
         return self._host.registrars()
 
     def unheard(self) -> list[str]:
-        """The registrars that this one must hear before it may vote."""
-        if self._forgot_nothing or self._name not in self.registrars:
+        """The registrars that this one has yet to hear, unless it has heard enough to vote."""
+        if self._forgot_nothing or self._name not in self.registrars or self._has_heard_enough():
             return []
         return sorted(set(self.registrars) - self._heard)
 
@@ -249,8 +251,11 @@ class Reconfiguration:
                         ballot, choice = await self._prepare(attempt)
                         await self._decide(attempt, ballot, choice or b"")
 
+    def _has_heard_enough(self) -> bool:
+        return Quorum.of_registrars(self.registrars).is_met_by(self._heard)
+
     def _note_if_undecided(self) -> None:
-        self._forgot_nothing |= self._heard.issuperset(self.registrars) and not self.state.vote.value
+        self._forgot_nothing |= self._has_heard_enough() and not self.state.vote.value
 
     def _note_open_attempt(self, state: AcceptorState) -> None:
         known = self._abandoned is not None and self._abandoned[0] == state.attempt
@@ -299,17 +304,35 @@ class Reconfiguration:
         self.nudge()
 
     async def _majority(self, poll: Poll) -> list[Any]:
-        """Collects a majority's replies. Our vote is on disk before a peer hears of it."""
-        peers = [peer for peer in self.registrars if peer != self._name]
-        replies: list[Any] = [await self._vote(poll)]
-        if peers and not isinstance(replies[0], Nack):
-            timeout_s = TRANSFER_S if poll.choice else ASK_S
-            calls = [partial(self._host.call, peer, poll, timeout_s) for peer in peers]
-            replies.append(await first_good(self._background, calls, lambda r: not isinstance(r, Nack)))
-        if isinstance(replies[-1], Nack):
-            self._round = max(self._round, replies[-1].promised[0])
+        """Collects a majority's replies. Our vote is on disk before a peer hears of it.
+
+        Of three registrars, one that then loses its disk finds the vote again on ours. Of more, it need not
+        hear this one, so the voters count only if none has restarted by the time that all have voted.
+        """
+        registrars, ours = self.registrars, self._unless_outbid(await self._vote(poll))
+        recheck = Quorum.of_registrars(registrars).writers < len(registrars)
+
+        async def ask(peer: str) -> tuple[str, int, Any]:
+            boot = await self._boot_of(peer) if recheck else 0
+            reply = await self._host.call(peer, poll, TRANSFER_S if poll.choice else ASK_S)
+            return peer, boot, self._unless_outbid(reply)
+
+        calls = [self._background.spawn(ask(peer)) for peer in registrars if peer != self._name]
+        votes = await _first_results(calls, majority(len(registrars)) - 1)
+        for peer, boot, _ in votes if recheck else ():
+            if await self._boot_of(peer) != boot:
+                raise Unavailable(f"{peer} restarted during the change")
+        return [ours, *(reply for _, _, reply in votes)]
+
+    async def _boot_of(self, peer: str) -> int:
+        state: AcceptorState = await self._host.call(peer, AskAcceptor(False), ASK_S)
+        return state.boot
+
+    def _unless_outbid(self, reply: Promise | Done | Nack) -> Promise | Done:
+        if isinstance(reply, Nack):
+            self._round = max(self._round, reply.promised[0])
             raise Unavailable("another change is being decided")
-        return replies
+        return reply
 
     async def _vote(self, poll: Poll) -> Promise | Done | Nack:
         async with self._writing:
@@ -346,6 +369,23 @@ class Reconfiguration:
             raise Unavailable(
                 f"{self._name} is {'behind' if attempt > self.state.attempt else 'past'} that change"
             )
+
+
+async def _first_results(calls: list[asyncio.Task[T]], needed: int) -> list[T]:
+    """The results of the first calls to succeed. Raises `Unavailable` as soon as too many have failed."""
+    results: list[T] = []
+    failures: dict[str, None] = {}
+    while len(results) < needed:
+        if len(results) + len(calls) < needed:
+            raise Unavailable(f"no majority: {'; '.join(failures)}")
+        ended, _ = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
+        for call in [call for call in calls if call in ended]:
+            calls.remove(call)
+            try:
+                results.append(await outcome(call))
+            except Unavailable as error:
+                failures[str(error)] = None
+    return results[:needed]
 
 
 def _taken_over(ours: AcceptorState, theirs: AcceptorState) -> AcceptorState:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import accumulate
@@ -18,6 +19,7 @@ from vicinal.replication.messages import (
     AskSpans,
     AskValues,
     AskWindows,
+    CatchUpRequest,
     Heartbeat,
     Numbers,
     OpenWindows,
@@ -52,7 +54,7 @@ class AntiEntropy:
         self._peers = peers
         self._voting = voting
         self._give_way = give_way
-        self._wanted = {peer: Signal() for peer in config.peers}
+        self._wanted: dict[str, Signal] = defaultdict(Signal)
         self._published: dict[str, int] = {}
         self._sweep_wanted = Signal()
         self.fetched = 0
@@ -124,15 +126,27 @@ class AntiEntropy:
 
     async def _catch_up_from_all(self) -> None:
         self._booted_spans = list(await self._state.read(self._state.store.spans()))
-        owed = list(self._config.peers)
-        while owed:
-            for peer in [peer for peer in owed if peer in self._peers.heard()]:
+        while not await self._catch_up_from(self._config.sources, self._config.peers):
+            pass
+
+    async def _catch_up_from(self, sources: tuple[str, ...], peers: tuple[str, ...]) -> bool:
+        """False if those changed meanwhile. Then it must begin again.
+
+        Sources come first. One that has lost its disk may have passed something on to a peer before that.
+        """
+        owed = [*sources, *peers]
+        while (sources, peers) == (self._config.sources, self._config.peers):
+            if not owed:
+                return True
+            due = [node for node in owed if node in sources] or [n for n in owed if n in self._peers.heard()]
+            for node in due:
                 with suppress(Unavailable):
-                    await self._catch_up(peer)
-                    if owed == [peer]:
+                    await self._catch_up(node)
+                    if owed == [node]:
                         await self._compare_newest()
-                    owed.remove(peer)
+                    owed.remove(node)
             await asyncio.sleep(RETRY_S if owed else 0)
+        return False
 
     async def _give_up_lost(self) -> None:
         """Forgets lost serials that no peer has, after catching up from both as it would after a boot."""
@@ -207,9 +221,7 @@ def _differs(theirs: tuple[int, int] | None, serial: int, checksum: int) -> bool
     return theirs is not None and theirs[0] == serial and theirs[1] != checksum
 
 
-async def answer(
-    state: DurableState, request: AskOpen | AskWindows | AskSpans | AskSerials | AskValues | AskChecksums
-) -> Numbers | OpenWindows | Spans | Values:
+async def answer(state: DurableState, request: CatchUpRequest) -> Numbers | OpenWindows | Spans | Values:
     """A replica answers these even while it catches up itself, or two restarts would wait for each other."""
     store = state.store
     match request:

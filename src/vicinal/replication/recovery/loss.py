@@ -29,7 +29,7 @@ class LossFinder:
         self._heard: set[str] = set()
         self._blanks: dict[str, tuple[float, float]] = {}
         """Of those that were blank together with this one: each one's monotonic start, and its `blank_s`."""
-        self.shown = dict(marks.shown)
+        self.shown = {peer: each for peer, each in marks.shown.items() if peer in config.peers}
         """Each peer's boot, and the newest window that it had published, when it was last heard."""
         self._gone_back: set[str] = set()
         """Peers that started with less than that, and have not caught up since."""
@@ -68,6 +68,14 @@ class LossFinder:
             self._oldest = min(self._oldest, heartbeat.oldest_window)
             if heartbeat.blank_s is not None:
                 self._blanks[peer] = monotonic_s() - heartbeat.running_s, heartbeat.blank_s
+
+    def forget_former(self) -> None:
+        """Call it when the cell's replicas have changed."""
+        replicas = self._config.replicas
+        for known in self.shown, self._held, self._blanks:
+            for node in known.keys() - replicas:
+                del known[node]
+        self._gone_back.intersection_update(replicas)
 
     def _compare(self, peer: str, heartbeat: Heartbeat) -> None:
         started_later = monotonic_s() - heartbeat.running_s > self._started_s

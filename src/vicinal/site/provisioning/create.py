@@ -22,6 +22,7 @@ from vicinal.site.boundaries import check_boundaries
 from vicinal.site.cells import CELL_SENSORS, cut_cells, gateway_replicas
 from vicinal.site.files import SECRET, new_folder, write_new
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.membership import Membership
 from vicinal.site.placement import REPLICAS
 from vicinal.site.places import check_sizes, located
 from vicinal.site.plan import (
@@ -82,6 +83,8 @@ def create_site(
         if contents.places:
             contents = replace(contents, places=(places := located(contents.places, city)))
             check_sizes(places, cells)
+        replicas = {cell.id: cell.replicas for cell in cells}
+        pool = Membership(tuple(names), replicas, tuple(replicas), pool).with_registrars((), names).pool
         header = Header(
             secrets.token_hex(8),
             settings.timing,

@@ -55,7 +55,9 @@ def update_gateways(site: Site) -> list[str]:
         taken.add(stored.udp_port)
         file = stored
         if (file.roster, {link.name for link in file.links}) != (roster, set(replicas)):
-            file = file.assigned(newest.number, newest.first_window, roster, links)
+            file = file.assigned(
+                site.last_to_concern(site.membership.live), newest.first_window, roster, links
+            )
         if (file := file.with_limits(*limits)) != stored:
             write_atomic(path, file.encode(), SECRET)
     _update_retired(site)
@@ -92,7 +94,9 @@ def _update_retired(site: Site) -> None:
         file = GatewayFile.read(site.path, name)
         if not holding.issuperset(link.name for link in file.links):
             links = links_to(site.links_for(name, newest.cells[0].replicas, time.time()), site.settings)
-            file = file.assigned(newest.number, newest.first_window, file.roster, links)
+            file = file.assigned(
+                site.last_to_concern(site.membership.live), newest.first_window, file.roster, links
+            )
             write_atomic(path, file.encode(), SECRET)
 
 

@@ -15,9 +15,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from vicinal.core.quorums import Quorum
 from vicinal.live.schedule import sleep_until
 from vicinal.recording.sensors import write_sensors
-from vicinal.replication.reconfiguration.quorums import Quorum
 from vicinal.site import paths
 from vicinal.site.placement import REPLICAS
 from vicinal.site.provisioning.port_allocation import loopback_addresses

@@ -7,6 +7,7 @@ Readers and writers overlap in two nodes, so that one lost disk cannot hide a ch
 | 1 | 1 | 1 |
 | 3 | 2 | 3 |
 | 4 | 3 | 3 |
+| 5 | 3 | 4 |
 | 6 | 4 | 4 |
 """
 

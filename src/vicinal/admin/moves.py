@@ -1,0 +1,42 @@
+"""Follows the moves of replicas that a change has set off, and tells the operator how they stand."""
+
+import asyncio
+
+from vicinal.admin.client import AdminClient
+from vicinal.admin.differences import some
+from vicinal.admin.exchange import Say, catch_up, fetch
+from vicinal.admin.request import Request
+from vicinal.admin.stragglers import advice_on
+from vicinal.aio import monotonic_s
+from vicinal.replication.reconfiguration.messages import AskAcceptor
+from vicinal.site.membership import Membership
+
+PATIENCE_S = 45.0
+"""Enough for a small site. The nodes finish longer moves by themselves."""
+POLL_S = 0.5
+
+
+async def follow(client: AdminClient, request: Request, answering: list[str], say: Say) -> None:
+    site, known, deadline_s = client.site, client.site.newest.number, monotonic_s() + PATIENCE_S
+    while (needed := _needed(site.membership)) and needed.issubset(answering) and monotonic_s() < deadline_s:
+        await asyncio.sleep(POLL_S)
+        await fetch(client, await client.call_all(AskAcceptor(False), answering), site.path)
+    if site.newest.number > known:
+        await catch_up(client, say, answering)
+    if moving := site.newest.pool.moving():
+        say(f"Cells that are still moving: {some(moving)}. The nodes finish that; see `vicinal status`.")
+        if absent := sorted(_needed(site.membership).difference(answering)):
+            say(f"They wait for {' and '.join(absent)} to run.")
+    for name in request.leaving():
+        if name not in site.gone and name in answering and moving:
+            say(f"Keep {name} running until `vicinal status` no longer lists it.")
+        elif name in site.gone and name in answering:
+            say(await asyncio.to_thread(advice_on, site, name))
+        elif name in site.gone:
+            say(f"{name} is no longer needed. Revoke its credentials, and do not start it again.")
+
+
+def _needed(membership: Membership) -> set[str]:
+    """The nodes without which the moves cannot end."""
+    pool = membership.pool
+    return set[str]().union(*(membership.target(cell) + pool.sources(cell) for cell in pool.moving()))

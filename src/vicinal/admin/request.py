@@ -1,0 +1,52 @@
+"""What an operator asks of `apply`."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from vicinal.core.configuration import District, Mute
+from vicinal.core.kinds import Kinds
+from vicinal.core.places import Places
+from vicinal.site.plan import Contents
+from vicinal.site.site import Site
+
+
+@dataclass(frozen=True)
+class Request:
+    """What the operator asks for. Whatever it leaves out stays as it is."""
+
+    sensors: Callable[[Kinds], Contents] | None = None
+    """Reads the whole new list, with its calibrations, against the new table of kinds."""
+    districts: dict[str, District] | None = None
+    places: Places | None = None
+    """The whole new list."""
+    add_nodes: tuple[str, ...] = ()
+    """Each is HOST:PORT."""
+    retire_nodes: tuple[str, ...] = ()
+    hand_over: str | None = None
+    """A retired node whose history goes to others."""
+    sensors_max: int | None = None
+    recut: bool = False
+    retire_most: bool = False
+    mute: Callable[[Site, tuple[Mute, ...]], tuple[Mute, ...]] | None = None
+    """Changes the mutes. The settings in the site's files are then left for `apply`."""
+    accept_loss: bool = False
+    """Go on without a change that gateways know of, but neither the folder nor any node has."""
+    lead_s: int | None = None
+    dry_run: bool = False
+    zones: tuple[str, ...] = ()
+    """Of every node after the change, or of each added one."""
+    add_spares: tuple[str, ...] = ()
+    replace_after_s: int | None = None
+    lost: tuple[str, ...] = ()
+    """Nodes to retire whose disks are gone for good, so that nothing waits for them."""
+    absent: frozenset[str] = frozenset()
+    """The nodes that do not answer, which `apply` fills in."""
+
+    def leaving(self) -> list[str]:
+        return list(dict.fromkeys([*self.retire_nodes, *self.lost, *filter(None, [self.hand_over])]))
+
+    def is_bare(self) -> bool:
+        """Whether it asks only for the settings in the site's files."""
+        return self == Request(
+            accept_loss=self.accept_loss, lead_s=self.lead_s, dry_run=self.dry_run, absent=self.absent
+        )

@@ -1,0 +1,63 @@
+"""Tells from the gossip which nodes run, which are silent, and which are dead.
+
+Silence does not count towards death while it looks like a fault of the network or of a whole zone. Replacing
+those nodes would copy much history for nothing, and use up the spares.
+"""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+from vicinal.aio import monotonic_s
+from vicinal.site.membership import Membership
+
+SILENT_S = 5.0
+"""A node is asked for its news every two seconds."""
+DEAD_S_MIN = 2 * SILENT_S
+"""By then, all the nodes that failed together with it are seen to be silent."""
+
+
+class _Heard(NamedTuple):
+    asked_s: float
+    configuration: int
+    caught_up: frozenset[str]
+
+
+class FailureDetector:
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._heard: dict[str, _Heard] = {}
+        self._known_s: dict[str, float] = {}
+        """Since when it has listened for each node."""
+        self._excused_s: dict[str, float] = {}
+
+    def hear(self, peer: str, asked_s: float, configuration: int, caught_up: Collection[str]) -> None:
+        self._heard[peer] = _Heard(asked_s, configuration, frozenset(caught_up))
+
+    def running(self, configuration: int = 0) -> dict[str, Collection[str]]:
+        """The peers that answer and have this configuration, with the cells that each has caught up with."""
+        since_s = monotonic_s() - SILENT_S
+        return {
+            peer: heard.caught_up
+            for peer, heard in self._heard.items()
+            if heard.asked_s >= since_s and heard.configuration >= configuration
+        }
+
+    def look(self, membership: Membership) -> tuple[set[str], set[str]]:
+        """The silent nodes, and those of them that are dead. Call it every second or so."""
+        now_s, delay_s = monotonic_s(), max(membership.pool.replace_after_s, DEAD_S_MIN)
+        heard_s = {
+            peer: self._heard[peer].asked_s if peer in self._heard else self._known_s.setdefault(peer, now_s)
+            for peer in membership.needed() - {self._name}
+        }
+        silent = {peer for peer, at_s in heard_s.items() if now_s - at_s > SILENT_S}
+        self._excused_s |= dict.fromkeys(_excused(membership, silent), now_s)
+        since_s = {peer: max(heard_s[peer], self._excused_s.get(peer, heard_s[peer])) for peer in silent}
+        return silent, {peer for peer in silent if now_s - since_s[peer] > delay_s}
+
+
+def _excused(membership: Membership, silent: set[str]) -> set[str]:
+    holders, zones = membership.holders(), membership.pool.zones
+    if 3 * len(holders & silent) > len(holders):
+        return silent
+    answering = {zones.get(node) for node in membership.needed() - silent}
+    return {node for node in silent if zones.get(node) not in answering}

@@ -1,0 +1,85 @@
+"""The next step towards three running replicas of every cell, on the nodes that the operator wants.
+
+It is a function of the chain and of what a registrar sees. The registrars take a step only if a write quorum
+of them each arrive at the same one. See `vicinal.node.cluster.controller`.
+"""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, replace
+
+from vicinal.site.membership import Membership
+from vicinal.site.pool import Move
+
+
+@dataclass(frozen=True)
+class Observation:
+    """What one node sees of all the nodes, itself included."""
+
+    running: Mapping[str, Collection[str]]
+    """Those that answer and have the newest configuration, each with the cells that it has caught up with."""
+    silent: Collection[str] = ()
+    """Those that have missed several calls."""
+    dead: Collection[str] = ()
+    """Those that have been silent for long enough to be replaced."""
+    confirmed: bool = False
+    """Whether every quorum of registrars is known to hold the newest configuration."""
+
+    def have_caught_up(self, nodes: Collection[str], cell: str) -> bool:
+        return all(cell in self.running.get(node, ()) for node in nodes)
+
+
+def next_step(old: Membership, seen: Observation) -> Membership:
+    """It equals `old` if there is nothing to do."""
+    new = old.with_pool(outgoing=()) if seen.confirmed else old
+    new = _replace_dead(_finish_moves(new, seen), seen)
+    for cell in list(new.pool.targets):
+        new = _start_move(new, cell, seen)
+    return new.with_registrars(old.registrars, seen.running)
+
+
+def _finish_moves(old: Membership, seen: Observation) -> Membership:
+    """A move goes on without its silent sources if the other two replicas have everything."""
+    moves = {}
+    for cell, move in old.pool.moves.items():
+        if not seen.have_caught_up([move.heir], cell):
+            dropped = seen.silent if seen.have_caught_up(old.full_replicas(cell), cell) else ()
+            moves[cell] = move.without(dropped)
+    return old.with_pool(moves=moves)
+
+
+def _replace_dead(old: Membership, seen: Observation) -> Membership:
+    """A dead node is marked out, and changes places with a spare of its zone. On its return it is a spare."""
+    dead = [node for node in sorted(seen.dead) if node in old.needed()] if old.pool.spares else []
+    out = {node for node in old.pool.out if node not in seen.running and node in old.needed()}
+    new, zones = old.with_pool(out=tuple(sorted(out.union(dead)))), old.pool.zones
+    for node in dead:
+        cells = [cell for cell in new.replicas if node in new.target(cell) and len(new.target(cell)) > 1]
+        busy = set[str]().union(*map(new.target, cells), *(new.replicas[cell] for cell in cells))
+        ready = (each for each in new.pool.spares if each in seen.running and each not in busy)
+        if cells and (spare := next((each for each in ready if zones.get(each) == zones.get(node)), None)):
+            spares = [each for each in new.pool.spares if each != spare] + [node] * (node in new.nodes)
+            new = new.with_targets({cell: substituted(new.target(cell), node, spare) for cell in cells})
+            new = new.with_pool(spares=tuple(spares))
+    return new
+
+
+def _start_move(old: Membership, cell: str, seen: Observation) -> Membership:
+    """Gives one seat to its target, a dead node's first. A cell has one unfinished move at most."""
+    replicas, unfinished = old.replicas[cell], old.pool.moves.get(cell)
+    seats = [seat for seat in zip(replicas, old.target(cell), strict=True) if seat[0] != seat[1]]
+    for leaver, heir in sorted(seats, key=lambda seat: seat[0] in seen.running):
+        survivors = [node for node in replicas if node != leaver]
+        if (unfinished and leaver != unfinished.heir) or not seen.running.keys() >= {heir, *survivors}:
+            continue
+        complete = seen.have_caught_up(survivors, cell)
+        if not complete and leaver not in seen.silent:
+            continue
+        move = Move(heir, (*(unfinished.sources if unfinished else ()), leaver)).without([heir])
+        new = replace(old, replicas={**old.replicas, cell: substituted(replicas, leaver, heir)})
+        moves = old.pool.moves | {cell: move.without(seen.silent) if complete else move}
+        return new.with_pool(moves=moves).with_targets({})
+    return old
+
+
+def substituted(nodes: tuple[str, ...], old: str, new: str) -> tuple[str, ...]:
+    return tuple(new if node == old else node for node in nodes)

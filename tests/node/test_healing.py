@@ -1,0 +1,59 @@
+"""Replicas move between real nodes, which run on bundles without the authority's key."""
+
+import json
+import shutil
+
+import pytest
+
+from tests.node.changing import exact_throughout, now
+from tests.node.tier import until
+from tests.site.cities import vicinal
+from vicinal.site.provisioning.port_allocation import loopback_addresses
+
+pytestmark = pytest.mark.live
+
+
+def status(tier):
+    return json.loads(vicinal("status", tier.site.path, "--json", code=None))
+
+
+def holders(tier, asked):
+    with tier.client(asked) as client:
+        return {node for cell in client.get("/v1/cells")["cells"] for node in cell["replicas"]}
+
+
+def links(tier):
+    return {link.name for gateway in tier.gateways.values() for link in gateway._file.links}
+
+
+def test_a_spare_replaces_a_dead_node_which_comes_back_as_the_spare(make_tier):
+    tier = make_tier(nodes=4, gateways=4, spares=1, replace_after_s=15)
+    began, sensor = now() + 1, next(iter(tier.rows))
+    until(lambda: status(tier)["healthy"])
+    exact_throughout(tier.client("n1"), sensor, began, began + 2)
+    tier.kill("n1")
+    until(lambda: status(tier)["under_replicated"] == 1)
+    until(lambda: status(tier)["under_replicated"] == 0)
+    until(lambda: holders(tier, "n2") == links(tier) == {"n2", "n3", "n4"})
+
+    tier.start("n1")
+    until(lambda: not (tier.data("n1") / "cells" / "p1-c1").exists())
+    until(lambda: "up, spare" in vicinal("status", tier.site.path, code=None))
+    tier.kill("n2")
+    shutil.rmtree(tier.data("n2"))
+    exact_throughout(tier.client("n4"), sensor, began, now() + 2)
+
+
+def test_a_dead_node_of_three_is_retired_and_a_new_one_takes_its_history(make_tier):
+    tier = make_tier(gateways=4)
+    began, sensor = now() + 1, next(iter(tier.rows))
+    exact_throughout(tier.client("n1"), sensor, began, began + 2)
+    tier.kill("n1")
+    command = "apply", tier.site.path, "--add-node", *loopback_addresses(1), "--retire-node", "n1"
+    assert "They wait for n4 to run" in vicinal(*command)
+    tier.start("n4")
+    until(lambda: status(tier)["healthy"])
+    assert "n1 is no longer needed" in vicinal(*command)
+    until(lambda: holders(tier, "n4") == links(tier) == {"n2", "n3", "n4"})
+    tier.kill("n2")
+    exact_throughout(tier.client("n4"), sensor, began, now() + 2)

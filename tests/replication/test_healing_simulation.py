@@ -1,0 +1,99 @@
+"""Replacements and moves, with real members and cells in virtual time."""
+
+import asyncio
+
+import pytest
+
+from verification.simulation.changes import healing
+from verification.simulation.changes.healing import CELL, DELAY_S, HEALS_S, is_replaced, play, replicas, until
+from verification.simulation.changes.run import Shape
+from vicinal.admin.request import Request
+
+CAUGHT_BY = dict(zip(healing.MUTANTS, (4, 5, 6), strict=True))
+
+
+@pytest.mark.parametrize("seed", range(len(healing.STORIES)))
+def test_no_story_of_healing_breaks_a_promise(seed):
+    verdict = healing.run(seed)
+    assert verdict.violations == () and verdict.commits and verdict.reads
+
+
+@pytest.mark.parametrize("name", healing.MUTANTS)
+def test_the_removal_of_each_rule_of_healing_is_caught(name):
+    with healing.MUTANTS[name]():
+        seeds = range(CAUGHT_BY[name], 70, len(healing.STORIES))
+        assert any("two values" in str(healing.run(seed).violations) for seed in seeds)
+
+
+def outcome(story, shape):
+    verdict = play(0, story, shape)
+    return verdict.violations, verdict.moves
+
+
+def test_survivors_keep_running_through_a_replacement_and_the_first_to_die_replaces_the_second():
+    async def story(world):
+        first, second, third = replicas(world)
+        running = third.cells[CELL].replica
+        for dead in first, second:
+            await dead.crash()
+            await until(world, lambda dead=dead: is_replaced(world, dead), "not replaced")
+            dead.boot()
+            await asyncio.sleep(15)
+        assert first in replicas(world) and third.cells[CELL].replica is running
+
+    assert outcome(story, healing.ONE_SPARE) == ((), 2)
+
+
+def test_a_silent_zone_is_left_alone_even_if_its_spare_comes_back_first_and_edits_go_on():
+    async def story(world):
+        holder, spare = world.hosts["n1"], world.hosts["n4"]
+        for host in holder, spare, world.hosts["n2"]:
+            await host.crash()
+        world.hosts["n2"].boot()
+        await asyncio.sleep(HEALS_S)
+        while world.operator.newest.number == 1:
+            await world.propose(world.an_edit(), 0)
+            assert await world.confirm()
+        spare.boot()
+        await asyncio.sleep(DELAY_S / 2)
+        holder.boot()
+        await asyncio.sleep(DELAY_S)
+
+    assert outcome(story, healing.THREE_ZONES) == ((), 0)
+
+
+def test_a_spare_of_another_zone_replaces_nobody():
+    async def story(world):
+        await world.hosts["n2"].crash()
+        await asyncio.sleep(HEALS_S)
+
+    assert outcome(story, Shape(5, tuple("abcba"), 1, DELAY_S)) == ((), 0)
+
+
+def test_an_heir_that_dies_while_it_copies_is_replaced_too():
+    async def story(world):
+        world.deaf.add(("n4", "Numbers"))
+        await world.hosts["n1"].crash()
+        await until(world, lambda: CELL in world.hosts["n4"].cells, "no heir")
+        await asyncio.sleep(8)
+        await world.hosts["n4"].crash()
+        await until(world, lambda: is_replaced(world, world.hosts["n4"]), "not replaced")
+
+    assert outcome(story, healing.TWO_SPARES) == ((), 2)
+
+
+def test_history_waits_for_a_dead_node_after_a_survivors_restart_until_the_operator_gives_it_up():
+    async def story(world):
+        dead, restarted, _ = replicas(world)
+        for host in dead, restarted:
+            await host.crash()
+        restarted.boot()
+        await asyncio.sleep(HEALS_S)
+        heir = world.hosts["n4"]
+        assert heir.cells[CELL].replica.majority() and not heir.cells[CELL].has_caught_up()
+        assert f"--lost {dead.name}" in " ".join(heir.member.problems())
+        await world.propose(Request(lost=(dead.name,), absent=frozenset([dead.name])), 0)
+        await until(world, lambda: is_replaced(world, dead), "still waiting")
+        assert restarted.cells[CELL].has_caught_up() and dead.name in world.operator.gone
+
+    assert outcome(story, healing.ONE_SPARE) == ((), 1)
