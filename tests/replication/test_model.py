@@ -2,7 +2,7 @@ import shutil
 
 import pytest
 
-from verification.model.check import MODELS, search
+from verification.model.check import MODELS, PROGRESS, search
 
 pytestmark = pytest.mark.skipif(not (shutil.which("spin") and shutil.which("cc")), reason="needs spin and cc")
 
@@ -17,3 +17,8 @@ def test_the_model_is_safe(model):
 @pytest.mark.parametrize(("model", "rule"), [(model, rule) for model in MODELS for rule in MODELS[model]])
 def test_the_model_needs_each_rule(model, rule):
     assert search(model, without=rule).violated
+
+
+@pytest.mark.parametrize("model", ["moves", "votes", "joint"])
+def test_the_model_is_not_safe_merely_because_it_gets_stuck(model):
+    assert search(model, without=PROGRESS).violated

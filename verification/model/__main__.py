@@ -1,21 +1,22 @@
-"""python -m verification.model [--ballots N] [--restarts N]"""
+"""python -m verification.model [MODEL ...] [--size NAME=N ...]"""
 
 import argparse
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from verification.model.check import MODELS, RULES, search
+from verification.model.check import MODELS, RULES, SIZES, search
 
 
 def main():
     parser = argparse.ArgumentParser(description="Search each model whole, then without each of its rules.")
-    parser.add_argument("--ballots", type=int, choices=(2, 3), default=3, help="proposals for one serial")
-    parser.add_argument("--restarts", type=int, default=1, help="in all, or 0 for no limit")
+    parser.add_argument("models", nargs="*", default=list(MODELS), help=f"any of {', '.join(MODELS)}")
+    parser.add_argument("--size", action="append", default=[], help=f"NAME=N, for any of {', '.join(SIZES)}")
     options = parser.parse_args()
-    cases = [(model, without) for model, rules in MODELS.items() for without in (0, *rules)]
+    sizes = dict(size.split("=") for size in options.size)
+    cases = [(model, without) for model in options.models for without in (0, *MODELS[model])]
     wrong = False
     with ThreadPoolExecutor(2) as pool:
-        searches = pool.map(lambda case: search(*case, options.ballots, options.restarts), cases)
+        searches = pool.map(lambda case: search(*case, **sizes), cases)
         for (model, without), found in zip(cases, searches, strict=True):
             rules = f"without '{RULES[without]}'" if without else "with every rule"
             verdict = "violation" if found.violated else "safe"

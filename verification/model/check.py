@@ -46,7 +46,25 @@ RULES = {
     172: "the operator asks each twice, and counts one boot's answers",
     173: "a registrar that has lost its disk fetches the chain in its start read",
     174: "the start read asks each twice",
+    180: "a start finds every confirmed move",
+    181: "an heir waits until its entry is confirmed",
+    182: "an heir waits until both survivors have its entry",
+    183: "replicas answer only under the same epoch",
+    184: "an heir catches up",
+    185: "sources are given up only if both survivors have caught up",
+    186: "a survivor that restarts catches up from the sources too",
+    187: "a catch-up begins with the sources",
+    188: "a second move waits for the first, unless it replaces the heir",
+    191: "a registrar merges others' votes before it votes",
+    192: "it merges those of N + 2 - Q",
+    193: "a vote counts only if its registrar has not restarted when a majority has voted",
+    201: "a change of registrars is confirmed on the outgoing ones too",
+    202: "they stay outgoing until an entry is confirmed",
+    203: "a start read goes by the registrars of the newest entry that it finds",
+    204: "only a read quorum of registrars mends a lost chain",
 }
+PROGRESS = 999
+"""In place of a rule: a violation then shows that the model does get as far as it should."""
 MODELS = {
     "register": (1, 2, 3, 7, 9, 91, 92, 93, 11),
     "reports": (1, 5, 7, 91, 93),
@@ -57,8 +75,19 @@ MODELS = {
     "newest": (141, 142, 143),
     "recut": (151, 152, 161, 162),
     "boot": (171, 172, 173, 174),
+    "moves": (180, 181, 182, 183, 184, 185, 186, 187, 188),
+    "votes": (191, 192, 193),
+    "joint": (201, 202, 203, 204),
 }
 """Each model, and the rules that it can do without."""
+SIZES = {"BALLOTS": 3, "RESTARTS": 1, "REGISTRARS": 4, "ENTRIES": 2, "MOVES": 1, "DATA": 2}
+"""Those of a quick search. In the models that include shared.h, 0 restarts stands for no limit."""
+SIZES_OF = {
+    "moves": {"BALLOTS": 2, "RESTARTS": 2},
+    182: {"DATA": 3, "RESTARTS": 1},
+    188: {"MOVES": 2, "RESTARTS": 1},
+}
+"""For the models and rules that need others."""
 
 
 @dataclass(frozen=True)
@@ -67,9 +96,10 @@ class Search:
     violated: bool
 
 
-def search(model, without=0, ballots=3, restarts=1, registrars=4):
-    """`restarts` is 0 for no limit. Raises if the search was cut short without finding a violation."""
+def search(model, without=0, **sizes):
+    """Raises if the search was cut short without finding a violation."""
     source = Path(__file__).with_name(f"{model}.pml")
+    sizes = SIZES | SIZES_OF.get(model, {}) | SIZES_OF.get(without, {}) | sizes
     with tempfile.TemporaryDirectory() as folder:
 
         def run(*command):
@@ -78,9 +108,8 @@ def search(model, without=0, ballots=3, restarts=1, registrars=4):
         run(
             "spin",
             f"-DWITHOUT={without}",
-            f"-DBALLOTS={ballots}",
-            f"-DRESTARTS={restarts}",
-            f"-DREGISTRARS={registrars}",
+            f"-DPROGRESS={PROGRESS}",
+            *(f"-D{name}={size}" for name, size in sizes.items()),
             "-a",
             str(source),
         )
