@@ -144,6 +144,14 @@ def test_a_new_plan_keeps_alerts_averages_and_history_and_withdraws_a_retired_di
     assert not read(site, cells, new).open
 
 
+def test_a_new_cell_does_not_hold_back_an_all_clear_for_the_last_windows_of_a_dead_one(tmp_path):
+    site, cells, old = burning(tmp_path)
+    old.window += 2
+    site, new = replan(site, cells, BOTH, old)
+    assert open_alerts(new.run(3, mean=36))
+    assert not open_alerts(new.run(4))
+
+
 def test_late_data_for_an_ended_cell_is_corrected_by_its_heir(tmp_path):
     site, cells = make_site(tmp_path, windows_ago=1000)
     [old] = cells.values()

@@ -285,7 +285,10 @@ class Evaluator:
         return replace(track, alert=replace(alert, steps=steps))
 
     def _missed(self, window: int) -> bool:
-        """Whether a block for it would be no checkpoint. A new cell waits longer for what it inherits.
+        """Whether a block for it would be no checkpoint.
+
+        A new cell waits longer if it has inherited nothing of some district. A lack of only the last
+        windows of an earlier cell is a gap like any other.
 
         Where endings are shown at once, one that this builder lacks may have been told. So it goes on without
         a window only after two more, which leaves that one at least a whole window in which to arrive.
@@ -294,7 +297,7 @@ class Evaluator:
         inheriting = 0 < begins < window < begins + LOOK_BACK_WINDOWS
         lacks = self._recent.lacks
         needed = self._settle if self._holds_endings or self._merger.checkpoint < 0 else 2
-        return lacks(window, needed) or (inheriting and lacks(begins, self._settle))
+        return lacks(window, needed) or (inheriting and self._recent.lacks_all(begins, LOOK_BACK_WINDOWS))
 
     def _salt(self, district: str) -> str:
         return f"{history.site_id} {history.since.get(district)}" if (history := self._history) else ""

@@ -171,6 +171,11 @@ class Recent:
         """Whether some district lacks one of so many windows before `end`."""
         return bool(self._lacking(end, count).any())
 
+    def lacks_all(self, end: int, count: int) -> bool:
+        """Whether some district is owed any of so many windows before `end`, and has none of them."""
+        lacking = self._lacking(end, count).sum(axis=0)
+        return bool(((lacking > 0) & (lacking == np.minimum(count, end - self._since))).any())
+
     def _lacking(self, end: int, count: int) -> Bools:
         """(windows, districts), newest first."""
         slots, noted = self._back(end, count)
