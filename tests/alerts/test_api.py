@@ -12,6 +12,7 @@ from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reads, just_after, make_site
 from tests.alerts.town import HEAT, UNKNOWN, WARY, broken
+from vicinal.alerts.stoppages import Stoppage, write_stoppages
 from vicinal.api.http.server import application
 from vicinal.api.node import ReadNode
 
@@ -43,7 +44,7 @@ def ask(city, story, down=False, now_s=time.time, trusted_from=-1):
         real, node.reads = node.reads, Reads(cells)
         node.access.now_s = now_s
         node.reads.trusted = dict.fromkeys(cells, trusted_from)
-        node.reads.down = set(cells) if down else set()
+        node.reads.down = set(cells if down is True else down or ())
         async with Client(Server(application(node))) as client:
 
             async def get(path, status=200, **params):
@@ -272,3 +273,35 @@ def test_without_a_majority_there_is_no_answer_that_could_pass_for_an_all_clear(
             await get(path, 503)
 
     ask(city, story, down=True)
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+def test_a_stopped_cells_districts_are_dark_and_the_others_alerts_are_still_in_cap(tmp_path, is_back):
+    site, cells = make_site(tmp_path, windows_ago=9, sensors_max=1)
+    (lost, quiet), (_, hot) = cells.items()
+    quiet.run(9)
+    hot.run(9, mean=36, only=None)
+    names, window, folder = site.cell(lost).districts, quiet.window, site.data_dir("n1")
+    folder.mkdir(parents=True, exist_ok=True)
+    write_stoppages(folder, [Stoppage(lost, 0, names, window - 3, (window - 1) * is_back)])
+
+    async def story(get):
+        answer = await get("/v1/alerts", district=names[0])
+        [dark] = answer["past" if is_back else "open"]
+        assert (dark["rule"], dark["state"]) == ("dark", "cleared" if is_back else "open")
+        assert (answer["clear"], answer["unavailable"]) == (is_back, [] if is_back else list(names))
+        assert (await get("/v1/alerts", rule=HEAT.name, district=names[0]))["open"] == []
+        feed = ElementTree.fromstring(await get("/v1/alerts/cap"))
+        said = {
+            info.findtext("{*}event"): info.findtext("{*}responseType") for info in feed.findall(".//{*}info")
+        }
+        assert said == {
+            "High air temperature": "Monitor",
+            "District without readings": "AllClear" if is_back else "Monitor",
+        }
+        assert [each.get("term") for each in feed.findall("{*}entry/{*}category")] == answer["unavailable"]
+        for link in feed.findall("{*}entry/{*}link"):
+            await get(link.get("href"))
+        await get("/v1/alerts/cap", 200 if is_back else 503, partial="false")
+
+    ask((site, cells, None), story, down=() if is_back else [lost], now_s=lambda: just_after(hot))

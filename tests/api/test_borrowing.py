@@ -11,7 +11,7 @@ from tests.api.rig import Rig, W, small_city, until
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background
 from vicinal.api.http import server
-from vicinal.api.http.admission import Gate
+from vicinal.api.http.admission import Limits
 from vicinal.api.query import coordinator, pace, remote
 from vicinal.api.query.local_replica import LocalReplica
 from vicinal.api.query.requests import Blocks, Fetch, Pulse, Serials
@@ -31,8 +31,9 @@ class Cell:
             span=lambda _: (0, 1 << 48), cell=lambda _: SimpleNamespace(replicas=list(self.takes_s))
         )
         site.newest = SimpleNamespace(cells=[])
+        site.plans = [site.newest]
         catalog = SimpleNamespace(site=site, cells_over=None)
-        self.reads = coordinator.Coordinator(STRANGER, catalog, None, self, Gate("loads", 1))
+        self.reads = coordinator.Coordinator(STRANGER, catalog, None, self, Limits())
 
     async def ask(self, peer, cell, question):
         self.asked.append(peer)

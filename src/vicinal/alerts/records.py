@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -61,7 +61,7 @@ class RecordReader:
             }
         )
         found = [link for link in status.orphans if wanted(link.record.rule, link.record.district)]
-        walks = await self._starts([*status.tracks.values(), *status.ended], end)
+        walks = await self._starts([*status.tracks.values(), *status.ended], end, status.unavailable)
         walks = {
             window: kept
             for window, starts in walks.items()
@@ -105,8 +105,10 @@ class RecordReader:
                 found.append(step)
         return found
 
-    async def states_at(self, window: int) -> dict[str, State]:
-        cells = [cell.id for cell in self._site().plan_at(window).cells]
+    async def states_at(self, window: int, but: Collection[str] = ()) -> dict[str, State]:
+        """By cell, leaving out the cells of these districts."""
+        left_out = {self.cell_of(district, window) for district in but}
+        cells = [cell.id for cell in self._site().plan_at(window).cells if cell.id not in left_out]
         states = await asyncio.gather(*(self._state(cell, window) for cell in cells))
         return {cell: state for cell, state in zip(cells, states, strict=True) if state}
 
@@ -121,9 +123,11 @@ class RecordReader:
         entry = await self._reads.window(cell, window)
         return decode(entry.summary.alerts) if entry else None
 
-    async def _starts(self, tracks: list[Track], end: int | None) -> dict[int, set[Walk]]:
+    async def _starts(
+        self, tracks: list[Track], end: int | None, unavailable: set[str]
+    ) -> dict[int, set[Walk]]:
         """Where to start walking. A state names the newest records of its time, which saves walking to it."""
-        then = {} if end is None else await self.states_at(end - 1)
+        then = {} if end is None else await self.states_at(end - 1, unavailable)
         whole = [cell for cell, state in then.items() if state.live and not state.missed]
         known = {name for cell in whole for name in self._site().cell(cell).districts}
         starts: dict[int, set[Walk]] = {}

@@ -217,6 +217,10 @@ class Alert(msgspec.Struct, frozen=True, array_like=True, tag=0):
         return Level.NONE if self.is_notice else Level.ALERT if self.opening else Level.WARNING
 
 
+class StoppageAlert(Alert, frozen=True, tag=2):
+    """A district is dark because its cell has stopped. No block holds one: see `vicinal.alerts.stoppages`."""
+
+
 def version_at(window: int) -> int:
     """That of an open alert which a checkpoint of this window has changed."""
     return VERSIONS_A_WINDOW * window

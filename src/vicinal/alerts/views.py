@@ -24,6 +24,7 @@ from vicinal.alerts.state import (
     Phase,
     SeriesIndex,
     State,
+    StoppageAlert,
     Terms,
     Track,
     Verdict,
@@ -251,7 +252,9 @@ class Views:
             lacking_data=alert.lacking_data,
             simulated=self.is_simulated(alert),
             summary=wording.summary(alert, alert.terms, last.known, alert.lacking_data, self.place(alert)),
-            detail=wording.detail(alert.terms, last.known, steps[-1].time),
+            detail=wording.stoppage(alert, steps[-1].time)
+            if isinstance(alert, StoppageAlert)
+            else wording.detail(alert.terms, last.known, steps[-1].time),
             link=self.link(alert.district, alert.terms),
             terms=rule_view(alert.terms) if alert.terms else None,
             steps=steps,

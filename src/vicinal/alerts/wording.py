@@ -100,6 +100,11 @@ def detail(terms: Terms | None, known: Known, time: datetime) -> str:
     return f"{at}: {', '.join(parts)}."
 
 
+def stoppage(alert: Alert, time: datetime) -> str:
+    state = "have published nothing for a minute" if alert.is_open else "are publishing"
+    return f"At {time:%Y-%m-%d %H:%M:%S} UTC: its central nodes {state}."
+
+
 def correction(record: Correction, start: datetime, end: datetime, place: Place) -> str:
     past, short = _sides(record.terms)
     side = {Verdict.OVER: f"was {past}", Verdict.UNDER: f"was {short}"}.get(

@@ -55,7 +55,7 @@ class ReadNode:
         self.limits = Limits()
         self.traffic = Traffic()
         self.workers = Workers(site.path, data_dir)
-        self.reads = Coordinator(name, self.catalog, self.replica, upstream, self.limits.loads)
+        self.reads = Coordinator(name, self.catalog, self.replica, upstream, self.limits)
         self.watchers = Watchers(self.reads, self.catalog)
         self.rendered: LRUCache[Hashable, bytes] = LRUCache(RENDERED_BYTES_MAX, _size_of_fragment)
         """Fragments of answers. A key names a serial, so what it holds is never out of date."""

@@ -57,6 +57,11 @@ class Results(msgspec.Struct):
     results: list[Result]
 
 
+class CityResults(Results, kw_only=True):
+    unavailable: list[str] = []
+    """Only with `partial`: the districts that are left out. Their lack of rows is no all-clear."""
+
+
 def results_of(
     ids: Sequence[str],
     kinds: Kinds,

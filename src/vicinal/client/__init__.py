@@ -2,6 +2,7 @@
 
 from vicinal.client.client import Change, Client, IncompleteHistory
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.schema.arrow import unavailable
 from vicinal.schema.errors import NotFound, NotPublished, Unauthorized
 
 __all__ = [
@@ -13,4 +14,5 @@ __all__ = [
     "NotPublished",
     "Unauthorized",
     "Unavailable",
+    "unavailable",
 ]

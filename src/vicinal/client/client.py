@@ -19,7 +19,7 @@ from cachetools import LRUCache
 from vicinal.client.transport import Refusals, Transport
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.results.table import LIKELY, schema_of
-from vicinal.schema.arrow import table_of
+from vicinal.schema.arrow import naming_unavailable, table_of, unavailable
 from vicinal.schema.errors import NotFound, NotPublished, Superseded
 from vicinal.schema.limits import WAIT_S_MAX
 from vicinal.schema.pointer import Newest, Pointer
@@ -60,6 +60,7 @@ class _Event(msgspec.Struct):
     sensors: dict[str, bytes] | None = None
     silent_gateways: list[str] | None = None
     configuration: int | None = None
+    unavailable: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -76,6 +77,8 @@ class Change:
     silent_gateways: list[str] | None
     configuration: int | None = None
     """In the compact form: what to pass to `Client.cell_sensors`."""
+    unavailable: tuple[str, ...] = ()
+    """With `partial`: the districts that the stream is without. What they miss comes when they are back."""
 
 
 class Client:
@@ -123,10 +126,13 @@ class Client:
         """Any route's JSON."""
         return msgspec.json.decode(self.transport.get(path_with(path, **parameters)).body)
 
-    def districts(self, **filters: Unpack[Filters]) -> pa.Table:
-        return self._results("/v1/districts", **filters)
+    def districts(self, *, partial: bool = False, **filters: Unpack[Filters]) -> pa.Table:
+        """`partial` leaves out cells that cannot be confirmed. `unavailable` names their districts."""
+        return self._results("/v1/districts", partial=partial or None, **filters)
 
-    def latest(self, scope: Names = "district", **filters: Unpack[Filters]) -> pa.Table:
+    def latest(
+        self, scope: Names = "district", *, partial: bool = False, **filters: Unpack[Filters]
+    ) -> pa.Table:
         """Each cell's newest window, by URLs that caches may keep. It fetches only what has changed.
 
         Behind a cache it may be a second old, but it is never older than what it last returned, unless the
@@ -134,17 +140,23 @@ class Client:
         """
         until_s = time.monotonic() + self.transport.timeout_s
         while True:
-            pointer = msgspec.json.decode(self.transport.get("/v1/latest").body, type=Pointer)
+            pointer = msgspec.json.decode(
+                self.transport.get(path_with("/v1/latest", partial=partial or None)).body, type=Pointer
+            )
             held = self._pointer
             retracted = held is not None and not all(map(self._stands, held.ahead_of(pointer)[:1]))
             with self._lock:
                 kept = None if retracted and self._pointer is held else self._pointer
-                self._pointer = pointer = pointer.or_later(kept or pointer)
+                self._pointer = pointer.or_later(kept or pointer)
+                pointer = pointer.at_least(self._pointer)
             try:
+                if pointer.unavailable and not partial:
+                    raise Superseded("a cache is behind an earlier, partial answer")
                 paths = [
                     path_with(cell.url, scope=scope, format="arrow", **filters) for cell in pointer.cells
                 ]
-                return pa.concat_tables(map(self._block, paths))
+                blocks = _joined(list(map(self._block, paths)), filters)
+                return naming_unavailable(blocks, pointer.unavailable)
             except Superseded as error:
                 if time.monotonic() > until_s:
                     raise Unavailable("the newest window keeps being revised") from error
@@ -183,6 +195,7 @@ class Client:
         bbox: Sequence[float] | None = None,
         cell: str | None = None,
         wait: float = 0.0,
+        partial: bool = False,
         **filters: Unpack[Filters],
     ) -> pa.Table:
         """Waits up to `wait` seconds for the window to be published, then raises `NotPublished`."""
@@ -190,7 +203,16 @@ class Client:
 
         def path() -> str:
             left_s = round(min(max(until_s - time.monotonic(), 0.0), WAIT_S_MAX), 3)
-            return path_with(route, scope=scope, bbox=bbox, cell=cell, wait=left_s, format="arrow", **filters)
+            return path_with(
+                route,
+                scope=scope,
+                bbox=bbox,
+                cell=cell,
+                wait=left_s,
+                partial=partial or None,
+                format="arrow",
+                **filters,
+            )
 
         while True:
             try:
@@ -241,13 +263,16 @@ class Client:
         end: Time | None = None,
         step: Step = "window",
         tz: str | None = None,
+        *,
+        partial: bool = False,
         **filters: Unpack[Filters],
     ) -> pa.Table:
         """The results of these ids, or of every district, over a range of time."""
-        query = {"from": start, "to": end, "step": step, "tz": tz, **filters}
-        return pa.concat_tables(
-            [schema_of(bool(filters.get("likely"))).empty_table(), *self.history_pages(scope, ids, **query)]
-        ).combine_chunks()
+        query = {"from": start, "to": end, "step": step, "tz": tz, "partial": partial or None, **filters}
+        pages = list(self.history_pages(scope, ids, **query))
+        rows = _joined(pages, filters).combine_chunks()
+        lost = sorted({district for page in pages for district in unavailable(page)})
+        return naming_unavailable(rows, lost if partial else None)
 
     def history_pages(self, scope: str, ids: Sequence[str], **parameters: Any) -> Iterator[pa.Table]:
         path: str | None = path_with("/v1/history", scope=scope, format="arrow", **parameters) + named(ids)
@@ -308,6 +333,7 @@ class Client:
         form: Literal["rows", "compact", "notice"] = "rows",
         cursor: str | None = None,
         start: Time | None = None,
+        partial: bool = False,
         **filters: Unpack[Filters],
     ) -> Iterator[Change]:
         """Every new and revised window, at least once, for ever. It resumes on another node by itself."""
@@ -316,7 +342,13 @@ class Client:
         while True:
             url, patience_s = next(turns)
             path = path_with(
-                "/v1/changes", scope=scope, form=form, cursor=cursor, **{"from": start}, **filters
+                "/v1/changes",
+                scope=scope,
+                form=form,
+                cursor=cursor,
+                partial=partial or None,
+                **{"from": start},
+                **filters,
             )
             try:
                 with self.transport.open(url, path + named(ids), patience_s, SILENCE_S) as response:
@@ -333,7 +365,9 @@ class Client:
                 self.transport.leave(url)
 
     def _results(self, path: str, **parameters: Any) -> pa.Table:
-        return table_of(self.get(path, **parameters)["results"], bool(parameters.get("likely")))
+        answer = self.get(path, **parameters)
+        rows = table_of(answer["results"], bool(parameters.get("likely")))
+        return naming_unavailable(rows, answer.get("unavailable"))
 
     def _stands(self, newest: Newest) -> bool:
         """Whether the window is still published. No cache keeps this answer."""
@@ -351,6 +385,10 @@ class Client:
             with self._lock:
                 self._blocks[path] = body
         return pa.ipc.open_stream(body).read_all()
+
+
+def _joined(tables: list[pa.Table], filters: Filters) -> pa.Table:
+    return pa.concat_tables(tables or [schema_of(bool(filters.get("likely"))).empty_table()])
 
 
 def path_with(path: str, **parameters: Any) -> str:
@@ -408,4 +446,5 @@ def _change(cursor: str, data: bytes, likely: bool) -> Change:
         sensors,
         event.silent_gateways,
         event.configuration,
+        event.unavailable,
     )

@@ -1,16 +1,18 @@
 """Results as Arrow. The client shares this, so it imports no server code."""
 
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import cache
 from typing import Any
 
+import msgspec
 import pyarrow as pa
 import pyarrow.json
 
 from vicinal.results.table import LIKELY, schema_of
 from vicinal.results.table import SCHEMA as SCHEMA
 
+UNAVAILABLE = b"unavailable"
 ARROW_TAIL = b"\xff\xff\xff\xff\x00\x00\x00\x00"
 
 
@@ -35,6 +37,18 @@ class _Parts:
     def __init__(self) -> None:
         self.parts: list[bytes | pa.Buffer] = []
         self.write = self.parts.append
+
+
+def naming_unavailable(table: pa.Table, districts: Sequence[str] | None) -> pa.Table:
+    """Puts the districts that a partial answer leaves out in its metadata. None is for a whole answer."""
+    if districts is None:
+        return table
+    return table.replace_schema_metadata({UNAVAILABLE: msgspec.json.encode(districts)})
+
+
+def unavailable(table: pa.Table) -> list[str]:
+    """The districts that a read with `partial=True` left out. Their lack of rows is no all-clear."""
+    return msgspec.json.decode((table.schema.metadata or {}).get(UNAVAILABLE, b"[]"), type=list[str])
 
 
 def table_of(results: list[dict[str, Any]], likely: bool = False) -> pa.Table:

@@ -1,5 +1,7 @@
 """The answer of `/v1/latest`."""
 
+from operator import attrgetter
+
 import msgspec
 
 
@@ -11,23 +13,35 @@ class Newest(msgspec.Struct, frozen=True):
     """A path, whose answer never changes."""
 
 
-class Pointer(msgspec.Struct, frozen=True):
+class Pointer(msgspec.Struct, frozen=True, omit_defaults=True):
     plan: int
     """It rises when the city is cut into new cells."""
     cells: list[Newest]
+    unavailable: list[str] | None = None
+    """Only with `partial`: the districts of the cells that are left out."""
 
     def ahead_of(self, other: "Pointer") -> list[Newest]:
         """Its cells that have a later window than the other's. A cache is behind, or they were retracted."""
         if self.plan != other.plan:
             return self.cells if self.plan > other.plan else []
-        pairs = zip(self.cells, other.cells, strict=True)
-        return [ours for ours, theirs in pairs if ours.window_start > theirs.window_start]
+        theirs = {each.cell: each for each in other.cells}
+        return [ours for ours in self.cells if ours.window_start > theirs.get(ours.cell, ours).window_start]
 
     def or_later(self, other: "Pointer") -> "Pointer":
-        """The later of the two for each cell. Times in one format sort as text."""
+        """The later of the two for each cell that either has. Times in one format sort as text."""
         if self.plan != other.plan:
             return max(self, other, key=lambda pointer: pointer.plan)
-        pairs = zip(self.cells, other.cells, strict=True)
-        return Pointer(
-            self.plan, [max(pair, key=lambda new: (new.window_start, new.serial)) for pair in pairs]
+        cells = {each.cell: each for each in self.cells}
+        for each in other.cells:
+            cells[each.cell] = max(cells.get(each.cell, each), each, key=attrgetter("window_start", "serial"))
+        lacking = sorted(set(self.unavailable or ()) & set(other.unavailable or ()))
+        return Pointer(self.plan, list(cells.values()), lacking or None)
+
+    def at_least(self, other: "Pointer") -> "Pointer":
+        """As `or_later`, but an old block does not stand in for a cell that this one leaves out."""
+        later = self.or_later(other)
+        return (
+            Pointer(self.plan, later.cells[: len(self.cells)], self.unavailable)
+            if later.plan == self.plan
+            else later
         )

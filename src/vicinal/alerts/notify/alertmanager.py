@@ -62,9 +62,29 @@ def post_of(labels: dict[str, str], notes: dict[str, Any], starts_s: float, ends
     return Post(labels, annotations, min(starts, ends), ends, link)
 
 
+def alert_post(view: AlertView, ends_s: float, sender: str) -> Post:
+    labels = _labels(
+        sender, view.simulated, alertname=view.rule, district=view.district, severity=view.severity
+    )
+    labels |= {"severity": "warning"} if isinstance(view, WarningView | NoticeView) else {}
+    notes: dict[str, Any] = {"id": view.id, "summary": view.text, "state": view.state, "link": view.link}
+    notes["lacking_data"] = "true" if view.lacking_data else "false"
+    known = view.latest or view.steps[-1]
+    notes |= {name: getattr(known, name) for name in ("mean", "lo", "hi", "probability", "observed")}
+    if view.terms:
+        labels["kind"] = view.terms.kind
+        notes |= {name: getattr(view.terms, name) for name in ("unit", "threshold", "confidence")}
+    return post_of(labels, notes, view.opened.timestamp(), ends_s, view.link)
+
+
+def _labels(sender: str, simulated: bool, **labels: str) -> dict[str, str]:
+    return labels | {"sender": sender} | ({"simulated": "true"} if simulated else {})
+
+
 class AlertmanagerSender:
     def __init__(self, receiver: Receiver, context: SenderContext) -> None:
         self.receiver, self._context = receiver, context
+        self._sender = context.settings.sender
         self._path = context.data_dir / f"alertmanager-{receiver.id}.json"
         self._firing = recall(self._path, dict[str, _Firing]) or {}
         self._kept = set(self._firing)
@@ -89,7 +109,7 @@ class AlertmanagerSender:
     def _take_over(self) -> None:
         for post in (each for each in self._found if "id" in each.annotations):
             rule, district = post.labels.get("alertname", CORRECTION), post.labels.get("district")
-            if post.labels.get("sender") == self._context.settings.sender and district and rule != CORRECTION:
+            if post.labels.get("sender") == self._sender and district and rule != CORRECTION:
                 is_alert = post.labels.get("severity") != "warning"
                 self._firing.setdefault(post.identity, _Firing(rule, district, is_alert, post))
         self._found = []
@@ -110,7 +130,7 @@ class AlertmanagerSender:
         body = [post for post, _ in posts.values()]
         if None in due:
             summary = "Vicinal is publishing. If this alert stops, silence is not an all-clear."
-            labels = self._labels(snapshot.views.simulated, alertname=WATCHDOG, severity="none")
+            labels = _labels(self._sender, snapshot.views.simulated, alertname=WATCHDOG, severity="none")
             until_s, link = snapshot.publishing_until_s, snapshot.views.link()
             body.append(post_of(labels, {"summary": summary}, snapshot.now_s - 60, until_s, link))
         self._firing |= firing  # The post may arrive, even if it fails or the node stops.
@@ -178,7 +198,7 @@ class AlertmanagerSender:
             if head := due.get(alert.district):
                 # A clock that is far behind must not resolve them.
                 newest_s = snapshot.views.timing.close_s(head.summary.window)
-                post = self._alert(view := snapshot.view(alert), max(now_s, newest_s) + RECENT_S)
+                post = alert_post(view := snapshot.view(alert), max(now_s, newest_s) + RECENT_S, self._sender)
                 wanted.add(post.identity)
                 firing[post.identity] = _Firing(alert.rule, alert.district, alert.level == Level.ALERT, post)
                 yield post, _about(alert, view)
@@ -213,8 +233,8 @@ class AlertmanagerSender:
             if self._logged.get(record.id, "") is None and snapshot.now_s > issued_s + RESOLVED_RESEND_S:
                 return None
             told = snapshot.views.correction(record, link.window)
-            labels = self._labels(
-                told.simulated, alertname=CORRECTION, rule=told.rule, district=told.district
+            labels = _labels(
+                self._sender, told.simulated, alertname=CORRECTION, rule=told.rule, district=told.district
             )
             labels |= {"id": told.id, "severity": "info", "was": told.was, "now": told.now}
             post = post_of(labels, {"summary": told.text}, issued_s, issued_s + CORRECTION_SHOWN_S, told.link)
@@ -222,26 +242,7 @@ class AlertmanagerSender:
         accepted = self._logged.get(f"{record.id}.{record.steps[-1].event}", "") is None
         if not snapshot.is_true(record) or (accepted and snapshot.now_s > issued_s + RESOLVED_RESEND_S):
             return None
-        return self._alert(view := snapshot.view(record), issued_s), _about(record, view)
-
-    def _alert(self, view: AlertView, ends_s: float) -> Post:
-        labels = self._labels(
-            view.simulated, alertname=view.rule, district=view.district, severity=view.severity
-        )
-        labels |= {"severity": "warning"} if isinstance(view, WarningView | NoticeView) else {}
-        notes: dict[str, Any] = {"id": view.id, "summary": view.text, "state": view.state, "link": view.link}
-        notes["lacking_data"] = "true" if view.lacking_data else "false"
-        known = view.latest or view.steps[-1]
-        notes |= {name: getattr(known, name) for name in ("mean", "lo", "hi", "probability", "observed")}
-        if view.terms:
-            labels["kind"] = view.terms.kind
-            notes |= {name: getattr(view.terms, name) for name in ("unit", "threshold", "confidence")}
-        return post_of(labels, notes, view.opened.timestamp(), ends_s, view.link)
-
-    def _labels(self, simulated: bool, **labels: str) -> dict[str, str]:
-        return (
-            labels | {"sender": self._context.settings.sender} | ({"simulated": "true"} if simulated else {})
-        )
+        return alert_post(view := snapshot.view(record), issued_s, self._sender), _about(record, view)
 
     async def _keep(self) -> None:
         if (identities := set(self._firing)) != self._kept:

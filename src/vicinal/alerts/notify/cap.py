@@ -16,6 +16,7 @@ from vicinal.site.site import Site
 
 CAP = "urn:oasis:names:tc:emergency:cap:1.2"
 ATOM = "http://www.w3.org/2005/Atom"
+UNAVAILABLE = "urn:vicinal:unavailable"
 WEATHER = ("temperature", "humidity")
 _NOT_XML = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")
 
@@ -41,7 +42,7 @@ class Writer:
     def message(self, link: Link) -> bytes:
         return _document(self._message(link))
 
-    def feed(self, links: Sequence[Link], updated: datetime) -> bytes:
+    def feed(self, links: Sequence[Link], updated: datetime, unavailable: Sequence[str] = ()) -> bytes:
         feed = Element("feed", xmlns=ATOM)
         _add(feed, id=f"urn:vicinal:{self._sender}", title=f"Alerts from {self._sender}")
         _add(feed, updated=updated.isoformat())
@@ -53,7 +54,17 @@ class Writer:
             _add(entry, updated=self._views.time(link.window).isoformat())
             SubElement(entry, "link", href=f"/v1/alerts/cap/{identifier(link)}", type="application/cap+xml")
             SubElement(entry, "content", type="application/cap+xml").append(self._message(link))
+        if unavailable:
+            self._name_unavailable(SubElement(feed, "entry"), unavailable, updated)
         return _document(feed)
+
+    def _name_unavailable(self, entry: Element, districts: Sequence[str], updated: datetime) -> None:
+        """An entry that is no CAP message, since it tells of this node and another may know better."""
+        _add(entry, id=f"urn:vicinal:{self._sender}:unavailable", updated=updated.isoformat())
+        _add(entry, title="Some districts' alerts cannot be confirmed. This is not an all-clear.")
+        _add(entry, content=f"Alerts may be missing or out of date for: {', '.join(districts)}.")
+        for district in districts:
+            SubElement(entry, "category", scheme=UNAVAILABLE, term=_NOT_XML.sub("\ufffd", district))
 
     def _message(self, link: Link) -> Element:
         """A record as CAP. Later steps are Updates, even an all-clear, as Cancel means the alert was void."""

@@ -2,9 +2,12 @@
 
 import asyncio
 import itertools
+from collections.abc import Coroutine
 from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
+from operator import itemgetter
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -12,13 +15,14 @@ from aiohttp import web
 
 from vicinal.api.feed import cursor
 from vicinal.api.feed.subscription import Subscription
-from vicinal.api.http.params import SELECTION, scopes_of, selection_of
+from vicinal.api.http.params import PARTIAL, SELECTION, flag_of, omissions_of, scopes_of, selection_of
 from vicinal.api.http.routing import Param, Route, choice
 from vicinal.api.http.streaming import write
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.entry import Entry
+from vicinal.api.query.partial import Omissions
 from vicinal.api.routes.excerpts import Excerpt, excerpt_fragment
 from vicinal.api.routes.latest import owner_fragment
 from vicinal.api.rows import joined
@@ -27,7 +31,7 @@ from vicinal.core.timing import time_text
 from vicinal.replication.store import FOREVER, SPAN
 from vicinal.results.selection import Selection
 from vicinal.results.table import LIKELY
-from vicinal.schema.errors import NotFound, refusal_of
+from vicinal.schema.errors import NotFound, Overloaded, refusal_of
 from vicinal.schema.limits import IDS_MAX
 from vicinal.schema.text import one_of, time_s
 from vicinal.site.site import Site
@@ -35,11 +39,14 @@ from vicinal.site.site import Site
 EVENTS = "text/event-stream"
 HEADERS = {"Content-Type": EVENTS, "Cache-Control": "no-store", "X-Accel-Buffering": "no"}
 FORMS = ("rows", "compact", "notice")
-HEARTBEAT = b"event: heartbeat\ndata: {}"
 HEARTBEAT_S = 0.5
 ASIDE_S = 5.0
 """How often a stream looks whether an ended cell that it has set aside can be confirmed again."""
+RETURN_S = 1.0
+"""Likewise for a present cell, which only a partial stream goes without."""
+RESUME_S = 0.1
 
+Item = TypeVar("Item")
 Scope = tuple[int, int, set[str]]
 
 
@@ -65,63 +72,161 @@ class Interest:
 
 
 async def changes(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    interest, site = await _interest_of(node, request), node.site
-    timing, scope, owners = site.settings.timing, _scope(node, interest), interest.owners(node.catalog)
-    resumed = request.headers.get("Last-Event-ID") or request.query.get("cursor")
-    place = cursor.decode(site.id, resumed) if resumed else cursor.Place()
-    had = place.positions
-    first = timing.window_at(time_s(request.query["from"], "from")) if "from" in request.query else None
-    spans = [span for span in node.catalog.cells_over(0, FOREVER) if not owners or span[0] in owners]
-    reached, reach_spans = await _time_reached(node, spans), node.watchers.reach_spans
-    recent = reached - reach_spans * SPAN
-    if had:
-        # For the cells that have come since, by a plan or as a new home of an id.
-        first = max(min((each.had.edge for each in had.values() if each.had.edge), default=0), recent)
-    oldest = recent if had or first is None else min(recent, first)
-    ends = {cell: end for cell, _, end in spans if end > oldest or cell in had}
-    subscription = Subscription(node.reads, place)
-    with node.limits.subscribers, node.limits.requests.stepped_out(), ExitStack() as stack:
-        aside = await _unconfirmed(node, [cell for cell, end in ends.items() if end <= reached])
-        cells = [cell for cell in ends if cell not in aside]
+    feed = _Feed(node, request, await _interest_of(node, request))
+    with node.limits.subscribers, node.limits.requests.stepped_out():
+        try:
+            await feed.follow()
+        except Unavailable as error:
+            if not feed.response.prepared:
+                raise
+            reason = msgspec.json.encode({"error": refusal_of(error)[1], "detail": str(error)})
+            await write(request, feed.response, [b"event: unavailable\ndata: %b\n\n" % reason])
+    return feed.response
+
+
+class _Feed:
+    """One reader's stream."""
+
+    def __init__(self, node: ReadNode, request: web.Request, interest: Interest) -> None:
+        self.response = web.StreamResponse(headers=HEADERS)
+        self._node, self._request, self._interest = node, request, interest
+        self._scope = _scope(node, interest)
+        """As it was when the stream began."""
+        self._configurations = 0
+        self._partial = flag_of(request, "partial")
+        self._unavailable: list[str] | None = None
+        resumed, start = (
+            request.headers.get("Last-Event-ID") or request.query.get("cursor"),
+            request.query.get("from"),
+        )
+        self._place = cursor.decode(node.site.id, resumed) if resumed else cursor.Place()
+        self._first = None if start is None else node.site.settings.timing.window_at(time_s(start, "from"))
+
+    async def follow(self) -> None:
+        """A partial stream resumes from its own cursor whenever a cell goes or comes back."""
+        while True:
+            with ExitStack() as stack:
+                subscription = await self._with_heartbeats(self._subscribe(stack))
+                await self.response.prepare(self._request)
+                if self._request.method == "HEAD":
+                    return
+                try:
+                    await self._stream(subscription)
+                except Unavailable as error:
+                    if not self._partial or isinstance(error, Overloaded):
+                        raise
+            self._check_unchanged()
+            await asyncio.sleep(RESUME_S)
+
+    async def _subscribe(self, stack: ExitStack) -> Subscription:
+        node, had, first = self._node, self._place.positions, self._first
+        owners, omissions = self._interest.owners(node.catalog), omissions_of(node, self._request)
+        spans = [span for span in node.catalog.cells_over(0, FOREVER) if not owners or span[0] in owners]
+        reached, reach_spans = await _time_reached(omissions, spans), node.watchers.reach_spans
+        recent = reached - reach_spans * SPAN
+        if had:
+            # For the cells that have come since, by a plan or as a new home of an id.
+            first = max(min((each.had.edge for each in had.values() if each.had.edge), default=0), recent)
+        oldest = recent if had or first is None else min(recent, first)
+        ends = {cell: end for cell, _, end in spans if end > oldest or cell in had}
+        aside = await _unconfirmed(
+            node, [cell for cell, end in ends.items() if end <= reached or self._partial]
+        )
+        omissions.refusals |= aside
+        unavailable = await omissions.named(
+            omissions.districts_of(cell for cell in aside if ends[cell] > reached)
+        )
+
+        subscription, cells = (
+            Subscription(node.reads, self._place),
+            [cell for cell in ends if cell not in aside],
+        )
         floors = zip(cells, await gather(map(node.reads.floor, cells)), strict=True)
         watchers = [stack.enter_context(node.watchers.listen(*each, subscription)) for each in floors]
         await gather(subscription.begin(watcher, first) for watcher in watchers)
-        edges = {cell: ends[cell] if first is None else min(first, ends[cell]) for cell in aside}
-        await gather(subscription.set_aside(cell, edges[cell], ends[cell], reach_spans) for cell in aside)
+        if first is None:
+            now = node.site.settings.timing.window_at(node.access.now_s())
+            first = max(reached, max((watcher.edge for watcher in watchers), default=now) - 1)
+        await gather(
+            subscription.set_aside(cell, min(first, ends[cell]), ends[cell], reach_spans) for cell in aside
+        )
         if aside:
-            stack.callback(asyncio.create_task(_await_any(node, aside, subscription)).cancel)
+            gap_s = RETURN_S if unavailable else ASIDE_S
+            stack.callback(asyncio.create_task(_await_any(node, list(aside), gap_s, subscription)).cancel)
         subscription.advance()
-        response = web.StreamResponse(headers=HEADERS)
-        await response.prepare(request)
-        if request.method == "HEAD":
-            return response
+        self._place, self._unavailable = subscription.place, unavailable
+        return subscription
+
+    async def _stream(self, subscription: Subscription) -> None:
+        node, interest = self._node, self._interest
+
+        async def next_event() -> tuple[int, list[bytes]]:
+            while True:
+                owed = await subscription.next()
+                if entry := owed and await node.reads.window(*owed, interest.detail):
+                    return entry.serial, await _event(node, entry, interest, self._members())
+                subscription.advance()
+                self._place = subscription.place
+
+        await self._heartbeat(b"retry: 500\n")
+        while True:
+            serial, parts = await self._with_heartbeats(next_event())
+            subscription.advance(serial)
+            self._place = subscription.place
+            await self._emit(parts)
+
+    async def _with_heartbeats(self, work: Coroutine[Any, Any, Item]) -> Item:
+        if not self.response.prepared:
+            return await work
+        task = asyncio.create_task(work)
         try:
-            await _stream(node, request, response, subscription, interest, scope)
-        except Unavailable as error:
-            reason = msgspec.json.encode({"error": refusal_of(error)[1], "detail": str(error)})
-            await write(request, response, [b"event: unavailable\ndata: %b\n\n" % reason])
-        return response
+            while True:
+                self._check_unchanged()
+                if (await asyncio.wait([task], timeout=HEARTBEAT_S))[0]:
+                    return task.result()
+                await self._heartbeat()
+        finally:
+            if not task.cancel():
+                task.exception()
+
+    def _check_unchanged(self) -> None:
+        node, known = self._node, self._configurations
+        self._configurations = len(node.site.configurations)
+        same = self._scope[:2] == (len(node.site.plans), node.watchers.reach_spans)
+        same = same and (known == self._configurations or _scope(node, self._interest) == self._scope)
+        if not (same and node.admits(self._request.headers.get("Authorization"))):
+            self._configurations = known
+            raise Unavailable("the site has changed, or the token has been revoked; resume with your cursor")
+
+    def _members(self) -> dict[str, list[str]]:
+        """What every event of a partial stream has."""
+        return {} if self._unavailable is None else {"unavailable": self._unavailable}
+
+    async def _heartbeat(self, fields: bytes = b"") -> None:
+        await self._emit([fields, b"event: heartbeat\ndata: ", msgspec.json.encode(self._members())])
+
+    async def _emit(self, parts: list[bytes]) -> None:
+        mark = cursor.encode(self._node.site.id, self._place)
+        await write(self._request, self.response, [b"id: %b\n" % mark, *parts, b"\n\n"])
 
 
-async def _unconfirmed(node: ReadNode, ended: list[str]) -> list[str]:
-    """Those of these cells that cannot be followed now. They must not hold up the present ones."""
+async def _unconfirmed(node: ReadNode, cells: list[str]) -> dict[str, Unavailable]:
+    """Those of these cells that cannot be followed now, and why."""
 
-    async def fails(cell: str) -> bool:
-        try:
-            if await node.reads.floor(cell) >= node.site.span(cell)[1]:
-                return True
-            await node.reads.newest(cell)
-        except Unavailable:
-            return True
-        return False
+    async def check(cell: str) -> None:
+        if await node.reads.floor(cell) >= node.site.span(cell)[1]:
+            raise Unavailable(f"no window of cell {cell} can be confirmed")
+        await node.reads.newest(cell)
 
-    return list(itertools.compress(ended, await gather(map(fails, ended))))
+    omissions = Omissions(node.site, node.reads, allowed=True)
+    await omissions.each(cells, check)
+    return omissions.refusals
 
 
-async def _await_any(node: ReadNode, aside: list[str], subscription: Subscription) -> None:
+async def _await_any(node: ReadNode, aside: list[str], gap_s: float, subscription: Subscription) -> None:
     while True:
-        await asyncio.sleep(ASIDE_S)
-        if await _unconfirmed(node, aside) != aside:
+        await asyncio.sleep(gap_s)
+        if len(await _unconfirmed(node, aside)) < len(aside):
             break
     subscription.note_failure(Unavailable("other windows can now be confirmed; resume with your cursor"))
 
@@ -131,58 +236,13 @@ def _scope(node: ReadNode, interest: Interest) -> Scope:
     return len(node.site.plans), node.watchers.reach_spans, set(interest.owners(node.catalog))
 
 
-async def _time_reached(node: ReadNode, spans: list[tuple[str, int, int]]) -> int:
+async def _time_reached(omissions: Omissions, spans: list[tuple[str, int, int]]) -> int:
     """A confirmed window of the latest of these cells that has one. This node's clock may be wrong."""
-    for cell, first, _ in reversed(spans):
-        if first and (entry := await node.reads.newest(cell)):
-            return entry.window
+    for first, cells in itertools.groupby(reversed(spans), itemgetter(1)):
+        newest = await omissions.newest_of([cell for cell, _, _ in cells]) if first else {}
+        if windows := [entry.window for entry in newest.values() if entry]:
+            return max(windows)
     return 0
-
-
-async def _stream(
-    node: ReadNode,
-    request: web.Request,
-    response: web.StreamResponse,
-    subscription: Subscription,
-    interest: Interest,
-    scope: Scope,
-) -> None:
-    """`scope` is as it was when the cells were chosen."""
-
-    known = 0
-
-    def unchanged() -> bool:
-        nonlocal known
-        if known == (known := len(node.site.configurations)):
-            return scope[:2] == (len(node.site.plans), node.watchers.reach_spans)
-        return _scope(node, interest) == scope
-
-    async def emit(parts: list[bytes]) -> None:
-        mark = cursor.encode(node.site.id, subscription.place)
-        await write(request, response, [b"id: %b\n" % mark, *parts, b"\n\n"])
-
-    async def next_event() -> tuple[int, list[bytes]]:
-        while True:
-            owed = await subscription.next()
-            if entry := owed and await node.reads.window(*owed, interest.detail):
-                return entry.serial, await _event(node, entry, interest)
-            subscription.advance()
-
-    await emit([b"retry: 500\n", HEARTBEAT])
-    coming = asyncio.create_task(next_event())
-    try:
-        while unchanged() and node.admits(request.headers.get("Authorization")):
-            if (await asyncio.wait([coming], timeout=HEARTBEAT_S))[0]:
-                serial, parts = coming.result()
-                subscription.advance(serial)
-                await emit(parts)
-                coming = asyncio.create_task(next_event())
-            else:
-                await emit([HEARTBEAT])
-    finally:
-        if not coming.cancel():
-            coming.exception()
-    raise Unavailable("the site has changed, or the token has been revoked; resume with your cursor")
 
 
 async def _interest_of(node: ReadNode, request: web.Request) -> Interest:
@@ -200,9 +260,9 @@ async def _interest_of(node: ReadNode, request: web.Request) -> Interest:
     return Interest(selection_of(request, node.catalog.kinds), form, scopes, tuple(dict.fromkeys(names)))
 
 
-async def _event(node: ReadNode, entry: Entry, interest: Interest) -> list[bytes]:
+async def _event(node: ReadNode, entry: Entry, interest: Interest, more: dict[str, list[str]]) -> list[bytes]:
     start = time_text(node.site.settings.timing.start_s(entry.window))
-    head = msgspec.json.encode({"cell": entry.cell, "window_start": start, "serial": entry.serial})
+    head = msgspec.json.encode({"cell": entry.cell, "window_start": start, "serial": entry.serial, **more})
     parts = [b"event: results\ndata: ", head[:-1]]
     if interest.form == "notice":
         return [*parts, b"}"]
@@ -247,6 +307,7 @@ ROUTES = [
             Param("form", "What an event holds", choice(*FORMS)),
             Param("cursor", "The id of the last event handled. The Last-Event-ID header overrides it"),
             Param("from", "Without a cursor: start with every window from this time"),
+            PARTIAL,
         ),
         media=(EVENTS,),
     )

@@ -103,14 +103,16 @@ class Subscription:
                 self._owe_range(cell, NEXT_SWEEP, max(start, stop), end, filled)
 
     async def set_aside(self, cell: str, edge: int, end: int, reach_spans: int) -> None:
-        """Keeps the reader's place in a cell that ended at `end`, and cannot be confirmed now.
+        """Keeps the reader's place in a cell that ends at `end`, and cannot be confirmed now.
 
         If it has none, it will be owed the windows from `edge` on, and the revisions from now on.
         """
         if resumed := self.place.positions.get(cell):
             self._positions[cell] = Position(resumed.reached, resumed.had)
         else:
-            had = await self._as_hinted(cell, Snapshot(edge, [], end), reach_spans)
+            had = await self._as_hinted(
+                cell, Snapshot(edge, [], edge if end == FOREVER else end), reach_spans
+            )
             self._positions[cell] = Position(edge, had)
 
     async def _as_hinted(self, cell: str, had: Snapshot, reach_spans: int) -> Snapshot:

@@ -3,13 +3,14 @@
 import itertools
 import math
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from operator import itemgetter
 from zoneinfo import ZoneInfo
 
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
+from vicinal.api.query.partial import Omissions
 from vicinal.api.query.requests import Series
 from vicinal.api.rollups import periods
 from vicinal.api.rollups.periods import HOUR_S, Period, Subject
@@ -54,7 +55,7 @@ async def published_until(node: ReadNode, subject: Subject) -> int:
     for (_, end), group in itertools.groupby(subject.homes, node.site.span):
         cells = list(group)
         try:
-            if windows := [entry.window for entry in await node.reads.newest_of(cells) if entry]:
+            if windows := [entry.window for entry in (await node.reads.newest_of(cells)).values() if entry]:
                 return timing.close_s(max(windows))
         except Unavailable:
             if end == FOREVER or max(await gather(map(node.reads.floor, cells))) < end:
@@ -100,6 +101,36 @@ async def check_confirmable(node: ReadNode, query: Query) -> None:
         coming = periods_from(node, query.step, query.zone, since_s := timing.start_s(since))
         text = time_text(next(start_s for start_s, _ in coming if start_s >= since_s))
         raise Unconfirmed(f"until more replicas have caught up, this can begin no earlier than {text}", text)
+
+
+async def floors_of(node: ReadNode, subject: Subject, omissions: Omissions) -> dict[str, int]:
+    """The first window that each of the subject's cells can confirm, for those that can confirm any."""
+
+    async def floor(cell: str) -> int:
+        if (first := await node.reads.floor(cell)) < node.site.span(cell)[1]:
+            await node.reads.newest(cell)
+        return first
+
+    return await omissions.each(subject.homes, floor)
+
+
+def confirmable_part(
+    node: ReadNode, subject: Subject, floors: dict[str, int], first: int, end: int
+) -> tuple[Subject, set[str]]:
+    """The subject without the ids whose history of [first, end) would not be whole, and their districts.
+
+    An id goes from all its cells, since an hour that spans a recut would be wrong without one of them.
+    """
+    lost: dict[int, set[str]] = {}
+    for cell, start, _ in node.catalog.cells_over(first, end):
+        if floors.get(cell, FOREVER) > start:
+            listed = node.site.named(cell, node.catalog.last_name(cell))
+            for place, name in subject.homes.get(cell, {}).items():
+                lost[place] = listed.districts_of(name) if subject.scope == "sensor" else {name}
+    kept = (
+        (cell, {at: name for at, name in subject.homes[cell].items() if at not in lost}) for cell in floors
+    )
+    return replace(subject, homes={cell: ids for cell, ids in kept if ids}), set().union(*lost.values())
 
 
 async def _skip_empty(node: ReadNode, subject: Subject, start_s: float) -> float:

@@ -46,6 +46,10 @@ class Gate:
         self._what = what
         self._size = size
 
+    @property
+    def free(self) -> int:
+        return self._size - self.inside
+
     def __enter__(self) -> None:
         if self.inside >= self._size:
             raise Overloaded(f"this node already has {self._size} {self._what}")

@@ -7,6 +7,8 @@ from functools import lru_cache
 from aiohttp import web
 
 from vicinal.api.http.routing import ARROW, CSV, GEOJSON, JSON, Param, choice
+from vicinal.api.node import ReadNode
+from vicinal.api.query.partial import Omissions
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.spread import CONFIDENCE_DEFAULT, CONFIDENCES, check_confidence
@@ -32,6 +34,11 @@ LIKELY = Param(
 )
 SELECTORS = ("confidence", "kind", "stat", "view", "likely")
 """The parameters of `parse_selection`."""
+PARTIAL = Param(
+    "partial",
+    "Answers with the cells that can be confirmed, and names the districts of the others in `unavailable`",
+    {"type": "boolean", "default": False},
+)
 SELECTION = (
     KIND,
     STAT,
@@ -80,6 +87,14 @@ def flag_of(request: web.Request, name: str) -> bool:
 
 def _flag(name: str, text: str | None) -> bool:
     return one_of(name, text, ("false", "true")) == "true"
+
+
+def omissions_of(node: ReadNode, request: web.Request, form: str = "json") -> Omissions:
+    if (allowed := flag_of(request, "partial")) and form == "csv":
+        raise InputError(
+            "CSV cannot say which districts are left out; drop partial, or ask for JSON or Arrow"
+        )
+    return Omissions(node.site, node.reads, allowed)
 
 
 def format_of(request: web.Request, allowed: Sequence[str]) -> str:

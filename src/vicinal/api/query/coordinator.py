@@ -4,15 +4,16 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Container, Iterable
 from functools import partial
 from typing import Any, TypeVar
 
 from cachetools import LRUCache
 
-from vicinal.aio import Background, first_good
-from vicinal.api.http.admission import Gate
+from vicinal.aio import Background, first_good, monotonic_s
+from vicinal.api.http.admission import Limits
 from vicinal.api.query import remote
+from vicinal.api.query.breaker import Breaker
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.entry import Entry
@@ -50,6 +51,7 @@ TIME_S = 0.5
 """How long the agreed time is taken to run with this process's, while a plan is still to begin."""
 
 Item = TypeVar("Item")
+NewestOf = Callable[[list[str]], Awaitable[dict[str, Entry | None]]]
 
 
 class Coordinator:
@@ -61,7 +63,7 @@ class Coordinator:
         catalog: Catalog,
         replicas: Callable[[str], LocalReplica],
         upstream: Upstream,
-        loads: Gate,
+        limits: Limits,
     ) -> None:
         self.borrowed = 0
         """Answers that another node gave."""
@@ -71,7 +73,8 @@ class Coordinator:
         self._catalog = catalog
         self._replicas = replicas
         self._upstream = upstream
-        self._loads = loads
+        self._limits = limits
+        self._breakers: dict[str, Breaker] = {}
         self._pace = Pace()
         self._first_choice: dict[str, tuple[str, float]] = {}
         self._rounds: LRUCache[tuple[str, int | None], Coalescer[bool, Entry | None]] = LRUCache(1024)
@@ -145,8 +148,8 @@ class Coordinator:
         except Unavailable:
             return True
 
-    async def is_current(self) -> bool:
-        """Whether some cell confirms a newest block, under a configuration that the site then has."""
+    async def is_current(self, but: Container[str] = ()) -> bool:
+        """Whether some other cell confirms a newest block, under a configuration that the site then has."""
 
         async def confirm(cell: str) -> bool:
             if entry := await self.newest(cell):
@@ -156,7 +159,7 @@ class Coordinator:
         plans = [plan for plan in self._catalog.site.plans if await self._may_have_begun(plan.cells[0].id)]
         try:
             async with Background() as background:
-                attempts = [partial(confirm, cell.id) for cell in plans[-1].cells]
+                attempts = [partial(confirm, cell.id) for cell in plans[-1].cells if cell.id not in but]
                 return await first_good(background, attempts, stagger_s=Fetch.patience_s)
         except Unavailable:
             return False
@@ -168,7 +171,7 @@ class Coordinator:
             self.doubt(likely)
         return await self._join(cell, None, detail)
 
-    async def newest_of(self, cells: list[str], detail: bool = False) -> list[Entry | None]:
+    async def newest_of(self, cells: list[str], detail: bool = False) -> dict[str, Entry | None]:
         """The `newest` of each cell. Those that have not changed cost no task."""
         entries: list[Entry | None] = [self.likely.get((cell, detail)) for cell in cells]
         verdicts = [self.quorum.confirm(entry.is_newest) if entry else None for entry in entries]
@@ -184,7 +187,7 @@ class Coordinator:
             changed, await gather(self.newest(cells[at], detail) for at in changed), strict=True
         ):
             entries[at] = entry
-        return entries
+        return dict(zip(cells, entries, strict=True))
 
     def doubt(self, entry: Entry) -> None:
         """Drops an entry from `likely`, since the quorum has not confirmed it."""
@@ -194,7 +197,7 @@ class Coordinator:
 
     async def window(self, cell: str, window: int, detail: bool = False) -> Entry | None:
         """Readers that wait for a window share the rounds which confirm that it has yet to come."""
-        to_come = window > self._newest_windows.get(cell, window)
+        to_come = window > self._newest_windows.get(cell, window) and not self._breaker(cell).is_open
         if to_come and await self.quorum.confirm(Claim(cell, window, window + 1, 0)):
             return None
         return await self._join(cell, window, detail)
@@ -214,20 +217,23 @@ class Coordinator:
             self._whole_s[cell] = time.monotonic()
         return floor
 
-    async def newest_entries(self) -> list[tuple[Entry, set[str]]]:
+    async def newest_entries(self, newest_of: NewestOf | None = None) -> list[tuple[Entry, set[str]]]:
         """The summaries that hold each district's newest results, each with the districts that it is for.
 
-        Every plan is tried from the last, so that the answer does not depend on this node's clock.
+        Every plan is tried from the last, so that the answer does not depend on this node's clock. If
+        `newest_of` leaves a cell out, that cell may have published, so no older one stands in for it.
         """
         found: list[tuple[Entry, set[str]]] = []
         done: set[str] = set()
         for plan in reversed(self._catalog.site.plans):
-            entries = await self.newest_of([cell.id for cell in plan.cells])
-            for cell, entry in zip(plan.cells, entries, strict=True):
-                if entry and (districts := set(self._catalog.site.cell(cell.id).districts) - done):
+            entries = await (newest_of or self.newest_of)([cell.id for cell in plan.cells])
+            for cell in plan.cells:
+                districts = set(self._catalog.site.cell(cell.id).districts) - done
+                if (entry := entries.get(cell.id)) and districts:
                     found.append((entry, districts))
+                if entry or cell.id not in entries:
                     done |= districts
-            if all(entries):
+            if all(entries.values()):
                 break
         return found
 
@@ -279,11 +285,21 @@ class Coordinator:
 
         With a `turn`, it begins that many replicas further on.
         """
-        if not isinstance(request, Pulse) and not await self._may_have_begun(cell):
-            return request.before_any()
+        with self._share(cell):
+            return await self._ask_if_sound(cell, request, turn)
+
+    async def _ask_if_sound(self, cell: str, request: AnyRequest, turn: int = 0) -> Any:
+        if not isinstance(request, Pulse):
+            if not await self._may_have_begun(cell):
+                return request.before_any()
+            await self._breaker(cell).check()
         if isinstance(request, Heavy):
             await self.floor(cell)
+        return await self._ask_replicas(cell, request, turn)
+
+    async def _ask_replicas(self, cell: str, request: AnyRequest, turn: int = 0) -> Any:
         refusals: list[Unavailable] = []
+        breaker, began_s = self._breaker(cell), monotonic_s()
 
         async def put(source: str) -> tuple[str, float, Any]:
             asked_s = time.monotonic()
@@ -303,7 +319,10 @@ class Coordinator:
                 source, asked_s, answer = await first_good(background, attempts, stagger_s=patience_s)
         except (TimeoutError, Unavailable):
             late = Unavailable(f"no majority confirmed cell {cell} in {request.deadline_s:g} s")
-            raise next(iter(refusals), late) from None
+            breaker.failed(began_s, refusal := next(iter(refusals), late))
+            raise refusal from None
+        if request.is_confirmed():
+            breaker.succeeded()
         if not isinstance(request, Pulse | Heavy):
             self._pace.note(asked_s, time.monotonic())
             if source != sources[0]:
@@ -317,6 +336,19 @@ class Coordinator:
         self._whole_cells.close()
         for follower in self._followers.values():
             follower.cancel()
+        for breaker in self._breakers.values():
+            breaker.close()
+
+    def _breaker(self, cell: str) -> Breaker:
+        if cell not in self._breakers:
+            self._breakers[cell] = Breaker(cell, partial(self._ask_replicas, cell, Floor()))
+        return self._breakers[cell]
+
+    def _share(self, cell: str) -> contextlib.AbstractContextManager[None]:
+        """A site's only cell has no other to leave room for."""
+        plans = self._catalog.site.plans
+        alone = len(plans) == len(plans[0].cells) == 1
+        return self._breaker(cell).share(math.inf if alone else self._limits.requests.free)
 
     async def _find_whole_cells(self, _: list[None]) -> list[list[str]]:
         """Those of this node's cells that have no floor, by one question to its replicas."""
@@ -342,14 +374,15 @@ class Coordinator:
         )
         return sorted([*replicas[at:], *replicas[:at]], key=self.quorum.lags)
 
-    def _join(self, cell: str, window: int | None, detail: bool) -> Awaitable[Entry | None]:
+    async def _join(self, cell: str, window: int | None, detail: bool) -> Entry | None:
         if (rounds := self._rounds.get((cell, window))) is None:
 
             async def fetch(details: list[bool]) -> list[Entry | None]:
                 return [await self._fetch(cell, window, any(details))] * len(details)
 
             rounds = self._rounds[cell, window] = Coalescer(fetch, WINDOW_GATHER_S)
-        return rounds.join(detail)
+        with self._share(cell):
+            return await rounds.join(detail)
 
     async def _fetch(self, cell: str, window: int | None, detail: bool) -> Entry | None:
         held = (
@@ -358,8 +391,8 @@ class Coordinator:
         have = (held.window, held.serial) if held else None
         newest = self._newest_windows.get(cell, 0)
         past = detail and held is None and window is not None and window < newest
-        with self._loads if past else contextlib.nullcontext():
-            stored: Stored | None = await self.ask(cell, Fetch(window, detail, have))
+        with self._limits.loads if past else contextlib.nullcontext():
+            stored: Stored | None = await self._ask_if_sound(cell, Fetch(window, detail, have))
         if stored is None:
             return None
         if held is None or (stored.window, stored.serial) != have:

@@ -36,6 +36,10 @@ class Request(msgspec.Struct, frozen=True, tag=True):
         """The answer of a cell that has published nothing."""
         return self.answer()
 
+    def is_confirmed(self) -> bool:
+        """Whether an answer shows that the cell has a majority."""
+        return not (self.hold_s or getattr(self, "hint", False))
+
 
 class Fetch(Request, frozen=True, tag="Fetch"):
     """One window, or the newest. None means that it is not published."""

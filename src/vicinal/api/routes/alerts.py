@@ -2,8 +2,8 @@
 
 import asyncio
 import itertools
-from collections.abc import Callable, Hashable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 
 import msgspec
@@ -26,12 +26,13 @@ from vicinal.alerts.views import (
     WarningView,
     rule_view,
 )
-from vicinal.api.http.params import confidence_of
+from vicinal.api.http.params import PARTIAL, confidence_of
 from vicinal.api.http.routing import JSON, Param, Route, choice, json_response
 from vicinal.api.node import ReadNode
 from vicinal.api.query.alerts import AlertReader, Corrected, reader_of
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.rules import DARK, SUSPECT
+from vicinal.core.timing import FOREVER
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.text import number, one_of, time_s
 from vicinal.schema.upstream import ReceiverStatus
@@ -84,18 +85,48 @@ async def alerts(node: ReadNode, request: web.Request) -> web.Response:
         page = await reader.past.page(status, chosen.has, first, end, limit)
         if page.unread and (state == "past" or end is not None):
             raise Unavailable(f"some past alerts of district {min(page.unread)} cannot be confirmed")
-    key = ("alerts", status.edition, chosen, state, first, end, limit, frozenset(page.unread))
-    return _shared(node, key, JSON, lambda: encode(_alerts(reader, status, chosen, page, state != "past")))
+    stopped = [alert for alert in reader.stoppage_alerts() if chosen.has(DARK, alert.district)]
+    if state != "open":
+        _add_ended(page, stopped, first, end, limit)
+    dark = [alert for alert in stopped if alert.is_open]
+    key = (
+        "alerts",
+        status.edition,
+        reader.stoppages_edition,
+        chosen,
+        state,
+        first,
+        end,
+        limit,
+        frozenset(page.unread),
+    )
+    return _shared(
+        node, key, JSON, lambda: encode(_alerts(reader, status, chosen, page, dark, state != "past"))
+    )
 
 
-def _alerts(reader: AlertReader, status: Status, chosen: "_Chosen", page: Page, with_open: bool) -> Alerts:
+def _add_ended(page: Page, alerts: Sequence[Alert], first: int, end: int | None, limit: int) -> None:
+    """Adds those of these alerts, which no block holds, that ended within the page."""
+    within = range(page.following or first, FOREVER if end is None else end)
+    if ended := [
+        cap.link_of(each) for each in alerts if not each.is_open and each.steps[-1].window in within
+    ]:
+        links = sorted([*page.links, *ended], key=lambda link: (-link.window, link.record.id))
+        page.links = [link for link in links if link.window >= links[min(limit, len(links)) - 1].window]
+        page.following = page.links[-1].window if len(page.links) < len(links) else page.following
+
+
+def _alerts(
+    reader: AlertReader, status: Status, chosen: "_Chosen", page: Page, dark: Sequence[Alert], with_open: bool
+) -> Alerts:
     views, undecided = reader.views(), _undecided(reader, status, chosen)
     present = [(track, alert) for track, alert in status.listed if chosen.has(*track.key)]
     listed = [reader.view(views, status, *each) for each in present] if with_open else []
+    listed += map(views.alert, dark if with_open else ())
     doubts = (chosen.has(None, name) for name in status.stale | status.unavailable | status.doubtful)
     return Alerts(
         *_freshness(reader, status, status.doubtful | page.unread),
-        clear=not (present or undecided or any(doubts)),
+        clear=not (present or dark or undecided or any(doubts)),
         undecided=undecided,
         open=[view for view in listed if type(view) is AlertView],
         warnings=[view for view in listed if isinstance(view, WarningView)],
@@ -134,8 +165,8 @@ def _verdicts(reader: AlertReader, status: Status, chosen: "_Chosen", corrected:
 async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
     reader, now_s = reader_of(node), node.access.now_s()
     status, views = await reader.status(), reader.views()
-    if status.unavailable:
-        raise Unavailable("a cell cannot be confirmed, and a feed that lacked its alerts would mislead")
+    if one_of("partial", request.query.get("partial"), ("true", "false")) == "false" and status.unavailable:
+        raise Unavailable(f"the alerts of district {min(status.unavailable)} cannot be confirmed")
     first = views.timing.window_at(now_s - RECENT_S)
     page = await reader.past.page(
         status, lambda rule, _: rule is None or public_rule(rule) == rule, first, None, LIMIT_MAX
@@ -143,19 +174,34 @@ async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
     # A confirmed block is the newest there is, whatever this machine's clock says.
     judged_s = 0 if status.as_of is None else views.timing.close_s(status.as_of)
     snapshot = Snapshot(judged_s, status, page.links, views, 0.0)
-    past = [link for link in page.links if not _misleads(link, snapshot)][:LIMIT_DEFAULT]
-    links = [*(cap.link_of(alert) for _, alert in status.listed), *past]
+    past, stopped = (
+        Page([link for link in page.links if not _misleads(link, snapshot)]),
+        reader.stoppage_alerts(),
+    )
+    _add_ended(
+        past,
+        [each for each in stopped if each.district not in status.unavailable | status.stale],
+        first,
+        None,
+        LIMIT_MAX,
+    )
+    present = [*(alert for _, alert in status.listed), *(alert for alert in stopped if alert.is_open)]
+    links = [*map(cap.link_of, present), *past.links[:LIMIT_DEFAULT]]
     public, updated = list(filter(cap.is_public, links)), datetime.fromtimestamp(judged_s, UTC)
-    key = ("cap", status.edition, frozenset(page.unread))
-    return _shared(node, key, ATOM, lambda: reader.cap_writer().feed(public, updated))
+    key = ("cap", status.edition, reader.stoppages_edition, frozenset(page.unread))
+    return _shared(
+        node, key, ATOM, lambda: reader.cap_writer().feed(public, updated, sorted(status.unavailable))
+    )
 
 
 async def cap_message(node: ReadNode, request: web.Request) -> web.Response:
     reader, wanted = reader_of(node), request.match_info["identifier"]
     window, status = wanted.rpartition(".")[2], await reader.status()
     links = [*status.orphans, *(cap.link_of(alert) for _, alert in status.listed)]
+    for alert in reader.stoppage_alerts():
+        links += map(cap.link_of, (alert, msgspec.structs.replace(alert, steps=alert.steps[:1])))
     if window.isascii() and window.isdigit() and len(window) <= 12:
-        for state in (await reader.past.states_at(int(window))).values():
+        for state in (await reader.past.states_at(int(window), status.unavailable)).values():
             links += [*state.records, *(cap.link_of(track.alert) for track in state.tracks if track.alert)]
     for link in filter(cap.is_public, links):
         held = (
@@ -306,7 +352,13 @@ ROUTES = [
         (*CHOICE, Param("at", "What was known at this time, with any corrections. By default the newest")),
         answer=VerdictList,
     ),
-    Route("/v1/alerts/cap", cap_feed, "An Atom feed of CAP 1.2 messages", media=(ATOM,)),
+    Route(
+        "/v1/alerts/cap",
+        cap_feed,
+        "An Atom feed of CAP 1.2 messages",
+        (replace(PARTIAL, schema={"type": "boolean", "default": True}),),
+        media=(ATOM,),
+    ),
     Route("/v1/alerts/cap/{identifier}", cap_message, "One CAP 1.2 message", media=(CAP,)),
     Route(RECEIVERS_PATH, receivers, "How this node's deliveries stand", answer=list[ReceiverStatus]),
     Route(

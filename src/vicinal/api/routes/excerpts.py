@@ -4,6 +4,9 @@ import asyncio
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+import msgspec
+import pyarrow as pa
+
 from vicinal.api import rows
 from vicinal.api.http.routing import ARROW, CSV, GEOJSON, JSON, Param, choice
 from vicinal.api.node import ReadNode
@@ -14,7 +17,7 @@ from vicinal.core.arrays import Ints
 from vicinal.results.index import Index
 from vicinal.results.selection import Box, Selection
 from vicinal.results.table import LIKELY_SCHEMA, SCHEMA
-from vicinal.schema.arrow import ARROW_TAIL, arrow_head
+from vicinal.schema.arrow import ARROW_TAIL, arrow_head, naming_unavailable
 from vicinal.schema.csv import csv_head
 
 INLINE_ROWS_MAX = 1000
@@ -61,6 +64,17 @@ def assemble(form: str, fragments: Iterable[bytes], likely: bool) -> tuple[str, 
     media, head, comma, tail = FORMS[form]
     head = LIKELY_HEADS.get(form, head) if likely else head
     return media, [head, *[part for each in fragments if each for part in (comma, each)][1:], tail]
+
+
+def in_part(answer: tuple[str, list[bytes]], unavailable: list[str] | None) -> tuple[str, list[bytes]]:
+    """Adds the districts that an assembled answer leaves out. None is for one that had to be whole."""
+    media, (head, *rows, tail) = answer
+    if unavailable is not None and media == ARROW:
+        empty = pa.ipc.open_stream(head + tail).read_all()
+        head = naming_unavailable(empty, unavailable).schema.serialize().to_pybytes()
+    elif unavailable is not None:
+        tail = b'],"unavailable":%b}' % msgspec.json.encode(unavailable)
+    return media, [head, *rows, tail]
 
 
 async def excerpt_fragment(node: ReadNode, entry: Entry, scope: str, excerpt: Excerpt) -> bytes:

@@ -12,22 +12,25 @@ from aiohttp import web
 from vicinal.api.history.pages import (
     Query,
     check_confirmable,
+    confirmable_part,
+    floors_of,
     page,
     periods_from,
     published_until,
     subject_of,
 )
-from vicinal.api.http.params import SELECTION, flag_of, format_of, selection_of
+from vicinal.api.http.params import PARTIAL, SELECTION, flag_of, format_of, omissions_of, selection_of
 from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice
 from vicinal.api.http.streaming import send, stream
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
-from vicinal.api.rollups.periods import HOUR_S, check_length
-from vicinal.api.routes.excerpts import assemble, format_param
-from vicinal.api.rows import Results
+from vicinal.api.query.partial import Omissions
+from vicinal.api.rollups.periods import HOUR_S, check_length, windows_of
+from vicinal.api.routes.excerpts import assemble, format_param, in_part
+from vicinal.api.rows import CityResults
 from vicinal.core import levels
 from vicinal.core.errors import InputError
-from vicinal.core.timing import DAY_S
+from vicinal.core.timing import DAY_S, FOREVER
 from vicinal.results.table import schema_of
 from vicinal.schema.arrow import arrow_fragment, table_of_fragment, table_of_json
 from vicinal.schema.csv import csv_head, csv_rows
@@ -41,7 +44,7 @@ ARROW_IDS = 16
 SCOPES = ("district", "sensor", "place")
 
 
-class Page(Results):
+class Page(CityResults):
     next: str | None
     """The path of the rest, if the range was too long for one answer."""
 
@@ -49,7 +52,7 @@ class Page(Results):
 async def history(scope: str | None, node: ReadNode, request: web.Request) -> web.StreamResponse:
     """Serves a page of history. Without a `scope`, the parameters name it and the ids."""
     form = format_of(request, ("json", "arrow", "csv"))
-    query = await _query_of(node, request, scope, form)
+    query, unavailable = await _query_of(node, request, scope, form, omissions_of(node, request, form))
     await check_confirmable(node, query)
     rows, rest_s = await page(node, query)
     if form == "csv" and rest_s is not None:
@@ -57,7 +60,9 @@ async def history(scope: str | None, node: ReadNode, request: web.Request) -> we
     bounds = {"from": rest_s or 0, "to": math.ceil(query.end_s)}
     rest = None if rest_s is None else request.rel_url.update_query(bounds).raw_path_qs
     if form == "json":
-        more = msgspec.json.encode({"next": rest})
+        more = msgspec.json.encode(
+            {"next": rest} | ({} if unavailable is None else {"unavailable": unavailable})
+        )
         return await send(request, JSON, [b'{"results":[', rows, b"]," + more[1:]])
     headers = {}
     if rest and MINIMAL in request.headers.get("Prefer", ""):  # A link repeats every id, and may be too long.
@@ -65,10 +70,14 @@ async def history(scope: str | None, node: ReadNode, request: web.Request) -> we
     elif rest:
         headers["Link"] = f'<{rest}>; rel="next"'
     fragment = await _in_form(node, query, rows, form)
-    return await send(request, *assemble(form, [fragment], query.subject.selection.likely), headers)
+    answer = assemble(form, [fragment], query.subject.selection.likely)
+    return await send(request, *in_part(answer, unavailable), headers)
 
 
-async def _query_of(node: ReadNode, request: web.Request, scope: str | None, form: str) -> Query:
+async def _query_of(
+    node: ReadNode, request: web.Request, scope: str | None, form: str, omissions: Omissions
+) -> tuple[Query, list[str] | None]:
+    """With the districts that it leaves out."""
     query, timing = request.query, node.site.settings.timing
     step, zone = one_of("step", query.get("step"), list(STEPS)), zone_of(query.get("tz", "UTC"))
     if step != "window":
@@ -87,14 +96,27 @@ async def _query_of(node: ReadNode, request: web.Request, scope: str | None, for
     subject = await subject_of(node, scope, names, selection_of(request, node.catalog.kinds))
     if subject.selection.likely:  # Another node may make these rows, and one at level 1 would leave it out.
         levels.require(node.site.level, 2, "the likely range in history")
-    published_s = await published_until(node, subject)
+    floors = (
+        await floors_of(node, subject, omissions) if omissions.allowed else dict.fromkeys(subject.homes, 0)
+    )
+    published_s = await published_until(
+        node, replace(subject, homes={cell: subject.homes[cell] for cell in floors})
+    )
     end_s = published_s if end_s is None else end_s
     start_s = max(end_s - STEPS[step], 0) if start_s is None else start_s
     start_s = next(periods_from(node, step, zone, start_s))[0] if start_s < end_s else end_s
     if (raw := flag_of(request, "raw")) and (scope, step) != ("sensor", "window"):
         raise InputError("raw is for sensors, with step=window")
     arrow = form != "json" and step == "window" and len(subject.ids) >= ARROW_IDS
-    return Query(subject, step, zone, max(start_s, 0), end_s, published_s, raw, arrow)
+    lost = set[str]()
+    if omissions.allowed:
+        first, end = windows_of(
+            timing, (int(start_s), next(periods_from(node, step, zone, max(end_s - 0.001, 0)))[1])
+        )
+        subject, lost = confirmable_part(node, subject, floors, first, end if "to" in query else FOREVER)
+    return Query(subject, step, zone, max(start_s, 0), end_s, published_s, raw, arrow), await omissions.named(
+        lost
+    )
 
 
 async def _csv_pages(node: ReadNode, query: Query, rows: bytes, rest_s: int | None) -> AsyncIterator[bytes]:
@@ -134,6 +156,7 @@ ROUTES = [
         "The results of many districts or sensors by window, hour or day",
         (
             *HISTORY,
+            PARTIAL,
             Param("scope", "Whose ids these are", choice(*SCOPES)),
             Param(
                 "id",

@@ -9,17 +9,19 @@ import re
 import msgspec
 from aiohttp import web
 
-from vicinal.api.http.params import SELECTION, scopes_of, selection_of
+from vicinal.api.http.params import PARTIAL, SELECTION, omissions_of, scopes_of, selection_of
 from vicinal.api.http.routing import JSON, Param, Route, cacheable, choice
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
 from vicinal.api.query.entry import Entry
+from vicinal.api.query.partial import Omissions
 from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment
 from vicinal.api.rows import Results
 from vicinal.core.timing import time_text
 from vicinal.schema.errors import NotFound, NotPublished, Superseded
 from vicinal.schema.pointer import Newest, Pointer
 from vicinal.schema.text import one_of
+from vicinal.site.plan import Plan
 
 POINTER_LIFETIME = "max-age=1"
 FOR_EVER = "max-age=31536000, immutable"
@@ -29,12 +31,14 @@ _NAME = re.compile(r"(\d{1,12})-\d+-[0-9a-f]+")
 
 
 async def pointer(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    entries, timing = await _newest_of_one_plan(node), node.site.settings.timing
+    omissions, timing = omissions_of(node, request), node.site.settings.timing
+    plan, entries = await _newest_of_one_plan(node, omissions)
+    unavailable = await omissions.named(omissions.districts_of(cell.id for cell in plan.cells))
     cells = [
         Newest(e.cell, time_text(timing.start_s(e.window)), e.serial, f"/v1/blocks/{e.cell}/{e.content_name}")
         for e in entries
     ]
-    body = msgspec.json.encode(Pointer(node.site.named(entries[0].cell, None).number, cells))
+    body = msgspec.json.encode(Pointer(plan.number, cells, unavailable))
     return web.Response(body=body, content_type=JSON, headers=cacheable(node, POINTER_LIFETIME))
 
 
@@ -54,11 +58,11 @@ async def block(node: ReadNode, request: web.Request) -> web.StreamResponse:
     )
 
 
-async def _newest_of_one_plan(node: ReadNode) -> list[Entry]:
+async def _newest_of_one_plan(node: ReadNode, omissions: Omissions) -> tuple[Plan, list[Entry]]:
     """The newest entries of the last plan whose cells have all published."""
     for plan in reversed(node.site.plans):
-        if all(entries := await node.reads.newest_of([cell.id for cell in plan.cells])):
-            return list(filter(None, entries))
+        if all(entries := (await omissions.newest_of([cell.id for cell in plan.cells])).values()):
+            return plan, list(filter(None, entries))
     raise NotPublished("no window has been published yet")
 
 
@@ -76,7 +80,11 @@ async def named_entry(node: ReadNode, cell: str, name: str, detail: bool) -> Ent
 
 ROUTES = [
     Route(
-        "/v1/latest", pointer, "The URL of each cell's newest block. Caches keep it a second", answer=Pointer
+        "/v1/latest",
+        pointer,
+        "The URL of each cell's newest block. Caches keep it a second",
+        (PARTIAL,),
+        answer=Pointer,
     ),
     Route(
         "/v1/blocks/{cell}/{name}",

@@ -10,12 +10,13 @@ from aiohttp import web
 
 from vicinal.api import rows
 from vicinal.api.history import retired
-from vicinal.api.http.params import KIND, SELECTION, flag_of, format_of, selection_of
+from vicinal.api.http.params import KIND, PARTIAL, SELECTION, flag_of, format_of, omissions_of, selection_of
 from vicinal.api.http.routing import CSV, JSON, Param, Route, json_response
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
 from vicinal.api.query.entry import Entry
-from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment, format_param
+from vicinal.api.query.partial import Omissions
+from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment, format_param, in_part
 from vicinal.core.timing import time_text
 from vicinal.results.block import Cause
 from vicinal.results.selection import Selection
@@ -57,8 +58,10 @@ class Suspect(msgspec.Struct):
     """What stands for it in the screened view."""
 
 
-class Suspects(msgspec.Struct):
+class Suspects(msgspec.Struct, omit_defaults=True):
     suspects: list[Suspect]
+    unavailable: list[str] | None = None
+    """Only with `partial`: the districts that are left out."""
 
 
 class SensorResults(rows.Results):
@@ -69,18 +72,21 @@ class SensorResults(rows.Results):
 async def districts(node: ReadNode, request: web.Request) -> web.StreamResponse:
     excerpt = Excerpt(selection_of(request, node.catalog.kinds), format_of(request, list(FORMS)))
     fragments = []
-    for entry, names in await _newest_entries(node):
+    entries, unavailable = await _newest_entries(node, omissions_of(node, request, excerpt.form))
+    for entry, names in entries:
         whole = len(names) == len(node.site.cell(entry.cell).districts)
         part = excerpt if whole else excerpt._replace(ids=tuple(sorted(names)))
         fragments.append(await excerpt_fragment(node, entry, "district", part))
-    return await send(request, *assemble(excerpt.form, fragments, excerpt.selection.likely))
+    answer = assemble(excerpt.form, fragments, excerpt.selection.likely)
+    return await send(request, *in_part(answer, unavailable))
 
 
 async def suspects(node: ReadNode, request: web.Request) -> web.StreamResponse:
     format_of(request, ("json",))
-    kinds, entries = selection_of(request, node.catalog.kinds).kinds, await _newest_entries(node)
+    kinds = selection_of(request, node.catalog.kinds).kinds
+    entries, unavailable = await _newest_entries(node, omissions_of(node, request))
     found = (s for each, names in entries for s in suspects_in(each) if s.district in names)
-    return json_response(Suspects([each for each in found if not kinds or each.kind in kinds]))
+    return json_response(Suspects([each for each in found if not kinds or each.kind in kinds], unavailable))
 
 
 async def owner(scope: str, node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -149,9 +155,14 @@ def owner_fragment(node: ReadNode, entry: Entry, scope: str, name: str, selectio
     return made
 
 
-async def _newest_entries(node: ReadNode) -> list[tuple[Entry, set[str]]]:
-    if found := await node.reads.newest_entries():
-        return found
+async def _newest_entries(
+    node: ReadNode, omissions: Omissions
+) -> tuple[list[tuple[Entry, set[str]]], list[str] | None]:
+    """With the districts that are unavailable."""
+    found = await node.reads.newest_entries(omissions.newest_of)
+    lost = omissions.districts_of(omissions.refusals).difference(*(names for _, names in found))
+    if (unavailable := await omissions.named(lost)) or found:
+        return found, unavailable
     raise NotPublished("no window has been published yet")
 
 
@@ -211,8 +222,8 @@ ROUTES = [
         "/v1/districts",
         districts,
         "The newest results of every district",
-        (*SELECTION, format_param(*FORMS)),
-        answer=rows.Results,
+        (*SELECTION, format_param(*FORMS), PARTIAL),
+        answer=rows.CityResults,
         media=tuple(form.media for form in FORMS.values()),
     ),
     Route(
@@ -243,7 +254,7 @@ ROUTES = [
         "/v1/suspects",
         suspects,
         "The sensors that are suspect or muted now, and why",
-        (KIND, format_param("json")),
+        (KIND, format_param("json"), PARTIAL),
         answer=Suspects,
     ),
 ]

@@ -10,14 +10,23 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from vicinal.api.http import admission
-from vicinal.api.http.params import SELECTION, box_of, format_of, scopes_of, selection_of
+from vicinal.api.http.params import (
+    PARTIAL,
+    SELECTION,
+    box_of,
+    format_of,
+    omissions_of,
+    scopes_of,
+    selection_of,
+)
 from vicinal.api.http.routing import Param, Route
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.entry import Entry
-from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment, format_param
-from vicinal.api.rows import Results
+from vicinal.api.query.partial import Omissions
+from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment, format_param, in_part
+from vicinal.api.rows import CityResults
 from vicinal.core.errors import InputError
 from vicinal.core.timing import SPAN, time_text
 from vicinal.schema.errors import NotFound, NotPublished
@@ -57,6 +66,7 @@ async def window(node: ReadNode, request: web.Request, scope: str = "sensor,dist
         raise NotFound(f"there is no cell {only!r}")
     start, detail = request.match_info.get("start", "latest"), scopes != ("district",)
     wait = _Wait(node.limits.waiters, time.monotonic() + wait_s)
+    omissions = omissions_of(node, request, excerpt.form)
 
     def cells_of(plan: Plan) -> list[str]:
         cells = [cell.id for cell in plan.cells if only in (None, cell.id)]
@@ -66,20 +76,26 @@ async def window(node: ReadNode, request: web.Request, scope: str = "sensor,dist
         return [cell for cell in cells if node.catalog.reaches_into(cell, box)] or cells[:1]
 
     wanted, entries = (
-        await _latest(node, cells_of, detail) if start == "latest" else (_window_at(node, start), [])
+        await _latest(node, omissions, cells_of, detail)
+        if start == "latest"
+        else (_window_at(node, start), [])
     )
     while True:  # A recut may give the window to other cells during the wait.
         if not (cells := cells_of(node.site.plan_at(wanted))):
             raise NotFound(f"cell {only!r} does not hold this window; /v1/cells lists those that do")
         _check_size(node, cells, scopes, excerpt)
-        if [(entry.cell, entry.window) for entry in entries] != [(cell, wanted) for cell in cells]:
-            entries = list(
-                filter(None, await gather(_published(node, c, wanted, detail, wait) for c in cells))
-            )
-        if len(entries) == len(cells):
+        needed = [(cell, wanted) for cell in cells if cell not in omissions.refusals]
+        if [(entry.cell, entry.window) for entry in entries] == needed:
             break
+        found = await omissions.each(
+            cells, partial(_published, node, window=wanted, detail=detail, wait=wait)
+        )
+        if len(entries := list(filter(None, found.values()))) == len(found):
+            break
+    unavailable = await omissions.named(omissions.districts_of(cells))
     fragments = [await excerpt_fragment(node, entry, scope, excerpt) for entry in entries for scope in scopes]
-    return await send(request, *assemble(excerpt.form, fragments, excerpt.selection.likely))
+    answer = assemble(excerpt.form, fragments, excerpt.selection.likely)
+    return await send(request, *in_part(answer, unavailable))
 
 
 def _window_at(node: ReadNode, start: str) -> int:
@@ -93,13 +109,14 @@ def _window_at(node: ReadNode, start: str) -> int:
 
 
 async def _latest(
-    node: ReadNode, cells_of: Callable[[Plan], list[str]], detail: bool
+    node: ReadNode, omissions: Omissions, cells_of: Callable[[Plan], list[str]], detail: bool
 ) -> tuple[int, list[Entry]]:
     """The newest window that all the chosen cells of a plan have, and each one's newest entry."""
     for plan in reversed(node.site.plans):
-        cells = cells_of(plan)
-        newest = await node.reads.newest_of(cells, detail)
-        if cells and len(entries := list(filter(None, newest))) == len(cells):
+        newest = await omissions.newest_of(chosen := cells_of(plan), detail)
+        if chosen and not newest:  # Any of its windows gives the same empty answer.
+            return plan.first_window, []
+        if (cells := list(newest)) and len(entries := list(filter(None, newest.values()))) == len(cells):
             least = min(entry.window for entry in entries)
             ahead = [entry.cell for entry in entries if entry.window > least]
             if all(await gather(node.reads.window(cell, least, detail) for cell in ahead)):
@@ -159,13 +176,14 @@ ROUTES = [
             Param("bbox", "west,south,east,north in degrees: the sensors inside, and their districts"),
             Param("cell", "Only this cell"),
             format_param(*FORMS),
+            PARTIAL,
             Param(
                 "wait",
                 "Seconds to wait for the window to be published",
                 {"type": "number", "minimum": 0, "maximum": WAIT_S_MAX, "default": 0},
             ),
         ),
-        answer=Results,
+        answer=CityResults,
         media=tuple(form.media for form in FORMS.values()),
     ),
     Route(

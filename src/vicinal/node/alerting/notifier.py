@@ -19,12 +19,14 @@ from vicinal.aio import monotonic_s, together
 from vicinal.alerts.notify.progress import SILENCE, Progress
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.alerting.departed import Departed
+from vicinal.node.alerting.stoppages import StoppageWatch
 from vicinal.node.messages.alerts import (
     AlertReply,
     AlertRequest,
     AlertStatus,
     AskAlertStatus,
     AskDelivered,
+    AskFindings,
     Delivered,
     TakeReceipts,
 )
@@ -69,6 +71,7 @@ class Notifier:
         except InputError as error:
             self._settings, self._mistake = alerts_file.load_kept(site.path, data_dir), str(error)
         self._newest, self._departed = newest, Departed(site, data_dir, now_s)
+        self._stoppages = StoppageWatch(site, name, data_dir, now_s, newest, call, lambda: self._settings)
         self._own: dict[str, int] = {}
         self._theirs: dict[str, int] = {}
         """Each cell's newest window, here and on other nodes. The thread reads them: replace them whole."""
@@ -86,6 +89,8 @@ class Notifier:
                 running[0].call_soon_threadsafe(running[1].wake)
 
     def answer(self, request: AlertRequest) -> AlertReply:
+        if isinstance(request, AskFindings):
+            return self._stoppages.answer(request)
         if isinstance(request, AskAlertStatus):
             return AlertStatus(self._own, self._digests())
         running = self._running
@@ -127,10 +132,10 @@ class Notifier:
             found.append(
                 f"node {peer} has another {', '.join(names)} in {paths.ALERTS}; give all the same file"
             )
-        return found + self._departed.problems()
+        return found + self._departed.problems() + self._stoppages.problems()
 
     async def run(self) -> None:
-        await together(self._deliver(), self._survey(), self._departed.run())
+        await together(self._deliver(), self._survey(), self._departed.run(), self._stoppages.run())
 
     async def _deliver(self) -> None:
         while True:

@@ -1,5 +1,6 @@
 """What nodes ask each other about the delivery of alerts."""
 
+from vicinal.alerts.stoppages import Findings, Stoppage
 from vicinal.replication.messages import Done, Message
 
 
@@ -40,5 +41,20 @@ class TakeReceipts(Message, frozen=True, tag="TakeReceipts"):
     """By webhook: those that it has accepted."""
 
 
-AlertRequest = TakeReceipts | AskDelivered | AskAlertStatus
-AlertReply = Done | Delivered | AlertStatus
+class AskFindings(Message, frozen=True, tag="AskFindings"):
+    """Which cells are publishing, and which have stopped? Answered by `Found`."""
+
+    digest: bytes
+    """Of the stoppages that the asker knows."""
+
+
+class Found(Message, frozen=True, tag="FoundOfCells"):
+    newest: dict[str, int]
+    """The newest window of each cell on the node's disk."""
+    findings: Findings
+    stoppages: list[Stoppage]
+    """Empty if the asker has the same."""
+
+
+AlertRequest = TakeReceipts | AskDelivered | AskAlertStatus | AskFindings
+AlertReply = Done | Delivered | AlertStatus | Found

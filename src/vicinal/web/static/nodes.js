@@ -62,7 +62,7 @@ export class Nodes {
    * hearing of every window that was missed. `askToken(refused)` resolves to a token.
    */
   async follow({ joined, changed, askToken }) {
-    // One cell without a majority stops the feed, but the others can still be read.
+    // A node that has no room for another subscriber may still answer reads.
     setInterval(() => this.connected || this.#asking || joined(), POLL_MS);
     for (let failures = 1; ; failures++) {
       this.#session = new AbortController();
@@ -92,7 +92,7 @@ export class Nodes {
     let timer = watch(), rest = "", first = true;
     try {
       // EventSource can neither send a token nor report silence.
-      const response = await this.#fetch("/v1/changes", { form: "notice" }, session.signal);
+      const response = await this.#fetch("/v1/changes", { form: "notice", partial: true }, session.signal);
       const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
       for (let chunk; !(chunk = await reader.read()).done; first = false) {
         clearTimeout(timer);

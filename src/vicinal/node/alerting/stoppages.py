@@ -1,0 +1,114 @@
+"""Surveys the other nodes for cells that have stopped, and tells the receivers."""
+
+import asyncio
+import hashlib
+import logging
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from vicinal.aio import Background, until_tick_s
+from vicinal.alerts.stoppages import Detector, read_stoppages, write_stoppages
+from vicinal.core.errors import Unavailable
+from vicinal.node.messages.alerts import AskFindings, Found
+from vicinal.node.rpc.peers import SITE
+from vicinal.site.alerts_file import AlertSettings
+from vicinal.site.site import Site
+
+if TYPE_CHECKING:
+    from vicinal.alerts.notify.stoppages import StoppageSender
+
+log = logging.getLogger(__name__)
+SURVEY_S = 3.0
+ASK_S = 2.0
+
+
+class StoppageWatch:
+    def __init__(
+        self,
+        site: Site,
+        name: str,
+        data_dir: Path,
+        now_s: Callable[[], float],
+        newest: Callable[[], dict[str, int]],
+        call: Callable[[str, str, AskFindings, float], Awaitable[Any]],
+        settings: Callable[[], AlertSettings],
+    ) -> None:
+        """`newest` gives the newest window of each cell on this disk."""
+        self._site, self._name, self._data_dir, self._now_s = site, name, data_dir, now_s
+        self._newest, self._call, self._settings = newest, call, settings
+        self._saved = read_stoppages(data_dir)
+        self._detector = Detector(site, name, self._saved)
+        self._senders: tuple[AlertSettings | None, list[StoppageSender]] = None, []
+        self._sending: dict[str, asyncio.Task[None]] = {}
+
+    def answer(self, request: AskFindings) -> Found:
+        stoppages = [] if request.digest == self._digest() else self._detector.stoppages
+        return Found(self._newest(), self._detector.findings, stoppages)
+
+    def problems(self) -> list[str]:
+        receivers = (sender.receiver for sender in self._senders[1])
+        found = [
+            f"alerts of stopped cells do not reach {r.kind} {r.host}: {r.error}" for r in receivers if r.error
+        ]
+        if cells := sorted({each.cell for each in self._detector.stoppages if not each.ended}):
+            found.append(f"cell {', '.join(cells)} has stopped publishing, so its districts are dark")
+        return found
+
+    async def run(self) -> None:
+        async with Background() as background:
+            while True:
+                await asyncio.sleep(until_tick_s(SURVEY_S))
+                rank = await self._survey()
+                await self._save()
+                if self._detector.has_majority and (stoppages := self._detector.stoppages):
+                    for sender in self._current_senders():
+                        if (task := self._sending.get(sender.receiver.id)) is None or task.done():
+                            sending = sender.send(stoppages, rank, self._now_s())
+                            self._sending[sender.receiver.id] = background.spawn(sending)
+
+    async def _survey(self) -> int:
+        """Returns how many of the nodes that answered come before this one."""
+        answers, request = dict[str, Found](), AskFindings(self._digest())
+
+        async def ask(peer: str) -> None:
+            with suppress(Unavailable, TimeoutError):
+                async with asyncio.timeout(ASK_S):
+                    answers[peer] = await self._call(peer, SITE, request, ASK_S)
+
+        await asyncio.gather(*(ask(node.name) for node in self._site.placed_on() if node.name != self._name))
+        newest = dict(self._newest())
+        for answer in answers.values():
+            newest |= {cell: max(window, newest.get(cell, -1)) for cell, window in answer.newest.items()}
+            self._detector.merge(answer.stoppages)
+        findings = {peer: answer.findings for peer, answer in answers.items()}
+        self._detector.survey(self._now_s(), SURVEY_S, newest, findings)
+        return sum(peer < self._name for peer in answers)
+
+    async def _save(self) -> None:
+        """The read process goes by the file. A full disk holds back no message."""
+        if (stoppages := self._detector.stoppages) != self._saved:
+            try:
+                await asyncio.to_thread(write_stoppages, self._data_dir, stoppages)
+                self._saved = stoppages
+            except OSError as error:
+                log.warning("cannot save which cells have stopped: %s", error)
+
+    def _current_senders(self) -> "list[StoppageSender]":
+        if (settings := self._settings()) is not self._senders[0]:
+            # A node pays for these only once a cell has stopped.
+            from vicinal.alerts.notify.receiver import DeliveryLog, receivers_of
+            from vicinal.alerts.notify.stoppages import StoppageSender
+            from vicinal.alerts.views import Views, map_url
+
+            site, deliveries = self._site, DeliveryLog(self._data_dir, self._now_s)
+            views = Views(site.settings.timing, map_url(site, settings, self._name), site)
+            shared = settings.sender, site.id, views, deliveries, self._detector.merge
+            self._senders = settings, [StoppageSender(each, *shared) for each in receivers_of(settings)]
+        return self._senders[1]
+
+    def _digest(self) -> bytes:
+        return hashlib.blake2b(msgspec.msgpack.encode(self._detector.stoppages), digest_size=8).digest()

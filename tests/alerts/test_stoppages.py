@@ -1,0 +1,154 @@
+"""Six nodes on a virtual clock. n1 to n3 are the registrars, and n4 to n6 hold the cell of `south`."""
+
+import asyncio
+from collections import Counter
+
+import msgspec
+import pytest
+
+from tests.alerts.town import town
+from verification.simulation.loop import VirtualLoop
+from vicinal.aio import monotonic_s
+from vicinal.alerts.notify.receiver import Receiver
+from vicinal.alerts.stoppages import FILE, read_stoppages
+from vicinal.core.errors import Unavailable
+from vicinal.node.alerting.stoppages import StoppageWatch
+from vicinal.site.alerts_file import AlertSettings
+from vicinal.site.provisioning.create import create_site
+
+START_S = 1_800_000_000
+SETTINGS = AlertSettings(webhooks=("http://hook.invalid/",), alertmanagers=("http://manager.invalid/",))
+
+
+class Nodes:
+    def __init__(self, path, runner):
+        hosts = [f"host{number}.invalid:8400" for number in range(6)]
+        city = town(("north", "south")).city
+        self.site = create_site(path / "site", city, hosts, sensors_max=len(city) // 2)
+        self.cell = self.site.newest.cells[1]
+        assert self.cell.replicas == ("n4", "n5", "n6")
+        self._path, self._runner, self._watches, self._tasks, self._newest = path, runner, {}, {}, {}
+        self.apart, self.refusing, self.hook, self.manager = set(), False, [], []
+        self.start(*(node.name for node in self.site.settings.nodes))
+        self.wait(30)
+
+    def start(self, *names):
+        for name in names:
+            (self._path / name).mkdir(exist_ok=True)
+            self._watches[name] = watch = StoppageWatch(
+                self.site, name, self._path / name, self.now_s, *self._wiring(name), lambda: SETTINGS
+            )
+            self._tasks[name] = self._runner.get_loop().create_task(watch.run())
+
+    def _wiring(self, name):
+        def newest():
+            for cell in self.site.cells_of(name):
+                if sum(self._reaches(name, peer) for peer in cell.replicas) >= 2:
+                    self._newest[name] = {cell.id: int(self.now_s() // 10) - 1}
+            return self._newest.get(name, {})
+
+        async def call(peer, _, request, timeout_s):
+            if not self._reaches(name, peer):
+                raise Unavailable("no answer")
+            answer = self._watches[peer].answer(request)
+            await asyncio.sleep(0.01)
+            return answer
+
+        return newest, call
+
+    def _reaches(self, name, peer):
+        return peer in self._watches and (name in self.apart) == (peer in self.apart)
+
+    def kill(self, *names):
+        for name in names:
+            del self._watches[name]
+            self._tasks.pop(name).cancel()
+
+    def now_s(self):
+        return START_S + monotonic_s()
+
+    def wait(self, seconds):
+        self._runner.run(asyncio.sleep(seconds))
+        assert not any(task.done() for task in self._tasks.values())
+
+    def told(self):
+        return [(each["event"], each["alert"]["rule"], each["alert"]["district"]) for each in self.hook]
+
+    def stored(self):
+        return {tuple(read_stoppages(self._path / name)) for name in self._watches}
+
+
+@pytest.fixture
+def nodes(tmp_path, monkeypatch):
+    async def post(receiver, session, body, key=None):
+        if made.refusing:
+            return "it answered 500"
+        (made.hook if receiver.kind == "webhook" else made.manager).append(msgspec.to_builtins(body))
+        return None
+
+    async def at_once(work, *arguments):
+        work(*arguments)
+
+    monkeypatch.setattr(Receiver, "post", post)
+    monkeypatch.setattr(asyncio, "to_thread", at_once)
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        yield (made := Nodes(tmp_path, runner))
+
+
+def steps(nodes, *events):
+    return [(event, "dark", *nodes.cell.districts) for event in events]
+
+
+def test_a_stopped_cells_districts_are_dark_once_for_each_stop(nodes):
+    nodes.kill("n4", "n5")
+    nodes.wait(55)
+    assert nodes.hook == nodes.manager == []
+    nodes.wait(30)  # It is due a minute after the next close, and may then take 15 s.
+    assert nodes.told() == steps(nodes, "opened")
+    nodes.wait(600)
+    [firing] = nodes.manager[-1]
+    assert (firing["labels"]["alertname"], firing["annotations"]["state"]) == ("dark", "open")
+    nodes.start("n4")
+    nodes.wait(10)
+    assert nodes.told() == steps(nodes, "opened", "cleared")
+    assert nodes.manager[-1][0]["annotations"]["state"] == "cleared"
+    nodes.kill("n4")
+    nodes.wait(120)
+    assert nodes.told() == steps(nodes, "opened", "cleared", "opened")
+    assert sorted(Counter(each["alert"]["id"] for each in nodes.hook).values()) == [1, 2]
+    assert nodes.manager[-1][0]["annotations"]["state"] == "open"
+    assert len(nodes.stored()) == 1
+
+
+@pytest.mark.parametrize("apart", [{"n1"}, {"n1", "n4"}])
+def test_a_minority_that_is_cut_off_raises_nothing_even_when_it_is_back(nodes, apart):
+    nodes.apart = apart
+    nodes.wait(300)
+    nodes.apart = set()
+    nodes.wait(120)
+    assert (nodes.hook, nodes.manager, nodes.stored()) == ([], [], {()})
+
+
+def test_it_is_told_once_and_ended_whichever_nodes_restart_or_lose_their_disks(nodes, tmp_path):
+    nodes.kill("n4", "n5", "n6")
+    nodes.wait(90)
+    nodes.kill("n1", "n2", "n3")
+    (tmp_path / "n1" / FILE).unlink()
+    nodes.start("n1", "n2")
+    nodes.wait(200)
+    nodes.kill("n1")
+    nodes.start("n3", "n4", "n5")
+    nodes.wait(200)
+    assert nodes.told() == steps(nodes, "opened", "cleared")
+
+
+def test_a_webhook_that_was_down_gets_both_steps_in_order(nodes):
+    nodes.refusing = True
+    nodes.kill("n4", "n5")
+    nodes.wait(90)
+    nodes.start("n4")
+    nodes.wait(90)
+    nodes.refusing = False
+    nodes.wait(20)
+    assert list(dict.fromkeys(nodes.told())) == steps(nodes, "opened", "cleared")
+    assert len({each["key"] for each in nodes.hook}) == 2
