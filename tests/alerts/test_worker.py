@@ -115,7 +115,6 @@ def test_a_district_that_an_edit_adds_just_after_a_recut_holds_up_no_ending_and_
     assert len(ids) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a new cell waits for windows from before the site began")
 def test_a_recut_in_a_sites_first_half_minute_holds_up_no_ending(tmp_path):
     site, cells = make_site(tmp_path)
     [old] = cells.values()
