@@ -27,6 +27,7 @@ class Node:
         await asyncio.sleep(0.005)
         while cell in self.lost:
             await asyncio.sleep(0.01)
+        return request.before_any()
 
     async def read(self, cell, after_s=0.0):
         """Whether it was answered, and how long it took."""

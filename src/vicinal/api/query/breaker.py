@@ -23,7 +23,7 @@ class Breaker:
     """
 
     def __init__(self, cell: str, probe: Callable[[], Coroutine[Any, Any, object]]) -> None:
-        """`probe` makes a cheap read, and tells `succeeded` of it like any other."""
+        """`probe` makes a cheap read."""
         self._cell = cell
         self._probe = probe
         self._waiting = 0
@@ -72,3 +72,4 @@ class Breaker:
     async def _try(self) -> None:
         with suppress(Unavailable):
             await self._probe()
+            self.succeeded()

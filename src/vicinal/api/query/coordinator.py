@@ -341,8 +341,13 @@ class Coordinator:
 
     def _breaker(self, cell: str) -> Breaker:
         if cell not in self._breakers:
-            self._breakers[cell] = Breaker(cell, partial(self._ask_replicas, cell, Floor()))
+            self._breakers[cell] = Breaker(cell, partial(self._probe, cell))
         return self._breakers[cell]
+
+    async def _probe(self, cell: str) -> None:
+        """A floor alone proves too little, since it goes by the peers that were heard lately."""
+        if await self._ask_replicas(cell, Floor()) < self._catalog.site.span(cell)[1]:
+            await self._ask_replicas(cell, Fetch(None, False))
 
     def _share(self, cell: str) -> contextlib.AbstractContextManager[None]:
         """A site's only cell has no other to leave room for."""

@@ -38,7 +38,7 @@ class Request(msgspec.Struct, frozen=True, tag=True):
 
     def is_confirmed(self) -> bool:
         """Whether an answer shows that the cell has a majority."""
-        return not (self.hold_s or getattr(self, "hint", False))
+        return not (isinstance(self, Floor | Pulse) or getattr(self, "hint", False))
 
 
 class Fetch(Request, frozen=True, tag="Fetch"):
