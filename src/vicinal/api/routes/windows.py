@@ -195,8 +195,9 @@ ROUTES = [
             Param("bbox", "west,south,east,north in degrees"),
             Param("cell", "Only this cell"),
             format_param(*FORMS),
+            PARTIAL,
         ),
-        answer=Results,
+        answer=CityResults,
         media=tuple(form.media for form in FORMS.values()),
     ),
 ]
