@@ -5,7 +5,8 @@ import pytest
 
 from tests.chaos import test_checker
 from tests.chaos.histories import CITY, FINAL_S, START_S, TIMING, faultless
-from vicinal.core.kinds import Kind
+from vicinal.core.kinds import Kind, Kinds
+from vicinal.screening.buddy import BuddyCheck
 from vicinal.testing.chaos.checkers.deliveries import Bound
 from vicinal.testing.chaos.checkers.microphones import Microphones, room_db
 from vicinal.testing.chaos.checkers.verdict import Promise
@@ -15,7 +16,7 @@ def test_only_the_loudest_of_those_that_stand_apart_is_left_out_and_only_for_a_m
     microphones, calm = Microphones(CITY, TIMING), np.full((len(CITY), 10), 50.0)
     ours = np.flatnonzero((CITY.kind == Kind.NOISE) & (CITY.district == 0))
     loud = calm.copy()
-    loud[ours[0]] = 57
+    loud[ours[0]] = 61.5
     assert microphones.shares(1, loud) == {}
     loud[ours[:2]] = 70
     both, one = (200 + len(ours) - 2) / len(ours), (100 + len(ours) - 2) / (len(ours) - 1)
@@ -54,3 +55,16 @@ def test_one_microphone_excuses_a_missing_alert_and_nothing_else(monkeypatch, sp
     assert test_checker.broken(record)
     monkeypatch.setattr(Microphones, "shares", lambda *_: {CITY.district_ids[0]: 0.99})
     assert test_checker.broken(record) == promises
+
+
+def test_a_few_that_are_loud_together_stand_apart_only_atop_a_cliff():
+    """As the screen has it. Half of this one's neighbours are louder still."""
+    sensors = np.flatnonzero(CITY.kind == Kind.NOISE)
+    xy_m, nobody = CITY.xy_m[sensors], np.zeros(len(sensors), bool)
+    nearest = np.argsort(np.hypot(*(xy_m - xy_m[0]).T), kind="stable")
+    screen = BuddyCheck(xy_m, CITY.gateway[sensors], Kinds()[Kind.NOISE])
+    for skirt, apart in (([50] * 6, True), ([90, 85, 80, 75, 70, 60], False)):
+        level = np.full(len(sensors), 50, np.float32)
+        level[nearest[:13]] = [95, *[97] * 6, *skirt]
+        assert Microphones(CITY, TIMING)._apart(level)[0] == apart
+        assert (screen.scores(level, ~nobody, nobody, nobody, level).score[0] > 1) == apart

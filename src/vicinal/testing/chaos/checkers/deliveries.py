@@ -186,7 +186,7 @@ class _Series:
             arrivals_s += (
                 c.got_s for c in told.corrections if c.now == "over" and c.start_s < close_s <= c.end_s
             )
-        told_s, due_s = min(arrivals_s, default=math.inf), times.alert_due_s(window)
+        told_s, due_s = min(arrivals_s, default=math.inf), self._due_s(told, events, window)
         if told_s > due_s:
             came = "never came" if math.isinf(told_s) else f"came after {told_s - close_s:.1f} s"
             sort = "live" if times.was_live(window) else "missed"
@@ -196,6 +196,22 @@ class _Series:
                 Promise.TOLD if times.was_live(window) else Promise.TOLD_AFTER,
                 f"{what}, due at {receiver} in {due_s - close_s:.1f} s, {came}; {facts}",
             )
+
+    def _due_s(self, told: Told, events: Sequence[str], window: int) -> float:
+        """When one of these events must have come for the window.
+
+        The nodes cannot know of an ending in a window that they missed, and go on with that warning or alert.
+        If the receiver holds it at the deadline, its successor is due only with that missed window.
+        """
+        times = self.times
+        close_s, due_s = times.close_s(window), times.alert_due_s(window)
+        endings = (
+            times.timing.window_at(each.end_s) - 1
+            for each in told.episodes
+            if each.end_s < close_s and due_s < each.ended_s
+            if any(event in events and step.got_s <= due_s for event, step in each.steps.items())
+        )
+        return max([due_s, *(times.alert_due_s(each) for each in endings if not times.was_live(each))])
 
     def check_ends(self, receiver: str, told: Told) -> None:
         """An alert must end once its district has been under for long enough to make up for any gap."""
@@ -221,7 +237,7 @@ class _Series:
                 what = f"{episode.name} {event} at {step.time_s:.0f}, received at {step.got_s:.3f}"
                 if event in (WARNED, OPENED) and times.was_live(window):
                     self.findings.alert_delays_s.append(step.got_s - step.time_s)
-                    if step.got_s > times.alert_due_s(window):
+                    if step.got_s > self._due_s(told, (event, OPENED), window):
                         self.findings.broke(Promise.TOLD, what)
                 if self._side(window) == {WARNED: -1, OPENED: -1, CLEARED: 1}.get(event):
                     self.findings.broke(Promise.TOLD_TRULY, f"{what}, against {self.bounds[window]}")

@@ -5,14 +5,14 @@ import math
 import numpy as np
 from scipy.spatial import KDTree
 
-from vicinal.core.arrays import Floats
+from vicinal.core.arrays import Bools, Floats
 from vicinal.core.city import City
 from vicinal.core.kinds import Kind
 from vicinal.core.timing import Timing
 
 NEIGHBOURS = 12
-APART_DB = 8.0
-"""The screen needs 11.7 dB, but may have heard other neighbours than these."""
+APART_DB = 11.6
+"""Just under a third of the margin of noise, which is the least that the screen calls odd."""
 DOUBTED_S = 60
 
 
@@ -30,8 +30,7 @@ class Microphones:
         Give it the windows in turn. `truth` is (sensors, readings).
         """
         energy = (10 ** (truth[self._sensors].astype(np.float64) / 10)).mean(axis=1)
-        apart = energy > 10 ** (APART_DB / 10) * np.median(energy[self._near], axis=1)
-        self._doubted_until[apart] = window + self._windows
+        self._doubted_until[self._apart(10 * np.log10(energy))] = window + self._windows
         doubted, district, found = self._doubted_until >= window, self._city.district[self._sensors], {}
         for each in np.unique(district[doubted]).tolist():
             ours = energy[district == each]
@@ -39,6 +38,16 @@ class Microphones:
                 without = (ours.sum() - energy[doubted & (district == each)].max()) / (len(ours) - 1)
                 found[self._city.district_ids[each]] = max(1 - without / ours.mean(), 0.0)
         return found
+
+    def _apart(self, level: Floats) -> Bools:
+        """Those over the city that are also over most of their neighbours, or atop a cliff among them.
+
+        A few that are loud together stand apart too, if no neighbour lies between them and the quiet ones.
+        """
+        ranked = np.sort(np.column_stack([level, level[self._near]]))
+        cliff = ((np.diff(ranked) > APART_DB) & (ranked[:, 1:] <= level[:, None])).any(axis=1)
+        alone = level > np.median(level[self._near], axis=1) + APART_DB
+        return np.asarray((alone | cliff) & (level > np.median(level) + APART_DB))
 
 
 def room_db(share: float, observed: float) -> float:
