@@ -143,7 +143,7 @@ def _quorums(site: Site, entry: TimeEntry) -> list[Quorum]:
     if not entry.retracted:
         return [Quorum.of_majority(site.registrars)]
     cells = site.cells_from(entry.retracted[0])
-    return [Quorum.of_registrars(site.registrars), *(Quorum.of_majority(cell.replicas) for cell in cells)]
+    return [*site.membership.quorums(), *(Quorum.of_majority(cell.replicas) for cell in cells)]
 
 
 async def _views(client: AdminClient, first: int = FOREVER) -> Views:

@@ -72,7 +72,7 @@ async def _finish(client: AdminClient, say: Say) -> None:
         return pack_configuration(raised, Contents(), client.authority.sign)
 
     # A starting node reads from the registrars or from its own cells, and must find the level either way.
-    quorums = [Quorum.of_registrars(site.registrars)]
+    quorums = site.membership.quorums()
     quorums += (Quorum.of_majority(site.cell(cell.id).replicas) for cell in site.newest.cells)
     confirmation.expect(site.path, site.newest.number + 1, quorums)
     await propose(client, dated, acceptors, say)
