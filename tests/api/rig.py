@@ -20,7 +20,8 @@ from vicinal.client import Client
 from vicinal.core.city import City
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.errors import Unavailable, VicinalError
-from vicinal.replication.store import Value
+from vicinal.replication.store import FOREVER, Value
+from vicinal.replication.trust import Windows
 from vicinal.results import codec
 from vicinal.schema.upstream import CellStatus, GatewayStatus, NodeStatus, ReceiverStatus
 from vicinal.site.auth.tls import client_context
@@ -134,6 +135,10 @@ class Protocol:
             cell.id: [rig.trusted[name] for name in (self.node, *heard.intersection(cell.replicas))]
             for cell in rig.site.cells_of(self.node)
         }
+
+    async def decidable(self, cell):
+        own, *peers = (await self.trusted_from()).get(cell, [FOREVER])
+        return Windows().and_from(max(own, min(peers, default=FOREVER)))
 
     async def ask(self, node, cell, request, timeout_s, bulk):
         while node in self.rig.paused:

@@ -3,10 +3,11 @@
 import json
 import urllib.error
 import urllib.request
+from functools import partial
 
 import pytest
 
-from tests.node.changing import exact_throughout, now
+from tests.node.changing import exact_throughout, history, now
 from tests.node.tier import until
 from tests.site.cities import vicinal
 
@@ -45,4 +46,25 @@ def test_the_probe_refuses_a_second_stop(make_tier):
     until(lambda: probe(tier, "n2", "/safe-to-stop")[0] == 200)
     assert "already at level" in vicinal("upgrade", tier.site.path, "--finish")
     with tier.client() as client:
+        exact_throughout(client, sensor, first, now())
+
+
+def test_history_and_late_data_survive_a_patch_run_with_one_node_dead(make_tier):
+    tier = make_tier()
+    steady, late = list(tier.files)[:2]
+    first = tier.deaf_from[late] = now() + 2
+    with tier.client("n2", "n3") as client:
+        exact_throughout(client, sensor := tier.temperature_sensor(steady), first, first + 3)
+        tier.kill("n1")
+        for name in ("n2", "n3"):
+            stop(tier, name)
+            tier.start(name)
+            until(lambda name=name: probe(tier, name, "/readyz")[0] == 200)
+            exact_throughout(client, sensor, first, first + 3)
+        tier.deliver("n2", late, tier.report(late, first + 1))
+        revised = partial(history, client, tier.temperature_sensor(late), first + 1, first + 2)
+        until(lambda: [row["status"] for row in revised().values()] == ["exact"])
+        across = f"/v1/sensors/{sensor}/history?from={first}"
+        until(lambda: "or end by" in probe(tier, "n2", across)[1])
+        tier.start("n1")
         exact_throughout(client, sensor, first, now())

@@ -16,6 +16,7 @@ from vicinal.node.messages.reader import Confirm
 from vicinal.node.reader import LastingAnswers
 from vicinal.node.reads import ReadProcess, _pipe
 from vicinal.replication.store import FOREVER, Claim, StoredReport, Value, digest_of
+from vicinal.replication.trust import Windows
 from vicinal.storage.store import SqliteStore
 
 pytestmark = pytest.mark.live
@@ -101,6 +102,8 @@ def test_a_lasting_answer_ends_before_the_store_can_vouch_for_anything_newer(tmp
 
 
 def test_a_resting_cell_does_not_speak_for_its_peers():
-    replica = SimpleNamespace(voting=SimpleNamespace(first=0), peers=SimpleNamespace(heard=dict))
+    replica = SimpleNamespace(
+        voting=SimpleNamespace(trusted=Windows().and_from(0)), peers=SimpleNamespace(heard=dict)
+    )
     cells = {"c": SimpleNamespace(replica=replica, resting=True)}
     assert ReadProcess([], cells, None, None, None, None, None, None, None)._trusted_from() == {"c": [0]}

@@ -538,6 +538,6 @@ def test_a_restarted_replica_of_a_handed_over_cell_is_trusted_from_its_end_while
         restarted.crash()
         restarted.boot()
         await asyncio.sleep(20)
-        assert restarted.replica.voting.first == end == running.replica.peers.trusted_from()
+        assert restarted.replica.voting.first == end == running.replica.peers.trusted().unbroken_from
 
     play(story)

@@ -24,7 +24,7 @@ def test_no_schedule_breaks_a_promise(first):
 
 
 def test_a_replica_that_forgets_just_after_answering_breaks_no_promise():
-    verdicts = [run(seed, amnesia=True) for seed in range(25)]
+    verdicts = [run(seed, "amnesia") for seed in range(25)]
     assert [(verdict.seed, verdict.violations) for verdict in verdicts if verdict.violations] == []
     assert sum(verdict.faults for verdict in verdicts) > 100
 

@@ -78,11 +78,15 @@ MODELS = {
     "moves": (180, 181, 182, 183, 184, 185, 186, 187, 188),
     "votes": (191, 192, 193),
     "joint": (201, 202, 203, 204),
+    "stop": tuple(range(211, 221)),
 }
 """Each model, and the rules that it can do without."""
 SIZES = {"BALLOTS": 3, "RESTARTS": 1, "REGISTRARS": 4, "ENTRIES": 2, "MOVES": 1, "DATA": 2}
 """Those of a quick search. In the models that include shared.h, 0 restarts stands for no limit."""
 SIZES_OF = {
+    "stop": {"BALLOTS": 2, "RESTARTS": 2, "DATA": 1},
+    213: {"RESTARTS": 3},
+    220: {"DATA": 2},
     "moves": {"BALLOTS": 2, "RESTARTS": 2},
     182: {"DATA": 3, "RESTARTS": 1},
     188: {"MOVES": 2, "RESTARTS": 1},

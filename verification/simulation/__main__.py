@@ -6,7 +6,7 @@ import sys
 from collections import Counter
 from functools import partial
 
-from verification.simulation import clock_mutants, clocks, mutants, schedule
+from verification.simulation import clock_mutants, clocks, mutants, schedule, token_mutants
 from verification.simulation.changes import healing
 from verification.simulation.changes import mutants as changes_mutants
 from verification.simulation.changes import run as changes
@@ -15,6 +15,7 @@ SUITES = {
     "protocol": (schedule.run_mixed, mutants.MUTANTS),
     "changes": (changes.run, changes_mutants.MUTANTS),
     "healing": (healing.run, healing.MUTANTS),
+    "stops": (partial(schedule.run, only="patch_run"), token_mutants.TOKEN_MUTANTS),
     "clocks": (clocks.run, clock_mutants.MUTANTS),
 }
 
@@ -56,6 +57,7 @@ def main():
     for suite, text in (
         ("changes", "make edits, recuts and reassignments"),
         ("healing", "replace dead nodes, and move replicas"),
+        ("stops", "stop replicas cleanly, and swap their disks"),
         ("clocks", "set all clocks wrong"),
     ):
         parser.add_argument(f"--{suite}", dest="suite", action="store_const", const=suite, help=text)

@@ -15,10 +15,11 @@ class Platter:
     reports: dict = field(default_factory=dict)
     votes: dict = field(default_factory=dict)
     values: dict = field(default_factory=dict)
+    token: object = None
 
     def copy(self):
         reports = {window: dict(held) for window, held in self.reports.items()}
-        return Platter(reports, dict(self.votes), dict(self.values))
+        return Platter(reports, dict(self.votes), dict(self.values), self.token)
 
     def holds(self, report):
         value = self.values.get(report.window)

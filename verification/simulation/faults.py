@@ -128,6 +128,39 @@ class Faults:
         await asyncio.sleep(until_s - monotonic_s())
         world.deaf, world.on_answer = set(), lambda host, caller, request: 0.0
 
+    async def patch_run(self, until_s):
+        """Clean stops while one replica is cut off.
+
+        The stopped disk may be set aside while its node runs on a copy or on nothing, with either peer.
+        """
+        world, random = self.world, self.random
+        while monotonic_s() < until_s:
+            host, absent, partner = random.sample(list(world.hosts.values()), 3)
+            self._isolate_only(absent)
+            await asyncio.sleep(random.uniform(0, 6))
+            self.count += 1
+            await host.stop()
+            await asyncio.sleep(random.uniform(0.1, 3))
+            if random.random() < 0.7 and world.none_lost():
+                stopped = host.platter
+                host.platter, host.lost = random.choice([Platter(), stopped.copy()]), True
+                host.boot()
+                for cut_off in (random.choice([absent, partner, None]), partner):
+                    self._isolate_only(cut_off)
+                    await asyncio.sleep(random.uniform(2, 9))
+                host.crash()
+                host.platter, host.lost = stopped, True
+                self._isolate_only(absent)
+            host.boot()
+            await asyncio.sleep(random.uniform(2, 9))
+            self._isolate_only(random.choice([absent, None, None]))
+            await asyncio.sleep(random.uniform(0, 6))
+        world.cut.clear()
+
+    def _isolate_only(self, host):
+        self.world.cut.clear()
+        self.world.cut.update(link for n in NAMES if host for link in ((host.name, n), (n, host.name)))
+
     def _ambush(self, kind, chance):
         """The worst moment to fail is just after answering, with a rival about to propose."""
         world, random = self.world, self.random

@@ -57,7 +57,7 @@ class Judge:
             for host in hosts:
                 held, vote = host.platter.values.get(window), host.platter.votes.get((window, serial))
                 knows = (held and held.serial >= serial) or (vote and vote.value == value)
-                voting = host.replica and not host.store.damaged and host.replica.voting.first <= window
+                voting = host.replica and not host.store.damaged and window in host.replica.voting.trusted
                 voting = voting and window not in host.store.lost
                 safe += bool(knows or (host.lost and not voting))
             if safe < 2:

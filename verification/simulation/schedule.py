@@ -12,6 +12,7 @@ from vicinal.aio import monotonic_s
 
 START_S = 3.0
 STORM_END_S = 20.0
+PATCH_END_S = 40.0
 SINGLE_FAULT_S = 20.0
 DEADLINE_S = 15.0
 SETTLE_S = 90.0
@@ -39,14 +40,14 @@ class _Bugs(logging.Handler):
         self._judge.fail(f"a bug: {self.format(record)}")
 
 
-def run(seed, amnesia=False):
-    """With `amnesia`, the only fault is that one, which a storm seldom brings about."""
+def run(seed, only=None):
+    """`only` names a method of `Faults` to run in place of a storm, which seldom brings those about."""
     loop, log = VirtualLoop(), logging.getLogger("vicinal")
     world = World(seed)
     faults, bugs, judge = Faults(world), _Bugs(world.judge), world.judge
     log.addHandler(bugs)
     try:
-        loop.run_until_complete(_play(world, faults, seed % SINGLE_EVERY == 0 and not amnesia, amnesia))
+        loop.run_until_complete(_play(world, faults, seed % SINGLE_EVERY == 0 and not only, only))
     finally:
         log.removeHandler(bugs)
         loop.close()
@@ -57,13 +58,13 @@ def run(seed, amnesia=False):
 def run_mixed(number):
     """Schedule by schedule: three storms or single faults, then one of amnesia."""
     group, place = divmod(number, 4)
-    return replace(run(group, amnesia=True) if place == 3 else run(3 * group + place), seed=number)
+    return replace(run(group, "amnesia") if place == 3 else run(3 * group + place), seed=number)
 
 
-async def _play(world, faults, single, amnesia):
+async def _play(world, faults, single, only):
     for host in world.hosts.values():
         host.boot()
-    end_s = STORM_END_S + (SINGLE_FAULT_S / 2 if single else 0)
+    end_s = PATCH_END_S if only == "patch_run" else STORM_END_S + SINGLE_FAULT_S / 2 * single
     for name in ("g1", "g2", "g3"):
         world.tasks.spawn(clients.gateway(world, name, end_s))
     world.tasks.spawn(clients.reader(world, end_s + 5))
@@ -73,7 +74,7 @@ async def _play(world, faults, single, amnesia):
         await _single_fault(world, faults)
     else:
         world.tasks.spawn(clients.rival(world, end_s, world.random.choice([0.5, 4])))
-        await (faults.amnesia if amnesia else faults.storm)(end_s)
+        await getattr(faults, only or "storm")(end_s)
     await _settle(world, TIMING.window_at(EPOCH_S + end_s) + 2)
     while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
         for task in tasks:

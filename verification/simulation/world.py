@@ -7,7 +7,7 @@ from random import Random
 
 from verification.simulation.disk import FakeStore, Platter
 from verification.simulation.judge import Judge
-from vicinal.aio import Background, monotonic_s
+from vicinal.aio import Background, monotonic_s, outcome
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import Timing
 from vicinal.replication.clock import AgreedClock
@@ -51,7 +51,7 @@ class Host:
         config = ReplicaConfig(
             "cell", self.name, NAMES, world.timing, lateness_windows=1000, **world.settings
         )
-        services = NodeServices(intake=world.intake, marks=DiskMarks(**world.marks))
+        services = NodeServices(intake=world.intake, marks=DiskMarks(**world.marks, token=self.platter.token))
         replica = Replica(config, services, self.store, self, self, self.clock, Random(world.random.random()))
         self.tasks.spawn(self._run(replica))
 
@@ -62,6 +62,15 @@ class Host:
             made_s=EPOCH_S,
             silence_s=self.world.timing.window_s + 2,
         )
+
+    async def stop(self):
+        """A clean stop, unless it crashes first."""
+        store = self.store
+        with suppress(Unavailable):
+            if self.replica and (token := await outcome(self.tasks.spawn(self.replica.tokens.stop()))):
+                store.platter.token = token
+        if self.store is store:
+            self.crash()
 
     def crash(self):
         if self.tasks:

@@ -5,6 +5,7 @@ import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -20,6 +21,7 @@ from vicinal.api.query import remote
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import Coordinator
 from vicinal.api.query.local_replica import LocalReplica, floor_of, series_cache
+from vicinal.api.query.requests import Reach
 from vicinal.api.workers import Workers
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import time_text
@@ -106,11 +108,11 @@ class ReadNode:
         degraded = defaultdict(list)
         for cell in self.current_cells(own):
             if floor := floor_of(self.catalog, cell, trusted_from.get(cell, [])):
-                degraded[time_text(self.site.settings.timing.start_s(floor))].append(cell)
+                degraded[await self._unreadable(cell, floor)].append(cell)
         problems = [
-            f"reads are degraded in cell {', '.join(cells)}: nothing before {start} can be read, "
+            f"reads are degraded in cell {', '.join(cells)}: nothing {period} can be read, "
             "and late data waits. Bring the third replica back, so that the one that restarted can catch up"
-            for start, cells in degraded.items()
+            for period, cells in degraded.items()
         ]
         return msgspec.structs.replace(
             own,
@@ -118,6 +120,13 @@ class ReadNode:
             problems=[*own.problems, *problems, *self.access.problems(), *self.certificate.problems()],
             warnings=[*own.warnings, *self.access.warnings(), *self.certificate.warnings()],
         )
+
+    async def _unreadable(self, cell: str, floor: int) -> str:
+        start_s, reach = self.site.settings.timing.start_s, 0
+        with suppress(Unavailable):
+            reach = await self.replica(cell).answer(Reach(0))
+        end = time_text(start_s(floor))
+        return f"from {time_text(start_s(reach))} to {end}" if 0 < reach < floor else f"before {end}"
 
     def current_cells(self, status: NodeStatus | None) -> list[str]:
         """Those that this node replicates now. Its own clock may be wrong, so it is never asked.

@@ -21,7 +21,8 @@ from vicinal.node.workers.pool import Pool
 from vicinal.node.workers.supervisor import WorkerBuilder
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import NodeServices, ReplicaConfig
-from vicinal.replication.messages import Accept, Checked, Done, Prepare, Reply, Share
+from vicinal.replication.messages import Accept, Checked, Done, Prepare, Reply, Share, Withheld
+from vicinal.replication.recovery.tokens import PartlyAcknowledged
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import Claim, Value
 from vicinal.schema.upstream import CellStatus
@@ -148,7 +149,10 @@ class HeldCell:
         _, replica, builder = self._booted()
         match request:
             case Forward(share):
-                await outcome(self.awake().take(list(zip(share.reports, share.gateways, strict=True))))
+                try:
+                    await outcome(self.awake().take(list(zip(share.reports, share.gateways, strict=True))))
+                except PartlyAcknowledged as partly:
+                    return Withheld(list(partly.windows))
             case AskModel():
                 return Model(await builder.worker.snapshot())
             case Fit():

@@ -22,6 +22,7 @@ from vicinal.storage.maintenance.restoration import (
     read_shown,
     restored_s,
 )
+from vicinal.storage.stop_token import read_token
 
 KEEP_SHOWN_TURNS = 10
 """What the peers hold is saved once in this many looks for a loss."""
@@ -33,7 +34,7 @@ class LossRecords:
 
     def marks(self, cell: str) -> DiskMarks:
         files = CellFiles(self._data_dir, cell)
-        return DiskMarks(blank_s(files), read_shown(files), restored_s(self._data_dir))
+        return DiskMarks(blank_s(files), read_shown(files), restored_s(self._data_dir), read_token(files))
 
     async def run(self) -> None:
         for turn in itertools.count():

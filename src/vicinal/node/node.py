@@ -130,7 +130,7 @@ class Node:
             call=mesh.call,
             read_outages=self._reads.outages,
         )
-        self.clean_stop = CleanStop(self._cells, self._reads, self._ingest, self._notifier)
+        self.clean_stop = CleanStop(self._context, self._cells, self._reads, self._ingest, self._notifier)
 
     async def run(self) -> None:
         """Serves until it is cancelled."""

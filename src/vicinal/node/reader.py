@@ -21,6 +21,7 @@ from vicinal.node.messages.restarts import AskToStop, Obstacles
 from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.messages import Done
 from vicinal.replication.store import Claim
+from vicinal.replication.trust import Windows
 from vicinal.rpc.child import join_parent, run_child
 from vicinal.rpc.connection import RpcConnection
 from vicinal.schema.upstream import NodeStatus
@@ -113,6 +114,10 @@ class ParentUpstream:
     async def trusted_from(self) -> dict[str, list[int]]:
         told: reader.Trust = await self.connection.call(reader.AskTrust(), CONFIRM_S)
         return told.trusted_from
+
+    async def decidable(self, cell: str) -> Windows:
+        told: reader.Decidable = await self.connection.call(reader.AskDecidable(cell), CONFIRM_S)
+        return told.windows
 
     async def ask(self, node: str, cell: str, request: bytes, timeout_s: float, bulk: bool) -> bytes:
         mesh, relay = self._bulk if bulk else self._quick, reader.Relay(cell, request, timeout_s)

@@ -157,6 +157,8 @@ class ReadProcess:
                 return asks.Confirmed(holds)
             case asks.AskStatus():
                 return asks.Status(self._status())
+            case asks.AskDecidable(cell):
+                return asks.Decidable(self._cell(cell).replica.decidable())
             case AskToStop():
                 return Obstacles(await self._obstacles())
             case asks.Listening():
@@ -187,8 +189,10 @@ class ReadProcess:
         found = {}
         for name, cell in self._cells.items():
             with suppress(Unavailable):
-                own, heard = cell.replica.voting.first, cell.replica.peers.heard().values()
-                found[name] = [own, *(peer.trusted_from for peer in heard)]
+                theirs = (
+                    peer.regained.and_from(peer.trusted_from) for peer in cell.replica.peers.heard().values()
+                )
+                found[name] = [each.unbroken_from for each in (cell.replica.voting.trusted, *theirs)]
         return found
 
     def _cell(self, cell: str) -> HeldCell:

@@ -6,10 +6,10 @@ of its serial or a later one is on this disk. So whatever this replica acknowled
 
 import asyncio
 import hashlib
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
-from typing import TypeVar
+from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
 from vicinal.aio import Signal, monotonic_s
@@ -21,6 +21,7 @@ from vicinal.replication.store import FOREVER, ID_BYTES, Mended, Store, StoredRe
 T = TypeVar("T")
 WRITE_FAILURE_MEMORY_S = 15.0
 DIGESTS_AT_ONCE = 2000
+SEAL_POLL_S = 0.005
 
 
 @dataclass
@@ -57,6 +58,7 @@ class DurableState:
         self._damage: asyncio.Future[Damaged] = asyncio.get_running_loop().create_future()
         self._write_failure: tuple[float, str] = (float("-inf"), "")
         self._on_commit = on_commit
+        self._sealed, self._writes = False, 0
         self._locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
 
     async def load(self) -> None:
@@ -95,6 +97,12 @@ class DurableState:
 
     def has_lost(self, first: int, end: int) -> bool:
         return bool(self.store.lost) and any(first <= window < end for window in self.store.lost)
+
+    async def seal(self) -> None:
+        """Refuses all further writes, and waits for those that have begun."""
+        self._sealed = True
+        while self._writes:
+            await asyncio.sleep(SEAL_POLL_S)
 
     async def until_damaged(self) -> None:
         raise await self._damage
@@ -204,12 +212,18 @@ class DurableState:
         self.votes.setdefault(vote.window, {})[vote.serial] = vote
         await self._write(self.store.save_vote(vote))
 
-    async def _write(self, writing: Awaitable[None]) -> None:
+    async def _write(self, writing: Coroutine[Any, Any, None]) -> None:
+        if self._sealed:
+            writing.close()
+            raise Unavailable("this replica has stopped")
+        self._writes += 1
         try:
             await self.read(writing)
         except Unavailable as error:
             self._write_failure = (monotonic_s(), str(error))
             raise
+        finally:
+            self._writes -= 1
 
     def _lock(self, window: int) -> asyncio.Lock:
         return self._locks.setdefault(window, asyncio.Lock())

@@ -5,9 +5,12 @@ from dataclasses import dataclass, field
 from enum import Enum
 from typing import Protocol
 
+import msgspec
+
 from vicinal.core.timing import Timing
 from vicinal.replication.messages import Reply, Request, Share
 from vicinal.replication.store import FOREVER, Value
+from vicinal.replication.trust import Windows
 
 
 class Act(Enum):
@@ -89,9 +92,19 @@ class ReplicaConfig:
         return tuple(name for name in self.replicas if name != self.node)
 
 
+class StopToken(msgspec.Struct, frozen=True):
+    """See `vicinal.replication.recovery.tokens`."""
+
+    holder: str
+    secret: bytes
+    digest: bytes
+    """Of the store."""
+    windows: Windows
+
+
 @dataclass
 class DiskMarks:
-    """What earlier boots noted on the disk, for the `LossFinder`."""
+    """What earlier boots noted on the disk."""
 
     blank_s: float | None = None
     """When an earlier boot started on an empty or restored disk, if it never caught up."""
@@ -99,6 +112,7 @@ class DiskMarks:
     """`LossFinder.shown`"""
     restored_s: float = 0.0
     """When the node's files were restored from a backup, if they were."""
+    token: StopToken | None = None
 
 
 @dataclass(frozen=True)

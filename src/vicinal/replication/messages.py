@@ -4,6 +4,7 @@ import msgspec
 
 from vicinal.replication.store import FOREVER, Ballot, Claim, StoredReport, Value, Vote
 from vicinal.replication.timeline import Timeline
+from vicinal.replication.trust import Windows
 
 
 class Message(msgspec.Struct, array_like=True, frozen=True):
@@ -65,10 +66,33 @@ class Heartbeat(Message, frozen=True, tag="Standing"):
     held_window: int = FOREVER
     """The newest window with a value, a vote or a report on this disk."""
     caught_up_for_s: float = 0.0
+    regained: Windows = Windows()
+    """What a token has added to `trusted_from`."""
+
+
+class AskToken(Message, frozen=True, tag="AskToken"):
+    """From a replica that has stopped. Answered by `Issued`."""
+
+    node: str
+
+
+class Issued(Message, frozen=True, tag="Issued"):
+    secret: bytes
+
+
+class Redeem(Message, frozen=True, tag="Redeem"):
+    """Spends the token of the sender's last stop. Answered by `Redeemed`."""
+
+    node: str
+    secret: bytes
+
+
+class Redeemed(Message, frozen=True, tag="Redeemed"):
+    valid: bool
 
 
 class Share(Message, frozen=True, tag="Share"):
-    """Store these reports, each from the gateway beside it. Answered by `Done`."""
+    """Store these reports, each from the gateway beside it. Answered by `Done` or `Withheld`."""
 
     reports: list[StoredReport]
     gateways: list[str]
@@ -78,6 +102,12 @@ class Share(Message, frozen=True, tag="Share"):
     @classmethod
     def of(cls, reports: list[tuple[StoredReport, str]], via: str = "") -> "Share":
         return cls([report for report, _ in reports], [gateway for _, gateway in reports], via)
+
+
+class Withheld(Message, frozen=True, tag="Withheld"):
+    """The reports are stored, but those of these windows are not acknowledged."""
+
+    windows: list[int]
 
 
 class AskMissing(Message, frozen=True, tag="AskMissing"):
@@ -144,6 +174,8 @@ class Checked(Message, frozen=True, tag="Checked"):
 class AskOpen(Message, frozen=True, tag="AskOpen"):
     """Which windows have votes or unabsorbed reports? Answered by `Numbers`: `DurableState.open_windows`."""
 
+    node: str = ""
+
 
 class AskLate(Message, frozen=True, tag="AskLate"):
     """Which of these late windows is it getting to? Answered by `Numbers`, with report counts."""
@@ -203,6 +235,8 @@ class Values(Message, frozen=True, tag="Values"):
 
 Request = (
     Hello
+    | AskToken
+    | Redeem
     | Share
     | AskMissing
     | Prepare
@@ -217,5 +251,20 @@ Request = (
     | AskValues
     | AskChecksums
 )
-Reply = Done | Found | Heartbeat | Promise | Nack | Decided | Checked | OpenWindows | Spans | Numbers | Values
+Reply = (
+    Done
+    | Found
+    | Heartbeat
+    | Withheld
+    | Issued
+    | Redeemed
+    | Promise
+    | Nack
+    | Decided
+    | Checked
+    | OpenWindows
+    | Spans
+    | Numbers
+    | Values
+)
 CatchUpRequest = AskOpen | AskWindows | AskSpans | AskSerials | AskValues | AskChecksums

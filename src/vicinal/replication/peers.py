@@ -9,8 +9,8 @@ from vicinal.aio import Background, first_good, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.interfaces import Network, ReplicaConfig
 from vicinal.replication.messages import CatchUpRequest, Heartbeat, Hello, Reply, Request
-from vicinal.replication.store import FOREVER
 from vicinal.replication.timeline import Timeline
+from vicinal.replication.trust import Windows
 
 R = TypeVar("R")
 TIMEOUT_S = 5.0
@@ -168,11 +168,12 @@ class Peers:
             peers = " or ".join(self._config.peers)
             raise Unavailable(f"no majority: {self._config.node} cannot reach {peers}")
 
-    def trusted_from(self) -> int:
-        """The first window that some reachable peer may vote on."""
+    def trusted(self) -> Windows:
+        """The windows that some reachable peer may vote on."""
         if not self._config.peers:
-            return 0
-        return min((heartbeat.trusted_from for heartbeat in self.heard().values()), default=FOREVER)
+            return Windows().and_from(0)
+        theirs = (said.regained.and_from(said.trusted_from) for said in self.heard().values())
+        return Windows.of(each for windows in theirs for each in windows.ranges)
 
     def ahead(self, able: bool, patient: bool = False) -> dict[str, Heartbeat]:
         """The peers whose turn comes before ours: the able ones first, then in the cell's order.

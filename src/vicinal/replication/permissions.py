@@ -76,7 +76,10 @@ class ReplicaPermissions:
         return f"{self.config.node} is about to start again, to retract windows" if due else None
 
     def may_have_forgotten_window(self, window: int) -> str | None:
-        return f"{self.config.node} is still catching up" if window < self.voting.first else None
+        return None if self.voting.trusts(window, window + 1) else f"{self.config.node} is still catching up"
+
+    def has_stopped(self, _: int) -> str | None:
+        return f"{self.config.node} is stopping" if self.voting.stopped else None
 
     def clock_is_unconfirmed(self, _: int) -> str | None:
         unconfirmed = self.clock.vouched_s(monotonic_s()) is None
@@ -104,6 +107,7 @@ NODE_TABLE: list[tuple[Callable[[NodePermissions, int], str | None], tuple[Act, 
 ]
 REPLICA_TABLE: list[tuple[Callable[[ReplicaPermissions, int], str | None], tuple[Act, ...]]] = [
     # While this holds,                             the replica may not
+    (ReplicaPermissions.has_stopped,                (STORE, VOTE, SERVE)),
     (ReplicaPermissions.retraction_is_due,          (STORE, VOTE)),
     (ReplicaPermissions.may_have_forgotten_window,  (VOTE, SERVE)),
     (ReplicaPermissions.clock_is_unconfirmed,       (VOTE,)),

@@ -17,6 +17,8 @@ from vicinal.replication.messages import (
     Accept,
     AskLate,
     AskMissing,
+    AskOpen,
+    AskToken,
     Check,
     Checked,
     Commit,
@@ -25,9 +27,11 @@ from vicinal.replication.messages import (
     Hello,
     Numbers,
     Prepare,
+    Redeem,
     Reply,
     Request,
     Share,
+    Withheld,
 )
 from vicinal.replication.peers import IDLE_S, Peers
 from vicinal.replication.permissions import SERVE, STORE, VOTE, ReplicaPermissions
@@ -35,6 +39,7 @@ from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery import anti_entropy
 from vicinal.replication.recovery.loss import LossFinder
 from vicinal.replication.recovery.outage import OutageFinder
+from vicinal.replication.recovery.tokens import PartlyAcknowledged, StopTokens
 from vicinal.replication.recovery.voting_floor import VotingFloor
 from vicinal.replication.scheduling.backfill import Backfill
 from vicinal.replication.scheduling.gathering import Gatherer
@@ -42,6 +47,7 @@ from vicinal.replication.scheduling.live import LiveScheduler
 from vicinal.replication.scheduling.pace import Pace
 from vicinal.replication.scheduling.watermark import DirectSenders
 from vicinal.replication.store import FOREVER, Claim, Store, StoredReport
+from vicinal.replication.trust import Windows
 
 HEARTBEAT_S, HEARTBEAT_S_MAX = 0.15, 0.4
 LINGER_S, LINGER_S_MAX, BUSY_LINGER_S = 0.05, 0.12, 0.6
@@ -97,7 +103,8 @@ class Replica:
         self.scheduler = scheduler = LiveScheduler(
             config, services.intake, clock, state, peers, proposer, background, self.able, gatherer, builder
         )
-        self.repair = anti_entropy.AntiEntropy(config, state, peers, voting, scheduler.give_way)
+        self.tokens = StopTokens(config, clock, state, peers, voting, random)
+        self.repair = anti_entropy.AntiEntropy(config, state, peers, voting, scheduler.give_way, self.tokens)
         self._backfill = Backfill(
             config, services.intake, clock, state, peers, voting, proposer, scheduler, gatherer, self.able
         )
@@ -112,6 +119,7 @@ class Replica:
 
     async def load(self) -> None:
         await self.state.load()
+        await self.tokens.load(self.services.marks.token)
         self._loaded_window = self._held_window()
         self.losses.load(self.state.oldest_window, self.state.newest_window, self._loaded_window)
         if not self.config.peers:
@@ -141,6 +149,7 @@ class Replica:
         """Call it as soon as `config.replicas` has changed. It keeps its store, its ballots and its trust."""
         self.peers.change(self.config.peers)
         self.losses.forget_former()
+        self.tokens.follow_replicas()
         self._peers_changed.fire()
 
     async def _follow_seat(self, seat: int) -> None:
@@ -161,8 +170,11 @@ class Replica:
     def majority(self) -> bool:
         """Whether this replica and a reachable peer may both vote on the current window."""
         now_s = self._clock.now_s(monotonic_s())
-        first = max(self.voting.first, self.peers.trusted_from())
-        return now_s is not None and first <= self.config.timing.window_at(now_s)
+        return now_s is not None and self.config.timing.window_at(now_s) in self.decidable()
+
+    def decidable(self) -> Windows:
+        """The windows that this replica and a reachable peer are both trusted with."""
+        return self.voting.trusted & self.peers.trusted()
 
     def able(self) -> bool:
         """Whether it is fit to publish. After a boot, it first learns which gateways to wait for."""
@@ -222,11 +234,13 @@ class Replica:
         match request:
             case Hello():
                 return self._heartbeat(request)
+            case AskToken() | Redeem():
+                return self.tokens.answer(request)
             case AskLate(windows):
                 return Numbers(self._backfill.agenda(windows))
             case Share():
                 await self._store(request)
-                return Done()
+                return Withheld(windows) if (windows := self._unacknowledged(request)) else Done()
             case AskMissing():
                 return await self.gatherer.find(request)
             case Prepare() | Accept():
@@ -239,6 +253,8 @@ class Replica:
             case Check(claims):
                 return await self._check(claims)
             case _:
+                if isinstance(request, AskOpen):
+                    self.tokens.spend(request.node)
                 return await anti_entropy.answer(self.state, request)
 
     def problems(self) -> list[str]:
@@ -277,6 +293,7 @@ class Replica:
             loaded_window=self._loaded_window,
             held_window=self._held_window(),
             caught_up_for_s=max(at_s - self.voting.caught_up_s, 0.0),
+            regained=self.voting.regained,
         )
 
     def _held_window(self) -> int:
@@ -301,8 +318,17 @@ class Replica:
         share = Share.of(reports, self.config.node)
         await self._store(share)
         self._check_retractions()
-        if self.config.peers:
-            await self.peers.ask_any(share)
+        windows = self._unacknowledged(share)
+        if self.config.peers and isinstance(reply := await self.peers.ask_any(share), Withheld):
+            windows += reply.windows
+        if windows:
+            raise PartlyAcknowledged(windows)
+
+    def _unacknowledged(self, share: Share) -> list[int]:
+        """The windows of the share that a token's sixth rule keeps it from acknowledging."""
+        if self.voting.caught_up or not self.voting.regained.ranges:
+            return []
+        return [w for w in {report.window for report in share.reports} if self._permissions.refusal(VOTE, w)]
 
     async def _store(self, share: Share) -> None:
         self._permissions.require(STORE, max((report.window for report in share.reports), default=0))
@@ -358,7 +384,8 @@ class Replica:
         return any(first <= window < end and not state.digest(window, window + 1) for window in edges)
 
     def _can_serve(self, claim: Claim) -> bool:
-        return not self._permissions.refusal(SERVE, max(claim.first, self.config.first_window))
+        first = max(claim.first, self.config.first_window)
+        return not self._permissions.refusal(SERVE, first) and self.voting.trusts(first, claim.end)
 
     def _repair_where_false(self, claims: list[Claim], holds: list[bool]) -> None:
         if false := [claim.first for claim, held in zip(claims, holds, strict=True) if not held]:

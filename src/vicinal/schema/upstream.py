@@ -6,6 +6,7 @@ from typing import Any, Protocol
 import msgspec
 
 from vicinal.replication.store import Claim
+from vicinal.replication.trust import Windows
 
 OUTAGE_NEWS = "outage news"
 """In place of a cell, for the handler of `answer_with`: the node's own notifier asks about all cells."""
@@ -115,6 +116,9 @@ class Upstream(Protocol):
 
     async def trusted_from(self) -> dict[str, list[int]]:
         """By cell: the first window that this replica is trusted with, and then each reachable peer's."""
+
+    async def decidable(self, cell: str) -> Windows:
+        """Those that this replica and a reachable peer are trusted with, even before `trusted_from`."""
 
     async def ask(self, node: str, cell: str, request: bytes, timeout_s: float, bulk: bool) -> bytes:
         """Calls another node's read service, which stops work if this is cancelled.

@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from operator import itemgetter
@@ -11,7 +12,7 @@ from zoneinfo import ZoneInfo
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.partial import Omissions
-from vicinal.api.query.requests import Series
+from vicinal.api.query.requests import Reach, Series
 from vicinal.api.rollups import periods
 from vicinal.api.rollups.periods import HOUR_S, Period, Subject
 from vicinal.api.rows import joined
@@ -91,16 +92,23 @@ async def page(node: ReadNode, query: Query) -> tuple[bytes, int | None]:
 
 async def check_confirmable(node: ReadNode, query: Query) -> None:
     """Refuses a range if any of its cells cannot confirm its own part, so that no answer lacks rows."""
-    timing, since = node.site.settings.timing, 0
+    timing, since, until = node.site.settings.timing, 0, FOREVER
     first, end = periods.windows_of(timing, (int(query.start_s), math.ceil(query.end_s)))
     for cell in query.subject.homes:
         start, stop = node.site.span(cell)
         if max(start, first) < min(stop, end) and (floor := await node.reads.floor(cell)) > first:
-            since = max(since, min(floor, stop))
+            reach = max(start, first)
+            with suppress(Unavailable):
+                reach = await node.reads.ask(cell, Reach(reach)) if node.site.level >= 2 else reach
+            if reach < min(stop, end):
+                since, until = max(since, min(floor, stop)), min(until, reach)
     if since:
         coming = periods_from(node, query.step, query.zone, since_s := timing.start_s(since))
         text = time_text(next(start_s for start_s, _ in coming if start_s >= since_s))
-        raise Unconfirmed(f"until more replicas have caught up, this can begin no earlier than {text}", text)
+        other = f", or end by {time_text(timing.start_s(until))}" * (until > first)
+        raise Unconfirmed(
+            f"until more replicas have caught up, this can begin no earlier than {text}{other}", text
+        )
 
 
 async def floors_of(node: ReadNode, subject: Subject, omissions: Omissions) -> dict[str, int]:
@@ -137,8 +145,10 @@ async def _skip_empty(node: ReadNode, subject: Subject, start_s: float) -> float
     """Moves the start up to the first span that has anything, so that pages are not empty."""
     timing = node.site.settings.timing
     first = timing.window_at(start_s)
-    for (_, end), cells in itertools.groupby(reversed(subject.homes), node.site.span):
+    for (_, end), group in itertools.groupby(reversed(subject.homes), node.site.span):
         if end > first:
+            if max(await gather(map(node.reads.floor, cells := list(group)))) > first:
+                break  # Their spans cannot be counted across the windows that a restart has left in doubt.
             held = await gather(node.reads.counts(cell, first) for cell in cells)
             if firsts := [min(spans) for spans in held if spans]:
                 return max(start_s, timing.start_s(min(firsts) * SPAN))

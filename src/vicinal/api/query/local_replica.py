@@ -26,6 +26,7 @@ from vicinal.api.query.requests import (
     Mark,
     Piece,
     Pulse,
+    Reach,
     Serials,
     Series,
     Spans,
@@ -119,13 +120,13 @@ class LocalReplica:
         try:
             return await self._upstream.confirm(claims)
         except Unavailable:
-            trusted_from = (await self._upstream.trusted_from()).get(self.cell) if len(claims) > 1 else None
-            own, *peers = trusted_from or [FOREVER]
-            floor = max(own, min(peers, default=FOREVER))
-            recent = [claim for claim in claims if claim.first >= floor]
-            if len(recent) in (0, len(claims)):
+            if len(claims) == 1:
                 raise
-        holds = dict(zip(recent, await self._upstream.confirm(recent), strict=True))
+            windows, start = await self._upstream.decidable(self.cell), self._catalog.site.span(self.cell)[0]
+            trusted = [claim for claim in claims if windows.covers(max(claim.first, start), claim.end)]
+            if len(trusted) in (0, len(claims)):
+                raise
+        holds = dict(zip(trusted, await self._upstream.confirm(trusted), strict=True))
         return [holds.get(claim) for claim in claims]
 
     async def read(self, job: Callable[[Archive], Item]) -> Item:
@@ -183,6 +184,10 @@ class LocalReplica:
         if found is None:
             raise Unavailable(f"no majority of cell {self.cell} has caught up with any window")
         return found
+
+    async def _reach(self, request: Reach) -> int:
+        ranges = (await self._upstream.decidable(self.cell)).ranges
+        return next((end for first, end in ranges if first <= request.first < end), request.first)
 
     async def _require_caught_up(self) -> None:
         if (await self._upstream.trusted_from()).get(self.cell, [FOREVER])[0]:
@@ -323,6 +328,7 @@ class LocalReplica:
     _answers: ClassVar[dict[type, Callable[[Any, Any], Awaitable[Any]]]] = {
         Fetch: _fetch,
         Floor: _floor,
+        Reach: _reach,
         Pulse: _pulse,
         Serials: _serials,
         Spans: _confirmed_spans,

@@ -59,6 +59,13 @@ class Floor(Request, frozen=True, tag="Floor"):
     answer: ClassVar[Any] = int
 
 
+class Reach(Request, frozen=True, tag="Reach"):
+    """Up to where the windows from `first` on can be confirmed. A clean stop leaves some below the floor."""
+
+    answer: ClassVar[Any] = int
+    first: int
+
+
 class Pulse(Request, frozen=True, tag="Pulse"):
     """Waits a moment for a commit other than `seen`, and names the last one. Only a hint: not confirmed."""
 
@@ -138,4 +145,4 @@ class Tallies(Heavy, frozen=True, tag="Tallies"):
         return [None] * sum(map(len, self.groups))
 
 
-AnyRequest = Fetch | Floor | Pulse | Serials | Spans | Blocks | Series | Tallies
+AnyRequest = Fetch | Floor | Reach | Pulse | Serials | Spans | Blocks | Series | Tallies

@@ -12,7 +12,8 @@ from vicinal.core.errors import Unavailable
 from vicinal.node.cell import HeldCell
 from vicinal.node.ingest.halo import HaloTable
 from vicinal.node.rpc.peers import SITE, AskInheritance, Forward, Halo, Inheritance, Mesh
-from vicinal.replication.messages import Share
+from vicinal.replication.messages import Share, Withheld
+from vicinal.replication.recovery.tokens import PartlyAcknowledged
 from vicinal.replication.store import StoredReport
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
@@ -174,7 +175,8 @@ class Forwarder:
         return self._tables[key]
 
     async def _forward(self, cell: str, reports: list[tuple[StoredReport, str]]) -> None:
-        await self._ask_replicas(cell, Forward(Share.of(reports)))
+        if isinstance(reply := await self._ask_replicas(cell, Forward(Share.of(reports))), Withheld):
+            raise PartlyAcknowledged(reply.windows)
 
     async def _ask_replicas(self, cell: str, request: Forward | AskInheritance) -> object:
         """Asks a cell on other nodes. If those are cut off it fails at once, so the gateway moves on."""

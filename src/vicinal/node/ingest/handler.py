@@ -8,6 +8,7 @@ import logging
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
 from itertools import chain
@@ -35,6 +36,7 @@ from vicinal.node.ingest.quota import Quota
 from vicinal.node.ingest.routing_table import Route, Routes, RuledOut
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.permissions import STORE
+from vicinal.replication.recovery.tokens import PartlyAcknowledged
 from vicinal.replication.scheduling.watermark import LIVE_S
 from vicinal.replication.store import StoredReport
 from vicinal.schema.upstream import GatewayStatus
@@ -48,6 +50,8 @@ LINGER_S = 0.006
 """A batch waits this long for others to share its steps."""
 LIVE_WINDOWS = 2
 RETRY_S = 1.0
+GAP_RETRY_S = 20.0
+"""For reports that wait for a replica that is down, which may take days."""
 CROWDED_RETRY_S = 15.0
 """While handshakes queue, gateways that have got through are asked to open no more connections for this."""
 PATIENCE_S_A_GATEWAY = 1e-4
@@ -315,7 +319,8 @@ class Ingest:
     ) -> None:
         """The reports are stored all the same, for their other sensors. Their gateways keep them."""
         await asyncio.wait([write])
-        write.result()
+        with suppress(PartlyAcknowledged):
+            write.result()
         unlisted = {window: await self._late_edits.unlisted(cell, window) for window in windows}
         for offer in offers:
             submission, report = offer.submission, offer.report
@@ -324,6 +329,7 @@ class Ingest:
                 if sensors := heard_among(keys, report, roster):
                     why = f"its window was published before the edit that added sensor {sensors[0]!r} arrived"
                     submission.fail(offer.place, InputError(f"only its other sensors count, as {why}"))
+        write.result()
 
     def _written(self, offers: list[_Offer], write: asyncio.Future[None]) -> None:
         failure = Unavailable("this node is stopping") if write.cancelled() else write.exception()
@@ -331,7 +337,10 @@ class Ingest:
         finished = []
         for offer in offers:
             submission = offer.submission
-            if failure:
+            if isinstance(failure, PartlyAcknowledged) and offer.report.window in failure.windows:
+                submission.fail(offer.place, failure)
+                submission.retry_s = GAP_RETRY_S
+            elif failure and not isinstance(failure, PartlyAcknowledged):
                 submission.fail(offer.place, Unavailable(str(failure)))
             else:
                 batch = submission.batch

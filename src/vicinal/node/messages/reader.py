@@ -3,6 +3,7 @@
 from vicinal.node.messages.restarts import AskToStop, Obstacles
 from vicinal.replication.messages import Done, Message
 from vicinal.replication.store import Claim
+from vicinal.replication.trust import Windows
 from vicinal.schema.upstream import NodeStatus
 
 
@@ -38,6 +39,16 @@ class AskTrust(Message, frozen=True, tag="AskTrust"):
 
 class Trust(Message, frozen=True, tag="Trust"):
     trusted_from: dict[str, list[int]]
+
+
+class AskDecidable(Message, frozen=True, tag="AskDecidable"):
+    """Answered by `Decidable`."""
+
+    cell: str
+
+
+class Decidable(Message, frozen=True, tag="Decidable"):
+    windows: Windows
 
 
 class Confirmed(Message, frozen=True, tag="Confirmed"):
@@ -94,8 +105,8 @@ class Credentials(Message, frozen=True, tag="Credentials"):
     now_s: float
 
 
-Ask = Confirm | AskStatus | AskTrust | Submit | Verify | Listening | AskToStop
-Told = Confirmed | Status | Trust | Submitted | Obstacles | Done
+Ask = Confirm | AskStatus | AskTrust | AskDecidable | Submit | Verify | Listening | AskToStop
+Told = Confirmed | Status | Trust | Decidable | Submitted | Obstacles | Done
 ToNode = Ask | Relayed | Done
 ToReader = Told | Committed | Configured | Credentials | Drain | Relay
 PeerRequest = Holds | Relay

@@ -6,12 +6,17 @@ Each step has a time limit, and none is needed for safety. A stop that is cut sh
 import asyncio
 import logging
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 
 from vicinal.aio import monotonic_s
+from vicinal.core.errors import Unavailable
 from vicinal.node.alerting.notifier import Notifier
 from vicinal.node.cell import HeldCell
+from vicinal.node.cluster.context import NodeContext
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.reads import ReadProcess
+from vicinal.storage.files import CellFiles
+from vicinal.storage.stop_token import keep_token
 
 log = logging.getLogger(__name__)
 READS_S = 12.0
@@ -19,14 +24,21 @@ READS_S = 12.0
 WINDOW_S = 4.0
 """For a window that is being published."""
 REPORTS_S = 2.0
+TOKEN_S = 4.0
 POLL_S = 0.02
 
 
 class CleanStop:
     def __init__(
-        self, cells: Mapping[str, HeldCell], reads: ReadProcess, ingest: Ingest, notifier: Notifier
+        self,
+        context: NodeContext,
+        cells: Mapping[str, HeldCell],
+        reads: ReadProcess,
+        ingest: Ingest,
+        notifier: Notifier,
     ) -> None:
         self._cells, self._reads, self._ingest, self._notifier = cells, reads, ingest, notifier
+        self._site, self._data_dir = context.site, context.data_dir
         self.begun = False
 
     async def run(self) -> None:
@@ -41,6 +53,14 @@ class CleanStop:
             cell.config.resigned = True
         await _until(lambda: self._ingest.is_idle() and self._is_between_windows(), REPORTS_S)
         await self._notifier.hand_over()
+        if self._site.level >= 2:
+            await asyncio.gather(*map(self._keep_token, self._cells.values()))
+
+    async def _keep_token(self, cell: HeldCell) -> None:
+        with suppress(Unavailable, OSError):
+            async with asyncio.timeout(TOKEN_S):
+                if token := await cell.replica.tokens.stop():
+                    await asyncio.to_thread(keep_token, CellFiles(self._data_dir, cell.config.cell), token)
 
     def _is_between_windows(self) -> bool:
         replicas = (cell.replica for cell in self._cells.values() if cell.states and not cell.resting)

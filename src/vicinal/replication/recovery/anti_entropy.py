@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import accumulate
 
-from vicinal.aio import Signal, until_tick_s
+from vicinal.aio import Signal, together, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import ReplicaConfig
@@ -27,6 +27,7 @@ from vicinal.replication.messages import (
     Values,
 )
 from vicinal.replication.peers import Peers
+from vicinal.replication.recovery.tokens import StopTokens
 from vicinal.replication.recovery.voting_floor import VotingFloor
 from vicinal.replication.store import FOREVER, SPAN
 
@@ -48,11 +49,13 @@ class AntiEntropy:
         peers: Peers,
         voting: VotingFloor,
         give_way: Callable[[], Awaitable[None]],
+        tokens: StopTokens,
     ) -> None:
         self._config = config
         self._state = state
         self._peers = peers
         self._voting = voting
+        self._tokens = tokens
         self._give_way = give_way
         self._wanted: dict[str, Signal] = defaultdict(Signal)
         self._published: dict[str, int] = {}
@@ -78,7 +81,7 @@ class AntiEntropy:
 
     async def keep_history(self) -> None:
         if not self._voting.caught_up:
-            await self._catch_up_from_all()
+            await together(self._catch_up_from_all(), self._keep_regained())
             self._voting.catch_up()
             log.info("cell %s has caught up, with %d windows fetched", self._config.cell, self.fetched)
         while True:
@@ -89,6 +92,18 @@ class AntiEntropy:
             if self._state.store.lost and len(self._peers.heard()) == len(self._config.peers):
                 with suppress(Unavailable):
                     await self._give_up_lost()
+            await asyncio.sleep(RETRY_S)
+
+    async def _keep_regained(self) -> None:
+        """Old windows may be revised while a peer is down, and a commit of one may be missed."""
+        while True:
+            await self._sweep_wanted.wait(SWEEP_S)
+            heard = self._peers.heard()
+            for peer in (
+                heard if self._voting.regained.ranges and len(heard) < len(self._config.peers) else ()
+            ):
+                with suppress(Unavailable):
+                    await self._sweep(peer)
             await asyncio.sleep(RETRY_S)
 
     async def compare(self, span: int) -> bool:
@@ -164,7 +179,8 @@ class AntiEntropy:
 
     async def _catch_up(self, peer: str) -> None:
         """Votes and reports first: whatever the peer drops meanwhile is in a value by the time we sweep."""
-        digests = (await self._peers.ask(peer, AskOpen(), Numbers)).by_window
+        await self._tokens.redeem(peer)
+        digests = (await self._peers.ask(peer, AskOpen(self._config.node), Numbers)).by_window
         ours = await self._state.open_windows()
         wanted = sorted(
             window for window, digest in digests.items() if not digest or digest != ours.get(window)

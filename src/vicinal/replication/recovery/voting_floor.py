@@ -4,6 +4,8 @@ A restart on an old disk looks like any other, so every boot assumes that it has
 trusted with all windows once it has caught up from both peers. Before that it is trusted only with windows
 that it cannot have voted on: those that close well after it booted. In a cell that was reassigned there
 are none, since an heir answers for the votes of the node whose place it took.
+
+After a clean stop, it may also regain the windows that had closed by then. See `tokens`.
 """
 
 import math
@@ -13,6 +15,7 @@ from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import KeepsAll, ReplicaConfig
 from vicinal.replication.messages import Heartbeat
 from vicinal.replication.store import FOREVER
+from vicinal.replication.trust import Windows
 
 EARLY_S = 1.0
 """Nobody votes on a window until this long before its close."""
@@ -31,12 +34,27 @@ class VotingFloor:
         self._clock = clock
         self._booted_s = booted_s
         self.first = FOREVER if config.peers else 0
-        """The first window that this replica is trusted with."""
+        """The window from which this replica is trusted with all, even without a token."""
+        self.regained = Windows()
+        self.stopped = False
         self.caught_up_s = math.inf
 
     @property
     def caught_up(self) -> bool:
         return self.first == 0
+
+    @property
+    def trusted(self) -> Windows:
+        return self.regained.and_from(self.first)
+
+    def trusts(self, first: int, end: int) -> bool:
+        return first >= self.first or self.trusted.covers(first, end)
+
+    def regain(self, windows: Windows) -> None:
+        self.regained = windows
+
+    def stop(self) -> None:
+        self.stopped = True
 
     def catch_up(self) -> None:
         self.first, self.caught_up_s = 0, aio.monotonic_s()

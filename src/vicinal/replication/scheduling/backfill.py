@@ -19,6 +19,7 @@ from vicinal.replication.recovery.voting_floor import VotingFloor
 from vicinal.replication.scheduling.gathering import Gatherer
 from vicinal.replication.scheduling.live import LiveScheduler
 from vicinal.replication.store import SPAN
+from vicinal.replication.trust import Windows
 
 log = logging.getLogger(__name__)
 POLL_S = 0.25
@@ -105,11 +106,11 @@ class Backfill:
 
     def agenda(self, windows: list[int]) -> dict[int, int]:
         """Those of these windows that it is getting to, with their reports' counts."""
-        waiting, first = self._state.waiting, max(self._voting.first, self._peers.trusted_from())
+        waiting, open_ = self._state.waiting, self._voting.trusted & self._peers.trusted()
         return {
             window: len(waiting[window].ids) if window in waiting else 0
             for window in windows
-            if (window in waiting or window in self._gaps) and window >= first and window not in self._failed
+            if (window in waiting or window in self._gaps) and window in open_ and window not in self._failed
         }
 
     def refusal_s(self) -> float:
@@ -141,11 +142,11 @@ class Backfill:
         now_s = self._clock.now_s(monotonic_s())
         if now_s is None:
             return False
-        first = max(self._voting.first, self._peers.trusted_from(), self._voting.floor())
         end = min(self._config.timing.window_at(now_s), self._config.end_window)
+        open_ = (self._voting.trusted & self._peers.trusted()).between(self._voting.floor(), end)
         if monotonic_s() - self._scanned_s > GAP_SCAN_S:
-            await self._find_gaps(max(first, end - self._config.lateness_windows), end)
-        windows = [] if self.idle else self._due(max(first, self._held_before(end)), end)
+            await self._find_gaps(open_.between(end - self._config.lateness_windows, end), end)
+        windows = [] if self.idle else self._due(open_.between(self._held_before(end), end), end)
         if paused := monotonic_s() - self._shifted_s < self._pause_s():
             windows = [
                 window for window in windows if window in self._gaps and window >= end - RECENT_WINDOWS
@@ -178,7 +179,7 @@ class Backfill:
             if monotonic_s() > end_s:
                 return
 
-    def _due(self, first: int, end: int) -> list[int]:
+    def _due(self, open_: Windows, end: int) -> list[int]:
         """The last two windows, then the fresh ones, then those with reports, the longest waiting first."""
         ahead = self._peers.ahead(self._able())
         cells, turn_s, pause_s = self._intake.cells, FAILOVER_DELAY_S * len(ahead), self._pause_s()
@@ -195,13 +196,13 @@ class Backfill:
         }
         redelivered = self._gatherer.taking_s() > REDELIVERY_S
         fresh, waiting = end - FRESH_S // self._config.timing.window_s, self._state.waiting
-        longest = islice((window for window in waiting if first <= window < end), CONSIDERED_MAX)
+        longest = islice((window for window in waiting if window in open_), CONSIDERED_MAX)
         considered = chain(longest, range(min(fresh, end - 2), end), self._gaps)
         since = self._gaps | {window: waiting[window].since_s for window in considered if window in waiting}
         due = [
             window
             for window, since_s in since.items()
-            if first <= window < end
+            if window in open_
             and now_s - since_s >= patience_s(window)
             and window not in self._scheduler.live
             and window not in self._failed
@@ -239,24 +240,23 @@ class Backfill:
         self._gaps.pop(window, None)
         self._state.requeue(window)
 
-    async def _find_gaps(self, first: int, end: int) -> None:
+    async def _find_gaps(self, open_: Windows, end: int) -> None:
         """The first plan's history begins when the site first ran, and a later plan's where it applies."""
         state = self._state
         self._scanned_s = monotonic_s()
         held_before, gaps = self._held_before(end), list[int]()
         if (
-            first < end
+            end - 1 in open_
             and end - 1 not in self._scheduler.live
             and any(w < held_before for w in state.waiting)
         ):
             gaps.append(end - 1)  # The next close may be an hour away.
         extent = await state.read(state.store.extent())
         started = self._config.timing.window_at(self._clock.timeline.start_s or 0)
-        first = max(first, self._config.first_window or max(started, extent[0] if extent else end))
+        first = self._config.first_window or max(started, extent[0] if extent else end)
         spans = await state.read(state.store.spans())
-        for span in range((end - 1) // SPAN, first // SPAN - 1, -1):
-            windows = range(max(first, span * SPAN), min(end, (span + 1) * SPAN))
-            if windows and spans.get(span, (0, 0))[0] < SPAN and len(gaps) < GAPS_MAX:
+        for span, windows in _by_span(open_.between(first, end)):
+            if spans.get(span, (0, 0))[0] < SPAN and len(gaps) < GAPS_MAX:
                 held = await state.read(state.store.serials(windows.start, windows.stop))
                 gaps += [
                     window for window in windows if window not in held and window not in self._scheduler.live
@@ -268,3 +268,10 @@ class Backfill:
             window for window in self._gaps if window in state.waiting and not await state.serial(window)
         ]
         self._gaps = {window: self._gaps.get(window, self._scanned_s) for window in gaps}
+
+
+def _by_span(windows: Windows) -> Iterator[tuple[int, range]]:
+    """The newest first."""
+    for first, end in reversed(windows.ranges):
+        for span in range((end - 1) // SPAN, first // SPAN - 1, -1):
+            yield span, range(max(first, span * SPAN), min(end, (span + 1) * SPAN))

@@ -191,7 +191,7 @@ class LiveScheduler:
     def _is_decidable(self, window: int) -> bool:
         with suppress(Unavailable):
             self._proposer.check(window)
-            return window >= self._peers.trusted_from()
+            return window in self._peers.trusted()
         return False
 
     def _is_left_to(self, ahead: dict[str, Heartbeat], window: int, hedging: bool) -> bool:

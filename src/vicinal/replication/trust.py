@@ -1,0 +1,42 @@
+"""The windows that a replica is trusted with. `recovery.voting_floor` decides which those are."""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from vicinal.replication.store import FOREVER
+
+
+class Windows(msgspec.Struct, array_like=True, frozen=True):
+    ranges: tuple[tuple[int, int], ...] = ()
+    """Each is [first, end). They are in order, and no two touch."""
+
+    @classmethod
+    def of(cls, ranges: Iterable[tuple[int, int]]) -> "Windows":
+        joined: list[tuple[int, int]] = []
+        for first, end in sorted(each for each in ranges if each[0] < each[1]):
+            if joined and first <= joined[-1][1]:
+                joined[-1] = joined[-1][0], max(joined[-1][1], end)
+            else:
+                joined.append((first, end))
+        return cls(tuple(joined))
+
+    def and_from(self, first: int) -> "Windows":
+        return Windows.of([*self.ranges, (first, FOREVER)])
+
+    def between(self, first: int, end: int) -> "Windows":
+        return self & Windows(((first, end),))
+
+    def covers(self, first: int, end: int) -> bool:
+        return any(low <= first and end <= high for low, high in self.ranges)
+
+    @property
+    def unbroken_from(self) -> int:
+        """The window from which it has every one, or `FOREVER`."""
+        return next((first for first, end in self.ranges if end == FOREVER), FOREVER)
+
+    def __contains__(self, window: int) -> bool:
+        return self.covers(window, window + 1)
+
+    def __and__(self, other: "Windows") -> "Windows":
+        return Windows.of((max(a, c), min(b, d)) for a, b in self.ranges for c, d in other.ranges)
