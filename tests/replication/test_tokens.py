@@ -71,6 +71,7 @@ def test_history_waits_for_the_third_replica_without_a_valid_token(spoiler):
         stopped = await lose(world, down)
         a.crash() if spoiler == "crash" else await a.stop()
         if spoiler == "store differs":
+            a.lost = True
             del a.platter.values[stopped - 2]
         if spoiler == "used":
             assert (await holder.replica.handle(Redeem(a.name, a.platter.token.secret))).valid

@@ -62,6 +62,16 @@ RULES = {
     202: "they stay outgoing until an entry is confirmed",
     203: "a start read goes by the registrars of the newest entry that it finds",
     204: "only a read quorum of registrars mends a lost chain",
+    211: "a replica stops before it takes a token",
+    212: "one peer holds the token",
+    213: "its holder keeps it only in memory",
+    214: "its holder issues it, so that no deposit can come late",
+    215: "using a token spends it",
+    216: "catching up from its holder spends it",
+    217: "it covers only closed windows",
+    218: "it covers only windows that the replica was trusted with",
+    219: "it names the digest of the store",
+    220: "using a token is not catching up",
 }
 PROGRESS = 999
 """In place of a rule: a violation then shows that the model does get as far as it should."""

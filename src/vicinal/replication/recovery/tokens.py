@@ -31,6 +31,7 @@ from vicinal.replication.messages import AskToken, Issued, Redeem, Redeemed
 from vicinal.replication.peers import Peers
 from vicinal.replication.recovery.voting_floor import VotingFloor
 from vicinal.replication.store import FOREVER
+from vicinal.replication.trust import Windows
 
 SECRET_BYTES = 16
 ASK_S = 1.0
