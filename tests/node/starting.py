@@ -35,10 +35,10 @@ def now_s():
 class Starting(AdminClient):
     """It is the operator's client too. Nodes that are `cut_off` run, but reach nobody."""
 
-    def __init__(self, root, count):
+    def __init__(self, root, count, **options):
         hosts = [f"host{number}.invalid:8400" for number in range(count)]
         cells = {"sensors_max": 60} if count > 3 else {}
-        super().__init__(create_site(root / "site", grid_city(16), hosts, **cells))
+        super().__init__(create_site(root / "site", grid_city(16), hosts, **cells, **options))
         self.root, self.names = root, [node.name for node in self.site.settings.nodes]
         self.nodes, self.tasks, self.cut_off, self.said = {}, {}, set(), []
         for name in self.names:
@@ -130,9 +130,9 @@ class Starting(AdminClient):
         return " ".join(self.nodes[name].problems())
 
 
-def play(root, story, count=3):
+def play(root, story, count=3, **options):
     async def told():
-        site = Starting(root, count)
+        site = Starting(root, count, **options)
         try:
             await story(site)
         finally:

@@ -17,6 +17,7 @@ from vicinal.core.quorums import Quorum, read_quorum, write_quorum
 from vicinal.core.report import Batch
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.replication.reconfiguration.messages import AcceptorState
+from vicinal.site import paths
 from vicinal.site.auth import credentials
 from vicinal.site.auth.tokens import Role
 from vicinal.site.site import Site
@@ -487,3 +488,27 @@ def test_apply_says_that_a_calibration_dated_in_the_past_rewrites_nothing(play):
             assert any("dated in the past" in line for line in site.said) == told
 
     play(story)
+
+
+def test_a_new_site_whose_spare_is_late_still_begins_with_no_command(tmp_path):
+    async def story(site):
+        await site.start("n1", "n2", "n3", wait_s=60)
+        site.report()
+        assert site.acting() == dict.fromkeys(("n1", "n2", "n3"), 1)
+        await asyncio.sleep(10)
+        assert site.acting().keys() == set(site.nodes["n1"].node.site.registrars) == {"n1", "n2", "n3"}
+
+    starting.play(tmp_path, story, 4, spares=1, replace_after_s=10)
+
+
+def test_an_edit_that_a_dead_registrar_missed_is_confirmed_once_a_new_node_has_its_place(tmp_path):
+    async def story(site):
+        await site.start()
+        site.report()
+        site.nodes["n1"].chain._on_vote = lambda: site.cut_off.add("n3")
+        with pytest.raises(Unavailable, match="has not reached n3"):
+            await site.calibrate()
+        await site.apply(retire_nodes=("n3",))
+        assert not (site.site.path / paths.UNCONFIRMED).exists()
+
+    starting.play(tmp_path, story, 4)

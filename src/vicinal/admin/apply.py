@@ -46,6 +46,9 @@ from vicinal.site.provisioning import enrolment
 from vicinal.site.shared import wanted_settings
 from vicinal.site.site import Site
 
+OVERTAKINGS_MAX = 5
+"""While replicas move, the nodes make changes of their own every few seconds."""
+
 
 def apply(site: Site, request: Request, say: Say) -> None:
     async def run() -> None:
@@ -54,11 +57,7 @@ def apply(site: Site, request: Request, say: Say) -> None:
                 await _dry_run(client, request, say)
                 return
             with lock_folder(site.path / paths.GATEWAYS):
-                try:
-                    await _apply(client, request, say)
-                except Overtaken:
-                    say("Another change came first. Compared with that one:")
-                    await _apply(client, request, say)
+                await _apply_in_turn(client, request, say)
 
     asyncio.run(run())
 
@@ -99,6 +98,15 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
             say(f"It needs {confirmation.describe(quorum)}.")
     if absent := [name for name in needed if name not in acceptors]:
         say(f"There is no answer from {' or '.join(absent)}.")
+
+
+async def _apply_in_turn(client: AdminClient, request: Request, say: Say) -> None:
+    for _ in range(OVERTAKINGS_MAX):
+        try:
+            return await _apply(client, request, say)
+        except Overtaken:
+            say("Another change came first. Compared with that one:")
+    return await _apply(client, request, say)
 
 
 async def _apply(client: AdminClient, request: Request, say: Say) -> None:

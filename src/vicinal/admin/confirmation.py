@@ -64,7 +64,7 @@ async def confirm(client: AdminClient, names: list[str]) -> int | None:
     if owed is None or owed.number > client.site.newest.number:
         return None
     holders = await holders_of(owed.number, names, client.call_all)
-    if unmet := _first_unmet(owed.quorums, holders):
+    if unmet := _first_unmet(_still_owed(client.site, owed.quorums, holders), holders):
         raise Unavailable(
             f"change {owed.number} is made, but is not safe until {describe(unmet)} have it, and it has not "
             f"reached {_absent(unmet, holders)}; nodes that lack it can publish without it, so start or "
@@ -72,6 +72,13 @@ async def confirm(client: AdminClient, names: list[str]) -> int | None:
         )
     forget(client.site.path)
     return owed.number
+
+
+def _still_owed(site: Site, quorums: Sequence[Quorum], holders: set[str]) -> list[Quorum]:
+    """Where a quorum lacks only nodes that have since been given up, the present registrars stand in."""
+    given_up = site.gone.union(site.newest.pool.out)
+    lapsed = [each for each in quorums if each.is_met_by(holders | given_up) and not each.is_met_by(holders)]
+    return [each for each in quorums if each not in lapsed] + (site.membership.quorums() if lapsed else [])
 
 
 def _first_unmet(quorums: Sequence[Quorum], nodes: Collection[str]) -> Quorum | None:

@@ -170,6 +170,8 @@ async def propose(
     """Dates the change anew for each registrar, since the one before may have taken long to fail."""
     site, reasons, offered = client.site, [], []
     attempt = max(each.attempt for each in acceptors.values())
+    if attempt[0] > site.newest.number:
+        raise Overtaken("the change was not made: another came first")
     for registrar in [name for name in site.registrars if name in acceptors]:
         try:
             offered.append(await dated())

@@ -221,7 +221,7 @@ class Node:
         """See `Fitness.lack`."""
         if self.clean_stop.begun:
             return "is stopping"
-        if not self._member.has_settled():
+        if not self._member.chain.has_settled():
             return "is not sure of the newest change"
         if self._clock.vouched_s(monotonic_s()) is None:
             return "is not sure of the time"

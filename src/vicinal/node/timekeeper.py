@@ -65,7 +65,9 @@ class Timekeeper:
             silence_s=min(timing.window_s + AGREEMENT_S, SILENCE_S),
             kernel=kernel_clock,
         )
-        self._cells = [files for cell in cells if (files := CellFiles(data_dir, cell)).folder.exists()]
+        stored = (CellFiles(data_dir, cell) for cell in site.membership.replicas)
+        self._cells = [files for files in stored if files.folder.exists()]
+        """Those that have moved away too, since they may be read from, or come back."""
         self._apply_retractions()
         self._record_last_moments(data_dir, cells)
 

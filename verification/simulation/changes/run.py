@@ -1,6 +1,7 @@
 """One seed's run: an operator and gateways carry on through faults, then calm, then the verdict."""
 
 import asyncio
+import copy
 import logging
 import shutil
 import tempfile
@@ -158,7 +159,7 @@ class ChangingWorld(World):
 
         self.learn_the_chain()
         made = self.operator.newest
-        client = SimpleNamespace(site=SimpleNamespace(newest=made), call_all=call_all)
+        client = SimpleNamespace(site=copy.copy(self.operator), call_all=call_all)
         with tempfile.TemporaryDirectory() as folder, suppress(Unavailable):
             client.site.path = Path(folder)
             confirmation.expect(client.site.path, made.number, self.operator.membership.quorums())

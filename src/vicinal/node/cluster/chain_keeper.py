@@ -20,7 +20,7 @@ from vicinal.node.cluster.start_read import SPREAD_S, StartRead
 from vicinal.node.messages.cluster import SiteRequest
 from vicinal.node.rpc.peers import SITE
 from vicinal.replication.reconfiguration.confirmation import holders_of
-from vicinal.replication.reconfiguration.messages import AcceptorState, Attempt, Poll, Request, Standing
+from vicinal.replication.reconfiguration.messages import AcceptorState, Attempt, Disk, Poll, Request, Standing
 from vicinal.replication.reconfiguration.protocol import HEAR_S, Reconfiguration
 from vicinal.site import paths
 from vicinal.site.plan import Configuration, Header, checked_header, keep_configurations, write_packed
@@ -98,9 +98,13 @@ class ChainKeeper:
         found = [self._refusal] if self._refusal else []
         if monotonic_s() - self._installed_s > SPREAD_S:
             found += self._start_read.dangers()
-        return [*found, waiting] if (waiting := self.waits_for()) else found
+        return [*found, waiting] if (waiting := self._waits_for()) else found
 
-    def waits_for(self) -> str | None:
+    def has_settled(self) -> bool:
+        """Whether it has made its start read, and counts in another node's."""
+        return self._start_read.disk is Disk.SOUND and not self._waits_for()
+
+    def _waits_for(self) -> str | None:
         """Says so if its start read, or a change, is unfinished."""
         return self._start_read.problem(self._node.present_window()) or self._undecided()
 
@@ -117,7 +121,7 @@ class ChainKeeper:
     def _undecided(self) -> str | None:
         state, unheard = self.protocol.state, " and ".join(self.protocol.unheard())
         if state.fence < FOREVER:
-            needed = unheard or f"all of {', '.join(self.registrars())}"
+            needed = unheard or f"those of {', '.join(self.registrars())} that are down"
             return (
                 "a recut is not decided, and nothing is published from "
                 f"{time_text(self._site.settings.timing.start_s(state.fence))} until it is; "

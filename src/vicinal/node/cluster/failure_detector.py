@@ -45,9 +45,10 @@ class FailureDetector:
     def look(self, membership: Membership) -> tuple[set[str], set[str]]:
         """The silent nodes, and those of them that are dead. Call it every second or so."""
         now_s, delay_s = monotonic_s(), max(membership.pool.replace_after_s, DEAD_S_MIN)
+        self._known_s = {peer: self._known_s.get(peer, now_s) for peer in membership.needed() - {self._name}}
         heard_s = {
-            peer: self._heard[peer].asked_s if peer in self._heard else self._known_s.setdefault(peer, now_s)
-            for peer in membership.needed() - {self._name}
+            peer: max(known_s, self._heard[peer].asked_s if peer in self._heard else known_s)
+            for peer, known_s in self._known_s.items()
         }
         silent = {peer for peer, at_s in heard_s.items() if now_s - at_s > SILENT_S}
         self._excused_s |= dict.fromkeys(_excused(membership, silent), now_s)

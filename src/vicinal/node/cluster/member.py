@@ -26,7 +26,6 @@ from vicinal.node.retention import Retention
 from vicinal.replication.interfaces import Act
 from vicinal.replication.messages import Done
 from vicinal.replication.permissions import SERVE, NodePermissions
-from vicinal.replication.reconfiguration.messages import Disk
 from vicinal.site.auth.tokens import Access
 from vicinal.site.membership import under_replicated
 from vicinal.site.plan import Configuration
@@ -122,10 +121,6 @@ class Member:
     def is_current(self) -> bool:
         """Whether a majority of the registrars have lately shown that it lacks no configuration."""
         return self.chain.protocol.is_current()
-
-    def has_settled(self) -> bool:
-        """Whether it has made its start read, and counts in another node's."""
-        return self._start_read.disk is Disk.SOUND and not self.chain.waits_for()
 
     def under_replicated(self) -> list[str]:
         """The site's cells with under three replicas that this node hears, and that have caught up."""
