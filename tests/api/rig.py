@@ -180,6 +180,9 @@ class Protocol:
     async def submit(self, authorization, body):
         return 200, msgspec.msgpack.encode({"authorization": authorization, "size": len(body)})
 
+    async def model(self, cell):
+        return self.rig.models[cell]
+
     async def damaged(self, cell, window):
         self.damage.append((cell, window))
 
@@ -200,7 +203,7 @@ class Rig:
         self.loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self.loop.run_forever, daemon=True)
         self._thread.start()
-        self._clients = []
+        self._clients, self.models = [], {}
         self.block = cache(self._block)
 
     def __enter__(self):

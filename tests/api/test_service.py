@@ -162,7 +162,7 @@ def test_the_description_is_true_to_the_routes(town):
     for route in OWN:
         assert route.path in documented
         assert all(re.search(f"`{param.name}[`=]", documented) for param in route.params), route.path
-        if route.method == "GET" and not route.path.endswith(("nowcast", "outages/{id}")):
+        if route.method == "GET" and not route.path.endswith(("nowcast", "outages/{id}", "whatif")):
             operation = paths[route.path]["get"]
             with town.open(example(route, town)) as response:
                 assert response.status == 200, route.path

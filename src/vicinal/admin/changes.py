@@ -12,6 +12,7 @@ from vicinal.core import levels
 from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration, SharedSettings
 from vicinal.core.errors import InputError
+from vicinal.core.labels import Labels
 from vicinal.core.places import Places
 from vicinal.core.rules import check_districts
 from vicinal.site import paths
@@ -90,6 +91,8 @@ def work_out(
     pool = node_changes.chosen_pool(site, request, nodes)
     places = old.places if request.places is None else request.places
     found |= differences.of_places(old.places, places)
+    labels = _chosen_labels(site, given)
+    found |= differences.of_labels(old.labels, labels)
     lines = differences.lines_of(found) + differences.describe_settings(in_force, settings)
 
     if back_dated := {
@@ -141,6 +144,7 @@ def work_out(
         calibrations if calibrations != old.calibrations else None,
         districts if districts != old.districts else None,
         places=places if places != old.places else None,
+        labels=labels if labels != old.labels else None,
     )
     called_off = [each.from_s for each in set(old.calibrations) - set(calibrations) if each.from_s > now_s]
     stale_s = min(called_off, default=math.inf)
@@ -156,6 +160,12 @@ def work_out(
         stale_s=stale_s,
         pool=None if pool == old.pool else pool,
     )
+
+
+def _chosen_labels(site: Site, given: Contents) -> Labels:
+    if given.labels and given.labels.names:
+        levels.require(site.level, 2, "keeping labels")
+    return given.labels or site.newest.labels
 
 
 def _placed_in_cells(

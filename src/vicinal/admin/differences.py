@@ -7,6 +7,7 @@ import msgspec
 
 from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration, SharedSettings
+from vicinal.core.labels import Labels
 from vicinal.core.places import Places
 
 NAMED_MAX = 5
@@ -53,6 +54,10 @@ def of_cities(old_city: City, new_city: City) -> Found:
 def of_places(old: Places, new: Places) -> Found:
     rows = (zip(each.ids, each.lat, each.lon, each.population, strict=True) for each in (old, new))
     return of_mappings("Places", *({name: rest for name, *rest in each} for each in rows))
+
+
+def of_labels(old: Labels, new: Labels) -> Found:
+    return of_members("Labels", old.names, new.names) | {"Sensors with other labels": new.differing(old)}
 
 
 def of_calibrations(old: Sequence[SensorCalibration], new: Sequence[SensorCalibration]) -> Found:

@@ -30,6 +30,7 @@ from vicinal.results.table import Values
 from vicinal.schema.errors import NotFound
 from vicinal.schema.upstream import NodeStatus, Upstream
 from vicinal.site.auth.tokens import Access
+from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
 
 if TYPE_CHECKING:
@@ -80,6 +81,10 @@ class ReadNode:
         from vicinal.api.points import Points
 
         return Points(self.catalog, self.limits.renders)
+
+    def due(self) -> Configuration:
+        """The configuration that is due now. A label or a name applies from then, whatever is published."""
+        return self.site.due(self.site.settings.timing.window_at(self.access.now_s()))
 
     def replica(self, cell: str) -> LocalReplica:
         if not self.catalog.knows(cell):

@@ -21,6 +21,12 @@ PlacesOption = Annotated[
         help="All the spots that are to have results: place_id, lat, lon, and optionally population.",
     ),
 ]
+LabelsOption = Annotated[
+    str | None,
+    typer.Option(
+        metavar="COLUMN,...", help="The sensor list's further columns to keep, and serve to readers."
+    ),
+]
 DistrictIdOption = Annotated[
     str | None,
     typer.Option(
@@ -54,7 +60,7 @@ Encoding = Annotated[
 
 
 def read_listing(
-    path: Path, encoding: str | None, columns: Sequence[str | None], kinds: "Kinds"
+    path: Path, encoding: str | None, columns: Sequence[str | None], labels: Sequence[str], kinds: "Kinds"
 ) -> "Contents":
     """`columns` are the options above, in their order. It says what it makes of each column."""
     from vicinal.recording.list_columns import COLUMNS, ListFormat
@@ -63,10 +69,12 @@ def read_listing(
 
     named = {usual: given for usual, given in zip(COLUMNS, columns, strict=True) if given}
     gc.disable()  # For the rest of the command. Rows form no cycles, and scanning a million is slow.
-    listed = read_sensor_list(path, kinds, ListFormat(named, encoding or ListFormat.encoding))
+    listed = read_sensor_list(path, kinds, ListFormat(named, encoding or ListFormat.encoding, labels))
     print(f"These columns of {path} are used: {', '.join(listed.columns.meanings())}.")
+    if listed.labels.names:
+        print(f"These are kept as labels, which every reader can see: {', '.join(listed.labels.names)}.")
     if listed.columns.unused:
         print(f"These columns of {path} are not used: {', '.join(listed.columns.unused)}.")
     if calibrated := {each.sensor for each in listed.calibrations if (each.gain, each.offset) != (1, 0)}:
         print(f"Calibrated as gain × reading + offset: {len(calibrated):,}, such as {min(calibrated)!r}.")
-    return Contents(listed.city, calibrations=listed.calibrations)
+    return Contents(listed.city, calibrations=listed.calibrations, labels=listed.labels)

@@ -3,7 +3,7 @@
 import ssl
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime
 from http.client import HTTPResponse
@@ -20,8 +20,9 @@ from vicinal.client.transport import Refusals, Transport
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.results.table import LIKELY, schema_of
 from vicinal.schema.arrow import naming_unavailable, table_of, unavailable
+from vicinal.schema.directory import GATEWAY_COLUMNS, SENSOR_COLUMNS
 from vicinal.schema.errors import NotFound, NotPublished, Superseded
-from vicinal.schema.limits import WAIT_S_MAX
+from vicinal.schema.limits import LISTED_MAX, WAIT_S_MAX
 from vicinal.schema.pointer import Newest, Pointer
 from vicinal.site import paths
 from vicinal.site.auth.grants import revoked_certificates
@@ -317,6 +318,43 @@ class Client:
     def suspects(self) -> list[dict[str, Any]]:
         """The sensors that are suspect or muted now, and why."""
         return list(self.get("/v1/suspects")["suspects"])
+
+    def sensors(
+        self, ids: Sequence[str] = (), labels: Mapping[str, str] | None = None, **filters: Any
+    ) -> pa.Table:
+        """The whole list, or those with these ids, labels, `district`, `gateway` or `kind`."""
+        return self._listed("sensors", SENSOR_COLUMNS, ids, labels or {}, filters)
+
+    def gateways(
+        self, ids: Sequence[str] = (), labels: Mapping[str, str] | None = None, **filters: Any
+    ) -> pa.Table:
+        """The whole list, or those with these ids, labels or `district`, or those that are `silent`."""
+        return self._listed("gateways", GATEWAY_COLUMNS, ids, labels or {}, filters)
+
+    def whatif(
+        self, silent: Names, minutes: float | None = None, confidence: float | None = None
+    ) -> dict[str, Any]:
+        """Districts' bounds, had the gateways with any of these labels died. Each is LABEL=VALUE."""
+        query = urlencode({"silent": silent}, doseq=True)
+        return dict(self._get_with(path_with("/v1/whatif", minutes=minutes, confidence=confidence), query))
+
+    def _get_with(self, path: str, query: str) -> Any:
+        return msgspec.json.decode(self.transport.get(f"{path}{'&' if '?' in path else '?'}{query}").body)
+
+    def _listed(
+        self,
+        what: str,
+        columns: pa.Schema,
+        ids: Sequence[str],
+        labels: Mapping[str, str],
+        filters: dict[str, Any],
+    ) -> pa.Table:
+        query = urlencode({"id": ids, "label": list(map("=".join, labels.items()))}, doseq=True)
+        pages = [self._get_with(path_with(f"/v1/{what}", **{"limit": LISTED_MAX} | filters), query)]
+        while pages[-1]["next"]:
+            pages.append(self.get(pages[-1]["next"]))
+        labelled = pa.field("labels", pa.struct(dict.fromkeys(pages[-1]["labels"], pa.string())))
+        return pa.Table.from_pylist([row for page in pages for row in page[what]], columns.append(labelled))
 
     def cell_sensors(self, cell: str, configuration: int | None = None) -> pa.Table:
         return pa.table(self.get(_path("cell", cell), configuration=configuration)["sensors"])

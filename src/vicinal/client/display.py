@@ -10,6 +10,7 @@ from rich.text import Text
 from vicinal.client.survey import CellView, NodeView, Survey
 from vicinal.core.timing import time_text
 from vicinal.schema.health import Status
+from vicinal.schema.whatif import Bound, WhatIf
 
 LINES_MAX = 10
 NAMES_MAX = 8
@@ -49,6 +50,31 @@ def display(survey: Survey) -> Iterator[RenderableType]:
     if warnings := {text: None for n in survey.nodes if n.status for text in n.status.warnings}:
         yield from _section("Warnings", list(warnings))
     yield from _coverage(survey)
+
+
+def display_whatif(answer: WhatIf) -> Iterator[RenderableType]:
+    def bound(row: Bound) -> str:
+        if row.mean is None:
+            return "unknown"
+        return f"{row.mean:.4g} ({'exact' if row.status == 'exact' else f'{row.lo:.4g} to {row.hi:.4g}'})"
+
+    minutes = min((row.silent_s for row in answer.results), default=0) / 60
+    yield Text(f"Gateways silent for {minutes:.3g} min: {len(answer.gateways):,}", "bold")
+    yield _table(
+        ("District", "Kind", f"Would be ({100 * answer.confidence:g}% bound)", "Heard", "Is", "Undecided"),
+        (
+            (
+                row.id,
+                f"{row.kind} {row.stat}, {row.unit}",
+                bound(row),
+                f"{row.observed:.0%}",
+                bound(row.actual),
+                ", ".join(row.undecided),
+            )
+            for row in answer.results
+        ),
+    )
+    yield Text("Those gateways have no sensors in any other district.")
 
 
 def _node(node: NodeView) -> tuple[str, ...]:

@@ -7,7 +7,7 @@ from functools import cached_property
 
 import numpy as np
 
-from vicinal.core.arrays import Ints
+from vicinal.core.arrays import Floats, Ints
 from vicinal.core.estimates import Estimates, Observations
 from vicinal.core.kinds import LEQ
 from vicinal.core.layout import Layout
@@ -80,6 +80,16 @@ class Estimator:
         """Drops what these sensors gave in the newest `windows`, which may have been the start of a fault."""
         for model in self._models:
             model.forget(sensors, windows)
+
+    def remembered(self, window: int) -> tuple[range, Floats]:
+        """The windows that it has a past of, and each sensor's value in a recent one. NaN if it has none."""
+        values, edges = np.full(len(self._layout.city), np.nan), [window, window + 1]
+        for model in self._models:
+            history, members = model.by_kernel.history, model.members
+            edges += history.edges
+            for newest in history.before(window + 1, np.arange(len(members.sensors))).values()[:1]:
+                values[members.sensors] = members.scale.backward(newest)
+        return range(min(edges), max(edges)), values
 
     def learn(self) -> None:
         """Does all the learning that is due."""

@@ -176,6 +176,12 @@ class HeldCell:
         if self._boot:
             self._boot[2].worker.heartbeats[gateway] = self.config.timing.window_at(now_s)
 
+    async def model(self) -> tuple[bytes, int]:
+        """As `Upstream.model`. The newest window may yet have to be absorbed."""
+        _, replica, builder = self._booted()
+        window = replica.state.newest_window - 1
+        return await builder.worker.snapshot(), window
+
     async def verify(self, window: int) -> None:
         """Checks a window on disk. If it is damaged, it is set aside and fetched again."""
         store, replica, _ = self._booted()

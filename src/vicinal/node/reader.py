@@ -153,6 +153,10 @@ class ParentUpstream:
         submitted: reader.Submitted = await self.connection.call(reader.Submit(authorization, body), SUBMIT_S)
         return submitted.status, submitted.body
 
+    async def model(self, cell: str) -> tuple[bytes, int]:
+        copied: reader.Copied = await self.connection.call(reader.CopyModel(cell), SUBMIT_S)
+        return copied.snapshot, copied.window
+
     async def damaged(self, cell: str, window: int) -> None:
         await self.connection.call(reader.Verify(cell, window), SUBMIT_S)
 

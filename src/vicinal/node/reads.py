@@ -168,6 +168,8 @@ class ReadProcess:
                 return asks.Trust(self._trusted_from())
             case asks.Submit(authorization, body):
                 return asks.Submitted(*await self._submit(authorization, body))
+            case asks.CopyModel(cell):
+                return asks.Copied(*await self._cell(cell).model())
             case asks.Verify(cell, window):
                 with suppress(Unavailable):
                     await self._cell(cell).verify(window)

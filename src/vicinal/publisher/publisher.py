@@ -12,7 +12,7 @@ import numpy as np
 
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.history import History
-from vicinal.core.arrays import Bools, Floats
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import limits_of
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
@@ -157,6 +157,17 @@ class Publisher:
         with self._guard("alerts", window):
             return self._with_heard(block, received)
         return block
+
+    def rebuilt(self, block: Block, values: Floats, silent: Ints) -> Block:
+        """The block's results, estimated afresh without the `silent` sensors. `values` has the halo's."""
+        window, received = block.summary.window, Received.in_block(self._indices, block)
+        halo = np.flatnonzero(np.isfinite(values) & (np.arange(len(values)) >= self.layout.owned))
+        received.count[halo], received.mean[halo] = self._indices.readings, values[halo]
+        received.count[silent] = received.sd[silent] = received.suspect[silent] = 0
+        received.mean[silent] = received.leq[silent] = np.nan
+        _mark(received, block.standing)
+        estimated = self._estimate(window, received, block.standing, overloaded=False)
+        return first_block(window, received, block.standing, *estimated, block.outside)
 
     def _place_rows(self, block: Block, overloaded: bool) -> SensorRows:
         places = self.configuration.places

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from vicinal.core.errors import InputError
+from vicinal.core.labels import LABELS_MAX
 from vicinal.recording.tables.table import column_name
 
 COLUMNS = ("sensor_id", "gateway_id", "district_id", "kind", "lat", "lon")
@@ -36,6 +37,8 @@ class ListFormat:
     columns: dict[str, str] = field(default_factory=dict)
     """The list's own name for any of `COLUMNS`."""
     encoding: str = "utf-8-sig"
+    labels: Sequence[str] = ()
+    """The further columns to keep."""
 
     def known_names(self) -> list[str]:
         return [*self.columns.values(), *(name for names in _NAMES.values() for name in names)]
@@ -45,6 +48,7 @@ class Columns(NamedTuple):
     chosen: list[str | None]
     """The list's name for each of `COLUMNS` and `CALIBRATION`. Only the latter may be missing."""
     unused: list[str]
+    labels: Sequence[str] = ()
 
     def meanings(self) -> list[str]:
         pairs = zip(self.chosen, (*COLUMNS, *CALIBRATION), strict=True)
@@ -67,7 +71,22 @@ def choose_columns(path: Path, written: Sequence[str], form: ListFormat, calibra
         chosen["calibrated_from"] = None
     elif calibrated:
         _refuse_vague(path, names, chosen)
-    return Columns(list(chosen.values()), [name for name in names if name not in chosen.values()])
+    labels = _chosen_labels(path, names, form.labels)
+    return Columns(list(chosen.values()), [n for n in names if n not in (*chosen.values(), *labels)], labels)
+
+
+def _chosen_labels(path: Path, names: dict[str, str], wanted: Sequence[str]) -> list[str]:
+    labels = list(dict.fromkeys(filter(None, map(column_name, wanted))))
+    if missing := [name for name in labels if name not in names]:
+        raise InputError(
+            f"{path} has no column for the label {missing[0]!r}; its columns are {', '.join(names)}. "
+            "Name those to keep with --labels, or none with --labels ''"
+        )
+    if len(labels) > LABELS_MAX:
+        raise InputError(f"a site can have {LABELS_MAX} labels, not {len(labels)}")
+    if unclear := [name for name in labels if "=" in name]:
+        raise InputError(f"a label's name cannot have '=' in it; rename the column {unclear[0]!r}")
+    return labels
 
 
 def _refuse_vague(path: Path, names: dict[str, str], chosen: dict[str, str | None]) -> None:

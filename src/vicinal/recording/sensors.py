@@ -3,7 +3,7 @@
 import re
 import unicodedata
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
@@ -15,6 +15,7 @@ from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSpec
+from vicinal.core.labels import VALUE_CHARACTERS_MAX, Labels
 from vicinal.core.roster import SENSORS_MAX
 from vicinal.recording.list_columns import CALIBRATION, COLUMNS, Columns, ListFormat, choose_columns
 from vicinal.recording.positions import misplaced
@@ -44,6 +45,7 @@ class SensorList(NamedTuple):
     city: City
     calibrations: tuple[SensorCalibration, ...]
     columns: Columns
+    labels: Labels
 
 
 def read_sensors(path: Path | str, kinds: Kinds = DEFAULT_KINDS) -> City:
@@ -132,8 +134,11 @@ def _read(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorLi
     sensors: dict[tuple[str, int], tuple[int, SensorRow]] = {}
     dated: dict[tuple[str, int, float], tuple[int, SensorCalibration]] = {}
     calibrated: list[tuple[int, list[str]]] = []
+    labelled: dict[int, list[str]] = {}
     for row, cells in cells_by_row:
         try:
+            if columns.labels:
+                labelled[row] = _take_labels(cells, columns.labels)
             sensor = parse_sensor(cells[: len(COLUMNS)], kinds)
             key = sensor[0], sensor[3]
             first_row, first = sensors.setdefault(key, (row, sensor))
@@ -159,7 +164,18 @@ def _read(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorLi
     ]:
         mistakes.add(rows[place], problem)
     mistakes.raise_any()
-    return SensorList(city, _in_force([each for _, each in dated.values()]), columns)
+    labels = Labels.of(city, columns.labels, map(labelled.__getitem__, rows))
+    return SensorList(city, _in_force([each for _, each in dated.values()]), columns, labels)
+
+
+def _take_labels(cells: list[str], names: Sequence[str]) -> list[str]:
+    """Takes the labels' values off the end of a row."""
+    values = cells[-len(names) :]
+    del cells[-len(names) :]
+    for name, value in zip(names, values, strict=True):
+        if len(value) > VALUE_CHARACTERS_MAX:
+            raise InputError(f"{name} is longer than a label's {VALUE_CHARACTERS_MAX} characters")
+    return values
 
 
 def _unclear_number(listed: list[tuple[int, list[str]]]) -> tuple[int, str] | None:
@@ -196,10 +212,10 @@ def _in_force(calibrations: list[SensorCalibration]) -> tuple[SensorCalibration,
 def _rows(
     path: Path, form: ListFormat, mistakes: Mistakes, of_site: bool
 ) -> tuple[Columns, Iterator[tuple[int, list[str]]]]:
-    """The columns, and each row's cells in `COLUMNS` and `CALIBRATION`."""
+    """The columns, and each row's cells in `COLUMNS`, `CALIBRATION` and the labels."""
     header = read_header(path, form.known_names(), form.encoding, enough=len(COLUMNS))
     columns = choose_columns(path, header.written, form, of_site)
-    return columns, read_rows(path, columns.chosen, mistakes, header)
+    return columns, read_rows(path, [*columns.chosen, *columns.labels], mistakes, header)
 
 
 def _features(
@@ -211,7 +227,8 @@ def _features(
     names = list(dict.fromkeys(name for _, cells in features for name in cells))
     columns = choose_columns(path, names, form, of_site)
     by_name = ((number, {column_name(k): v for k, v in cells.items()}) for number, cells in features)
-    return columns, ((number, [cells.get(n or "", "") for n in columns.chosen]) for number, cells in by_name)
+    wanted = [*columns.chosen, *columns.labels]
+    return columns, ((number, [cells.get(n or "", "") for n in wanted]) for number, cells in by_name)
 
 
 def _crowded(city: City) -> Iterator[tuple[int, str]]:

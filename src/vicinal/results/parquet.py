@@ -33,7 +33,10 @@ def write_results(tables: Iterable[pa.Table], timing: Timing, path: Path) -> int
 def results_writer(schema: pa.Schema, timing: Timing, path: Path) -> Iterator[Callable[[pa.Table], None]]:
     """Gives a function that writes a table, in the background. `path` is replaced only by a whole file."""
     # A column that is never null is quicker to write.
-    stored = pa.schema(field.with_nullable(field.name in (*NUMBERS, "reason")) for field in schema)
+    stored = pa.schema(
+        field.with_nullable(field.name in (*NUMBERS, "reason") or field.name not in SCHEMA.names)
+        for field in schema
+    )
     draft = path.with_name(f".{path.name}.{os.getpid()}.part")
     try:
         with (

@@ -32,6 +32,8 @@ class Cells(msgspec.Struct):
     kinds: list[KindSpec]
     confirmed: bool = True
     """False if the node has no majority, and so may have missed a change."""
+    labels: tuple[str, ...] = ()
+    """The names of the sensors' labels."""
 
 
 class Sensors(msgspec.Struct):

@@ -8,3 +8,5 @@ SUMMARIES_MAX = 360
 REST = "Vicinal-Rest"
 """The header with the `from` and `to` of the next page of history, for a reader that prefers no `Link`."""
 MINIMAL = "return=minimal"
+LISTED_MAX = 10_000
+"""Sensors or gateways on one page."""

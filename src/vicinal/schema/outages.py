@@ -28,6 +28,7 @@ class OutageGateway(msgspec.Struct):
     lat: float
     lon: float
     """With `lat`, the middle of its sensors."""
+    labels: dict[str, str]
     rank: int | None = None
     """Its place in the order of repair, from 1. Null once it needs none, or late data has filled its gap."""
     gain: float | None = None
@@ -46,6 +47,8 @@ class Outage(msgspec.Struct):
     merged_into: str | None
     """The older outage that it has grown into, and goes on as."""
     districts: list[str]
+    labels: dict[str, str]
+    """Those that all its gateways share, such as their feeder. Labels are always today's."""
     lost_verdicts: list[LostVerdict]
     gateways: list[OutageGateway]
     """In the order of repair, and then those that are back, in the order of their return."""

@@ -140,5 +140,8 @@ class Upstream(Protocol):
     async def submit(self, authorization: str, body: bytes) -> tuple[int, bytes]:
         """Handles `POST /v1/reports`. Returns the status and the body of the answer."""
 
+    async def model(self, cell: str) -> tuple[bytes, int]:
+        """A snapshot of the cell's publisher, and a window that it has lately absorbed."""
+
     async def damaged(self, cell: str, window: int) -> None:
         """Asks the replica to check a window that failed its checksum, and repair it."""

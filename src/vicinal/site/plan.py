@@ -24,6 +24,7 @@ from vicinal.core.city import City
 from vicinal.core.configuration import District, Name, SensorCalibration, SharedSettings, TimeEntry
 from vicinal.core.errors import Damaged, InputError
 from vicinal.core.kinds import Kinds
+from vicinal.core.labels import Labels
 from vicinal.core.places import NO_PLACES, Places
 from vicinal.core.quorums import Quorum
 from vicinal.core.timing import Timing
@@ -39,7 +40,7 @@ FORMAT = 6
 
 Format 1 ends at `proof`, and lists sensors.
 """
-PARTS = ("city", "retired", "corrections", "districts", "places")
+PARTS = ("city", "retired", "corrections", "districts", "places", "labels")
 """What the fields of `Contents` are called on disk."""
 """Also the suffixes of their files."""
 NAME_BYTES = 8
@@ -140,6 +141,7 @@ class Contents(msgspec.Struct, frozen=True):
     calibrations: tuple[SensorCalibration, ...] | None = msgspec.field(default=None, name="corrections")
     districts: dict[str, District] | None = None
     places: Places | None = None
+    labels: Labels | None = None
 
 
 class _Part:
@@ -173,7 +175,9 @@ class _Part:
 
 _TYPES = dict(
     zip(
-        PARTS, (City, dict[str, str], tuple[SensorCalibration, ...], dict[str, District], Places), strict=True
+        PARTS,
+        (City, dict[str, str], tuple[SensorCalibration, ...], dict[str, District], Places, Labels),
+        strict=True,
     )
 )
 
@@ -286,6 +290,10 @@ class Configuration:
     @property
     def places(self) -> Places:
         return self.parts["places"].value if "places" in self.parts else NO_PLACES
+
+    @property
+    def labels(self) -> Labels:
+        return self.parts["labels"].value if "labels" in self.parts else Labels()
 
     def districts_of(self, sensor: str) -> set[str]:
         """The districts of the sensors with this id, which may be one for each kind, or else its last one.

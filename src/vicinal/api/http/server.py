@@ -23,6 +23,7 @@ from vicinal.api.rollups import builder
 from vicinal.api.routes import (
     alerts,
     cells,
+    directory,
     history,
     immutable,
     latest,
@@ -31,6 +32,7 @@ from vicinal.api.routes import (
     places,
     rolling,
     status,
+    whatif,
     windows,
 )
 from vicinal.core.errors import InputError, VicinalError
@@ -40,7 +42,22 @@ from vicinal.site.auth.tls import reader_server_context
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
 
-MODULES = (latest, immutable, windows, history, rolling, places, cells, status, metrics, alerts, outages, sse)
+MODULES = (
+    latest,
+    immutable,
+    windows,
+    history,
+    rolling,
+    places,
+    cells,
+    status,
+    metrics,
+    alerts,
+    outages,
+    whatif,
+    directory,
+    sse,
+)
 NEVER_S = 1e9
 """For aiohttp's idle timer, as it does not see every request. `Connections` closes those that are idle."""
 RESTART_S = 1.0

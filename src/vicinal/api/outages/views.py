@@ -1,6 +1,6 @@
 """Outages as readers and receivers see them, with their order of repair."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from weakref import WeakKeyDictionary
 
@@ -16,6 +16,7 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.requests import Stored
 from vicinal.core.errors import VicinalError
+from vicinal.core.labels import Labelled
 from vicinal.core.timing import FOREVER
 from vicinal.outages.incidents import Incident, Silence, together_windows
 from vicinal.outages.pages import Findings, PageReader
@@ -37,14 +38,16 @@ async def find(node: ReadNode, first: int, at: int | None = None) -> Findings:
 def described(node: ReadNode, found: Findings, incidents: Sequence[Incident]) -> list[Outage]:
     """Without the order of repair."""
     views = reader_of(node).views()
-    return [_outage(views, found, each) for each in incidents]
+    labels = node.due().labels.of_gateways({name for each in incidents for name in each.districts})
+    return [_outage(views, labels, found, each) for each in incidents]
 
 
-def _outage(views: Views, found: Findings, incident: Incident) -> Outage:
+def _outage(views: Views, labels: Mapping[str, Labelled], found: Findings, incident: Incident) -> Outage:
     timing, is_open = views.timing, incident.end == FOREVER
     lost = sorted(incident.undecided(found.pages).items(), key=lambda each: (-each[1], each[0]))
     last = {each.gateway.id: each for each in sorted(incident.silences, key=lambda each: each.first)}
     by_return = sorted(last.values(), key=lambda each: (each.end < FOREVER, each.end, each.gateway.id))
+    gateways = [_gateway(views, each, labels.get(each.gateway.id, {})) for each in by_return]
     outage = Outage(
         id=incident.id,
         state="open" if is_open else "merged" if incident.merged else "ended",
@@ -52,8 +55,9 @@ def _outage(views: Views, found: Findings, incident: Incident) -> Outage:
         end=None if is_open else views.time(incident.end - 1),
         merged_into=incident.merged[1].id if incident.merged else None,
         districts=sorted(incident.districts),
+        labels=dict(sorted(set.intersection(*(set(each.labels.items()) for each in gateways)))),
         lost_verdicts=[LostVerdict(*key, windows * timing.window_s) for key, windows in lost],
-        gateways=[_gateway(views, each) for each in by_return],
+        gateways=gateways,
         complete=found.is_complete(incident, together_windows(timing)),
         link=f"{views.link()}#outage={incident.id}",
     )
@@ -61,7 +65,7 @@ def _outage(views: Views, found: Findings, incident: Incident) -> Outage:
     return outage
 
 
-def _gateway(views: Views, silence: Silence) -> OutageGateway:
+def _gateway(views: Views, silence: Silence, labels: Labelled) -> OutageGateway:
     gateway, end = silence.gateway, None if silence.end == FOREVER else views.time(silence.end - 1)
     return OutageGateway(
         gateway.id,
@@ -72,6 +76,7 @@ def _gateway(views: Views, silence: Silence) -> OutageGateway:
         gateway.districts,
         gateway.lat,
         gateway.lon,
+        labels,
     )
 
 

@@ -9,6 +9,8 @@ NAMES_MAX = 3
 
 def summary(outage: Outage, district_names: Sequence[str]) -> str:
     where, count = f"in {_some(district_names)}", len(outage.gateways)
+    if shared := [f"{name} {value}" for name, value in outage.labels.items()]:
+        where += f" ({_some(shared)})"
     began = f"{outage.start:%Y-%m-%d %H:%M:%S} UTC"
     if outage.merged_into:
         return f"The outage {where} has grown into outage {outage.merged_into}, and goes on there."

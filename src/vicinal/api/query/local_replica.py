@@ -16,6 +16,7 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from vicinal.api.history import series
+from vicinal.api.outages.whatif import ModelCopy, suppose
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.requests import (
@@ -31,6 +32,7 @@ from vicinal.api.query.requests import (
     Series,
     Spans,
     Stored,
+    Suppose,
     Tallied,
     Tallies,
 )
@@ -40,6 +42,7 @@ from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication.store import FOREVER, SPAN, Claim, digest_of
 from vicinal.schema.errors import DamagedWindow
 from vicinal.schema.upstream import Upstream
+from vicinal.schema.whatif import DistrictIf
 from vicinal.storage.archive import Archive
 
 RETRY_S = (0.002, 0.005, 0.01, 0.01, 0.02, 0.02, 0.05, 0.05, 0.1, 0.1, 0.1, 0.2, 0.2, 0.2, 0.2, 0.2)
@@ -86,6 +89,7 @@ class LocalReplica:
         self._committed = asyncio.Event()
         self._spans: dict[int, tuple[int, int]] = {}
         self._series_seen = series_seen
+        self._model = ModelCopy(upstream, cell)
         self._repair: asyncio.Task[None] | None = None
 
     def note_commit(self, window: int, serial: int) -> None:
@@ -325,6 +329,9 @@ class LocalReplica:
                 return {span: state for span, state in spans.items() if state[0]}
         raise AssertionError
 
+    async def _suppose(self, request: Suppose) -> list[DistrictIf]:
+        return await self.workers.run(suppose, self.cell, request, *await self._model.get())
+
     _answers: ClassVar[dict[type, Callable[[Any, Any], Awaitable[Any]]]] = {
         Fetch: _fetch,
         Floor: _floor,
@@ -335,6 +342,7 @@ class LocalReplica:
         Blocks: _blocks,
         Series: _series,
         Tallies: _tallies,
+        Suppose: _suppose,
     }
 
 

@@ -8,6 +8,7 @@ from typing import Any, ClassVar
 import msgspec
 
 from vicinal.results.selection import Selection
+from vicinal.schema.whatif import DistrictIf
 
 Mark = tuple[int, int]
 """A window and its serial."""
@@ -145,4 +146,13 @@ class Tallies(Heavy, frozen=True, tag="Tallies"):
         return [None] * sum(map(len, self.groups))
 
 
-AnyRequest = Fetch | Floor | Reach | Pulse | Serials | Spans | Blocks | Series | Tallies
+class Suppose(Heavy, frozen=True, tag="Suppose"):
+    """A recent window's districts, had these gateways been silent for so many. It is not confirmed."""
+
+    answer: ClassVar[Any] = list[DistrictIf]
+    gateways: tuple[str, ...]
+    windows: int
+    confidence: float
+
+
+AnyRequest = Suppose | Fetch | Floor | Reach | Pulse | Serials | Spans | Blocks | Series | Tallies

@@ -38,7 +38,17 @@ async def cells(node: ReadNode, request: web.Request) -> web.StreamResponse:
             CellInfo(name, first, ends, list(cell.districts), list(cell.replicas), cell.sensors, *numbers)
         )
     timing, kinds = site.settings.timing, list(node.catalog.kinds)
-    return json_response(Cells(timing.window_s, timing.period_s, site.reader_urls(), infos, kinds, confirmed))
+    return json_response(
+        Cells(
+            timing.window_s,
+            timing.period_s,
+            site.reader_urls(),
+            infos,
+            kinds,
+            confirmed,
+            node.due().labels.names,
+        )
+    )
 
 
 async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamResponse:

@@ -8,6 +8,7 @@ import typer
 
 from vicinal.cli import listing
 from vicinal.cli.holder import SiteArgument
+from vicinal.core.errors import InputError
 
 
 def command(
@@ -18,6 +19,7 @@ def command(
     districts: listing.DistrictsOption = None,
     district_id_property: listing.DistrictIdOption = None,
     district_name_property: listing.DistrictNameOption = None,
+    labels: listing.LabelsOption = None,
     places: listing.PlacesOption = None,
     add_node: Annotated[
         list[str] | None,
@@ -92,14 +94,25 @@ def command(
     """
     from vicinal.admin.apply import apply
     from vicinal.admin.request import Request
+    from vicinal.core.kinds import Kinds
     from vicinal.recording.places import read_places
     from vicinal.site.boundaries import read_districts
+    from vicinal.site.plan import Contents
     from vicinal.site.site import Site
 
     opened = Site.open(site)
     columns = id_column, gateway, district, kind, lat, lon
+    if labels is not None and not sensors:
+        raise InputError("--labels names columns of the sensor list, so give that too, with --sensors")
+
+    def read_sensors(kinds: Kinds) -> Contents:
+        """By now the folder has caught up, so an old copy cannot bring back a label that was dropped."""
+        assert sensors
+        kept = opened.newest.labels.names if labels is None else labels.split(",")
+        return listing.read_listing(sensors, encoding, columns, kept, kinds)
+
     request = Request(
-        sensors=partial(listing.read_listing, sensors, encoding, columns) if sensors else None,
+        sensors=read_sensors if sensors else None,
         districts=read_districts(districts, district_id_property, district_name_property)
         if districts
         else None,

@@ -46,12 +46,14 @@ def command(
         bool, typer.Option("--raw", help="Only sensors, with their gains and offsets undone.")
     ] = False,
     likely: Annotated[bool, typer.Option("--likely", help=LIKELY_HELP)] = False,
+    labels: Annotated[bool, typer.Option(help="Add a column for each of the sensors' labels.")] = True,
 ) -> None:
     """Write every result in a period, as Parquet or CSV."""
 
     from vicinal.client import Client
     from vicinal.client.client import Step
     from vicinal.client.export import Choice, Export, write_csv
+    from vicinal.client.labels import Labeller
     from vicinal.core.spread import check_confidence
     from vicinal.core.timing import time_text
     from vicinal.results.block import View
@@ -84,6 +86,8 @@ def command(
         client.transport.timeout_s = OUTAGE_S
         task = progress.add_task("Exporting", total=export.steps)
         tables = export.tables(lambda: progress.advance(task))
+        if labels and "sensor" in scopes:
+            tables = map(Labeller(client, ids or ()), tables)
         if (first := next(tables, None)) is None:
             raise InputError("no such results are published in that period, so nothing was written")
         every = itertools.chain([first], tables)

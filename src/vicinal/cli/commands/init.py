@@ -41,6 +41,7 @@ def command(
     districts: listing.DistrictsOption = None,
     district_id_property: listing.DistrictIdOption = None,
     district_name_property: listing.DistrictNameOption = None,
+    labels: listing.LabelsOption = None,
     places: listing.PlacesOption = None,
     kinds: Annotated[
         Path | None, typer.Option(metavar="FILE", help="TOML tables that define kinds, to go into site.toml.")
@@ -72,7 +73,9 @@ def command(
 
     own_kinds = read_kinds(kinds) if kinds else {}
     columns = id_column, gateway, district, kind, lat, lon
-    contents = listing.read_listing(sensors, encoding, columns, DEFAULT_KINDS.changed(own_kinds))
+    kept = (labels or "").split(",")
+    contents = listing.read_listing(sensors, encoding, columns, kept, DEFAULT_KINDS.changed(own_kinds))
+    contents = contents if labels else replace(contents, labels=None)
     if districts:
         contents = replace(
             contents, districts=read_districts(districts, district_id_property, district_name_property)

@@ -14,8 +14,8 @@ def command(
 ) -> None:
     """Show nodes, silent gateways, backlog, delay and live coverage. Exits 1 unless all is healthy."""
     import msgspec
-    from rich.console import Console
 
+    from vicinal.cli.console import show
     from vicinal.client import Client
     from vicinal.client.display import display
     from vicinal.client.survey import survey
@@ -29,10 +29,6 @@ def command(
     if json:
         print(msgspec.json.encode(found).decode())
     else:
-        console = Console()
-        if not console.is_terminal:
-            console.width = 200
-        for part in display(found):
-            console.print(part)
+        show(display(found))
     if not found.healthy:
         raise typer.Exit(1)

@@ -75,6 +75,17 @@ class Submitted(Message, frozen=True, tag="Submitted"):
     body: bytes
 
 
+class CopyModel(Message, frozen=True, tag="CopyModel"):
+    """Answered by `Copied`."""
+
+    cell: str
+
+
+class Copied(Message, frozen=True, tag="Copied"):
+    snapshot: bytes
+    window: int
+
+
 class Verify(Message, frozen=True, tag="Verify"):
     cell: str
     window: int
@@ -105,8 +116,8 @@ class Credentials(Message, frozen=True, tag="Credentials"):
     now_s: float
 
 
-Ask = Confirm | AskStatus | AskTrust | AskDecidable | Submit | Verify | Listening | AskToStop
-Told = Confirmed | Status | Trust | Decidable | Submitted | Obstacles | Done
+Ask = Confirm | AskStatus | AskTrust | AskDecidable | Submit | CopyModel | Verify | Listening | AskToStop
+Told = Confirmed | Status | Trust | Decidable | Submitted | Copied | Obstacles | Done
 ToNode = Ask | Relayed | Done
 ToReader = Told | Committed | Configured | Credentials | Drain | Relay
 PeerRequest = Holds | Relay

@@ -1,0 +1,77 @@
+"""One cell's part of `/v1/whatif`. It runs in a worker, on a copy of the cell's model."""
+
+import asyncio
+
+import msgspec
+
+from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.requests import Suppose
+from vicinal.core.errors import Unavailable
+from vicinal.results.codec import decode
+from vicinal.schema.upstream import Upstream
+from vicinal.schema.whatif import Bound, DistrictIf
+
+COPY_S = 30.0
+
+
+class ModelCopy:
+    """A copy serves for `COPY_S`, so that no number of readers can keep the publisher busy making them."""
+
+    def __init__(self, upstream: Upstream, cell: str) -> None:
+        self._upstream, self._cell, self._fetching = upstream, cell, asyncio.Lock()
+        self._held: list[tuple[bytes, int]] = []
+
+    async def get(self) -> tuple[bytes, int]:
+        async with self._fetching:
+            if not self._held:
+                self._held.append(await self._upstream.model(self._cell))
+                asyncio.get_running_loop().call_later(COPY_S, self._held.clear)
+            return self._held[0]
+
+
+def suppose(catalog: Catalog, cell: str, request: Suppose, model: bytes, window: int) -> list[DistrictIf]:
+    """`model` has lately absorbed that window."""
+    # A worker that only reads history need not load the estimator.
+    from vicinal.publisher.publisher import Publisher
+    from vicinal.publisher.whatif import had_they_died
+
+    if (value := catalog.archive(cell).value(window)) is None:
+        raise Unavailable(f"cell {cell} has published too little to say")
+    block = decode(value.summary, value.detail)
+    configuration = catalog.site.of_cell(cell, block.summary.configuration)
+    layout, rules = configuration.layout, configuration.settings.rules
+    publisher = Publisher(layout, ())
+    publisher.configuration = configuration
+    publisher.restore(model)
+    supposed, windows = had_they_died(publisher, block, request.gateways, request.windows)
+
+    city, table = layout.city, catalog.index(cell, block.summary.configuration).table
+    dead = [
+        each
+        for name in request.gateways
+        if name in city.gateway_index
+        for each in city.members[city.gateway_index[name]]
+    ]
+    served = {(city.district_ids[city.district[each]], layout.kinds[city.kind[each]].name) for each in dead}
+    both = (
+        table.districts(each.summary, request.confidence, ("avg", "leq")).to_pylist()
+        for each in (supposed, block)
+    )
+    found = []
+    for row, actual in zip(*both, strict=True):
+        if (row["id"], row["kind"]) in served:
+            judged = row["stat"] == ("leq" if layout.kinds.named(row["kind"]).has_leq else "avg")
+            watching = (
+                r
+                for r in rules
+                if judged and r.kind == row["kind"] and row["id"] in (r.districts or [row["id"]])
+            )
+            row |= {
+                "silent_s": windows * layout.timing.window_s,
+                "actual": msgspec.convert(actual, Bound),
+                "undecided": [
+                    r.name for r in watching if row["mean"] is None or row["lo"] < r.threshold <= row["hi"]
+                ],
+            }
+            found.append(msgspec.convert(row, DistrictIf))
+    return found

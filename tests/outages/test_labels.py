@@ -1,0 +1,131 @@
+import csv
+
+import pyarrow.parquet as pq
+import pytest
+
+from tests.api.rig import Rig, W
+from tests.outages.grid import Town, grid_city
+from tests.replay.test_commands import vicinal
+from tests.web.town import Clock
+from vicinal.admin.changes import Request, work_out
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.recording.list_columns import COLUMNS, ListFormat
+from vicinal.recording.sensors import read_sensor_list
+from vicinal.recording.tables.table import write_rows
+from vicinal.site.plan import Contents
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.site import Site
+
+ADDRESS = '=1+1 <img src=x onerror="x">, Café Street'
+KEPT = ("Feeder", "address", "status")
+
+
+def write_list(path, feeder="F"):
+    """Each column of gateways has a feeder. Only one sensor of a gateway gives its address."""
+    city, rows = grid_city(), []
+    for at, name in enumerate(city.sensor_ids):
+        gateway, district = city.gateway_ids[city.gateway[at]], city.district_ids[city.district[at]]
+        own = DEFAULT_KINDS[city.kind[at]].name, city.lat[at], city.lon[at]
+        labels = feeder + name[1], f"{ADDRESS} {name[1:3]}" * (name[3] == "0"), name[3], "secret"
+        rows.append((name, gateway, district, *own, *labels))
+    write_rows(path, (*COLUMNS, *KEPT, "key"), rows)
+    return path
+
+
+def contents_of(path, labels=KEPT):
+    listed = read_sensor_list(path, form=ListFormat(labels=labels))
+    return Contents(listed.city, labels=listed.labels)
+
+
+@pytest.fixture
+def town(tmp_path, monkeypatch):
+    clock = Clock(monkeypatch)
+    with Rig(tmp_path / "site", city=contents_of(write_list(tmp_path / "list.csv")), sensors_max=120) as rig:
+        yield Town(rig, clock)
+
+
+def test_init_keeps_only_the_columns_that_are_named(tmp_path):
+    done = vicinal(
+        "init",
+        tmp_path / "site",
+        "--sensors",
+        write_list(tmp_path / "list.csv"),
+        "--labels",
+        "Feeder, status",
+    )
+    assert "not used: address, key" in done.stdout, done.stderr
+    labels = Site.open(tmp_path / "site").newest.labels
+    assert labels.of_sensors("west")["s121", 1] == {"feeder": "F1", "status": "1"}
+    assert labels.of_gateways(["west"])["g12"] == {"feeder": "F1"}
+
+
+def test_a_missing_column_and_a_long_value_are_refused(tmp_path):
+    with pytest.raises(InputError, match="no column for the label 'owner'"):
+        contents_of(write_list(tmp_path / "list.csv"), ["owner"])
+    with pytest.raises(InputError, match="row 2: feeder is longer than"):
+        contents_of(write_list(tmp_path / "list.csv", "F" * 500))
+
+
+def test_other_labels_are_an_edit_of_the_labels_alone_and_need_level_2(tmp_path):
+    def change(site, contents):
+        return work_out(site, Request(sensors=lambda kinds: contents), site.shared, site.shared, 0)
+
+    path = write_list(tmp_path / "list.csv")
+    site = create_site(tmp_path / "site", contents_of(path))
+    assert change(site, contents_of(path)).lines == []
+    assert change(site, contents_of(path, ())).lines == ["Labels retired: 3 (address, feeder, status)"]
+    edit = change(site, renamed := contents_of(write_list(path, "Sub ")))
+    assert (edit.contents, edit.recut_because) == (Contents(labels=renamed.labels), "")
+    with pytest.raises(InputError, match="vicinal upgrade"):
+        change(create_site(tmp_path / "old", grid_city(), level=1), renamed)
+
+
+def test_pages_hold_every_sensor_and_gateway_once_and_can_be_filtered(town):
+    town.publish(silent=["g21", "g40"])
+    client, city = town.rig.client(), grid_city()
+    assert sorted(client.sensors(limit=50)["id"].to_pylist()) == sorted(city.sensor_ids)
+    assert client.gateways(limit=7)["id"].to_pylist() == city.gateway_ids
+    assert len(client.sensors(labels={"Feeder": "F4"}, kind="pm25", limit=5)) == 12
+    assert len(client.sensors(gateway="g40", district="west")) == 0
+    [sensor] = client.sensors(["s400", "nobody"]).to_pylist()
+    assert (sensor["gateway"], sensor["labels"]) == (
+        "g40",
+        {"feeder": "F4", "address": f"{ADDRESS} 40", "status": "0"},
+    )
+    [gateway] = town.rig.get("/v1/gateways?silent=true&district=west")["gateways"]
+    assert (gateway["id"], gateway["labels"]) == ("g21", {"feeder": "F2", "address": f"{ADDRESS} 21"})
+    for query, status in {
+        "label=key=secret": 400,
+        "label=feeder": 400,
+        "cursor=é": 400,
+        "limit=0": 400,
+        "district=x": 404,
+    }.items():
+        for route in ("sensors", "gateways"):
+            town.rig.get(f"/v1/{route}?{query.replace('é', '%C3%A9')}", expect=status)
+
+
+def test_an_outage_has_the_labels_that_its_gateways_share(town):
+    town.publish(3, silent=["g21", "g22"])
+    [outage] = town.rig.get("/v1/outages")["open"]
+    assert outage["labels"] == {"feeder": "F2"}
+    assert "(feeder F2)" in outage["summary"]
+
+
+def test_an_export_has_the_labels_as_text(town, tmp_path):
+    town.rig.publish(W)
+    for name in ("out.csv", "out.parquet"):
+        done = vicinal("export", town.rig.site.path, "--out", tmp_path / name, "--stat", "avg")
+        assert done.returncode == 0, done.stderr
+    stored = {row["id"]: row for row in pq.read_table(tmp_path / "out.parquet").to_pylist()}
+    assert [stored["s120"][name] for name in ("address", "status", "label_status")] == [
+        f"{ADDRESS} 12",
+        "exact",
+        "0",
+    ]
+    assert stored["west"]["feeder"] is None
+    written = {
+        row["id"]: row for row in csv.DictReader((tmp_path / "out.csv").read_text("utf-8-sig").splitlines())
+    }
+    assert written["s120"]["address"] == f"'{ADDRESS} 12"
