@@ -24,6 +24,7 @@ class Run(msgspec.Struct):
     errors: int
     scores: list[Score]
     misses: list[tuple[Score, str]]
+    likely: list[Score] = []
 
 
 def run(case: Case, path: Path) -> None:
@@ -37,9 +38,11 @@ def run(case: Case, path: Path) -> None:
         if score.subset == "all" and score.confidence in CONFIDENCES and falls_short(score)
     ]
     if case.compared:
-        np.savez(path.with_suffix(".npz"), **tape.kept())
+        ranges = tape.likely.kept()
+        np.savez(path.with_suffix(".npz"), **tape.kept(), likely_lo=ranges["lo"], likely_hi=ranges["hi"])
+    likely = [score for score in tape.likely.scores() if (score.phase, score.subset) == (None, "all")]
     core_s = time.process_time() - began_s
-    path.write_bytes(msgspec.json.encode(Run(case, core_s, errors, scores, misses)))
+    path.write_bytes(msgspec.json.encode(Run(case, core_s, errors, scores, misses, likely)))
     print(f"{case.name}: {core_s:.0f} core-s, {len(misses)} misses, {errors} errors", flush=True)
 
 

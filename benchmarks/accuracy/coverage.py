@@ -12,6 +12,8 @@ from collections import defaultdict
 from pathlib import Path
 from statistics import geometric_mean
 
+from msgspec.structs import replace
+
 from benchmarks.accuracy.campaign import Run, load
 from benchmarks.accuracy.cases import FIRES
 from benchmarks.accuracy.tables import show
@@ -50,6 +52,25 @@ def promises(runs: list[Run]) -> None:
         "Runs that hold", ["Runs", "Of", "Over all estimates", "Districts apart", "Each kind and scope"], rows
     )
     print("\nMiss over all estimates:", *(run.case.name for run in runs if not holds_pooled(run, *SCOPES)))
+
+
+def likely(runs: list[Run]) -> None:
+    rows = []
+    for name, eventful in (("No fire", False), ("Any fire", True)):
+        group = [run for run in runs if run.likely and (run.case.scenario in FIRES) == eventful]
+        ranges, ratios = [replace(run, scores=run.likely) for run in group], defaultdict(list)
+        for run in group:
+            bounds = ScoreReport(0, 0, run.scores, [])
+            for each in (each for each in run.likely if each.stat == "avg" and each.interval_score):
+                bound = bounds.score(each.scope, each.kind, confidence=each.confidence)
+                ratios[each.scope].append(each.interval_score / bound.interval_score)
+        pooled = [sum(holds_pooled(run, *scopes) for run in ranges) for scopes in (SCOPES, ["district"])]
+        apart = sum(not any(map(falls_short, run.likely)) for run in group)
+        rows.append(
+            [name, len(group), *pooled, apart, *(f"{geometric_mean(x):.2f}" for x in ratios.values())]
+        )
+    head = ["Runs", "Of", "Over all estimates", "Districts apart", "Each kind and scope"]
+    show("The likely range at 0.95", [*head, "Sensors' score, over the bound's", "Districts'"], rows)
 
 
 def compare(runs: list[Run], others: list[Run]) -> None:
@@ -156,6 +177,7 @@ def main() -> None:
     core_s, errors = sum(run.core_s for run in runs), sum(run.errors for run in runs)
     print(f"{len(runs)} runs, {core_s:.0f} core-seconds, {errors} errors in the estimator.")
     promises(runs)
+    likely(runs)
     if arguments.against:
         compare(runs, load(arguments.against))
     by_scenario(runs)

@@ -1,6 +1,6 @@
 """Coverage and sharpness on real recordings under gateway outages, and the error on AQI-36's standard mask.
 
-python -m benchmarks.accuracy.real FOLDER [--seed 12000] [--runs 2]
+python -m benchmarks.accuracy.real FOLDER [--seed 12000] [--runs 2] [--part late]
 
 FOLDER holds the recordings `aqi36`, `intel-lab` and `dublin-noise`, which are replayed with the defaults.
 About every 200 windows, up to a third of the gateways, all adjacent, go dark for 3 to 72 windows.
@@ -18,6 +18,7 @@ import numpy as np
 from scipy.spatial.distance import cdist
 
 from benchmarks.accuracy.cases import in_parallel
+from benchmarks.accuracy.excerpt import PARTS, Excerpt
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.tape import CONFIDENCES, KEPT_CONFIDENCE, play
 from benchmarks.estimator.runs import Run, reduce
@@ -82,11 +83,12 @@ def peer_scores(run: Run, kept: dict[str, np.ndarray], scope: int, of_changes: b
     return float(interval_score(-half, half, errors, KEPT_CONFIDENCE).mean())
 
 
-def trial(path: Path, timing: Timing, seed: int | None) -> tuple[list[list], str]:
+def trial(path: Path, timing: Timing, seed: int | None, part: str) -> tuple[list[list], str]:
     """With no seed, only the recording's own drops are hidden."""
     recording = Recording.open(path)
     if seed is not None:
         recording = replace(recording, outages=outages(recording, timing, seed), drops_file=None)
+    recording = Excerpt(recording, part=part)
     tape, errors = play(recording, timing, window_range(recording, timing))
     scores = [each for each in tape.scores() if (each.subset, each.stat) == ("all", "avg")]
     run, kept, rows = reduce(recording, timing), tape.kept(), []
@@ -96,9 +98,12 @@ def trial(path: Path, timing: Timing, seed: int | None) -> tuple[list[list], str
         if some:
             usual = some[CONFIDENCES.index(KEPT_CONFIDENCE)]
             figures = f"{usual.unknown_share:.1%}", f"{usual.mae:.3g}", f"{usual.interval_score:.3g}"
-            ratios = (
-                f"{usual.interval_score / peer_scores(run, kept, number, x):.2f}" for x in (False, True)
+            likely = next(
+                x for x in tape.likely.scores() if (x.subset, x.stat, x.scope) == ("all", "avg", scope)
             )
+            peers = [peer_scores(run, kept, number, of_changes) for of_changes in (False, True)]
+            ratios = [f"{each.interval_score / peer:.2f}" for each in (usual, likely) for peer in peers]
+            ratios.insert(len(peers), f"{likely.coverage:.1%}")
             name = f"{path.name}, {timing.window_s} s"
             rows.append([name, seed or "mask", scope, usual.estimates, *cells, *figures, *ratios, errors])
     return rows, "" if seed is not None else standard_error(recording, timing, kept)
@@ -127,13 +132,16 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--seed", type=int, default=12_000)
     parser.add_argument("--runs", type=int, default=2)
+    parser.add_argument("--part", choices=PARTS, default="all")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
     seeds = range(arguments.seed, arguments.seed + arguments.runs)
-    plan = [(arguments.folder / name, timing, seed) for name, timing in TRIALS for seed in seeds]
-    found = in_parallel(trial, [*plan, (*plan[-1][:2], None)], arguments.jobs)
+    plan = [
+        (arguments.folder / name, timing, seed, arguments.part) for name, timing in TRIALS for seed in seeds
+    ]
+    found = in_parallel(trial, [*plan, (*plan[-1][:2], None, arguments.part)], arguments.jobs)
     head = ["Recording", "Seed", "Scope", "Estimates", *CONFIDENCES, "Unknown", "MAE", "Score"]
-    head += ["Over values'", "Over changes'", "Errors"]
+    head += ["Over values'", "Over changes'", "Likely: held", "Over values'", "Over changes'", "Errors"]
     show("Real data", head, [row for rows, _ in found for row in rows])
     print(found[-1][1])
 

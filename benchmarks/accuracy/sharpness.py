@@ -1,6 +1,6 @@
 """Compares the estimator's 95% interval score with the peers', on the same results.
 
-python -m benchmarks.accuracy.sharpness RUNS PEERS
+python -m benchmarks.accuracy.sharpness RUNS PEERS [--likely]
 
 The results are the averages of silent sensors and of their districts, in each run's compared windows. Our
 bounds stay as published, and an unknown costs the city-wide range. A peer's bounds are scaled, with
@@ -25,6 +25,7 @@ import numpy as np
 from scipy.stats import gmean
 
 from benchmarks.accuracy.campaign import load
+from benchmarks.accuracy.cases import FIRES
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.tape import KEPT_CONFIDENCE
 from benchmarks.accuracy.widening import Bounds
@@ -40,10 +41,13 @@ SCOPES = ("sensor", "district")
 class Results:
     """Every compared result of a campaign, with each method's bound."""
 
-    def __init__(self, runs: Path, peers: Path) -> None:
+    def __init__(self, runs: Path, peers: Path, likely: bool = False) -> None:
         columns = defaultdict(list)
         for case in (run.case for run in load(runs) if (peers / f"{run.case.name}.npz").exists()):
             ours, theirs = (dict(np.load(folder / f"{case.name}.npz")) for folder in (runs, peers))
+            if likely and case.scenario in FIRES:
+                continue
+            ours |= {"lo": ours["likely_lo"], "hi": ours["likely_hi"]} if likely else {}
             keys = theirs[PEERS[0]][:, :2].astype(np.int64) @ (1 << 24, 1)
             _, mine, others = np.intersect1d(ours["window"] << 24 | ours["row"], keys, return_indices=True)
             assert ((ours["marks"] & SILENT) > 0).sum() == ((ours["marks"][mine] & SILENT) > 0).sum()
@@ -162,6 +166,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("runs", type=Path)
     parser.add_argument("peers", type=Path)
+    parser.add_argument("--likely", action="store_true", help="the likely range, in runs with no fire")
     results = Results(**vars(parser.parse_args()))
     scores = {rule: [results.peer_scores(peer, rule) for peer in PEERS] for rule in RULES}
     print(f"{len(np.unique(results.column['seed']))} runs, {len(results.score)} results.")

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Container, Sequence
+from dataclasses import replace
 
 import numpy as np
 
@@ -11,6 +12,7 @@ from vicinal.recording.source import Source
 from vicinal.replay.run import Replay
 from vicinal.replay.scoreboard import SILENT, Scoreboard
 from vicinal.replay.trial import BlockScorer
+from vicinal.results.block import Block
 from vicinal.site.cells import CELL_SENSORS
 
 CONFIDENCES = (0.8, 0.9, 0.95, 0.99)
@@ -26,6 +28,8 @@ class Tape(Scoreboard):
     def __init__(self, catalogue, phases, windows: Container[int]) -> None:
         super().__init__(catalogue, phases)
         self._windows, self._kept = windows, []
+        self.likely: Tape | None = None
+        """The tape of the likely ranges."""
         self._by_window = defaultdict(dict)
         """By confidence and window: (scope and channel, truth below or above) counts of failures."""
         self._by_row = defaultdict(lambda: np.zeros(len(catalogue)))
@@ -75,6 +79,11 @@ class Tape(Scoreboard):
         return text + (f"; {part_filled:.0%} part-filled" if part_filled and not scope else "")
 
 
+def _likely(block: Block) -> Block:
+    summary = replace(block.summary, districts=block.summary.districts.likely())
+    return replace(block, summary=summary, sensors=block.sensors.likely())
+
+
 def play(
     source: Source,
     timing: Timing,
@@ -86,5 +95,10 @@ def play(
     replay = Replay(source, timing, cell_sensors=int(0.6 * len(source.city)) if cut else CELL_SENSORS)
     scorer = BlockScorer(source, replay.layouts, confidences)
     scorer.board = tape = Tape(scorer.catalogue, source.phases, windows)
-    scorer.add_all(replay)
+    inner = BlockScorer(source, replay.layouts, (KEPT_CONFIDENCE,))
+    inner.board = tape.likely = Tape(scorer.catalogue, source.phases, windows)
+    firsts = (publication for publication in replay if publication.frame)
+    for cells in zip(*[firsts] * len(replay.layouts), strict=True):
+        scorer.add(cells[0].frame, [each.block for each in cells])
+        inner.add(cells[0].frame, [_likely(each.block) for each in cells])
     return tape, sum(publisher.errors["estimator"] for publisher in replay.publishers)
