@@ -14,7 +14,7 @@ from vicinal.core.configuration import SensorCalibration, SharedSettings
 from vicinal.core.errors import InputError
 from vicinal.core.labels import Labels
 from vicinal.core.places import Places
-from vicinal.core.rules import check_districts
+from vicinal.core.rules import check_districts, check_places
 from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS, NeedsRecut, cut_cells, districts_ever, edited_cells
 from vicinal.site.places import check_sizes, kept_in_cells, located
@@ -90,6 +90,7 @@ def work_out(
     found |= differences.of_mappings("District names and boundaries", old.districts, districts)
     pool = node_changes.chosen_pool(site, request, nodes)
     places = old.places if request.places is None else request.places
+    check_places(settings.rules, places)
     found |= differences.of_places(old.places, places)
     labels = _chosen_labels(site, given)
     found |= differences.of_labels(old.labels, labels)

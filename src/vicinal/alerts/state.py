@@ -232,7 +232,7 @@ def notice_rule(terms: Terms) -> str:
 
 
 def public_rule(rule: str) -> str:
-    return rule.partition(":")[0]
+    return SUSPECT if rule.startswith(f"{SUSPECT}:") else rule
 
 
 class Correction(msgspec.Struct, frozen=True, array_like=True, tag=1):

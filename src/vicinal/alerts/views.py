@@ -32,6 +32,7 @@ from vicinal.alerts.state import (
     version_at,
 )
 from vicinal.core.channels import is_leq
+from vicinal.core.rules import AT
 from vicinal.core.timing import Timing
 from vicinal.site.alerts_file import AlertSettings
 from vicinal.site.site import Site
@@ -216,7 +217,10 @@ class Views:
     def place(self, record: Alert | Correction) -> wording.Place:
         """Its district as that was named when it began, so that a later edit rewords no message."""
         window = record.steps[0].known.window if isinstance(record, Alert) else record.first
-        return wording.Place(self.name(record.district, window), self.timing.window_s)
+        place = record.rule.partition(AT)[2]
+        return wording.Place(
+            self.name(record.district, window) + f" at {place}" * bool(place), self.timing.window_s
+        )
 
     def name(self, district: str, window: int) -> str:
         named = self._site.due(window).districts.get(district) if self._site else None

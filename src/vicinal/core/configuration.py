@@ -15,7 +15,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.places import NO_PLACES, Places
-from vicinal.core.rules import DEFAULT_RULES, Rule
+from vicinal.core.rules import DEFAULT_RULES, Rule, for_each_place
 
 Name = tuple[int, bytes]
 """A configuration's number and digest, as in `Summary.configuration`."""
@@ -100,6 +100,10 @@ class CellConfiguration:
     """The level at which its blocks are built, and at which anything is derived from them."""
     places: Places = NO_PLACES
     """Those of the cell's districts."""
+
+    @cached_property
+    def rules(self) -> tuple[Rule, ...]:
+        return tuple(for_each_place(self.settings.rules, self.places))
 
     def muted(self, window: int) -> Bools:
         """Which of the layout's sensors are muted in this window."""

@@ -1,13 +1,14 @@
 """Alert rules: what is watched, against which threshold, and for how long."""
 
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from typing import Literal
 
 import msgspec
 
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
+from vicinal.core.places import Places
 from vicinal.core.spread import CONFIDENCE_DEFAULT, check_confidence
 
 DARK = "dark"
@@ -17,6 +18,9 @@ SUSPECT = "suspect"
 WATCHDOG = "watchdog"
 CORRECTION = "correction"
 SPAN_S_MAX = 86_400
+AT = "@"
+"""Joins the name of a rule to the id of a place that it watches."""
+RULE_PLACES_MAX = 200
 
 Severity = Literal["minor", "moderate", "severe", "extreme"]
 
@@ -40,10 +44,11 @@ class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
     below: bool = False
     """Whether the hazard is at or under the threshold, as for cold."""
     districts: tuple[str, ...] = ()
-    """With none, the rule watches every district."""
+    """With none, the rule watches every district, unless it names `places`."""
     warn: bool = True
     chance: float = 0.5
     """The probability of being over at which it warns."""
+    places: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}", self.name):
@@ -59,6 +64,10 @@ class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
                 )
         if not 0.01 <= self.chance <= 0.99:
             raise InputError(f"rule {self.name}: chance must be from 0.01 to 0.99, not {self.chance}")
+        if len(self.places) > RULE_PLACES_MAX:
+            raise InputError(
+                f"rule {self.name}: a rule may name {RULE_PLACES_MAX} places; watch their districts"
+            )
         check_confidence(self.confidence)
 
 
@@ -87,3 +96,20 @@ def check_districts(rules: Iterable[Rule], districts: Collection[str]) -> None:
     for rule in rules:
         if unknown := sorted(set(rule.districts).difference(districts)):
             raise InputError(f"rule {rule.name}: the sensor list has no district {unknown[0]!r}")
+
+
+def check_places(rules: Iterable[Rule], places: Places) -> None:
+    for rule in rules:
+        if unknown := [name for name in rule.places if name not in places.index]:
+            raise InputError(f"rule {rule.name}: no place {unknown[0]!r} is listed; add it with --places")
+
+
+def for_each_place(rules: Iterable[Rule], places: Places) -> Iterator[Rule]:
+    """The rules that a cell with these places runs: each for its districts, and one for each place."""
+    for rule in rules:
+        if rule.districts or not rule.places:
+            yield msgspec.structs.replace(rule, places=())
+        for name in dict.fromkeys(name for name in rule.places if name in places.index):
+            yield msgspec.structs.replace(
+                rule, places=(name,), districts=(places.districts[places.index[name]],)
+            )

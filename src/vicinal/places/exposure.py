@@ -33,7 +33,7 @@ class Exposure(msgspec.Struct):
 def exposures(
     index: Index, window: int, rows: SensorRows, rules: Sequence[Rule], confidence: float | None
 ) -> Iterator[Exposure]:
-    """For each rule, and each of its districts that has people. By default at the rule's confidence."""
+    """For each rule, and each district in which it watches people. By default at the rule's confidence."""
     layout, people = index.layout, np.array(index.places.population)
     names, district = np.unique(index.places.districts, return_inverse=True)
     start = time_text(layout.timing.start_s(window))
@@ -47,7 +47,11 @@ def exposures(
         past = (np.array([values.lo, values.hi]) - rule.threshold) * (-1 if rule.below else 1) >= 0
         unknown = np.isnan(values.mean)
         groups = True, past.all(axis=0), past.any(axis=0) | unknown, unknown
-        counts = np.column_stack([np.bincount(district, people * each) for each in groups]).astype(np.int64)
+        watched = np.isin(names, rule.districts)[district] | (not rule.districts and not rule.places)
+        watched[[index.places.index[name] for name in rule.places if name in index.places.index]] = True
+        counts = np.column_stack([np.bincount(district, people * watched * each) for each in groups]).astype(
+            np.int64
+        )
         for name, figures in zip(names.tolist(), counts.tolist(), strict=True):
-            if figures[0] and (not rule.districts or name in rule.districts):
+            if figures[0]:
                 yield Exposure(start, name, rule.name, rule.kind, rule.threshold, asked, *figures)

@@ -5,7 +5,6 @@ what the spot has of its own. Its room for an unseen source passes on only as fa
 """
 
 from dataclasses import dataclass, replace
-from functools import cached_property
 
 import numpy as np
 
@@ -14,7 +13,7 @@ from vicinal.core.channels import limits_of
 from vicinal.core.estimates import Reason
 from vicinal.core.kinds import KindSpec
 from vicinal.core.layout import Layout
-from vicinal.core.places import NO_PLACES, Places, geocentric_m
+from vicinal.core.places import geocentric_m
 from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
 from vicinal.estimator.covariance.transforms import ROOT, RootScale, scale_of
 from vicinal.places.kriging import Neighbourhoods
@@ -73,23 +72,6 @@ class Interpolator:
         """Each spot's row for the first of `Layout.channels`, then for the second, and so on."""
         parts = [_rows(field, spots[field.spec.code]) for field in fields]
         return replace(SensorRows.joined(parts), limits=limits_of(self._layout.kinds))
-
-
-class ListedPlaces:
-    """A cell's interpolator, with the weights of its list of places. It costs nothing until it is used."""
-
-    def __init__(self, layout: Layout) -> None:
-        self._layout, self._places, self._spots = layout, NO_PLACES, Spots()
-
-    @cached_property
-    def _interpolator(self) -> Interpolator:
-        return Interpolator(self._layout)
-
-    def rows(self, places: Places, screened: SensorRows) -> SensorRows:
-        if places is not self._places and places != self._places:
-            self._spots = self._interpolator.spots(places.xyz_m)
-        self._places = places
-        return self._interpolator.rows(self._interpolator.fields(screened), self._spots)
 
 
 def _rows(field: Field, spots: Neighbourhoods) -> SensorRows:

@@ -22,7 +22,7 @@ from vicinal.core.timing import SPAN
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.history import SPAN_MAX
 from vicinal.outages.tracker import Tracker
-from vicinal.places.interpolator import ListedPlaces
+from vicinal.places.listed import ListedPlaces, watched
 from vicinal.publisher.blocks import first_block, revised_block
 from vicinal.publisher.district_errors import first_holes
 from vicinal.publisher.heard import heard_in
@@ -153,7 +153,9 @@ class Publisher:
                 block = replace(block, steps=steps_in(received, self.screen.memory, window))
         block = replace(block, summary=replace(block.summary, configuration=self.configuration.name))
         if self.configuration.places:
-            block = replace(block, places=self._place_rows(block, overloaded))
+            rows = self._place_rows(block, overloaded)
+            summary = replace(block.summary, watched=watched(self.configuration.places, rows, self._rules))
+            block = replace(block, summary=summary, places=rows)
         with self._guard("alerts", window):
             return self._with_heard(block, received)
         return block

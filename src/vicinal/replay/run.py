@@ -9,7 +9,7 @@ from typing import NamedTuple
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.layout import Layout
 from vicinal.core.places import NO_PLACES, Places
-from vicinal.core.rules import DEFAULT_RULES, Rule
+from vicinal.core.rules import DEFAULT_RULES, Rule, for_each_place
 from vicinal.core.timing import Timing
 from vicinal.publisher.publisher import Publisher
 from vicinal.recording.source import Frame, Source, kinds_of
@@ -63,9 +63,10 @@ class Replay:
             cells = cut_cells(city, ["replay"], 1, cell_sensors)
             layouts = [layout_of(city, cell, timing, kinds_of(source)) for cell in cells]
         self.source, self.timing, self.layouts = source, timing, list(layouts)
-        self.publishers = [Publisher(layout, rules) for layout in layouts]
-        for publisher, layout in zip(self.publishers, layouts, strict=True):
+        self.publishers: list[Publisher] = []
+        for layout in layouts:
             own_places = places.within([layout.city.district_ids[each] for each in layout.total_district])
+            self.publishers.append(publisher := Publisher(layout, list(for_each_place(rules, own_places))))
             publisher.configuration = CellConfiguration(layout, places=own_places)
         self._workers = workers
         self._routes: dict[int, list[tuple[int, bool]]] = defaultdict(list)

@@ -242,6 +242,16 @@ class Heard:
 
 
 @dataclass(frozen=True)
+class Watched:
+    """The results of the places that rules name. Rows are in the order of `Block.places`."""
+
+    ids: list[str]
+    mean: Floats
+    """NaN where unknown."""
+    offsets: Floats
+
+
+@dataclass(frozen=True)
 class Summary:
     """The small part of a block, which is stored so that it can be read alone."""
 
@@ -262,6 +272,7 @@ class Summary:
     """None in a block of format 1."""
     outages: bytes = b""
     """The record of outages, which is opaque here. Empty before format 5."""
+    watched: Watched | None = None
 
     def view(self, view: View) -> DistrictRows:
         return {View.SCREENED: self.screened, View.FIRST: self.first}.get(view) or self.districts

@@ -30,6 +30,7 @@ from vicinal.results.block import (
     Summary,
     Suspects,
     View,
+    Watched,
 )
 from vicinal.results.columns import Column, pack, unpack, unpack_at, unpack_many
 
@@ -65,6 +66,7 @@ class _Summary(msgspec.Struct, array_like=True):
     first: Columns | None = None
     heard: Columns | None = None
     outages: bytes = b""
+    watched: tuple[list[str], Columns] | None = None
 
 
 class _Lists(msgspec.Struct, array_like=True):
@@ -116,6 +118,7 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         _pack_changes(head.first, districts) if head.first else None,
         _pack_fields(head.heard) if head.heard else None,
         head.outages,
+        (head.watched.ids, _pack_fields(head.watched, ("mean", "offsets"))) if head.watched else None,
     )
     holes = block.holes + block.screened_holes
     triangles = [hole.covariance[_lower(len(hole.gateways))] for hole in holes]
@@ -161,6 +164,7 @@ def decode_summary(summary: bytes) -> Summary:
         None if stored.first is None else replace(districts, **_unpack_fields(stored.first)),
         _unpack_heard(stored.heard) if stored.heard else None,
         stored.outages,
+        Watched(stored.watched[0], **_unpack_fields(stored.watched[1])) if stored.watched else None,
     )
 
 

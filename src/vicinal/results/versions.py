@@ -19,4 +19,12 @@ def raised(summary: bytes, detail: bytes, by: int) -> tuple[bytes, bytes]:
     head = block.summary
     head = replace(head, districts=higher(head.districts), screened=head.screened and higher(head.screened))
     overlays = {view: Overlay(each.rows, higher(each.values)) for view, each in block.overlays.items()}
-    return codec.encode(replace(block, summary=head, sensors=higher(block.sensors), overlays=overlays))
+    return codec.encode(
+        replace(
+            block,
+            summary=head,
+            sensors=higher(block.sensors),
+            overlays=overlays,
+            places=block.places and higher(block.places),
+        )
+    )

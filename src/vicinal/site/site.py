@@ -8,7 +8,7 @@ from vicinal.core.configuration import CellConfiguration, Name, SharedSettings
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.layout import Layout
-from vicinal.core.rules import check_districts
+from vicinal.core.rules import check_districts, check_places
 from vicinal.site import paths
 from vicinal.site.cell_lists import CellLists
 from vicinal.site.chain import Chain
@@ -114,6 +114,7 @@ class Site(Chain):
         made_with = SharedSettings(self.configurations[0].kinds or DEFAULT_KINDS)
         wanted = wanted_settings(self.path, self.settings, made_with)
         check_districts(wanted.rules, {name for _, cell in self._cells.values() for name in cell.districts})
+        check_places(wanted.rules, self.newest.places)
         return wanted
 
     def placed_on(self) -> list[Node]:

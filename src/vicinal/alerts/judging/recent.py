@@ -212,14 +212,15 @@ class Recent:
         # Where only slow sensors have been heard so far, a district may not have had its turn yet.
         awaited = ~reported.any(0) & (_has(rows, Seen.READINGS).any() and not rapid.any())
         dark = (silent >= np.where(awaited, self._cadence, minute)) | (deserted >= minute)
-        dark[district_of[unseen >= patience]] = True
+        own = ~self.judge.is_place  # A place that is unknown does not make its district dark.
+        dark[district_of[own & (unseen >= patience)]] = True
         dark &= len(rows) > 1  # A site's first window began before its gateways did.
 
         # The newest windows may still be on their way, so sight is judged a little before them.
         lately = slice(lag - 1, lag - 1 + minute)
         bright = (reported & _has(districts, Seen.SEEN))[lately].all(0) & (np.maximum(silent, deserted) < lag)
         patchy = hurried & ~_has(rows[lately], Seen.SEEN | Seen.AWAITED).all(0)
-        bright[district_of[patchy | (2 * unseen >= patience)]] = False
+        bright[district_of[own & (patchy | (2 * unseen >= patience))]] = False
         return lacking, dark, bright
 
     def _back(self, window: int, count: int) -> tuple[Ints, Bools]:

@@ -18,12 +18,13 @@ from scipy.special import ndtr
 
 from vicinal.alerts.judging import samples
 from vicinal.alerts.judging.average import Average
-from vicinal.alerts.judging.samples import Sample, Sampler, row_keys, shared_places
+from vicinal.alerts.judging.places import PlaceSampler, Watch
+from vicinal.alerts.judging.samples import Sample, row_keys, shared_places
 from vicinal.alerts.state import JUDGED, SeriesIndex, State, Terms, Verdict
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq, leq_channel, limits_of
 from vicinal.core.layout import Layout
-from vicinal.core.rules import Rule
+from vicinal.core.rules import AT, Rule
 from vicinal.core.spread import KNOT_Z, KNOTS, offsets_at
 from vicinal.results import rollup
 
@@ -43,7 +44,7 @@ def terms_of(rule: Rule, layout: Layout) -> Terms:
     """A rule's terms for a layout. A kind in decibels is judged by its energy average."""
     spec = layout.kinds.named(rule.kind)
     return Terms(
-        rule.name,
+        AT.join([rule.name, *rule.places]),
         leq_channel(spec.code) if spec.has_leq else spec.code,
         float(rule.threshold),
         rule.average_s,
@@ -128,9 +129,17 @@ class Judge:
         self.series_of = {(terms.name, name): series for series, (terms, name) in enumerate(self.keys)}
         row_of = {key: row for row, key in enumerate(row_keys(layout))}
         rows = np.array([row_of[name, terms.channel] for terms, name in self.keys], dtype=np.int64)
-        self.rows, self.series_row = np.unique(rows, return_inverse=True)
-        """The district rows that are watched, and each series's place among them."""
-        self.sampler = Sampler(layout, self.rows)
+        totals, self.series_row = np.unique(rows, return_inverse=True)
+        watches: dict[Watch, int] = {}
+        for series, (terms, _) in enumerate(self.keys):
+            if place := terms.name.partition(AT)[2]:
+                self.series_row[series] = watches.setdefault(
+                    (place, rows[series]), len(totals) + len(watches)
+                )
+        self.rows = np.array([*totals, *(row for _, row in watches)], np.int64)
+        """What `series_row` indexes: the district rows that are watched, and then that of each place."""
+        self.is_place = np.arange(len(self.rows)) >= len(totals)
+        self.sampler = PlaceSampler(layout, totals, list(watches))
         self.threshold = np.array([terms.threshold for terms, _ in self.keys])
         self.chance = np.array([terms.chance or np.nan for terms, _ in self.keys])
         self.side = np.array([-1.0 if terms.below else 1.0 for terms, _ in self.keys])

@@ -38,7 +38,7 @@ def command(
 
     from vicinal.core.places import NO_PLACES
     from vicinal.core.process import core_count
-    from vicinal.core.rules import check_districts
+    from vicinal.core.rules import check_districts, check_places
     from vicinal.core.spread import check_confidence
     from vicinal.core.timing import Timing
     from vicinal.recording.folder import Recording
@@ -66,6 +66,7 @@ def command(
     listed = located(read_places(places), recording.city) if places else NO_PLACES
     rules = alerts_file.load(folder, kinds_of(recording)).rules_in_force if alerts else ()
     check_districts(rules, recording.city.district_ids)
+    check_places(rules, listed)
     order = RepairsWriter(repairs, repairs_at, recording, timing) if repairs or repairs_at else None
 
     cores = core_count()

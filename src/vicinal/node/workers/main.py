@@ -73,7 +73,7 @@ class CellState:
         return self._publishers.current
 
     def _new_publisher(self, configuration: CellConfiguration) -> Publisher:
-        publisher = Publisher(configuration.layout, configuration.settings.rules, self._history)
+        publisher = Publisher(configuration.layout, configuration.rules, self._history)
         publisher.configuration = configuration
         return publisher
 

@@ -101,5 +101,5 @@ def _number(configuration: CellConfiguration) -> int:
 
 
 def _serves(publisher: Publisher, configuration: CellConfiguration) -> bool:
-    same_rules = publisher.configuration.settings.rules == configuration.settings.rules
+    same_rules = publisher.configuration.rules == configuration.rules
     return same_rules and publisher.layout is configuration.layout

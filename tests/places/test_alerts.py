@@ -1,0 +1,56 @@
+"""Rules that watch places."""
+
+import numpy as np
+import pytest
+
+from tests.estimator.towns import METRES_PER_DEGREE, town
+from tests.replay.recordings import TIMING, Memory
+from vicinal.alerts.evaluator import Evaluator
+from vicinal.alerts.state import Event, decode
+from vicinal.alerts.views import Views
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import Kind
+from vicinal.core.places import Places
+from vicinal.core.rules import Rule, check_places, for_each_place
+from vicinal.replay.run import Replay
+from vicinal.results import codec
+from vicinal.site.places import located
+
+TOWN = town(6, 12, kind=Kind.PM25)
+DEGREES = 400 / METRES_PER_DEGREE, 1400 / METRES_PER_DEGREE, 1.0
+PLACES = located(Places(("school:1", "park", "far"), DEGREES, DEGREES, (0, 0, 0)), TOWN.city)
+QUICK = {"average_s": 30, "duration_s": 20, "clear_s": 30}
+RULES = Rule("smoke", "pm25", 55.5, **QUICK), Rule("air", "pm25", 55.5, places=PLACES.ids, **QUICK)
+
+
+@pytest.fixture(scope="module")
+def summaries():
+    """Smoke that comes and goes around the school, and leaves its district's average under."""
+    away_m = np.hypot(TOWN.city.lat - DEGREES[0], TOWN.city.lon - DEGREES[0]) * METRES_PER_DEGREE
+    course = np.interp(np.arange(500), [60, 160, 260, 360], [0, 1, 1, 0])
+    air = 10 + 70 * np.outer(np.exp(-0.5 * (away_m / 250) ** 2), course)
+    air += np.random.default_rng(0).normal(size=air.shape)
+    replay = Replay(Memory(TOWN.city, air.astype(np.float32), []), TIMING, rules=RULES, places=PLACES)
+    return [codec.decode_summary(each.summary) for each in replay]
+
+
+def test_smoke_at_one_place_opens_and_clears_its_alert_alone(summaries):
+    states = [decode(each.alerts) for each in summaries]
+    assert {track.key for state in states for track in state.tracks} == {("air@school:1", "d0")}
+    (alert,) = (link.record for state in states for link in state.records)
+    assert [step.event for step in alert.steps] == [Event.WARNED, Event.OPENED, Event.CLEARED]
+    view = Views(TIMING, "").alert(alert)
+    assert view.rule == "air@school:1"
+    assert "in district d0 at school:1 is back under" in view.summary
+
+
+def test_another_replica_decides_the_same_from_the_summaries_alone(summaries):
+    evaluator = Evaluator(TOWN, list(for_each_place(RULES, PLACES)))
+    for summary in summaries[:25]:
+        evaluator.note(summary)
+    assert evaluator.decide(summaries[25]) == summaries[25].alerts
+
+
+def test_a_rule_must_name_listed_places():
+    with pytest.raises(InputError, match="no place 'park' is listed"):
+        check_places(RULES, PLACES.within(["d0"]))
