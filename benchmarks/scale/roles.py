@@ -20,6 +20,7 @@ from vicinal.site.cells import CELL_SENSORS
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning.port_allocation import PORTS
 from vicinal.site.site import Site
+from vicinal.synth.city import SENSORS_PER_GATEWAY
 from vicinal.synth.stage import SUBSTATION_SHARE
 from vicinal.testing.bench import tape
 from vicinal.testing.bench.city import MeasuredCity
@@ -27,7 +28,7 @@ from vicinal.testing.bench.costs import Costs
 from vicinal.testing.bench.display import measurements, verdict
 from vicinal.testing.bench.fault import Fault
 from vicinal.testing.bench.outcome import Records, gather, gather_fed, gather_stored
-from vicinal.testing.bench.run import LOSS, plan_fault
+from vicinal.testing.bench.run import LOSS, plan_fault, zones_of
 from vicinal.testing.chaos import roles
 
 app = roles.new_app(__doc__)
@@ -40,6 +41,7 @@ def prepare(
     site: roles.NewSite,
     nodes: roles.Nodes,
     gateways: int = 800,
+    sensors_per_gateway: int = SENSORS_PER_GATEWAY,
     minutes: float = 5,
     seed: int = 0,
     history: roles.History = 60,
@@ -50,23 +52,29 @@ def prepare(
     stall: Annotated[
         bool, typer.Option(help="Pause every node for 20 s, a third of the way through.")
     ] = False,
+    reconnect: Annotated[bool, typer.Option(help="Break every light gateway's connections at once.")] = False,
+    zones: Annotated[bool, typer.Option(help="Put the nodes in the zones a, b and c, in turn.")] = False,
     taken_port: Annotated[
         list[int] | None, typer.Option(help="A UDP port that the gateways' machines use already. Repeatable.")
     ] = None,
 ) -> None:
     """Write the site and its story: some of the gateways die together, and 2.5% deliver late."""
+    addresses = roles.addresses_of(nodes)
     story = harness.prepare(
         site,
         gateways,
         minutes,
         seed,
-        nodes=roles.addresses_of(nodes),
+        nodes=addresses,
         history=history,
         lead_in_s=lead_in,
         cell_sensors=cell_sensors,
         dead_share=dead_share,
         loss=loss,
         stall=stall,
+        reconnect=reconnect,
+        sensors_per_gateway=sensors_per_gateway,
+        zones=zones_of(addresses if isinstance(addresses, int) else len(addresses)) if zones else (),
     )
     made, dark = Site.open(site), set(story.dark)
     _avoid_ports(made, set(taken_port or ()))
@@ -212,6 +220,8 @@ def summarise(records: Annotated[list[Path], typer.Argument(help="Every role's J
         "central_memory_mb_max": max((node["memory_mb"] for node in nodes), default=None),
         "central_link_bytes_per_window": scale
         * sum(node["bytes_per_window"].get(way, 0) for node in nodes for way in ("link_in", "link_out")),
+        "bytes_between_zones_per_window": scale
+        * sum(node["bytes_per_window"].get("between_zones", 0) for node in nodes),
         "history_windows_min": min(
             (n for node in nodes for n in node["history_windows"].values()), default=0
         ),

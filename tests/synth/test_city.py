@@ -40,3 +40,16 @@ def test_a_substation_serves_60_adjacent_gateways():
 def test_sizes_past_the_limits_are_refused(gateways):
     with pytest.raises(InputError, match="4 to 100,000"):
         make_city(gateways)
+
+
+@pytest.mark.parametrize("gateways", [4, 300])
+@pytest.mark.parametrize("each", [1, 8, 200])
+def test_a_city_has_the_sensors_a_gateway_that_were_asked_for(gateways, each):
+    city = make_city(gateways, sensors_per_gateway=each)
+    assert (len(city), len(city.gateway_ids)) == (gateways * each, gateways)
+
+
+@pytest.mark.parametrize(("gateways", "each"), [(100, 0), (100, 501), (250_000, 50)])
+def test_a_city_past_the_limits_is_refused(gateways, each):
+    with pytest.raises(InputError, match="a synthetic city has"):
+        make_city(gateways, sensors_per_gateway=each)

@@ -33,7 +33,7 @@ from vicinal.site.provisioning.create import create_site
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
-from vicinal.synth.city import make_city
+from vicinal.synth.city import SENSORS_PER_GATEWAY, make_city
 from vicinal.synth.stage import SUBSTATION_SHARE
 
 HISTORY = 60
@@ -62,22 +62,34 @@ def prepare(
     dead_share: float = SUBSTATION_SHARE,
     loss: float = 0.0,
     stall: bool = False,
+    reconnect: bool = False,
+    sensors_per_gateway: int = SENSORS_PER_GATEWAY,
+    light: bool = False,
+    zones: Sequence[str] = (),
     level: int = levels.NEWEST,
 ) -> Story:
     """Writes a site and its substation story. Readers need TLS and a token, unless `open_reads`.
 
-    `nodes` are HOST:PORT, or how many to put on this machine.
+    `nodes` are HOST:PORT, or how many to put on this machine. `light` gateways need no ports.
     """
     timing = timing or Timing()
-    city = make_city(gateways, seed)
+    city = make_city(gateways, seed, sensors_per_gateway)
     windows, lead_in = round(60 * minutes / timing.window_s), math.ceil(lead_in_s / timing.window_s)
     story = substation(city, seed, timing, windows, history, lead_in, dead_share)
-    story = msgspec.structs.replace(story, loss=loss, stall=stall)
+    story = msgspec.structs.replace(story, loss=loss, stall=stall, reconnect=reconnect)
     if stall and (windows - windows // 3 - 2) * timing.window_s < STALL_S:
         raise InputError(f"the run is too short to recover from a stall of {STALL_S} s")
     addresses = loopback_addresses(nodes) if isinstance(nodes, int) else nodes
     site = create_site(
-        path, city, addresses, sensors_max=cell_sensors, timing=timing, simulated=True, level=level
+        path,
+        city,
+        addresses,
+        sensors_max=cell_sensors,
+        timing=timing,
+        simulated=True,
+        listening=not light,
+        zones=zones,
+        level=level,
     )
     settings = msgspec.structs.replace(site.settings, reader_tls=not open_reads, public_reads=open_reads)
     write_settings(path, settings)
@@ -98,10 +110,12 @@ class LiveCity(Deployment):
 
     def __init__(self, site_path: Path, start_s: float | None = None, data: Path | None = None) -> None:
         site, story = Site.open(site_path), Story.load(site_path)
+        self.cells = site.plans[0].cells
+        self.gateways = sorted({gateway for cell in self.cells for gateway in cell.gateways})
         self._forks_s = 0.0
         if start_s is None:
             warm_s = warm.time_needed_s(site, story, len(usable_cores()))
-            forks = min(len(site.plans[0].city.gateway_ids), OWN_PROCESS_GATEWAYS_MAX)
+            forks = min(len(self.gateways), OWN_PROCESS_GATEWAYS_MAX)
             self._forks_s = forks * max(FORK_S, FORK_CORE_S / len(usable_cores()))
             warm_s += self._forks_s
             start_s = time.time() + warm_s + BOOT_S + story.lead_in * story.timing.window_s
@@ -112,8 +126,6 @@ class LiveCity(Deployment):
         self.records = self.data / "records"
         self.records.mkdir(exist_ok=True)
         self.nodes = [node.name for node in site.settings.nodes]
-        self.cells = site.plans[0].cells
-        self.gateways = sorted({gateway for cell in self.cells for gateway in cell.gateways})
         self.boot_s = self.story.live_s - min(BOOT_S, story.timing.window_s)
         self._tasks: list[str] = []
         self._reserved = contextlib.ExitStack()
@@ -153,14 +165,18 @@ class LiveCity(Deployment):
             return {}
         if time.time() > self.boot_s:
             raise InputError("the start time leaves no time to warm up; choose a later one")
-        jobs, records, deadline_s = [], {}, self.boot_s - self._forks_s - 1.0
-        for cell in self.cells:
-            if folders := [str(self.node_data(node)) for node in cell.replicas if node in nodes]:
+        cells = [cell for cell in self.cells if not set(nodes).isdisjoint(cell.replicas)]
+        rounds, records = math.ceil(len(cells) / len(usable_cores())), {}
+        for number in range(rounds):  # A process for every cell at once would not fit in memory.
+            left_s = self.boot_s - self._forks_s - 1.0 - time.time()
+            jobs, deadline_s = [], time.time() + left_s / (rounds - number)
+            for cell in cells[number::rounds]:
+                folders = [str(self.node_data(node)) for node in cell.replicas if node in nodes]
                 stores = folders if cell.replicas[0] in nodes else []
                 jobs.append(f"warm-{cell.id}")
                 records[cell.id] = warm.record(Path(folders[0]), cell.id)
                 self._call(jobs[-1], "vicinal.live.warm:warm_cell", cell.id, stores, folders, deadline_s)
-        self.join(jobs)
+            self.join(jobs)
         return {cell: int(record.read_text()) for cell, record in records.items()}
 
     def start_nodes(self, nodes: Sequence[str], cores: Mapping[str, Sequence[int]] | None = None) -> None:

@@ -35,6 +35,8 @@ BURST_MAX = 5
 PEAK_S = 0.1
 """After a close: reports are pouring in, and the window is not yet published."""
 STALL_S = 20
+HANG_UP_S = 0.8
+"""Before a close: too late for a gateway to connect again before it must report."""
 SMOKE_PEAK = 90.0
 
 
@@ -61,6 +63,8 @@ class Story(msgspec.Struct, frozen=True):
     """Whether every node is paused for `STALL_S`, a third of the way through."""
     smoke_span: tuple[int, int] | None = None
     """Wildfire smoke builds over the city, and fades."""
+    reconnect: bool = False
+    """Whether every light gateway loses its connections just before a close, a third of the way through."""
 
     def starting(self, start_s: float) -> "Story":
         """This story, from the first window boundary that is not before `start_s`."""
@@ -91,6 +95,10 @@ class Story(msgspec.Struct, frozen=True):
     def stall_span_s(self) -> tuple[float, float] | None:
         first_s = self.at_s(self.windows // 3) + PEAK_S
         return (first_s, first_s + STALL_S) if self.stall else None
+
+    @property
+    def reconnect_s(self) -> float | None:
+        return self.at_s(self.windows // 3 + 1) - HANG_UP_S if self.reconnect else None
 
     def save(self, site_path: Path) -> None:
         (site_path / FILE).write_bytes(msgspec.json.encode(self))

@@ -1,6 +1,7 @@
 """Gives a cell a past: runs a story's history through the gateways' and the centre's logic, onto disk."""
 
 import asyncio
+import math
 import time
 from pathlib import Path
 
@@ -56,7 +57,7 @@ def time_needed_s(site: Site, story: Story, cores: int) -> float:
         past.publish(window)
         ends_s.append(time.perf_counter())
     pace_s = float(np.diff(ends_s)[-3:].mean())
-    return START_S + SLACK * pace_s * story.history * max(1.0, len(cells) / cores)
+    return (START_S + SLACK * pace_s * story.history) * math.ceil(len(cells) / cores)
 
 
 def warm_cell(

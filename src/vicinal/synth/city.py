@@ -9,22 +9,27 @@ from vicinal.core.errors import InputError
 from vicinal.synth.noise import key_of, lattice
 from vicinal.synth.streets import snap_to_street, to_degrees
 
-GATEWAYS_MIN, GATEWAYS_MAX = 4, 100_000
-SENSORS_PER_GATEWAY = 50
-GATEWAYS_PER_DISTRICT = 20
+GATEWAYS_MIN, GATEWAYS_MAX = 4, 250_000
+SENSORS_MAX = 10_000_000
+SENSORS_PER_GATEWAY, SENSORS_PER_GATEWAY_MAX = 50, 500
+SENSORS_PER_DISTRICT = 1000
 GATEWAY_AREA_M2 = 170_000.0
 REMOTE_DISTRICT = "d-remote"
 REMOTE_GAP_M = 5000.0
 REMOTE_FROM_GATEWAYS = 16
 
 
-def make_city(gateways: int, seed: int = 0) -> City:
-    """A city of exactly 50 sensors a gateway on average, whose area grows with its gateways.
+def make_city(gateways: int, seed: int = 0, sensors_per_gateway: int = SENSORS_PER_GATEWAY) -> City:
+    """A city of exactly so many sensors a gateway on average, whose area grows with its gateways.
 
     From 16 gateways up, 1% of them (1 to 8) serve `REMOTE_DISTRICT`, a village 5 km beyond the edge.
     """
     if not GATEWAYS_MIN <= gateways <= GATEWAYS_MAX:
         raise InputError(f"a synthetic city has {GATEWAYS_MIN} to {GATEWAYS_MAX:,} gateways, not {gateways}")
+    if not 1 <= sensors_per_gateway <= SENSORS_PER_GATEWAY_MAX:
+        raise InputError(f"a synthetic city has 1 to {SENSORS_PER_GATEWAY_MAX} sensors a gateway")
+    if (sensors := gateways * sensors_per_gateway) > SENSORS_MAX:
+        raise InputError(f"a synthetic city has at most {SENSORS_MAX:,} sensors, not {sensors:,}")
     rng = np.random.default_rng(key_of(seed, "city"))
     remote = int(np.clip(gateways // 100, 1, 8)) if gateways >= REMOTE_FROM_GATEWAYS else 0
     masts_m = _masts_m(gateways - remote, rng)
@@ -36,7 +41,8 @@ def make_city(gateways: int, seed: int = 0) -> City:
         masts_m = np.vstack([masts_m, village_m + direction * gap_m])
 
     share = rng.uniform(0.5, 1.5, gateways)
-    counts = 20 + rng.multinomial((SENSORS_PER_GATEWAY - 20) * gateways, share / share.sum())
+    fewest = max(1, 2 * sensors_per_gateway // 5)
+    counts = fewest + rng.multinomial((sensors_per_gateway - fewest) * gateways, share / share.sum())
     gateway = np.repeat(np.arange(gateways), counts)
     reach_m = np.clip(0.8 * KDTree(masts_m).query(masts_m, 4)[0][:, 1:].mean(axis=1), 120, 450)
     spot = np.sqrt(rng.random(len(gateway))) * np.exp(2j * np.pi * rng.random(len(gateway)))
@@ -45,7 +51,7 @@ def make_city(gateways: int, seed: int = 0) -> City:
 
     in_town = int(counts[: gateways - remote].sum())
     districts = _districts(
-        xy_m[:in_town], max(2, round(gateways**0.5 / 1.5), gateways // GATEWAYS_PER_DISTRICT), rng
+        xy_m[:in_town], max(2, round(gateways**0.5 / 1.5), sensors // SENSORS_PER_DISTRICT), fewest, rng
     )
     return City.from_columns(
         _names("s", np.arange(len(gateway))),
@@ -70,8 +76,8 @@ def _masts_m(count: int, rng: np.random.Generator) -> Floats:
     return np.asarray(xy_m[chosen])
 
 
-def _districts(xy_m: Floats, count: int, rng: np.random.Generator) -> Ints:
-    """Cuts the sensors by straight borders into districts with log-normal sizes."""
+def _districts(xy_m: Floats, count: int, fewest: int, rng: np.random.Generator) -> Ints:
+    """Cuts the sensors by straight borders into districts with log-normal sizes, of `fewest` or more."""
     district = np.empty(len(xy_m), np.int64)
     weight = np.exp(np.clip(rng.normal(0, 1, count), -2, 2))
     waiting = [(np.arange(len(xy_m)), 0, count)]
@@ -84,7 +90,7 @@ def _districts(xy_m: Floats, count: int, rng: np.random.Generator) -> Ints:
         angle = np.pi / 2 * xy_m[sensors].std(axis=0).argmax() + rng.uniform(-0.4, 0.4)
         sensors = sensors[np.argsort(xy_m[sensors] @ (np.cos(angle), np.sin(angle)))]
         cut = round(len(sensors) * weight[first:middle].sum() / weight[first:end].sum())
-        cut = int(np.clip(cut, 20 * (middle - first), len(sensors) - 20 * (end - middle)))
+        cut = int(np.clip(cut, fewest * (middle - first), len(sensors) - fewest * (end - middle)))
         waiting += [(sensors[:cut], first, middle), (sensors[cut:], middle, end)]
     return district
 

@@ -10,14 +10,19 @@ from vicinal.testing.bench.fault import Fault
 
 
 def command(
-    gateways: Annotated[int, typer.Option(min=4, help="With 50 sensors each.")] = 800,
+    gateways: Annotated[int, typer.Option(min=4, help="In the whole city.")] = 800,
+    sensors_per_gateway: Annotated[int, typer.Option(min=1, help="On average.")] = 50,
     minutes: Annotated[
         float, typer.Option(min=0, max=1440, help="How long to measure, after a warm-up.")
     ] = 3,
     cores: Annotated[int, typer.Option(min=1, help="For each central node.")] = 2,
     reads: Annotated[int, typer.Option(min=0, max=100_000, help="Reads a second, offered open loop.")] = 500,
     fault: Annotated[
-        Fault, typer.Option(help="Kill or pause the publishing node, or stall all for 20 s.")
+        Fault,
+        typer.Option(
+            help="Kill or pause the publishing node, stall all for 20 s, kill a zone of three, "
+            "or break every gateway's connections at once, which implies --light."
+        ),
     ] = Fault.NONE,
     seed: Annotated[int, typer.Option(min=0, help="Picks the city, its weather and the outage.")] = 0,
     nodes: Annotated[int, typer.Option(min=3, max=64, help="Central nodes.")] = 3,
@@ -48,7 +53,17 @@ def command(
 
     interrupt_on_termination()
     trial = bench.Trial(
-        gateways, minutes, cores, reads, fault, seed, nodes, history=history, light=light, loss=loss
+        gateways,
+        minutes,
+        cores,
+        reads,
+        fault,
+        seed,
+        nodes,
+        history=history,
+        light=light,
+        loss=loss,
+        sensors_per_gateway=sensors_per_gateway,
     )
     with tempfile.TemporaryDirectory(prefix="vicinal-bench-") as scratch:
         result = bench.run(trial, keep or Path(scratch), lambda line: print(line, file=sys.stderr))

@@ -191,6 +191,10 @@ class Link:
         """Requests that are under way may finish."""
         self._closed = True
         self.spare(0.0)
+        self.hang_up()
+
+    def hang_up(self) -> None:
+        """Closes the connections that no request is using."""
         for idle in self._idle:
             while idle:
                 idle.pop().abort()

@@ -47,6 +47,7 @@ def create_site(
     ranges: Ranges | None = None,
     kinds: dict[str, KindSettings] | None = None,
     simulated: bool = False,
+    listening: bool = True,
     level: int = levels.NEWEST,
     zones: Sequence[str] = (),
     spares: int = 0,
@@ -54,7 +55,8 @@ def create_site(
 ) -> Site:
     """Writes the whole site or nothing. `nodes` are HOST:PORT, by default three on this machine.
 
-    `zones` has one for each node. The last `spares` nodes get no cells.
+    `zones` has one for each node. The last `spares` nodes get no cells. Gateways that are not `listening`
+    for sensors, such as the bench's light ones, need no free ports.
     """
     from vicinal.site.auth.ca import Authority
 
@@ -103,7 +105,8 @@ def create_site(
         write_configuration(draft, header, contents, issuer.sign)
         token, grant = new_token(Role.READER, paths.DEFAULT_READER)
         write_new(paths.reader_file(draft, paths.DEFAULT_READER), f"{token}\n".encode(), SECRET)
-        grants = [grant, *_write_gateways(draft, header, city, settings, issuer.pem)]
+        ports = port_allocation.radio_ports(len(city.gateway_ids), named, listening=listening)
+        grants = [grant, *_write_gateways(draft, header, city, settings, issuer.pem, ports)]
         for node in named:
             pem, serial = issuer.issue(node)
             write_new(paths.node_key(draft, node.name), pem, SECRET)
@@ -148,8 +151,9 @@ def check_contents(contents: Contents, kinds: Kinds) -> None:
         check_boundaries(contents.districts, contents.city)
 
 
-def _write_gateways(folder: Path, plan: Header, city: City, settings: Settings, ca_pem: str) -> list[Grant]:
-    udp_ports = port_allocation.radio_ports(len(city.gateway_ids), settings.nodes)
+def _write_gateways(
+    folder: Path, plan: Header, city: City, settings: Settings, ca_pem: str, udp_ports: list[int]
+) -> list[Grant]:
     grants = []
     for gateway, replicas in enumerate(gateway_replicas(city, plan.cells)):
         file, grant = new_gateway(plan, city.roster(gateway), replicas, udp_ports[gateway], settings, ca_pem)

@@ -67,10 +67,15 @@ def is_local(nodes: Sequence[Node]) -> bool:
     return all(is_loopback(node.host) for node in nodes)
 
 
-def radio_ports(count: int, nodes: Sequence[Node], given: Collection[int] = ()) -> list[int]:
-    """A port for each gateway's datagrams and HTTP input, so that it can share any part's machine."""
+def radio_ports(
+    count: int, nodes: Sequence[Node], given: Collection[int] = (), listening: bool = True
+) -> list[int]:
+    """A port for each gateway's datagrams and HTTP input, so that it can share any part's machine.
+
+    Only gateways that will be `listening` on this machine need ports that are free, and all different.
+    """
     taken = {*given, *(port for node in nodes for port in (node.port, node.link_port))}
-    if not is_local(nodes):
+    if not (listening and is_local(nodes)):
         return list(itertools.islice(itertools.cycle([p for p in PORTS if p not in taken] or PORTS), count))
     free = (
         port

@@ -1,5 +1,6 @@
 """What this machine's nodes and gateways cost over a story's measured windows."""
 
+import socket
 import statistics
 import threading
 import time
@@ -9,6 +10,8 @@ import msgspec
 
 from vicinal.gateway.spool.spool import read_spool
 from vicinal.live.harness import LiveCity
+from vicinal.site.settings import is_loopback
+from vicinal.site.site import Site
 from vicinal.testing.bench.meter import Meter, Usage
 from vicinal.testing.bench.traffic import Traffic
 
@@ -37,6 +40,14 @@ class GatewayCost(msgspec.Struct, frozen=True):
     """The median."""
 
 
+def _other_zones(site: Site, nodes: Sequence[str]) -> set[str]:
+    """The IP addresses of the nodes outside these nodes' zones. On loopback, those tell nothing."""
+    zones = site.newest.pool.zones
+    here = {zones.get(node) for node in nodes}
+    hosts = [n.host for n in site.settings.nodes if zones.get(n.name) not in here and not is_loopback(n.host)]
+    return {str(address[0]) for host in hosts for *_, address in socket.getaddrinfo(host, None)}
+
+
 class Costs(threading.Thread):
     """Samples in the middle of each window, away from the peak that follows its close."""
 
@@ -45,7 +56,8 @@ class Costs(threading.Thread):
         self._live, self._nodes = live, nodes
         self._meter = Meter()
         places = [live.site.node(node) for node in nodes]
-        self._traffic = Traffic({n.port: "read" for n in places} | {n.link_port: "link" for n in places})
+        ports = {n.port: "read" for n in places} | {n.link_port: "link" for n in places}
+        self._traffic = Traffic(ports, _other_zones(live.site, nodes))
         self._cancelled = threading.Event()
         self._gateways: dict[str, int] = {}
 

@@ -15,6 +15,8 @@ _FAULTS = {
     Fault.KILL: "The publishing node was killed and restarted",
     Fault.PAUSE: "The publishing node was paused and resumed",
     Fault.STALL: f"Every node was paused for {STALL_S} s",
+    Fault.ZONE: "One of three zones was killed and restarted",
+    Fault.RECONNECT: "Every gateway lost its connections at once",
 }
 
 
@@ -60,6 +62,10 @@ def measurements(outcome: Outcome) -> list[str]:
     if "after_stall" in outcome.waits:
         recovered = "never" if outcome.recovered_s is None else f"{outcome.recovered_s:.1f} s after the stall"
         lines.append(f"Waits were normal again: {recovered}")
+    elif outcome.recovered_s is not None:
+        lines.append(f"Waits were normal again: {outcome.recovered_s:.1f} s after the connections broke")
+    if reasons := sorted(outcome.unknown_by_reason.items()):
+        lines.append("First published unknown: " + ", ".join(f"{count:,} {why}" for why, count in reasons))
     lines.append(f"Reported on time, but first published unheard: {outcome.unheard_share:.3%} of sensors")
     lines += [
         "",

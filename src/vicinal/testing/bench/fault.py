@@ -9,3 +9,7 @@ class Fault(StrEnum):
     PAUSE = "pause"
     STALL = "stall"
     """Every node is paused at once."""
+    ZONE = "zone"
+    """One of three zones, and so a third of the nodes, is killed."""
+    RECONNECT = "reconnect"
+    """Every gateway loses its connections at once."""

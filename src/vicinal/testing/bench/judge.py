@@ -1,7 +1,7 @@
 """Checks the answers that clients got about one cell, with the scorer that `vicinal score` uses."""
 
 import io
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -45,6 +45,8 @@ class Findings(msgspec.Struct, frozen=True):
     """Sensors' averages of which some reading was sent as the window closed."""
     unheard: int = 0
     """Those of them that were first read with no reading in."""
+    unknown: dict[str, int] = {}
+    """Sensors' averages that were first read as unknown, by the reason given."""
 
 
 class Versions:
@@ -77,6 +79,12 @@ def _count_unheard(scene: Scene, window: int, table: pa.Table) -> tuple[int, int
     return int(on_time.sum()), int((on_time & lacking).sum())
 
 
+def _count_unknown(table: pa.Table) -> dict[str, int]:
+    chosen = pc.and_(pc.equal(table["status"], "unknown"), pc.equal(table["stat"], "avg"))
+    counted = pc.value_counts(table["reason"].filter(chosen).cast(pa.string()))
+    return {each["values"]: each["counts"] for each in counted.to_pylist()}
+
+
 def tabulate(folder: str) -> None:
     """Writes the distinct rows of a crowd's JSON answers beside them, so that no cell parses them again."""
     crowd, rows = Path(folder), dict[bytes, None]()
@@ -107,12 +115,13 @@ def score_cell(site_path: str, story: Story, folder: str, cell_id: str) -> None:
     city = layout.city.take(np.arange(layout.owned))
     scene = Scene(story, city, story.start_s, story.end_s)
     scorer = Scorer(scene, story.timing, windows=story.measured)
-    versions, counts = Versions(), dict[int, tuple[int, int]]()
+    versions, counts, unknown = Versions(), dict[int, tuple[int, int]](), Counter[str]()
     for read in load_reads(records / cell_id):
         table = pa.ipc.open_stream(load_body(records / cell_id, read)).read_all()
         versions.note(read, table)
         if read.whole and read.windows[0] not in counts:
             counts[read.windows[0]] = _count_unheard(scene, read.windows[0], table)
+            unknown.update(_count_unknown(table))
         scorer.collect(table)
     own = pa.array(city.sensor_ids + city.district_ids)
     for path in records.glob("crowd*/"):
@@ -121,5 +130,7 @@ def score_cell(site_path: str, story: Story, folder: str, cell_id: str) -> None:
                 table = table.filter(pc.is_in(table["id"], own))
             scorer.collect(table)
     on_time, unheard = (sum(each[place] for each in counts.values()) for place in range(2))
-    findings = Findings(scorer.check_all(), versions.went_back, versions.revised(), on_time, unheard)
+    findings = Findings(
+        scorer.check_all(), versions.went_back, versions.revised(), on_time, unheard, dict(unknown)
+    )
     (records / f"{cell_id}.{FINDINGS}").write_bytes(msgspec.json.encode(findings))

@@ -20,8 +20,10 @@ from vicinal.core.process import start_logging
 from vicinal.core.report import decode_report
 from vicinal.gateway import control
 from vicinal.gateway.core import GatewayCore
-from vicinal.gateway.service import Gateway
+from vicinal.gateway.intake import Intake
+from vicinal.gateway.service import CHORES_S, Gateway
 from vicinal.gateway.spool.spool import Entry
+from vicinal.gateway.uplink.replica_selection import until_quiet_s
 from vicinal.live.field.feeder import Fed
 from vicinal.live.field.sensor_feed import TALLY
 from vicinal.live.scenario import Story
@@ -55,8 +57,19 @@ class LightGateway(Gateway):
     async def _close_windows(self, core: GatewayCore) -> None:
         await asyncio.Event().wait()
 
-    async def _keep_house(self, core: GatewayCore) -> None:
-        pass
+    async def _do_chores(self, core: GatewayCore) -> None:
+        await asyncio.sleep(1 + 2 * random.random())
+        while True:
+            await asyncio.sleep(until_quiet_s(time.time(), core.timing, random.random()))
+            await self._follow_changes(core)
+            self._uplink.warm()
+            await asyncio.sleep(CHORES_S * (0.5 + random.random()))
+
+    async def _tidy_log(self, intake: Intake) -> None:
+        await asyncio.Event().wait()
+
+    async def _take_held(self, intake: Intake) -> None:
+        await asyncio.Event().wait()
 
     async def _save_kept(self) -> None:
         pass
@@ -75,6 +88,9 @@ class LightGateway(Gateway):
 
     def send(self, entry: Entry) -> None:
         self._uplink.send(entry)
+
+    def hang_up(self) -> None:
+        self._uplink.link.hang_up()
 
 
 class _Fleet:
@@ -117,6 +133,10 @@ class _Fleet:
         gc.freeze()
         self.fed.datagrams += len(sends)
         self.fed.overdue += len(sends) * (number >= 0 and time.time() > close_s)
+        if story.reconnect_s and story.timing.window_at(story.reconnect_s) == window:
+            await wait_until(story.reconnect_s)
+            for gateway, _ in self._running.values():
+                gateway.hang_up()
         for place, (due_s, gateway, entry) in enumerate(sends, 1):
             await wait_until(due_s)
             gateway.send(entry)

@@ -58,12 +58,14 @@ class Outcome(msgspec.Struct, frozen=True):
     """
     wait_by_window_s: list[float]
     recovered_s: float | None
-    """From the end of a stall until the last slow window had been read. None if the run ended slow."""
+    """From a resume or a reconnection until the last slow window was read. None if the run ended slow."""
     unheard_share: float
     """Of the sensors that were reported on time, those first published with no reading in."""
     coverage_min: float | None
     unknown_share: float | None
     """Of the averages that were not exact when first published."""
+    unknown_by_reason: dict[str, int]
+    """Of the sensors' averages. `overloaded` means for want of time."""
     scores: list[Score]
     results: int
     revised: int
@@ -111,6 +113,7 @@ def gather(records: Sequence[Records], story: Story) -> Outcome:
     }
     closes_s = [(story.timing.close_s(wait.window), timed(wait.sensor_s)) for wait in waits]
     stall = story.stall_span_s
+    resume_s = stall[1] if stall else story.reconnect_s
     after = {"after_stall": Spread.of([s for close_s, s in closes_s if close_s > stall[1]])} if stall else {}
     return Outcome(
         sensors.p50_s,
@@ -123,10 +126,11 @@ def gather(records: Sequence[Records], story: Story) -> Outcome:
             **after,
         },
         [by_window[window] for window in sorted(by_window)],
-        recovery_s(closes_s, stall[1]) if stall else None,
+        recovery_s(closes_s, resume_s) if resume_s else None,
         sum(each.unheard for each in findings) / max(1, sum(each.on_time for each in findings)),
         min(coverages, default=None),
         sum(score.unknown for score in averages) / inexact if inexact else None,
+        dict(sum((Counter(each.unknown) for each in findings), Counter[str]())),
         averages,
         sum(each.report.results for each in findings),
         sum(each.revised for each in findings),

@@ -2,12 +2,13 @@
 
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from vicinal.core.errors import InputError
 from vicinal.core.timing import Timing
 from vicinal.live import harness
 from vicinal.live.field.feeder import Fed
@@ -15,6 +16,7 @@ from vicinal.live.harness import prepare, usable_cores
 from vicinal.live.scenario import PEAK_S
 from vicinal.site.cells import CELL_SENSORS
 from vicinal.site.site import Site
+from vicinal.synth.city import SENSORS_PER_GATEWAY
 from vicinal.testing.bench import light, tape
 from vicinal.testing.bench.city import MeasuredCity
 from vicinal.testing.bench.costs import CentralCost, Costs, GatewayCost
@@ -22,7 +24,8 @@ from vicinal.testing.bench.fault import Fault
 from vicinal.testing.bench.outcome import Outcome, Records, gather, gather_fed, gather_stored
 
 LOSS = 0.02
-CONNECT_S = 2.5
+ZONES = ("a", "b", "c")
+CONNECT_S, CONNECT_S_MAX = 2.5, 50
 """The lead-in is longer by this for each thousand gateways, so that they have all connected."""
 
 
@@ -40,6 +43,7 @@ class Trial:
     cell_sensors: int = CELL_SENSORS
     light: bool = False
     loss: float = LOSS
+    sensors_per_gateway: int = SENSORS_PER_GATEWAY
 
 
 @dataclass(frozen=True)
@@ -82,18 +86,39 @@ def plan_fault(live: MeasuredCity, fault: Fault, node: str) -> None:
     if fault == Fault.STALL and story.stall_span_s:
         live.agenda.add(story.stall_span_s[0], live.pause_node, node)
         live.agenda.add(story.stall_span_s[1], live.resume_node, node)
-    elif fault != Fault.NONE:
+    elif fault in (Fault.KILL, Fault.ZONE, Fault.PAUSE):
         do, undo = (
             (live.kill_node, live.restart_node)
-            if fault == Fault.KILL
+            if fault != Fault.PAUSE
             else (live.pause_node, live.resume_node)
         )
         live.agenda.add(story.at_s(first) + PEAK_S, do, node)
         live.agenda.add(story.at_s(end) + PEAK_S, undo, node)
 
 
-def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None) -> Result:
-    """`folder` is new or empty, and is left holding the site, its logs and the clients' records."""
+def zones_of(nodes: int) -> Sequence[str]:
+    if nodes % len(ZONES):
+        raise InputError(f"three equal zones need a multiple of three nodes, not {nodes}")
+    return ZONES * (nodes // len(ZONES))
+
+
+def _struck(live: MeasuredCity, fault: Fault) -> Sequence[str]:
+    """The nodes that the fault befalls."""
+    first, zones = live.cells[0].replicas[0], live.site.newest.pool.zones
+    if fault == Fault.ZONE:
+        return [node for node in live.nodes if zones[node] == zones[first]]
+    return live.nodes if fault == Fault.STALL else [first]
+
+
+def run(
+    trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None, tapes: Path | None = None
+) -> Result:
+    """`folder` is new or empty, and is left holding the site, its logs and the clients' records.
+
+    Runs that are given the same folder of `tapes` record a city's reports only once.
+    """
+    if trial.fault == Fault.RECONNECT:  # Only light gateways can be told to hang up.
+        trial = replace(trial, light=True)
     prepare(
         folder,
         trial.gateways,
@@ -102,11 +127,19 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
         nodes=trial.nodes,
         timing=Timing(trial.window_s),
         history=trial.history,
-        lead_in_s=min(harness.LEAD_IN_S, 8 + trial.window_s * 1.2) + trial.gateways // 1000 * CONNECT_S,
+        lead_in_s=min(harness.LEAD_IN_S, 8 + trial.window_s * 1.2)
+        + min(trial.gateways // 1000 * CONNECT_S, CONNECT_S_MAX),
         loss=trial.loss,
         stall=trial.fault == Fault.STALL,
         cell_sensors=trial.cell_sensors,
+        reconnect=trial.fault == Fault.RECONNECT,
+        zones=zones_of(trial.nodes) if trial.fault == Fault.ZONE else (),
+        sensors_per_gateway=trial.sensors_per_gateway,
+        light=trial.light,
     )
+    if tapes:
+        tapes.mkdir(parents=True, exist_ok=True)
+        (folder / tape.FOLDER).symlink_to(tapes.resolve())
     cores = usable_cores()
     if trial.light and trial.gateways > light.GATEWAYS_PER_CORE * max(
         1, len(cores) - trial.nodes * trial.cores
@@ -125,7 +158,7 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
         live.start_clients(trial.reads, load_cores)
         live.wait_ready(live.nodes)
         live.write_listing()
-        for node in live.nodes if story.stall else live.cells[0].replicas[:1]:
+        for node in _struck(live, trial.fault):
             plan_fault(live, trial.fault, node)
         say(f"Running for {story.end_s - time.time():.0f} s.")
         with Costs(live, live.nodes) as costs:
@@ -139,7 +172,7 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
         outcome.broken.extend(f"no process ends by itself: {ending}" for ending in ended)
         return Result(
             trial,
-            len(live.site.plans[0].city),
+            sum(cell.sensors for cell in live.cells),
             len(live.cells),
             bool(load_cores),
             min(warmed.values(), default=0),

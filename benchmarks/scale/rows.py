@@ -1,0 +1,57 @@
+"""Runs one of the standard trials of `vicinal bench`, and prints its main figures as JSON.
+
+A city's reports are recorded once, in `--scratch`, so later runs start sooner, even those of other commits.
+"""
+
+import os
+import tempfile
+from dataclasses import replace
+from pathlib import Path
+from typing import Annotated
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+import msgspec
+import typer
+
+from vicinal.live.signals import interrupt_on_termination
+from vicinal.testing.bench.fault import Fault
+from vicinal.testing.bench.run import Trial, run
+
+TRIALS = {
+    "small": Trial(800),
+    "medium": Trial(6_000, history=12),
+    "million": Trial(20_000, history=12),
+    "two-million": Trial(40_000, history=0, fault=Fault.KILL),
+    "many": Trial(50_000, history=0, fault=Fault.KILL, sensors_per_gateway=8),
+    "storm": Trial(50_000, history=0, fault=Fault.RECONNECT, sensors_per_gateway=8),
+}
+FIGURES = (
+    "central_core_s_per_window wait_p50_s wait_max_s wait_by_window_s stored_by_window_s recovered_s "
+    "unheard_share unknown_share unknown_by_reason coverage_min read_p99_s fed broken"
+)
+
+
+def main(
+    name: Annotated[str, typer.Argument(help=f"One of {', '.join(TRIALS)}.")],
+    scratch: Annotated[Path, typer.Option(help="Where the recorded reports are kept.")],
+    minutes: float = 1.5,
+    gateways: Annotated[int | None, typer.Option(help="In place of the trial's own number.")] = None,
+    keep: Annotated[Path | None, typer.Option(help="Run in this new folder, and keep it.")] = None,
+) -> None:
+    interrupt_on_termination()
+    trial = replace(TRIALS[name], gateways=gateways or TRIALS[name].gateways, minutes=minutes, light=True)
+    with tempfile.TemporaryDirectory() as folder:
+        result = run(
+            trial, keep or Path(folder), tapes=scratch / f"{trial.gateways}x{trial.sensors_per_gateway}"
+        )
+    flat = result.flat()
+    nodes = {
+        node: (round(usage.memory_mb_max), usage.core_s_by_process)
+        for node, usage in result.central.nodes.items()
+    }
+    print(msgspec.json.encode({each: flat[each] for each in FIGURES.split()} | nodes).decode())
+
+
+if __name__ == "__main__":
+    typer.run(main)
