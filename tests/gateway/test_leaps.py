@@ -1,6 +1,7 @@
 """A gateway that jumps is one wrong clock, whoever jumps with it. Only the operator retracts windows."""
 
 import random
+import sys
 import time
 from collections import Counter
 
@@ -11,6 +12,7 @@ from tests.gateway.pole import START, Pole
 from tests.gateway.test_proof import DAY_S, errors_s, exchange, live, settle
 from vicinal.core.report import decode_report
 from vicinal.core.timing import Timing
+from vicinal.gateway import clock_sets
 from vicinal.gateway.windowing.open_windows import OpenWindows
 from vicinal.gateway.windowing.sheet import Sheet
 
@@ -282,6 +284,43 @@ def test_the_readings_of_a_jump_that_began_and_ended_in_a_stall_are_withheld(pol
     pole.core.clock_check.release({period.name: -leap_s})
     settle(pole)
     assert errors_s(pole, -4000, 120) == dict.fromkeys(range(0, 120, 10), 0)
+
+
+@pytest.mark.parametrize("stamped_by", ["gateway", None])
+@pytest.mark.parametrize(
+    "errors",
+    [[0] * 24 + [-15] * 14 + [0] * 2, [0] * 2 + [-3600] * 16 + [0] * 22, [-25] * 11 + [0]],
+    ids=["within", "far", "short"],
+)
+def test_what_waited_is_withheld_if_the_kernel_says_that_the_clock_was_set(
+    pole, monkeypatch, stamped_by, errors
+):
+    pole.declare(stamped_by)
+    live(pole, 40, 0)
+    sets = clock_sets.count()
+    monkeypatch.setattr(clock_sets, "count", lambda: sets + 1)
+    stall(pole, errors)
+    live(pole, 82 - len(errors), 0)
+    found = errors_s(pole, -4000, 4000)
+    assert set(found.values()) == {0} and found.keys() >= {*range(0, 40, 10), *range(80, 120, 10)}
+    assert pole.core.withheld() and pole.result("s001", START + 80)[0] == 10
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells")
+def test_the_kernel_is_asked_and_says_that_a_steady_clock_was_not_set():
+    assert clock_sets._timer() >= 0 and clock_sets.count() == clock_sets.count()
+
+
+def test_a_jump_that_came_and_went_while_the_gateway_was_stopped_looks_like_a_backlog(pole):
+    """A limit: nothing recorded that clock."""
+    pole.declare("gateway")
+    live(pole, 20, 0)
+    pole.stop()
+    pole.true_s += 60
+    pole.start()
+    pole.send("s002", START + 30 - 3600, [50.0] * 10)
+    settle(pole)
+    assert pole.result("s002", START + 30 - 3600) == (10, 50.0) and not pole.core.withheld()
 
 
 @pytest.mark.parametrize("stamped_by", ["gateway", "sensor", None])

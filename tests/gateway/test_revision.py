@@ -135,6 +135,27 @@ def test_a_restamped_copy_across_a_boundary_counts_once_when_both_come_again_aft
     assert street.ranks == before and not street.core.counters["readings"]
 
 
+def test_a_fast_sensors_restamped_copy_is_taken_for_its_next_reading(pole):
+    """A limit: such a sensor often reads one value twice in a tenth of a second."""
+    pole.run(10)
+    readings = [("s001", START + tenth / 10, 20.0 + tenth % 2) for tenth in range(100)]
+    assert not post(pole, [*readings, readings[50], ("s001", START + 5.02, 20.0)])
+    assert (pole.core.counters["readings"], pole.core.counters["repeats"]) == (101, 1)
+
+
+@pytest.mark.parametrize(("cut", "result"), [(6, (6, 20)), (3, (7, 30))])
+def test_after_a_gateway_loses_its_disk_a_window_keeps_its_larger_part_and_stays_partial(pole, cut, result):
+    """A limit: only that disk could tell the rest of a window from a repeat of its beginning."""
+    pole.run(10)
+    assert not post(pole, window_of(["s001"], range(cut)))
+    shutil.rmtree(pole.folder)
+    pole.folder.mkdir()
+    pole.start()
+    pole.prove()
+    assert not post(pole, [("s001", START + second + 0.5, 30.0) for second in range(cut, 10)])
+    assert pole.result("s001", START) == pytest.approx(result, abs=0.5)
+
+
 def ticks(phase_s, seconds):
     return [(k + phase_s, k + phase_s, 20 + k) for k in seconds]
 

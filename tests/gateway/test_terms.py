@@ -117,6 +117,21 @@ def pole(tmp_path):
     return Pole(tmp_path)
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("stamps_s", [(9.96, 10.02), (10.02, 9.96)], ids=["after", "before"])
+def test_a_restamped_copy_counts_once_across_a_change_of_the_list(pole, stamps_s, restarts):
+    pole.change(1, add=["a-new-first-row"])
+    pole.ask(START + 1)
+    pole.core.hear(datagram.encode(["s0"], START + stamps_s[0], [20.0]), START + 11)
+    if restarts:
+        pole.core.filing.flush(START + 21)
+        pole.start(START + 22)
+    pole.core.hear(datagram.encode(["s0"], START + stamps_s[1], [20.0]), START + 23)
+    assert pole.counts(START + 30) == {("s0", stamps_s[0] // 10): 1}
+    pole.core.hear(datagram.encode(["s0"], START + stamps_s[1], [21.0]), START + 31)
+    assert pole.counts(START + 40) == {("s0", 0): 1, ("s0", 1): 1}
+
+
 def test_a_sensor_that_the_gateway_heard_of_late_gets_its_backlog_in(pole):
     pole.change(1, add=["new"])
     pole.send("s0", 2, START + 30, range(5))

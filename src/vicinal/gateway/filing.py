@@ -4,6 +4,7 @@ import math
 import sys
 import time
 from collections.abc import Hashable
+from functools import partial
 from itertools import groupby
 
 from vicinal.gateway.clock import Clock, TimeBase
@@ -26,6 +27,10 @@ POSSIBLE_S = 1_577_836_800, 4_102_444_800
 PIECE_WORK = 5
 WINDOW_WORK = 150
 """What opening and reporting one more window takes, in the units of `FairQueue`."""
+
+
+def _list_at(lists: list[OpenWindows], window: int) -> OpenWindows:
+    return next((each for each in lists if window < each.buffer.windows.stop), lists[-1])
 
 
 class Filing:
@@ -54,7 +59,9 @@ class Filing:
         edges = [0, *(term.first_window for term in terms[1:]), sys.maxsize]
         for term, first, end in zip(terms, edges, edges[1:], strict=False):
             kept = next((each for each in old if each.suits(term, first, end)), None)
-            windows = kept or OpenWindows(term, file, self.spool, self.clock, self.tally, self._made)
+            windows = kept or OpenWindows(
+                term, file, self.spool, self.clock, self.tally, self._made, self.windows_at
+            )
             old = [each for each in old if each is not kept]
             windows.confine(range(first, end), file, now_s)
             self._rhythms.teach(windows.buffer)
@@ -68,7 +75,7 @@ class Filing:
         return self.windows_at(self._next)
 
     def windows_at(self, window: int) -> OpenWindows:
-        return next((each for each in self.lists if window < each.buffer.windows.stop), self.lists[-1])
+        return _list_at(self.lists, window)
 
     def job_of(self, readings: Datagram, size: int, now_s: float) -> Job:
         sensors, instants = readings.values.shape
@@ -232,9 +239,11 @@ class Filing:
                 windows.buffer.forget(self._next - 2, now_s)
 
     def _lists_under(self, clock: Clock) -> list[OpenWindows]:
-        lists = [OpenWindows(each.term, self.file, self.spool, clock, self.tally, []) for each in self.lists]
-        for each, present in zip(lists, self.lists, strict=True):
-            each.buffer.windows = present.buffer.windows
+        lists: list[OpenWindows] = []
+        list_at = partial(_list_at, lists)
+        for present in self.lists:
+            lists.append(OpenWindows(present.term, self.file, self.spool, clock, self.tally, [], list_at))
+            lists[-1].buffer.windows = present.buffer.windows
         return lists
 
     def _is_behind(self, now_s: float) -> bool:

@@ -28,6 +28,7 @@ class ReadingBuffer:
     """The windows that are in memory.
 
     `recall` gives what was already reported of one that is not: a blank sheet if nothing was.
+    `elsewhere` gives a window of another roster, in this one's rows, to look for copies in.
     `withhold` is given the name, time and value of a reading that may be right, and cannot be counted.
     """
 
@@ -37,6 +38,7 @@ class ReadingBuffer:
         timing: Timing,
         kind_table: Kinds,
         recall: Callable[[int], Sheet],
+        elsewhere: Callable[[int], Sheet],
         tally: Tally,
         withhold: Callable[[str, float, float], None],
     ) -> None:
@@ -55,6 +57,7 @@ class ReadingBuffer:
         self.rows = self.full_rows | {name: row for row, name in enumerate(self.names)}
         self._low, self._high = limits_of(kind_table)[list(roster.kinds)].T.copy()
         self._timing, self._recall, self._tally, self._withhold = timing, recall, tally, withhold
+        self._elsewhere = elsewhere
         self._period_ms, self._window_ms = 1000 * timing.period_s, 1000 * timing.window_s
         self._jitter_ms = round(JITTER_SHARE * self._period_ms)
         self._early_ms = min(self._jitter_ms, 3 * self._window_ms // 100)
@@ -134,7 +137,7 @@ class ReadingBuffer:
         if not count:
             return
         self.arrivals.note(heard, *(piece.span_s or (piece.time_s, piece.time_s)), now_s)
-        sheet, first, instants = self._sheet(window), stamp // self._period_ms, values.shape[1]
+        sheet, first, instants = self.sheet(window), stamp // self._period_ms, values.shape[1]
         last = stamp + self._period_ms * (instants - 1)
         where = rows, slice(first, first + instants)
         stamps = stamp if instants == 1 else stamp + self._period_ms * np.arange(instants)
@@ -182,7 +185,7 @@ class ReadingBuffer:
     def file(self, row: int, window: int, stamp: int, value: float, now_s: float, simulated: bool) -> None:
         """Files one reading, unless it is a copy. An infinite value only marks its period as rejected."""
         self.filings += 1
-        sheet, column = self._sheet(window), max(stamp, 0) // self._period_ms
+        sheet, column = self.sheet(window), max(stamp, 0) // self._period_ms
         if sheet.gone[row]:
             self._refuse(sheet, row, window, stamp, value)
             return
@@ -231,12 +234,12 @@ class ReadingBuffer:
 
     def _emptied_neighbour(self, sheet: Sheet, row: int, window: int, stamp: int) -> Sheet | None:
         """The window next to this one, if it may have counted this reading and can no longer say."""
-        if stamp < COPY_MS and window - 1 in self.windows:
-            return before if row in (before := self._sheet(window - 1)).endings else None
-        if window + 1 in self.windows and (
-            stamp >= self._window_ms - COPY_MS or self._may_have_moved(sheet, row, stamp)
+        if stamp < COPY_MS:
+            return before if row in (before := self._neighbour(window - 1)).endings else None
+        if stamp >= self._window_ms - COPY_MS or (
+            window + 1 in self.windows and self._may_have_moved(sheet, row, stamp)
         ):
-            return after if (after := self._sheet(window + 1)).gone[row] else None
+            return after if (after := self._neighbour(window + 1)).gone[row] else None
         return None
 
     def _may_have_moved(self, sheet: Sheet, row: int, stamp: int) -> bool:
@@ -249,7 +252,7 @@ class ReadingBuffer:
 
     def _may_hand_back(self, sheet: Sheet, row: int, window: int) -> bool:
         first = min(sheet.stamps.item(row, 0), min(sheet.extra.get(row, ()), default=0))
-        return first < 0 and window - 1 in self.windows and not self._sheet(window - 1).gone[row]
+        return first < 0 and window - 1 in self.windows and not self.sheet(window - 1).gone[row]
 
     def _may_straddle(self, sheet: Sheet, rows: Ints | slice | int, window: int, stamp: int) -> bool:
         """Whether a copy of a reading with this stamp could be in the period before or after."""
@@ -257,9 +260,7 @@ class ReadingBuffer:
         if phase >= COPY_MS:
             return phase >= self._period_ms - COPY_MS
         if not column:
-            if window - 1 not in self.windows:
-                return False
-            sheet, stamp = self._sheet(window - 1), stamp + self._window_ms
+            sheet, stamp = self._neighbour(window - 1), stamp + self._window_ms
             if sheet.extra or sheet.endings:
                 return True
         return bool(np.count_nonzero(sheet.stamps[rows, column - 1] >= stamp - COPY_MS))
@@ -275,10 +276,10 @@ class ReadingBuffer:
         fast = self._is_fast(sheet, row) or self._is_fast(self.sheets.get(window - 1), row)
         within_ms = 0 if fast else COPY_MS
         sheets = {window: sheet}
-        if stamp >= self._window_ms - self._jitter_ms and window + 1 in self.windows:
-            sheets[window + 1] = self._sheet(window + 1)  # It may have been taken for an early tick.
-        elif stamp < COPY_MS and window - 1 in self.windows:
-            sheets[window - 1] = self._sheet(window - 1)
+        if stamp >= self._window_ms - self._jitter_ms:
+            sheets[window + 1] = self._neighbour(window + 1)  # It may have been taken for an early tick.
+        elif stamp < COPY_MS:
+            sheets[window - 1] = self._neighbour(window - 1)
         near = [
             (at, *found)
             for at, each in sheets.items()
@@ -319,7 +320,7 @@ class ReadingBuffer:
             return False  # This window's first tick stayed in the one before, so it has a reading too many.
         if not is_next_tick([*earlier, *last, *stamps], stamp, period_ms):
             return False
-        return not self._sheet(window + 1).begins(row, self._first_tick_ms)
+        return not self.sheet(window + 1).begins(row, self._first_tick_ms)
 
     def _follows_complete(self, sheet: Sheet, row: int, window: int, stamp: int, now_s: float) -> bool:
         """Whether it is stamped near the end of a window that has ended with a reading in every period."""
@@ -345,8 +346,11 @@ class ReadingBuffer:
             self.sheets[window], sheet.touched_s = sheet, now_s
             self.changed.setdefault(window, now_s)
 
-    def _sheet(self, window: int) -> Sheet:
+    def sheet(self, window: int) -> Sheet:
         return self.sheets.get(window) or self._recall(window)
+
+    def _neighbour(self, window: int) -> Sheet:
+        return self.sheet(window) if window in self.windows else self._elsewhere(window)
 
     def _note(
         self,

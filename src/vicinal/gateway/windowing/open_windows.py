@@ -1,5 +1,6 @@
 """The open windows of one list of sensors, and their way into the spool."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cached_property, partial
 
@@ -34,10 +35,20 @@ def filed_by(term: Term) -> tuple[object, ...]:
 
 
 class OpenWindows:
-    """Everything in it is filed under one clock. It leaves the reports that it spools in `made`."""
+    """Everything in it is filed under one clock. It leaves the reports that it spools in `made`.
+
+    `list_at` finds the list that a window falls under.
+    """
 
     def __init__(
-        self, term: Term, file: GatewayFile, spool: Spool, clock: Clock, tally: Tally, made: list[Entry]
+        self,
+        term: Term,
+        file: GatewayFile,
+        spool: Spool,
+        clock: Clock,
+        tally: Tally,
+        made: list[Entry],
+        list_at: Callable[[int], "OpenWindows"],
     ) -> None:
         self.term, self.roster, self.digest, self._gateway_file = (
             term,
@@ -46,7 +57,9 @@ class OpenWindows:
             file,
         )
         withhold = partial(keep_uncounted, spool.data_dir, spool.sync_again)
-        self.buffer = ReadingBuffer(term.roster, file.timing, term.kinds, self._recall, tally, withhold)
+        self.buffer = ReadingBuffer(
+            term.roster, file.timing, term.kinds, self._recall, self._elsewhere, tally, withhold
+        )
         self.shape = len(term.roster.sensors), file.timing.readings
         self._timing, self._spool, self._clock, self._tally, self._made = (
             file.timing,
@@ -55,7 +68,7 @@ class OpenWindows:
             tally,
             made,
         )
-        self._simulated = False
+        self._simulated, self._list_at = False, list_at
 
     @cached_property
     def _aggregator(self) -> Aggregator:
@@ -211,6 +224,12 @@ class OpenWindows:
         if not self._clock.basis.keeps_time_with(record.origin):  # No one shift suits the stamps of both.
             sheet.stampers[sheet.stampers == Stamper.GATEWAY] = Stamper.EITHER
         return sheet if report.roster == self.digest else sheet.moved(roster, self.roster)
+
+    def _elsewhere(self, window: int) -> Sheet:
+        other = self._list_at(window)
+        if window not in other.buffer.windows:
+            return Sheet.blank(self.shape)
+        return other.buffer.sheet(window).moved(other.roster, self.roster)
 
     def _roster_of(self, digest: int) -> Roster | None:
         rosters = (self.roster, *(term.roster for term in self._gateway_file.terms))

@@ -8,6 +8,7 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools
+from vicinal.gateway import clock_sets
 from vicinal.gateway.clock import DELAY_S, EARLY_S, PROMPT_S, TOLERANCE_S, Clock, TimeBase, is_prompt
 from vicinal.gateway.clock_history import ClockHistory, Ended
 from vicinal.gateway.datagram import Datagram
@@ -45,12 +46,16 @@ class Quarantine:
         self._open: dict[TimeBase, list[OpenWindows]] = {}
         self._stall_s = -math.inf, -math.inf
         """The last stall, by the monotonic clock. The wall clock may have been set and set back in it."""
+        self._sets, self._was_set = clock_sets.count(), False
+        """`clock_sets.count` at the last look, and whether the kernel says that this did happen."""
         self.filings = 0
 
     def watch(self, clock: Clock) -> None:
         """Call it before each `look` at the clock."""
+        before, self._sets = self._sets, clock_sets.count()
         if (unseen_s := clock.unseen_s()) > STALL_S:
             self._stall_s = time.monotonic() - unseen_s, time.monotonic()
+            self._was_set = self._sets > before and _is_unset(clock.basis, Clock().basis)
 
     def screen(self, piece: Datagram, now_s: float, among: tuple[int, ...] | None = None) -> list[Datagram]:
         """Takes the readings that an ended clock may have stamped, and returns the rest.
@@ -58,7 +63,7 @@ class Quarantine:
         For a message from the log, `among` are the unproved clocks that had ended when it came.
         """
         trusts, present = self._spool.trusts, self._history.present
-        if piece.stamper is Stamper.GATEWAY and self._is_of_unseen_clock(piece, now_s):
+        if piece.stamper in (Stamper.GATEWAY, Stamper.EITHER) and self._is_of_unseen_clock(piece, now_s):
             self.file_under(self._no_clock(CONTESTED), piece, now_s)
             return []
         if piece.stamper is Stamper.SENSOR or not self._history.ended:
@@ -102,10 +107,12 @@ class Quarantine:
         return [part for part in parts if not np.isnan(part.values).all()]
 
     def _is_of_unseen_clock(self, piece: Datagram, now_s: float) -> bool:
-        """Whether it waited during a stall, with a stamp that no known clock showed meanwhile."""
+        """Whether it waited during a stall, in which the clock was set, or no known one showed its stamp."""
         (from_s, until_s), present = self._stall_s, self._history.present.basis
         if not -EARLY_S <= (came_s := now_s - present.origin_s) - until_s <= STALL_S:
             return False
+        if self._was_set or piece.stamper is not Stamper.GATEWAY:
+            return self._was_set and not until_s <= piece.time_s - present.origin_s <= came_s + EARLY_S
         ended = (each for each in self._history.ended if each.basis.boot == present.boot)
         seen = [present, *(each.basis for each in ended if each.until_s - each.basis.origin_s >= from_s)]
         stamp_s = piece.span_s[1] if piece.span_s else piece.last_s
