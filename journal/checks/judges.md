@@ -32,3 +32,20 @@ b0f5e78 and deb30a8) fails with the same 8 violations as before: two ended alert
 | The authority's key is kept from nodes | Stricter |
 | `clocks-jump` | New, beside `clocks-leap`. Deadlines hold in it, but gateways are excused from being heard. With one more kind, a seed deals other faults than at c7dd648 |
 | Readings are stamped by the clock of their moment, and `stamped_by = "gateway"` | The workload changed, and no limit did. The first mends stamps that no clock showed. With the second, `chaos` does not run the default setting |
+
+## A second reading
+
+Another model read c25f1c3. Each of its four changes keeps the old condition and adds to it, so each is at least as strict.
+
+| Change | Still allowed |
+|---|---|
+| A flag may change only in a window with late readings | Late readings in any district excuse it, and so does a window whose first or last version was not read |
+| A `restored` message that ends an alert needs a restore | One restore excuses every later such message of the run |
+| An ending covers nothing unless its opening was told | |
+| Ended alerts share no opening, on any page | An ended and an open one on different pages |
+
+The excuse for one microphone [now needs 11.6 dB](../bugs/chaos-seed-12705.md).
+
+`test_a_site_that_published_the_future…` had four races, all found by reading. A node that was killed in mid-answer could end the thread
+that sends every report. `status` had to exit 1 at the first try. Three reads could meet a refusal. And three changes had to succeed at once, though
+nodes serve reads before they can decide one. It now waits for each, and passed ten times of ten.

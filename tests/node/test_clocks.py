@@ -81,6 +81,12 @@ def tier(tmp_path):
     tier.kill()
 
 
+def succeed(*arguments):
+    """Repeats a change. Nodes that have just started serve reads before they can decide one."""
+    command = [sys.executable, "-m", "vicinal", *map(str, arguments)]
+    until(lambda: subprocess.run(command).returncode == 0, 25)
+
+
 def test_nodes_that_start_ahead_of_their_gateways_publish_nothing_until_they_are_set(tier):
     tier.set_nodes(HOUR_S)
     tier.start()
@@ -104,15 +110,21 @@ def test_a_site_that_published_the_future_recovers_with_higher_versions_and_keep
     heard, client = [], Client.for_site(site)
 
     def mute(sensor):
-        vicinal("mute", "add", site, "--sensor", sensor, "--hours", 2, "--reason", "broken")
+        succeed("mute", "add", site, "--sensor", sensor, "--hours", 2, "--reason", "broken")
 
     def row_of(sensor):
         with suppress(NotFound, NotPublished, Unavailable):
             return client.sensor(sensor, stat="avg").to_pylist()[0]
         return {}
 
+    def latest():
+        with suppress(Unavailable):
+            return client.latest(stat="avg")["window_start"][0].as_py()
+        return None
+
     def latest_s():
-        return client.latest(stat="avg")["window_start"][0].as_py().timestamp() - time.time()
+        """By the first answer. A node that has just lost a peer, or has started again, may refuse."""
+        return until(latest).timestamp() - time.time()
 
     def follow():
         with suppress(Unavailable):  # The test has ended.
@@ -139,7 +151,8 @@ def test_a_site_that_published_the_future_recovers_with_higher_versions_and_keep
     tier.kill("n3")
     tier.level, tier.gateways_error_s = 30.0, 0
     tier.set_nodes(0)
-    until(lambda: "vicinal time accept" in vicinal("status", site, code=1))
+    until(lambda: "vicinal time accept" in vicinal("status", site, code=None))
+    vicinal("status", site, code=1)
     until(lambda: "no answer from n3" in vicinal("time", "accept", site, "--retract-from", "now", code=None))
     assert latest_s() > HOUR_S - 60
     tier.start("n3")
@@ -154,7 +167,7 @@ def test_a_site_that_published_the_future_recovers_with_higher_versions_and_keep
     write_sensors(city, listing := tmp_path / "sensors.csv")
     last = listing.read_text().splitlines()[-1]
     listing.write_text(f"{listing.read_text()}new,{last.partition(',')[2]}\n")
-    vicinal("apply", site, "--sensors", listing)
+    succeed("apply", site, "--sensors", listing)
     until(lambda: row_of("new"), 25)
 
 

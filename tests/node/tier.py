@@ -71,7 +71,7 @@ class Tier:
             )
             response = connection.getresponse()
             answer = response.read()
-        except OSError as error:
+        except (OSError, http.client.HTTPException) as error:
             return 0, str(error)
         finally:
             connection.close()
