@@ -503,7 +503,7 @@ narrower runs, some of which failed, are in [checks/](checks).
 | 12701 | `dc80c0e` | | 26 | 6.7 s | 7.5 s | Passed |
 | 12702 | `8168924` | `--cells 3` | 22 | 5.2 s | 9.2 s | Failed after `restore-all`. Two ended alerts were restated as open, which `deb30a8` fixes. Six violations were the stand-in for Alertmanager's, fixed in `b0f5e78`. Not run again |
 | 12703 | `b0f5e78` | `--nodes 4 --cells 3 --recuts` | 31 | 7.5 s | 9.7 s | Passed |
-| 12704 | `c25f1c3` | `--cells 3` | 23 | 5.0 s | 29.6 s | Failed: [a warning that a filled gap split was late](bugs/warning-split-by-a-filled-gap-is-late.md) |
-| 12705 | `c25f1c3` | | 25 | 6.6 s | 7.2 s | Failed: [`apply` succeeded before an edit was decided, and a spell got no correction](bugs/chaos-seed-12705.md) |
+| 12704 | `c25f1c3` | `--cells 3` | 23 | 5.0 s | 29.6 s | Failed: [a warning that a filled gap split was late](bugs/warning-split-by-a-filled-gap-is-late.md). The check was wrong |
+| 12705 | `c25f1c3` | | 25 | 6.6 s | 7.2 s | Failed: [`apply` succeeded before an edit was decided, and a spell got no correction](bugs/chaos-seed-12705.md). The first is fixed, and in the second the check was wrong |
 
 That is 127 faults. No run lost an acknowledged report, sent a version back or missed a window's deadline.

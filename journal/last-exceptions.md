@@ -19,3 +19,24 @@ any node or gateway has evidence of it. A model did this work.
   of a time service would have withheld delayed readings. It now counts only in a stall of over 10 s.
 - Refusing all readings from before a new disk was not built. Every new gateway would lose its sensors' backlog.
 - `undated = "withhold"` as the default was not taken. Devices that send no time would then never count.
+
+## Alerts
+
+One case is a limit. If both copies of an ending are out of reach, the running nodes see only an outage, and must keep the alert open.
+`tests/alerts/test_gaps.py::…every_copy_is_out_of_reach…` shows it.
+
+The rest was sought with `tests/alerts/test_schedules.py` on windows of 120 s, as it is, and changed so that a builder can lack only
+the last two windows' blocks. Three causes were fixed:
+
+| Change, each on top of the last | Failed, of seeds 0 to 47 | With little lacking, of seeds 0 to 79 |
+|---|---|---|
+| None | 20, 32, 38, 40, 47 | Not run |
+| A new cell's first checkpoint needs two windows, as any other does. It takes over the gaps that the old cell had yet to look at | 20, 26, 33, 40, 44, 47 | 14 |
+| On long windows no block is void, since its endings have been told | 20, 26, 33, 40, 44 | 4 |
+
+The last was the likeliest in practice: one builder that had been away for two windows undid a told all-clear. Without the inherited gaps,
+an alert from before a recut was never listed again. The schedules cannot show that gain, as their builders have no disk on which to look into a gap.
+
+**This is not closed.** The plain schedules fail as often as before, on other seeds. With little lacking, one of 80 fails on 10 s windows too.
+In those that were traced, several builders in a row go on without a decided block. No rule of merging [can be right there](alerts-state.md#what-cannot-be-had),
+and waiting for that block would hold up all-clears for as long as a node is down. Seeds 20 and 40 are expected failures.

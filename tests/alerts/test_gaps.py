@@ -5,7 +5,7 @@ import itertools
 import pytest
 from msgspec.structs import replace as edit
 
-from tests.alerts.site import Reader, just_after, make_site
+from tests.alerts.site import Reader, just_after, make_site, replan
 from tests.alerts.town import HEAT, NORTH, Cell, events, open_alerts
 from vicinal.alerts.notify.cap import Writer
 from vicinal.alerts.state import Alert, decode
@@ -90,6 +90,42 @@ def test_an_alert_that_was_cleared_in_the_gap_ends_and_a_spell_that_goes_on_is_t
     fork.run([36], 4)
     listed = fork.listed()
     assert listed.pop(name) == fork.told[name] and [each.is_open for each in listed.values()] == [True]
+
+
+def test_an_ending_whose_every_copy_is_out_of_reach_is_undone_until_one_returns(tmp_path):
+    """A limit: to these nodes it is an outage, in which the alert had no chance to end."""
+    fork = Fork(tmp_path, [20], before=36)
+    [(name, told)] = fork.told.items()
+    assert not told.is_open
+    fork.run([20], 1)
+    assert fork.listed()[name].is_open
+    fork.heal(restarted=False)
+    fork.run([20], 8)
+    assert fork.listed() == {name: told}
+
+
+def test_a_new_cell_lists_an_alert_from_a_gap_that_the_old_cell_had_yet_to_look_at(tmp_path):
+    fork = Fork(tmp_path, [36])
+    fork.run([36, 20], 5)
+    old = fork.cell
+    fork.site, fork.cell = replan(fork.site, fork.cells, ("north", "south"), old)
+    fork.run([20], 2)
+    [first], [second] = fork.told, fork.listed()
+    old.summaries |= fork.lost | {window: old.build(window) for window in fork.outage}
+    old.serials |= dict.fromkeys(fork.outage, 1)
+    fork.run([20], 8)
+    assert first != second and fork.listed().keys() == {first, second}
+
+
+def test_on_long_windows_a_builder_that_has_been_away_undoes_no_ending(tmp_path):
+    site, cells = make_site(tmp_path, rules=(AT_ONCE,), start=15_000_000, timing=Timing(120, 12))
+    [cell] = cells.values()
+    cell.run(5, mean=36)
+    away = cell.cut_off()
+    cell.run(1)
+    assert not Reader(site, cells).read(just_after(cell)).open
+    cell.commit(cell.build(cell.window + 1, away))
+    assert not Reader(site, cells).read(just_after(cell)).open
 
 
 def test_pages_of_the_past_lack_no_alert_of_either_side(tmp_path):

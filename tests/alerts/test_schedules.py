@@ -19,6 +19,7 @@ from tests.alerts.town import HEAT, Cell, events
 from vicinal.alerts.state import Alert, decode
 from vicinal.alerts.views import Views
 from vicinal.core.errors import Unavailable
+from vicinal.core.timing import Timing
 from vicinal.testing.chaos.checkers.alerts import alerts_tell_one_story
 from vicinal.testing.chaos.checkers.verdict import Findings
 
@@ -29,10 +30,10 @@ SEEDS = int(os.environ.get("ALERT_SCHEDULES", "40"))
 
 
 class Schedule:
-    def __init__(self, path, seed):
+    def __init__(self, path, seed, timing=None):
         self.rng = rng = random.Random(seed)
         site, cells = make_site(
-            path, DISTRICTS, RULES, start=180_000_000, sensors_max=rng.choice([12, 24, 48])
+            path, DISTRICTS, RULES, start=180_000_000, sensors_max=rng.choice([12, 24, 48]), timing=timing
         )
         self.start = window = next(iter(cells.values())).window
         self.end = self.start + CALM + SPELLS * (SPELL + CALM)
@@ -130,6 +131,19 @@ def ids_in(summaries):
     states = [decode(summary.alerts) for summary in summaries]
     alerts = [track.alert for state in states for track in state.tracks if track.alert]
     return {each.id for each in (*alerts, *(link.record for state in states for link in state.records))}
+
+
+OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="several builders in a row went on without a decided block"
+)
+
+
+@pytest.mark.parametrize("seed", [32, 38, 47, pytest.param(20, marks=OPEN), pytest.param(40, marks=OPEN)])
+def test_on_long_windows_no_alert_leaves_the_list_and_no_ending_changes(tmp_path, seed):
+    schedule, findings = Schedule(tmp_path, seed, Timing(120, 12)), Findings()
+    asyncio.run(schedule.run())
+    alerts_tell_one_story(schedule.answers, findings)
+    assert not findings.examples and findings.evidence["alerts"] >= 5
 
 
 # The later ones each once listed an ended alert as open again, or lost one from the list.

@@ -205,8 +205,9 @@ class Evaluator:
         triggers = ((each.key, each.trigger) for each in kept if each.trigger)
         openings = {key: trigger for key, trigger in triggers if trigger.step.event == Event.OPENED}
         self._proposed[window] = _Proposal(now.firm_verdicts(), openings, epoch, gaps)
-        if missed:
-            return encode(replace(state, void=self._merger.void(window, self._proposed)))
+        if missed:  # An ending that is not held may have been told, so its block is never void.
+            void = self._merger.void(window, self._proposed) if self._holds_endings else None
+            return encode(replace(state, void=void))
         follows = 0 <= self._merger.checkpoint == window - 1
         before = {track.key: track for track in self._merger.chain[0].tracks} if follows else {}
         stamped = (settling.stamped(_without_trigger(each), window, before.get(each.key)) for each in kept)
@@ -296,7 +297,8 @@ class Evaluator:
         begins = self._history.first_window if self._history else 0
         inheriting = 0 < begins < window < begins + LOOK_BACK_WINDOWS
         lacks = self._recent.lacks
-        needed = self._settle if self._holds_endings or self._merger.checkpoint < 0 else 2
+        founding = not begins and self._merger.checkpoint < 0
+        needed = self._settle if self._holds_endings or founding else 2
         return lacks(window, needed) or (inheriting and self._recent.lacks_all(begins, LOOK_BACK_WINDOWS))
 
     def _salt(self, district: str) -> str:

@@ -133,7 +133,11 @@ class Merger:
 
     @property
     def gaps(self) -> tuple[Gap, ...]:
-        return tuple(sorted({gap for state in self.chain for gap in state.gaps}))
+        """Also the recent ones of earlier cells, which have ended. The time before the site is none."""
+        earlier = (gap for chain in self._inherited.values() for state in chain for gap in state.gaps)
+        own = (gap for state in self.chain for gap in state.gaps)
+        since = self.newest - LOOK_BACK_WINDOWS
+        return tuple(sorted({*own, *((first, end) for first, end in earlier if first and end > since)}))
 
     def left_out(self) -> list[Alert]:
         """As the function of that name."""
