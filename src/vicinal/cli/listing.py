@@ -8,11 +8,16 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 if TYPE_CHECKING:
+    from vicinal.core.configuration import District
     from vicinal.core.kinds import Kinds
     from vicinal.site.plan import Contents
 
 DistrictsOption = Annotated[
-    Path | None, typer.Option(metavar="FILE", help="GeoJSON with the districts' boundaries and names.")
+    Path | None,
+    typer.Option(
+        metavar="FILE",
+        help="GeoJSON with the districts' boundaries and names. They place sensors with no district_id.",
+    ),
 ]
 PlacesOption = Annotated[
     Path | None,
@@ -60,7 +65,12 @@ Encoding = Annotated[
 
 
 def read_listing(
-    path: Path, encoding: str | None, columns: Sequence[str | None], labels: Sequence[str], kinds: "Kinds"
+    path: Path,
+    encoding: str | None,
+    columns: Sequence[str | None],
+    labels: Sequence[str],
+    districts: "dict[str, District]",
+    kinds: "Kinds",
 ) -> "Contents":
     """`columns` are the options above, in their order. It says what it makes of each column."""
     from vicinal.recording.list_columns import COLUMNS, ListFormat
@@ -69,7 +79,10 @@ def read_listing(
 
     named = {usual: given for usual, given in zip(COLUMNS, columns, strict=True) if given}
     gc.disable()  # For the rest of the command. Rows form no cycles, and scanning a million is slow.
-    listed = read_sensor_list(path, kinds, ListFormat(named, encoding or ListFormat.encoding, labels))
+    boundaries = {name: district for name, district in districts.items() if district.polygons}
+    listed = read_sensor_list(
+        path, kinds, ListFormat(named, encoding or ListFormat.encoding, labels, boundaries)
+    )
     print(f"These columns of {path} are used: {', '.join(listed.columns.meanings())}.")
     if listed.labels.names:
         print(f"These are kept as labels, which every reader can see: {', '.join(listed.labels.names)}.")

@@ -6,7 +6,9 @@ from vicinal.core.arrays import Floats
 from vicinal.core.city import EARTH_RADIUS_M
 from vicinal.core.configuration import Ring
 
-_M_A_DEGREE = np.radians(EARTH_RADIUS_M)
+M_A_DEGREE = np.radians(EARTH_RADIUS_M)
+ACROSS_M_MAX = 50.0
+"""A sensor across the road from its district says nothing against the boundary."""
 
 
 def unwrapped(lon: Floats, near: float | None = None) -> Floats:
@@ -43,7 +45,7 @@ def distance_m(polygons: list[list[Ring]], lon: float, lat: float) -> float:
     nearest_m = np.inf
     for ring in (np.array(polygon[0]) for polygon in polygons):
         east = (unwrapped(ring[:, 0], float(unwrapped(ring[:1, 0], lon)[0])) - lon) * np.cos(np.radians(lat))
-        corners = (east + 1j * (ring[:, 1] - lat)) * _M_A_DEGREE
+        corners = (east + 1j * (ring[:, 1] - lat)) * M_A_DEGREE
         starts, ends = corners[:-1], corners[1:]
         if abs(np.angle(ends * starts.conj()).sum()) > np.pi:  # It winds round the point.
             return 0.0

@@ -1,10 +1,11 @@
 """Decides what each column of a sensor list means."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+from vicinal.core.configuration import District
 from vicinal.core.errors import InputError
 from vicinal.core.labels import LABELS_MAX
 from vicinal.recording.tables.table import column_name
@@ -39,6 +40,11 @@ class ListFormat:
     encoding: str = "utf-8-sig"
     labels: Sequence[str] = ()
     """The further columns to keep."""
+    boundaries: Mapping[str, District] = field(default_factory=dict)
+    """Districts with polygons, which place the sensors that name none."""
+
+    def required(self) -> list[str]:
+        return [column for column in COLUMNS if column != "district_id" or not self.boundaries]
 
     def known_names(self) -> list[str]:
         return [*self.columns.values(), *(name for names in _NAMES.values() for name in names)]
@@ -46,7 +52,7 @@ class ListFormat:
 
 class Columns(NamedTuple):
     chosen: list[str | None]
-    """The list's name for each of `COLUMNS` and `CALIBRATION`. Only the latter may be missing."""
+    """The list's name for each of `COLUMNS` and `CALIBRATION`. None if it may lack that, and does."""
     unused: list[str]
     labels: Sequence[str] = ()
 
@@ -62,10 +68,11 @@ def choose_columns(path: Path, written: Sequence[str], form: ListFormat, calibra
     for column in (*COLUMNS, *CALIBRATION):
         wanted = [form.columns[column]] if column in form.columns else _NAMES[column]
         chosen[column] = next((name for name in map(column_name, wanted) if name in names), None)
-        if chosen[column] is None and column in COLUMNS:
+        if chosen[column] is None and column in form.required():
             raise InputError(
                 f"{path} has no column {wanted[0]!r}; its columns are {', '.join(names)}. "
                 f"`init` and `apply` take another name with {_OPTIONS[column]}"
+                + (", or find the districts from the boundaries of --districts" * (column == "district_id"))
             )
     if not chosen["gain"] and not chosen["offset"]:
         chosen["calibrated_from"] = None

@@ -7,7 +7,8 @@ from pathlib import Path
 from vicinal.core.errors import InputError
 from vicinal.core.places import PLACES_MAX, Places
 from vicinal.recording.list_columns import POSITION_NAMES
-from vicinal.recording.sensors import check_id, parse_position
+from vicinal.recording.positions import parse_position
+from vicinal.recording.sensors import check_id
 from vicinal.recording.tables.points import is_geojson, read_points
 from vicinal.recording.tables.table import Mistakes, column_name, read_header, read_rows
 

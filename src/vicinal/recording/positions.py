@@ -6,13 +6,26 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.city import City
+from vicinal.core.errors import InputError
 from vicinal.core.places import geocentric_m
+from vicinal.recording.tables.table import parse_number
 
 REACH_M_MIN = 10_000.0
 """A sensor this near the others of its gateway is always believed: long-range radio reaches so far."""
 CITY_M_MIN = 50_000.0
 SPREADS = 10.0
 """Further than this many times the usual distance is too far."""
+
+
+def parse_position(lat_text: str, lon_text: str) -> tuple[float, float]:
+    lat, lon = parse_number("lat", lat_text), parse_number("lon", lon_text)
+    if abs(lat) > 90 or abs(lon) > 180:
+        raise InputError(
+            f"position {lat},{lon} is off the globe: lat goes to ±90 degrees and lon to ±180, in WGS 84"
+        )
+    if lat == lon == 0:
+        raise InputError("position 0,0 is what a receiver with no fix reports; give the real one")
+    return lat, lon
 
 
 def misplaced(city: City) -> Iterator[tuple[int, str]]:

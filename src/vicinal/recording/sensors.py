@@ -18,7 +18,8 @@ from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSpec
 from vicinal.core.labels import VALUE_CHARACTERS_MAX, Labels
 from vicinal.core.roster import SENSORS_MAX
 from vicinal.recording.list_columns import CALIBRATION, COLUMNS, Columns, ListFormat, choose_columns
-from vicinal.recording.positions import misplaced
+from vicinal.recording.locating import Row, with_districts
+from vicinal.recording.positions import misplaced, parse_position
 from vicinal.recording.tables.decimal_marks import DecimalMarks
 from vicinal.recording.tables.points import is_geojson, read_points
 from vicinal.recording.tables.table import (
@@ -34,6 +35,8 @@ from vicinal.recording.tables.times import parse_lone_time_s
 ID_BYTES_MAX = 200
 
 _KIND_SPELLINGS = {"pm2.5": "pm25", "pm2_5": "pm25", "o3": "ozone"}
+_KIND = COLUMNS.index("kind")
+_KIND_SEPARATOR = re.compile(r"[;,|+/\n]")
 _ROUNDED = re.compile(r"\d([.,]\d+)?E\+\d\d")
 _FORMULA_ERROR = re.compile(r"#(N/A|NV|REF!|VALUE!|NAME\?|DIV/0!|NULL!|NUM!|SPILL!)")
 _NO_VALUE = {"NA", "N/A", "n/a", "NULL", "null", "<Null>", "None", "NaN", "nan"}
@@ -96,17 +99,6 @@ def parse_sensor(cells: list[str], kinds: Kinds = DEFAULT_KINDS) -> SensorRow:
     return sensor, gateway, district, kind, *parse_position(lat_text, lon_text)
 
 
-def parse_position(lat_text: str, lon_text: str) -> tuple[float, float]:
-    lat, lon = parse_number("lat", lat_text), parse_number("lon", lon_text)
-    if abs(lat) > 90 or abs(lon) > 180:
-        raise InputError(
-            f"position {lat},{lon} is off the globe: lat goes to ±90 degrees and lon to ±180, in WGS 84"
-        )
-    if lat == lon == 0:
-        raise InputError("position 0,0 is what a receiver with no fix reports; give the real one")
-    return lat, lon
-
-
 @lru_cache(maxsize=1 << 16)
 def _shared_cells(gateway: str, district: str, label: str, kinds: Kinds) -> tuple[str, str, int]:
     """Checks the cells that many rows repeat. The cache checks and stores each combination once."""
@@ -131,11 +123,13 @@ def check_id(column: str, name: str) -> None:
 def _read(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorList:
     mistakes = Mistakes(path, "feature" if is_geojson(path) else "row")
     columns, cells_by_row = (_features if is_geojson(path) else _rows)(path, form, mistakes, of_site)
+    if form.boundaries:
+        cells_by_row = with_districts(cells_by_row, form.boundaries, mistakes)
     sensors: dict[tuple[str, int], tuple[int, SensorRow]] = {}
     dated: dict[tuple[str, int, float], tuple[int, SensorCalibration]] = {}
-    calibrated: list[tuple[int, list[str]]] = []
+    calibrated: list[Row] = []
     labelled: dict[int, list[str]] = {}
-    for row, cells in cells_by_row:
+    for row, cells in _for_each_kind(cells_by_row, mistakes):
         try:
             if columns.labels:
                 labelled[row] = _take_labels(cells, columns.labels)
@@ -178,7 +172,23 @@ def _take_labels(cells: list[str], names: Sequence[str]) -> list[str]:
     return values
 
 
-def _unclear_number(listed: list[tuple[int, list[str]]]) -> tuple[int, str] | None:
+def _for_each_kind(rows: Iterator[Row], mistakes: Mistakes) -> Iterator[Row]:
+    """Repeats a row that names several kinds, such as `PM2.5; temperature`, for each of them."""
+    for row, cells in rows:
+        if (names := _kind_names(cells[_KIND])) == [cells[_KIND]]:
+            yield row, cells
+        elif len(names) > 1 and any(cells[len(COLUMNS) + CALIBRATION.index(n)] for n in ("gain", "offset")):
+            mistakes.add(row, "a calibration is for one kind; give each kind its own row")
+        else:
+            yield from ((row, [*cells[:_KIND], name, *cells[_KIND + 1 :]]) for name in names)
+
+
+@lru_cache
+def _kind_names(cell: str) -> list[str]:
+    return [name for each in _KIND_SEPARATOR.split(cell) if (name := each.strip())] or [cell]
+
+
+def _unclear_number(listed: list[Row]) -> tuple[int, str] | None:
     """The row of a gain or an offset such as 1.250 whose mark may separate thousands, and the problem."""
     marks, rows = DecimalMarks(), np.array([row for row, _ in listed])
     for name in ("lat", "lon", "gain", "offset"):
@@ -209,18 +219,16 @@ def _in_force(calibrations: list[SensorCalibration]) -> tuple[SensorCalibration,
     return tuple(sorted(each for each in calibrations if (each.sensor, each.kind) in corrected))
 
 
-def _rows(
-    path: Path, form: ListFormat, mistakes: Mistakes, of_site: bool
-) -> tuple[Columns, Iterator[tuple[int, list[str]]]]:
+def _rows(path: Path, form: ListFormat, mistakes: Mistakes, of_site: bool) -> tuple[Columns, Iterator[Row]]:
     """The columns, and each row's cells in `COLUMNS`, `CALIBRATION` and the labels."""
-    header = read_header(path, form.known_names(), form.encoding, enough=len(COLUMNS))
+    header = read_header(path, form.known_names(), form.encoding, enough=len(form.required()))
     columns = choose_columns(path, header.written, form, of_site)
     return columns, read_rows(path, [*columns.chosen, *columns.labels], mistakes, header)
 
 
 def _features(
     path: Path, form: ListFormat, mistakes: Mistakes, of_site: bool
-) -> tuple[Columns, Iterator[tuple[int, list[str]]]]:
+) -> tuple[Columns, Iterator[Row]]:
     features = read_points(path, form.encoding, mistakes)
     if not features:
         return Columns([], []), iter(())

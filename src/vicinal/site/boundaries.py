@@ -12,7 +12,7 @@ import numpy as np
 from vicinal.core.city import City
 from vicinal.core.configuration import District, Ring
 from vicinal.core.errors import InputError
-from vicinal.core.rings import distance_m
+from vicinal.core.rings import ACROSS_M_MAX, distance_m
 from vicinal.recording.tables.table import NOT_TEXT, text_lines
 
 ID_PROPERTIES = ("district_id", "district", "id")
@@ -21,8 +21,6 @@ DECIMALS = 6
 """About 10 cm."""
 OUTSIDE_M_MAX = 500.0
 """A district's sensors may stand beyond its boundary, but at least one must be this near."""
-ACROSS_M_MAX = 50.0
-"""A sensor across the road from its district says nothing against the boundary."""
 SAMPLE = 15
 
 

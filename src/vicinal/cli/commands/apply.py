@@ -104,18 +104,18 @@ def command(
     columns = id_column, gateway, district, kind, lat, lon
     if labels is not None and not sensors:
         raise InputError("--labels names columns of the sensor list, so give that too, with --sensors")
+    given = read_districts(districts, district_id_property, district_name_property) if districts else None
 
     def read_sensors(kinds: Kinds) -> Contents:
         """By now the folder has caught up, so an old copy cannot bring back a label that was dropped."""
         assert sensors
         kept = opened.newest.labels.names if labels is None else labels.split(",")
-        return listing.read_listing(sensors, encoding, columns, kept, kinds)
+        boundaries = opened.newest.districts if given is None else given
+        return listing.read_listing(sensors, encoding, columns, kept, boundaries, kinds)
 
     request = Request(
         sensors=read_sensors if sensors else None,
-        districts=read_districts(districts, district_id_property, district_name_property)
-        if districts
-        else None,
+        districts=given,
         places=read_places(places, encoding) if places else None,
         add_nodes=tuple(add_node or ()),
         zones=() if zones is None else tuple(zones.split(",")),

@@ -74,12 +74,13 @@ def command(
     own_kinds = read_kinds(kinds) if kinds else {}
     columns = id_column, gateway, district, kind, lat, lon
     kept = (labels or "").split(",")
-    contents = listing.read_listing(sensors, encoding, columns, kept, DEFAULT_KINDS.changed(own_kinds))
+    boundaries = read_districts(districts, district_id_property, district_name_property) if districts else {}
+    contents = listing.read_listing(
+        sensors, encoding, columns, kept, boundaries, DEFAULT_KINDS.changed(own_kinds)
+    )
     contents = contents if labels else replace(contents, labels=None)
     if districts:
-        contents = replace(
-            contents, districts=read_districts(districts, district_id_property, district_name_property)
-        )
+        contents = replace(contents, districts=boundaries)
     if places:
         contents = replace(contents, places=read_places(places, encoding))
     addresses = None if nodes is None else nodes.split(",")

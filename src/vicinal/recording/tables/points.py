@@ -59,5 +59,7 @@ def read_points(path: Path, encoding: str, mistakes: Mistakes) -> list[tuple[int
 
 def _text(value: object) -> str:
     """A property as text. Some tools write a whole number as 7.0."""
+    if isinstance(value, list):
+        return "; ".join(map(_text, value))
     whole = isinstance(value, float) and value.is_integer()
     return "" if value is None else f"{value:.0f}" if whole else str(value).strip()

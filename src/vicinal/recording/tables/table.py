@@ -18,12 +18,13 @@ SEPARATORS = ",;\t|"
 TITLE_ROWS_MAX = 30
 MISTAKES_SHOWN = 20
 OPEN_QUOTE = "a cell runs on over the next rows; remove its line breaks, or close the quote left open"
+_AS_GEOJSON = "as GeoJSON or CSV, in WGS 84: `ogr2ogr -t_srs EPSG:4326 out.geojson FILE`"
 NOT_TEXT = {
     **dict.fromkeys((".xlsx", ".xlsm", ".xls", ".ods"), 'a workbook; save its sheet as "CSV UTF-8"'),
     **dict.fromkeys((".zip", ".7z", ".bz2", ".xz", ".zst", ".tgz"), "compressed; unpack it, or use gzip"),
-    **dict.fromkeys((".shp", ".dbf"), "part of a shapefile; export it as GeoJSON or CSV, in WGS 84"),
-    **dict.fromkeys((".kmz", ".fgb"), "a GIS file; export it as GeoJSON or CSV, in WGS 84"),
-    ".gpkg": "a GeoPackage; export its layer as GeoJSON or CSV, in WGS 84",
+    **dict.fromkeys((".shp", ".dbf"), f"part of a shapefile; export it {_AS_GEOJSON}"),
+    **dict.fromkeys((".kmz", ".fgb"), f"a GIS file; export it {_AS_GEOJSON}"),
+    ".gpkg": f"a GeoPackage; export its layer {_AS_GEOJSON}",
     ".parquet": "Parquet, which only readings may be; save it as CSV",
 }
 """What a file that is not text may be, by its suffix, and the remedy."""
@@ -59,10 +60,10 @@ class Mistakes:
     def __init__(self, path: Path, unit: str = "row") -> None:
         self.unit = unit
         self._path = path
-        self._found: list[tuple[int, str]] = []
+        self._found: set[tuple[int, str]] = set()
 
     def add(self, row: int, problem: object) -> None:
-        self._found.append((row, str(problem)))
+        self._found.add((row, str(problem)))
 
     def raise_any(self) -> None:
         lines = [
