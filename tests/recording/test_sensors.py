@@ -211,7 +211,7 @@ def test_init_says_what_it_makes_of_each_column(tmp_path):
 def test_gains_and_offsets_are_dated(tmp_path):
     header = HEADER.strip() + ",gain,offset,calibrated_from\n"
     rows = "a,g,d,pm25,45,-8,0.52,5.7,\na,g,d,pm25,45,-8,1,0,2026-01-01\nb,g,d,noise,45,-8,,,\n"
-    city, calibrations, columns = listed(tmp_path, header + rows)
+    city, calibrations, columns, _ = listed(tmp_path, header + rows)
     assert (len(city), columns.unused) == (2, [])
     assert calibrations == (
         SensorCalibration("a", 1, 0, 0.52, 5.7),
