@@ -120,7 +120,7 @@ def test_a_list_may_have_its_own_column_names_and_encoding(tmp_path):
     columns = dict(
         zip(HEADER.strip().split(","), ["Serial", "Pole", "Ward", "Measures", "N", "E"], strict=True)
     )
-    city, _, found = listed(tmp_path, text, columns=columns, encoding="cp1252")
+    city, _, found, _ = listed(tmp_path, text, columns=columns, encoding="cp1252")
     assert (city.sensor_ids, city.district_ids, city.kind.tolist(), found.unused) == (
         ["7", "7"],
         ["Île"],
