@@ -36,9 +36,9 @@ def test_a_substation_serves_60_adjacent_gateways():
     assert distance[hole].max() <= np.delete(distance, hole).min() + 1
 
 
-@pytest.mark.parametrize("gateways", [3, 100_001])
+@pytest.mark.parametrize("gateways", [3, 250_001])
 def test_sizes_past_the_limits_are_refused(gateways):
-    with pytest.raises(InputError, match="4 to 100,000"):
+    with pytest.raises(InputError, match="4 to 250,000"):
         make_city(gateways)
 
 
