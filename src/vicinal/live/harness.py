@@ -14,7 +14,7 @@ import socket
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, TypedDict, Unpack
 
 import msgspec
 
@@ -47,6 +47,14 @@ OWN_PROCESS_GATEWAYS_MAX = 1000
 GATEWAYS_PER_HOST = 100
 
 
+class PoolOptions(TypedDict, total=False):
+    """As `create_site` takes them."""
+
+    zones: Sequence[str]
+    spares: int
+    replace_after_s: int
+
+
 def prepare(
     path: Path,
     gateways: int,
@@ -65,8 +73,8 @@ def prepare(
     reconnect: bool = False,
     sensors_per_gateway: int = SENSORS_PER_GATEWAY,
     light: bool = False,
-    zones: Sequence[str] = (),
     level: int = levels.NEWEST,
+    **pool: Unpack[PoolOptions],
 ) -> Story:
     """Writes a site and its substation story. Readers need TLS and a token, unless `open_reads`.
 
@@ -88,8 +96,8 @@ def prepare(
         timing=timing,
         simulated=True,
         listening=not light,
-        zones=zones,
         level=level,
+        **pool,
     )
     settings = msgspec.structs.replace(site.settings, reader_tls=not open_reads, public_reads=open_reads)
     write_settings(path, settings)

@@ -18,6 +18,8 @@ def command(
     window: Annotated[int, typer.Option(min=2, max=10, help="Seconds. Shorter ones fit more faults.")] = 10,
     nodes: Annotated[int, typer.Option(min=3, max=16, help="Central nodes, at the start.")] = 3,
     cells: Annotated[int, typer.Option(min=1, help="About how many cells to cut the city into.")] = 1,
+    zones: Annotated[bool, typer.Option("--zones", help="Put the nodes in three zones.")] = False,
+    spares: Annotated[int, typer.Option(min=0, max=6, help="More nodes, which replace those that die.")] = 0,
     recuts: Annotated[
         bool, typer.Option("--recuts", help="Every fourth step adds or retires nodes, or recuts the city.")
     ] = False,
@@ -51,7 +53,20 @@ def command(
     starter = shlex.split(node_command) if node_command else NODE_COMMAND
     old = shlex.split(upgrade_from)
     trial = Trial(
-        gateways, minutes, seed, reads, fault or (), window, history, starter, nodes, cells, recuts, old
+        gateways,
+        minutes,
+        seed,
+        reads,
+        fault or (),
+        window,
+        history,
+        starter,
+        nodes,
+        cells,
+        recuts,
+        old,
+        zones,
+        spares,
     )
     with tempfile.TemporaryDirectory(prefix="vicinal-chaos-") as scratch:
         verdict = run(trial, (keep or Path(scratch)).absolute(), lambda line: print(line, file=sys.stderr))

@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
+from typing import Unpack
 
 import msgspec
 import numpy as np
@@ -48,6 +49,7 @@ def prepare(
     cell_sensors: int | None = None,
     receiver: str | None = None,
     level: int = levels.NEWEST,
+    **pool: Unpack[harness.PoolOptions],
 ) -> Story:
     """Writes a site, by default of one cell. Its dark gateways die at the start and stay dead.
 
@@ -68,6 +70,7 @@ def prepare(
         lead_in_s=lead_in_s,
         cell_sensors=cell_sensors or 1 << 30,
         level=level,
+        **pool,
     )
     site = Site.open(path)
     write_settings(path, msgspec.structs.replace(site.settings, retention_days=RETENTION_DAYS))

@@ -37,6 +37,11 @@ class Status(msgspec.Struct):
     current_cells: list[str]
     gateways: list[_Gateway]
     problems: list[str] = []
+    node: str = ""
+    spares: tuple[str, ...] = ()
+    replicas: dict[str, tuple[str, ...]] = {}
+    moving: list[str] = []
+    under_replicated: list[str] = []
 
 
 async def status(session: aiohttp.ClientSession, url: str) -> Status | None:
@@ -48,9 +53,14 @@ async def status(session: aiohttp.ClientSession, url: str) -> Status | None:
 
 
 def idle_nodes(site: Site) -> set[str]:
-    """Those that hold no cell just now, by the site's plans and not by their own word."""
+    """Those that hold no cell just now, by the site's plans and not by their own word.
+
+    Spares are left out, since any of them may have replaced a node.
+    """
     plan = site.plan_at(site.settings.timing.window_at(time.time()))
-    return {node.name for node in site.settings.nodes} - {n for cell in plan.cells for n in cell.replicas}
+    return {node.name for node in site.settings.nodes}.difference(
+        site.newest.pool.spares, *(cell.replicas for cell in plan.cells)
+    )
 
 
 async def unhealthy(
@@ -65,7 +75,9 @@ async def unhealthy(
 
 
 def _trouble(status: Status | None, backlog: bool, idle: bool = False) -> str:
-    if status and idle:
+    if status and status.moving:
+        return "is moving a replica"
+    if status and (idle or status.node in status.spares):
         return "" if all(c.caught_up for c in status.cells) else "has not caught up"
     if status is None or not status.cells or set(status.current_cells) - {c.cell for c in status.cells}:
         return "gives no status"

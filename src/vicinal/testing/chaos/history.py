@@ -59,6 +59,8 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     note: str = ""
     planned: bool = False
     """Whether it is a clean stop of a node that was safe to stop."""
+    others_serve: bool = False
+    """Whether all but its `nodes` must answer every read, once they have had a moment to notice it."""
 
     def __repr__(self) -> str:
         details = "; ".join(filter(None, (" ".join(self.nodes), self.note, self.stuck)))

@@ -59,6 +59,10 @@ class Network:
     def impair(self, ways: Iterable[Way], condition: Condition = CUT) -> None:
         self._do(self._set(self._conditions | dict.fromkeys(ways, condition), reset=False))
 
+    def impair_only(self, ways: Iterable[Way]) -> None:
+        """Cuts these, and heals all others in the same step."""
+        self._do(self._set(dict.fromkeys(ways, CUT), reset=False))
+
     def heal(self, reset: bool = False) -> None:
         """What was held up is now delivered, unless `reset` ends its connections."""
         self._do(self._set({}, reset))

@@ -13,12 +13,13 @@ import msgspec
 from vicinal.core import levels
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import Timing
+from vicinal.live.harness import PoolOptions
 from vicinal.synth.city import SENSORS_PER_GATEWAY
 from vicinal.testing.chaos import city
 from vicinal.testing.chaos.checkers.checker import judge
 from vicinal.testing.chaos.checkers.verdict import Verdict
 from vicinal.testing.chaos.cluster import NODE_COMMAND, Cluster
-from vicinal.testing.chaos.faults import catalog
+from vicinal.testing.chaos.faults import catalog, healing
 from vicinal.testing.chaos.history import FAULTS, Fault, add_fault
 from vicinal.testing.chaos.nemesis import Nemesis
 
@@ -26,6 +27,7 @@ RECOVERY_S = 90.0
 LATE_START_S = 15.0
 CLOSING_WINDOWS = 2
 """No fault begins in the last few."""
+REPLACEMENTS = ("replace", "replaced-returns")
 SLOW_KINDS = {
     "blackout": 3,
     "kill-in-backlog": 3,
@@ -49,6 +51,8 @@ FIXED_S = {
     "clocks-leap": 50,
     "blackout-in-edit": 35,
     **dict.fromkeys(("stall", "boot-two-wrong-clocks", "edit", "edit-one-down"), 20),
+    "zone": healing.REPLACE_AFTER_S + healing.OUTLAST_S,
+    **dict.fromkeys(REPLACEMENTS, healing.REPLACE_AFTER_S + 50),
 }
 """and how many more seconds."""
 ROLLS, RESTART_S = ("roll", "reimage", "upgrade"), 8
@@ -75,12 +79,38 @@ class Trial:
     """Whether every fourth step adds or retires nodes, or cuts the city anew."""
     old_release: Sequence[str] = ()
     """The `vicinal` command of the level before this one. The nodes run it until the fault `upgrade`."""
+    zones: bool = False
+    """Whether the nodes are dealt to three zones. The fault `zone` implies it."""
+    spares: int = 0
+    """Beside the `nodes`. A fault that replaces a node implies one for each zone."""
 
     def __post_init__(self) -> None:
         if bool(self.old_release) != ("upgrade" in self.kinds):
             raise InputError("--fault upgrade and --upgrade-from go together")
         if unknown := set(self.kinds) - set(catalog.STRIKES):
             raise InputError(f"there is no fault {min(unknown)!r}; choose from {', '.join(catalog.STRIKES)}")
+        if (self.has_zones or self.spare_count) and (
+            self.recuts or self.old_release or set(self.kinds) & set(RECUTS)
+        ):
+            raise InputError("zones and spares do not go with recuts or upgrades; make two runs")
+        if self.has_zones and self.spares % len(healing.ZONES):
+            raise InputError("give each of the three zones equally many spares")
+
+    @property
+    def has_zones(self) -> bool:
+        return self.zones or "zone" in self.kinds
+
+    @property
+    def spare_count(self) -> int:
+        needed = len(healing.ZONES) if self.has_zones else 1
+        return self.spares or needed * any(kind in REPLACEMENTS for kind in self.kinds)
+
+    def pool(self) -> PoolOptions:
+        names = itertools.cycle(healing.ZONES if self.has_zones else ())
+        zones = list(itertools.islice(names, self.nodes + self.spare_count))
+        if not self.spare_count:
+            return {"zones": zones}
+        return {"zones": zones, "spares": self.spare_count, "replace_after_s": healing.REPLACE_AFTER_S}
 
 
 def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None) -> Verdict:
@@ -92,10 +122,11 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
         trial.minutes,
         trial.seed,
         timing,
-        trial.nodes,
+        trial.nodes + trial.spare_count,
         trial.history,
         trial.gateways * SENSORS_PER_GATEWAY // trial.cells + 1 if trial.cells > 1 else None,
         level=levels.SPOKEN[0] if trial.old_release else levels.NEWEST,
+        **trial.pool(),
     )
     with Cluster(folder, trial.node_command, trial.old_release) as cluster:
         say(f"Warming up. Faults begin in {cluster.story.start_s + trial.window_s - time.time():.0f} s.")
@@ -124,7 +155,8 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
 
 def _kinds(trial: Trial) -> Iterator[str]:
     chance, recuts = random.Random(trial.seed), itertools.cycle(RECUTS)
-    decks = (trial.kinds or chance.sample(catalog.DECK, len(catalog.DECK)) for _ in itertools.count())
+    deck = [*catalog.DECK, *["zone"] * 3 * trial.has_zones, *REPLACEMENTS * 2 * bool(trial.spares)]
+    decks = (trial.kinds or chance.sample(deck, len(deck)) for _ in itertools.count())
     for number, kind in enumerate(itertools.chain.from_iterable(decks)):
         if trial.recuts and number % FAULTS_BETWEEN_RECUTS == 0:
             yield next(recuts)

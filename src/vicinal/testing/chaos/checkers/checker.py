@@ -136,6 +136,7 @@ def check(history: History) -> Verdict:
     restarts_go_unnoticed(reads, history.received, faults, findings)
     check_reads.newest_never_goes_back(reads, held, parts, findings)
     check_reads.lone_nodes_refuse(reads, faults, findings)
+    check_reads.live_nodes_serve(reads, faults, findings)
     check_reads.acknowledgements_need_a_majority(history.sent, faults, story.timing, findings)
     _check_alerts(history, findings)
     nodes = {node: history.joined_s.get(node, -math.inf) for node in history.nodes}

@@ -16,6 +16,8 @@ MARGIN_S = 0.25
 """For the time that a fault takes to bite."""
 REFUSAL_S = 5.0
 """A node that has been alone for this long must have said so."""
+NOTICE_S = 5.0
+"""For so long after others are lost, a node may refuse reads."""
 _ALLOWED = (0, 200, 404, 429, 503)
 
 
@@ -74,6 +76,15 @@ def lone_nodes_refuse(reads: Sequence[Read], faults: Iterable[Fault], findings: 
             findings.evidence["refusals by lone nodes"] += refusals
             if not refusals and any(read.asked_s < fault.end_s - REFUSAL_S for read in asked):
                 findings.broke(Promise.REFUSES, f"{node} never answered 503 during {fault}")
+
+
+def live_nodes_serve(reads: Sequence[Read], faults: Iterable[Fault], findings: Findings) -> None:
+    for fault in (each for each in faults if each.others_serve):
+        for read in reads:
+            if read.node not in fault.nodes and fault.start_s + NOTICE_S < read.done_s < fault.end_s:
+                findings.evidence["reads beside lost nodes"] += 1
+                if read.status not in (200, 404):
+                    findings.broke(Promise.SERVES, f"{read} answered {read.status} during {fault}")
 
 
 def acknowledgements_need_a_majority(

@@ -21,6 +21,7 @@ class Promise(StrEnum):
     ONCE = "nothing counts twice"
     DEADLINE = "every window is readable within 15 s"
     REFUSES = "a node without a majority refuses"
+    SERVES = "live nodes refuse reads for at most 5 s when a zone or a node is lost"
     FILLED = "missed windows are filled in"
     RESUMES = "publishing resumes within 30 s"
     RECOVERS = "a node recovers by itself"

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from vicinal.testing.chaos import fault_shim
 from vicinal.testing.chaos.cluster import SIDES, between
-from vicinal.testing.chaos.faults import clocks, helpers, load, operations, rolls
+from vicinal.testing.chaos.faults import clocks, healing, helpers, load, operations, rolls
 from vicinal.testing.chaos.faults.clocks import (
     boot_with_wrong_clock,
     fast_clock_one_down,
@@ -251,11 +251,13 @@ _OTHERS = (
 )
 _CHANGES = (operations.add_nodes, operations.retire_node, operations.recut, operations.kill_in_change)
 _ROLLS = (rolls.roll, rolls.reimage, rolls.upgrade)
+_HEALING = (healing.zone, healing.replace_, healing.replaced_returns)
 STRIKES: dict[str, Strike] = {
-    strike.__name__.replace("_", "-"): strike for strike in _COMMON + _OTHERS + _CHANGES + _ROLLS
+    strike.__name__.strip("_").replace("_", "-"): strike
+    for strike in _COMMON + _OTHERS + _CHANGES + _ROLLS + _HEALING
 }
 DECK = (
-    [kind for kind in STRIKES if STRIKES[kind] not in _CHANGES + _ROLLS]
+    [kind for kind in STRIKES if STRIKES[kind] not in _CHANGES + _ROLLS + _HEALING]
     + ["kill", "pause"] * 2
     + ["one-way", "damage"]
 )
