@@ -183,6 +183,11 @@ def misses_it_on_a_healthy_node(record):
     record.silence(CLOSE_S, CLOSE_S + 9, ["n3"])
 
 
+def refuses_beside_a_lost_zone(record):
+    record.faults.append(Fault("zone", CLOSE_S - 6, CLOSE_S + 9, ("n1",), others_serve=True))
+    record.answers.append(Answer(Ask.NEWEST, "n3", CLOSE_S, {}, status=503))
+
+
 def answers_alone(record):
     record.faults.append(Fault("isolate", CLOSE_S - 1, CLOSE_S + 3, ("n3",), alone=("n3",)))
 
@@ -660,6 +665,7 @@ SPOILERS = {
     Promise.ONCE: [counts_what_was_never_sent, counts_a_window_twice_in_an_hour],
     Promise.DEADLINE: [misses_a_deadline, misses_it_on_a_healthy_node, is_slow_after_a_stall],
     Promise.REFUSES: [answers_alone, hangs_alone, acknowledges_alone],
+    Promise.SERVES: [refuses_beside_a_lost_zone],
     Promise.FILLED: [leaves_a_gap, never_lists_the_oldest_alerts],
     Promise.RESUMES: [resumes_late],
     Promise.RECOVERS: [never_catches_up],

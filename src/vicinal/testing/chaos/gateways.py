@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 
 import uvloop
+from msgspec.structs import replace
 
 from vicinal.core.process import start_logging
 from vicinal.core.report import Batch, Outcome, Receipt
@@ -15,6 +16,8 @@ from vicinal.gateway.config import current_file
 from vicinal.gateway.inputs.settings import Inputs, UdpSettings
 from vicinal.gateway.service import Gateway
 from vicinal.gateway.uplink.http import Link
+from vicinal.site.gateway_file import GatewayFile, links_to
+from vicinal.site.settings import Settings, read_settings
 from vicinal.testing.chaos import fault_shim
 from vicinal.testing.chaos.history import ACKNOWLEDGED, POSTED, note_reports
 
@@ -23,6 +26,7 @@ def run(site: str, data: dict[str, str], dial: str) -> None:
     """`data` has each gateway's folder. Each has its own socket, spool and connections."""
     start_logging("gateways", logging.WARNING)
     _note_posts({gateway: Path(folder) for gateway, folder in data.items()})
+    _keep_own_addresses(read_settings(Path(site)))
     fault_shim.shift_clock(fault_shim.open_dial(dial))
 
     inputs = Inputs(UdpSettings(stamped_by="gateway"))  # The fault that moves its clock moves theirs too.
@@ -35,6 +39,17 @@ def run(site: str, data: dict[str, str], dial: str) -> None:
             gc.freeze()
 
     uvloop.run(run_all())
+
+
+def _keep_own_addresses(settings: Settings) -> None:
+    """A receipt names other nodes by its sender's proxies, which are cut whenever the sender is cut off."""
+    connect, known = Link.__init__, [node.name for node in settings.nodes]
+    own = dict(zip(known, links_to(known, settings), strict=True))
+
+    def by_own_addresses(self: Link, file: GatewayFile, data_dir: Path | None = None) -> None:
+        connect(self, replace(file, links=tuple(own.get(link.name, link) for link in file.links)), data_dir)
+
+    Link.__init__ = by_own_addresses  # type: ignore[method-assign]
 
 
 def _note_posts(folders: dict[str, Path]) -> None:
