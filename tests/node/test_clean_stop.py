@@ -1,29 +1,18 @@
 """Planned restarts of real nodes."""
 
-import json
-import urllib.error
-import urllib.request
 from functools import partial
 
 import pytest
 
 from tests.node.changing import exact_throughout, history, now
-from tests.node.tier import until
+from tests.node.tier import status_of, until
 from tests.site.cities import vicinal
 
 pytestmark = pytest.mark.live
 
 
 def probe(tier, name, path):
-    """The status and the reason. Status 0 means that the node did not answer."""
-    try:
-        with urllib.request.urlopen(tier.site.reader_urls()[int(name[1:]) - 1] + path, timeout=20) as answer:
-            return answer.status, ""
-    except urllib.error.HTTPError as refusal:
-        with refusal:
-            return refusal.status, json.load(refusal)["detail"]
-    except OSError:
-        return 0, ""
+    return status_of(tier.site.reader_urls()[int(name[1:]) - 1] + path)
 
 
 def stop(tier, name):

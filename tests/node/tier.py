@@ -1,10 +1,13 @@
 """Real central nodes with one-second windows, and a stand-in for their gateways."""
 
 import http.client
+import json
 import socket
 import subprocess
 import sys
 import time
+import urllib.error
+import urllib.request
 
 import msgspec
 import numpy as np
@@ -28,6 +31,18 @@ def until(condition, seconds=90):
         assert time.monotonic() < deadline, "gave up waiting"
         time.sleep(0.1)
     return result
+
+
+def status_of(url):
+    """The status and the reason. Status 0 means that the node did not answer."""
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=20) as answer:
+            return answer.status, ""
+    except urllib.error.HTTPError as refusal:
+        with refusal:
+            return refusal.status, json.load(refusal)["detail"]
+    except OSError:
+        return 0, ""
 
 
 class Tier:

@@ -11,6 +11,7 @@ from tests.site.cities import files_in, grid_city, vicinal
 from vicinal.client import Client
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.gateway.inputs.settings import MqttSettings, broker_of, read_inputs, read_secret
+from vicinal.node import node
 from vicinal.site import paths
 from vicinal.site.auth import credentials
 from vicinal.site.auth.tokens import Access, Role, node_token
@@ -170,3 +171,9 @@ def test_a_node_says_so_until_it_would_refuse_an_ended_node_on_an_empty_disk(sit
     shutil.copytree(tmp_path / "renewed", folder, dirs_exist_ok=True)
     access.reload()
     assert not told() and not Access(folder).node(stolen)
+
+
+def test_a_site_that_was_made_on_loopback_does_not_open_by_a_bind_address(site):
+    with pytest.raises(InputError, match=r"open to anyone at 0\.0\.0\.0"):
+        node.run(site.path, "n1", bind="0.0.0.0")
+    assert "with no port" in vicinal("central", site.path, "--node", "n1", "--bind", "127.0.0.1:80", code=2)

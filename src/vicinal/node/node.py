@@ -18,7 +18,7 @@ import uvloop
 from vicinal import __version__
 from vicinal.aio import Background, monotonic_s, together
 from vicinal.core import levels
-from vicinal.core.errors import Unavailable
+from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.process import raise_file_limit, start_logging
 from vicinal.node.alerting.notifier import Notifier
 from vicinal.node.cell import HeldCell, replica_config
@@ -51,6 +51,7 @@ from vicinal.results.versions import raised
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Configuration
+from vicinal.site.settings import ip_address
 from vicinal.site.site import Site
 from vicinal.storage import datadir
 from vicinal.storage.maintenance.labelling import label_files
@@ -63,8 +64,9 @@ SWITCH_INTERVAL_S = 0.0005
 
 
 class Node:
-    def __init__(self, site: Site, name: str, data_dir: Path) -> None:
+    def __init__(self, site: Site, name: str, data_dir: Path, bind: str | None = None) -> None:
         self._site = site
+        self._host = bind or site.node(name).listen_host
         self._name = name
         self._data_dir = data_dir
         self._background = background = Background()
@@ -109,7 +111,7 @@ class Node:
         )
         self._stop_safety = StopSafety(site, name, mesh, self._cells, self._lack)
         self._reads: ReadProcess = ReadProcess(
-            [str(site.path), name, str(data_dir)],
+            [str(site.path), name, str(data_dir), self._host],
             self._cells,
             background,
             access,
@@ -134,7 +136,7 @@ class Node:
 
     async def run(self) -> None:
         """Serves until it is cancelled."""
-        self._server = self._link.listen(self._site, self._name, self._site.node(self._name).listen_host)
+        self._server = self._link.listen(self._site, self._name, self._host)
         try:
             self._holdings.take_up()
             log.info("holding cells %s in %s", ", ".join(self._cells) or "(none)", self._data_dir)
@@ -267,12 +269,17 @@ class Node:
         )
 
 
-def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
+def run(site_path: Path, name: str, data_dir: Path | None = None, bind: str | None = None) -> None:
     """Runs until SIGINT or SIGTERM, and then stops cleanly. A second signal stops it at once."""
-    data_dir = data_dir or Site.open(site_path).data_dir(name)
+    if bind is not None and not ip_address(bind):
+        raise InputError(f"--bind takes an IP address with no port, such as 0.0.0.0 or ::, not {bind!r}")
+    if data_dir is None:
+        data_dir = Site.open(site_path).data_dir(name)
+        if not (data_dir.exists() or os.access(site_path, os.W_OK)):
+            raise InputError(f"{site_path} is read-only; name a folder for the node's data with --data")
     site = Site.start(site_path, data_dir)
     site.node(name)
-    site.settings.check_exposure(name, site.configurations[0].nodes)
+    site.settings.check_exposure(name, site.configurations[0].nodes, bind)
     start_logging(name)
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     raise_file_limit()
@@ -281,7 +288,7 @@ def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
         signals = asyncio.Semaphore(0)
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, signals.release)
-        node = Node(site, name, data_dir)
+        node = Node(site, name, data_dir, bind)
         try:
             site.keep_settings(data_dir)
         except OSError as error:
@@ -302,4 +309,4 @@ def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
     except Restart as reason:
         log.warning("starting again, %s", reason)
         command = ["-Pm", "vicinal", "central", str(site_path), "--node", name, "--data", str(data_dir)]
-        os.execv(sys.executable, [sys.executable, *command])
+        os.execv(sys.executable, [sys.executable, *command, *(["--bind", bind] if bind else [])])

@@ -209,7 +209,9 @@ async def follow_plans(site: Site, upstream: ParentUpstream) -> None:
                 site.extend(plans)
 
 
-async def main(link: socket.socket, site_path: str, node: str, data_dir: str, withdrawals: str) -> None:
+async def main(
+    link: socket.socket, site_path: str, node: str, data_dir: str, host: str, withdrawals: str
+) -> None:
     os.nice(NICENESS)
     start_logging(f"{node} reads")
     data = Path(data_dir)
@@ -217,7 +219,7 @@ async def main(link: socket.socket, site_path: str, node: str, data_dir: str, wi
     upstream = ParentUpstream(site, node, data, int(withdrawals))
     await together(
         join_parent(link, upstream.connection),
-        serve(site, node, data, upstream, page.ROUTES, upstream.access, upstream.listening),
+        serve(site, node, data, upstream, page.ROUTES, upstream.access, upstream.listening, host),
         follow_plans(site, upstream),
     )
 

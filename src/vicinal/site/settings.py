@@ -105,10 +105,11 @@ class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=Tru
         """Whether reading needs no token only because no other machine can reach the nodes."""
         return self.public_reads and not self.open_to_all and all(is_loopback(n.host) for n in self.nodes)
 
-    def check_exposure(self, name: str, founders: Sequence[Node]) -> None:
+    def check_exposure(self, name: str, founders: Sequence[Node], bind: str | None = None) -> None:
         """`init` opens a site whose nodes are all on loopback. That must not follow a node elsewhere."""
         lines = ["reader_tls = true"] * (not self.reader_tls) + ["public_reads = false"] * self.public_reads
         hosts = [node.host for node in self.nodes if node.name == name and not is_loopback(node.host)]
+        hosts += [bind] if bind and not is_loopback(bind) else []
         if hosts and lines and not self.open_to_all and all(is_loopback(node.host) for node in founders):
             raise InputError(
                 f"this site was made for one machine, and {name} would be open to anyone at {hosts[0]}; in "

@@ -34,6 +34,8 @@ The kernel holds no more unsent than this either, or a slow reader's progress wo
 READ_AHEAD_BYTES = 4 << 10
 HALF_CLOSE_S = 0.5
 """A reader that stops sending this soon after its request may still be listening. A later one has gone."""
+_TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
+"""A Python that was built against old Linux headers, as conda-forge's is, lacks the name."""
 _HEAD_END = re.compile(rb"\n\r?\n")
 _FRAMING = re.compile(rb"\n(content-length|transfer-encoding|upgrade)\b([^\r\n]*)", re.IGNORECASE)
 _LENGTH = re.compile(rb"content-length: *(\d{1,9}) *", re.IGNORECASE)
@@ -113,9 +115,7 @@ class Connection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(WRITE_BYTES)
         with suppress(OSError):  # The reader has gone.
-            transport.get_extra_info("socket").setsockopt(
-                socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, WRITE_BYTES
-            )
+            transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, WRITE_BYTES)
         self._remote = str((transport.get_extra_info("peername") or ("",))[0])
         self._port.add(self)
 

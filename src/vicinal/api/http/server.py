@@ -85,6 +85,7 @@ async def serve(
     pages: Sequence[Route] = (),
     access: Access | None = None,
     on_listening: Callable[[Drain], None] = lambda _: None,
+    bind: str | None = None,
 ) -> None:
     """Runs until it is cancelled. It serves `pages` beside the API's own routes."""
     address = site.node(node_name)
@@ -108,7 +109,7 @@ async def serve(
     try:
         await asyncio.to_thread(_load_sensors, node)
         try:
-            connection, host = partial(Connection, connections), address.listen_host
+            connection, host = partial(Connection, connections), bind or address.listen_host
             acceptor = Acceptor(
                 connection, host, address.port, context, node.limits.count_shed, admission.STALL_S_MAX
             )

@@ -18,16 +18,24 @@ def command(
     all_gateways: Annotated[
         bool, typer.Option("--all-gateways", help="One folder for each gateway.")
     ] = False,
+    all_nodes: Annotated[
+        bool, typer.Option("--all-nodes", help="One folder on which any node can run, for the Helm chart.")
+    ] = False,
 ) -> None:
     """Gather only the files that one node, gateway or reader needs."""
-    from vicinal.site.provisioning.bundle import bundle, bundle_gateways
+    from vicinal.site.provisioning.bundle import bundle, bundle_gateways, bundle_nodes
     from vicinal.site.site import Site
 
-    if not all_gateways:
+    if not (all_gateways or all_nodes):
         role, name = one_holder(gateway, reader, node)
         bundle(Site.open(site), role, name, out)
         print(f"Wrote {out}. It holds a secret: copy it to the {role} alone, and use it there as SITE.")
-    elif (node, gateway, reader) == (None, None, None):
+    elif (node, gateway, reader) != (None, None, None) or (all_gateways and all_nodes):
+        raise InputError(
+            "--all-gateways goes without --gateway, --reader and --node, and so does --all-nodes"
+        )
+    elif all_gateways:
         print(f"Wrote {bundle_gateways(Site.open(site), out):,} bundles in {out}. Each holds a secret.")
     else:
-        raise InputError("--all-gateways goes without --gateway, --reader and --node")
+        bundle_nodes(Site.open(site), out)
+        print(f"Wrote {out}. It holds the secrets of every node.")

@@ -22,6 +22,22 @@ def command(
             show_default="three on this machine",
         ),
     ] = None,
+    link_port: Annotated[
+        str | None,
+        typer.Option(
+            metavar="PORT,...",
+            help="Where gateways and peers reach the nodes: one port for all, or one for each.",
+            show_default="about 1000 above the readers'",
+        ),
+    ] = None,
+    gateway_port: Annotated[
+        str | None,
+        typer.Option(
+            metavar="PORT[-PORT]",
+            help="Where sensors reach their gateways: one port for all, or a range to give out in turn.",
+            show_default="a different one for each",
+        ),
+    ] = None,
     zones: Annotated[
         str | None,
         typer.Option(
@@ -70,6 +86,7 @@ def command(
     from vicinal.site import paths
     from vicinal.site.boundaries import read_districts
     from vicinal.site.provisioning.create import create_site
+    from vicinal.site.provisioning.port_allocation import parse_ports
 
     own_kinds = read_kinds(kinds) if kinds else {}
     columns = id_column, gateway, district, kind, lat, lon
@@ -91,6 +108,8 @@ def command(
         sensors_max=cell_sensors,
         timing=Timing(window, period),
         kinds=own_kinds,
+        link_ports=() if link_port is None else parse_ports(link_port),
+        gateway_ports=() if gateway_port is None else parse_ports(gateway_port),
         zones=() if zones is None else zones.split(","),
         spares=spares,
         replace_after_s=replace_after,

@@ -24,8 +24,17 @@ def bundle(site: Site, role: Role, name: str, out: Path) -> None:
     with new_folder(out) as draft:
         if role is Role.GATEWAY:
             _gateway(site, name, draft, read_signed(site.path).merged.revoked_serials(), _input_files(site))
+        elif role is Role.NODE:
+            _nodes(site, {name}, draft)
         else:
-            (_node if role is Role.NODE else _reader)(site, name, draft)
+            _reader(site, name, draft)
+
+
+def bundle_nodes(site: Site, out: Path) -> None:
+    """One bundle for all the nodes that are not revoked."""
+    _check_tokens(site, Role.NODE, names := holders(site, Role.NODE))
+    with new_folder(out) as draft:
+        _nodes(site, names, draft)
 
 
 def bundle_gateways(site: Site, out: Path) -> int:
@@ -60,8 +69,7 @@ def _token(site: Site, role: Role, name: str) -> str:
     return path.read_text(encoding="utf-8").strip() if path.exists() else ""
 
 
-def _node(site: Site, name: str, draft: Path) -> None:
-    _ = site.founding  # Raises now what would stop the node at its first start.
+def _node_secrets(site: Site, name: str) -> list[Path]:
     site.settings.check_exposure(name, site.configurations[0].nodes)
     key, host = paths.node_key(site.path, name), site.node(name).host
     if site.settings.reader_tls and not names_host(key, host):
@@ -69,8 +77,14 @@ def _node(site: Site, name: str, draft: Path) -> None:
             f"the certificate of {name} does not name {host}, so readers would refuse it; "
             f"run `vicinal credentials rotate SITE --node {name}` first"
         )
+    return [key, paths.node_token(site.path, name)]
+
+
+def _nodes(site: Site, names: set[str], draft: Path) -> None:
+    _ = site.founding  # Raises now what would stop a node at its first start.
+    secrets = [path for name in sorted(names) for path in _node_secrets(site, name)]
     _copy(site, draft, [site.path / paths.SETTINGS, site.path / paths.AUTHORITY], PUBLIC)
-    _copy(site, draft, [site.path / paths.GRANTS, key, paths.node_token(site.path, name)], SECRET)
+    _copy(site, draft, [site.path / paths.GRANTS, *secrets], SECRET)
     if (site.path / paths.ALERTS).exists():
         _copy(site, draft, [site.path / paths.ALERTS], SECRET)  # It may hold a webhook's password.
     shutil.copytree(site.path / paths.PLANS, draft / paths.PLANS)

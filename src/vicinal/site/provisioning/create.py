@@ -52,6 +52,8 @@ def create_site(
     zones: Sequence[str] = (),
     spares: int = 0,
     replace_after_s: int = REPLACE_AFTER_S,
+    link_ports: Sequence[int] = (),
+    gateway_ports: Sequence[int] = (),
 ) -> Site:
     """Writes the whole site or nothing. `nodes` are HOST:PORT, by default three on this machine.
 
@@ -67,6 +69,7 @@ def create_site(
     named = port_allocation.name_nodes(
         port_allocation.loopback_addresses(len(zones) or REPLICAS + spares) if nodes is None else nodes
     )
+    named = port_allocation.with_link_ports(named, link_ports) if link_ports else named
     names = [node.name for node in named]
     pool = new_pool(names, zones, spares, replace_after_s)
     local = port_allocation.is_local(named)
@@ -105,7 +108,10 @@ def create_site(
         write_configuration(draft, header, contents, issuer.sign)
         token, grant = new_token(Role.READER, paths.DEFAULT_READER)
         write_new(paths.reader_file(draft, paths.DEFAULT_READER), f"{token}\n".encode(), SECRET)
-        ports = port_allocation.radio_ports(len(city.gateway_ids), named, listening=listening)
+        if gateway_ports:
+            ports = port_allocation.deal_radio_ports(len(city.gateway_ids), named, gateway_ports)
+        else:
+            ports = port_allocation.radio_ports(len(city.gateway_ids), named, listening=listening)
         grants = [grant, *_write_gateways(draft, header, city, settings, issuer.pem, ports)]
         for node in named:
             pem, serial = issuer.issue(node)

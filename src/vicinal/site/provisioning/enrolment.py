@@ -42,7 +42,7 @@ def update_gateways(site: Site) -> list[str]:
     newest, settings = site.listing, site.settings
     if site.newest.number == 1:
         return []
-    city, new, taken = newest.city, [], set()
+    city, new, taken = newest.city, [], []
     limits = site.shared.kinds, site.shared.lateness_days
     for gateway, own in enumerate(gateway_replicas(city, newest.cells)):
         roster = city.roster(gateway)
@@ -52,7 +52,7 @@ def update_gateways(site: Site) -> list[str]:
             new.append((roster, replicas))
             continue
         stored, links = GatewayFile.read(site.path, roster.gateway), links_to(replicas, settings)
-        taken.add(stored.udp_port)
+        taken.append(stored.udp_port)
         file = stored
         if (file.roster, {link.name for link in file.links}) != (roster, set(replicas)):
             file = file.assigned(

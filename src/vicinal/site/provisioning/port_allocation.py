@@ -3,6 +3,7 @@
 import errno
 import itertools
 import random
+import re
 import socket
 from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
@@ -55,6 +56,36 @@ def name_nodes(
     return nodes
 
 
+def with_link_ports(nodes: Sequence[Node], ports: Sequence[int]) -> list[Node]:
+    """`ports` has one for all the nodes, or one for each."""
+    if len(ports) not in (1, len(nodes)):
+        raise InputError(f"--link-port takes one port, or one for each of the {len(nodes)} nodes")
+    return [Node(node.name, node.host, node.port, port) for node, port in zip(nodes, itertools.cycle(ports))]
+
+
+def deal_radio_ports(count: int, nodes: Sequence[Node], ports: Sequence[int]) -> list[int]:
+    """Gives the operator's ports to the gateways in turn."""
+    if is_local(nodes):
+        taken = {port for node in nodes for port in (node.port, node.link_port)}
+        if len(ports := [port for port in dict.fromkeys(ports) if port not in taken]) < count:
+            raise InputError(
+                f"on one machine, each of the {count} gateways needs a port that nothing else has; "
+                "give --gateway-port a range, FIRST-LAST"
+            )
+    return list(itertools.islice(itertools.cycle(ports), count))
+
+
+def parse_ports(text: str) -> list[int]:
+    """Reads ports and ranges, such as `9400,9410-9419`."""
+    ports: list[int] = []
+    for part in text.split(","):
+        found = re.fullmatch(r"\s*([0-9]{1,5})(?:-([0-9]{1,5}))?\s*", part)
+        if not (found and 0 < (first := int(found[1])) <= (last := int(found[2] or first)) < 65536):
+            raise InputError(f"{part!r} is not a port from 1 to 65535, or a range such as 9400-9409")
+        ports += range(first, last + 1)
+    return ports
+
+
 def parse_address(address: str) -> tuple[str, int]:
     host, _, port = address.strip().rpartition(":")
     bracketed = host.startswith("[") and host.endswith("]")
@@ -73,7 +104,10 @@ def radio_ports(
     """A port for each gateway's datagrams and HTTP input, so that it can share any part's machine.
 
     Only gateways that will be `listening` on this machine need ports that are free, and all different.
+    If the ports that are `given` to other gateways are all one, the operator chose that for all.
     """
+    if listening and len(given) > len(set(given)) == 1:
+        return [min(given)] * count
     taken = {*given, *(port for node in nodes for port in (node.port, node.link_port))}
     if not (listening and is_local(nodes)):
         return list(itertools.islice(itertools.cycle([p for p in PORTS if p not in taken] or PORTS), count))

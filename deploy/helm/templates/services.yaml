@@ -1,0 +1,27 @@
+{{- range $place, $node := (include "vicinal.settings" . | fromJson).nodes }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $.Release.Name }}-{{ $node.name }}
+  labels: {{- include "vicinal.labels" $ | nindent 4 }}
+  annotations: {{- toYaml $.Values.service.annotations | nindent 4 }}
+spec:
+  type: {{ $.Values.service.type }}
+  # A node becomes ready only once its peers can reach it.
+  publishNotReadyAddresses: true
+  selector:
+    statefulset.kubernetes.io/pod-name: {{ $.Release.Name }}-{{ add1 $place }}
+  ports:
+    - {name: readers, port: {{ $node.port }}}
+    - {name: link, port: {{ $node.link_port }}}
+{{- end }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- include "vicinal.labels" . | nindent 4 }}
+spec:
+  clusterIP: None
+  selector: {{- include "vicinal.labels" . | nindent 4 }}

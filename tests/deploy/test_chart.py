@@ -1,0 +1,114 @@
+"""The Helm chart, with real nodes in place of its containers."""
+
+import base64
+import re
+import shutil
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+import kubernetes_validate
+import psutil
+import pytest
+import yaml
+
+from tests.node.tier import status_of, until
+from tests.site.cities import files_in, vicinal
+from vicinal.recording.sensors import write_sensors
+from vicinal.site.provisioning.port_allocation import loopback_addresses, parse_address
+from vicinal.synth import make_city
+
+pytestmark = pytest.mark.skipif(not shutil.which("helm"), reason="needs helm")
+CHART = Path(__file__).parents[2] / "deploy" / "helm"
+POD_IPS = {number: f"127.0.0.{number}" for number in (1, 2, 3)}
+
+
+@pytest.fixture
+def chart(tmp_path):
+    port, link_port = (parse_address(address)[1] for address in loopback_addresses(2))
+    write_sensors(make_city(4, 1), sensors := tmp_path / "sensors.csv")
+    nodes = ",".join(f"{ip}:{port}" for ip in POD_IPS.values())
+    site, chart = tmp_path / "site", tmp_path / "chart"
+    vicinal("init", site, "--sensors", sensors, "--nodes", nodes, "--link-port", link_port, "--window", 1)
+    shutil.copytree(CHART, chart, ignore=shutil.ignore_patterns("bundle"))
+    vicinal("bundle", site, "--all-nodes", "--out", chart / "bundle")
+    return chart
+
+
+def template(chart, *options):
+    command = ["helm", "template", "city", chart, "--set", "image=vicinal:1", *options]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def render(chart, *options):
+    """The last object of each kind, once all have passed Kubernetes' schemas."""
+    done = template(chart, *options)
+    assert done.returncode == 0, done.stderr
+    objects = list(filter(None, yaml.safe_load_all(done.stdout)))
+    for each in objects:
+        kubernetes_validate.validate(each, kubernetes_validate.latest_version(), strict=True)
+    return {each["kind"]: each for each in objects}
+
+
+def mount_secret(secret, source, folder):
+    """As the kubelet does: each name at the top is a link into a hidden folder."""
+    for item in source["items"]:
+        (path := folder / "..data" / item["path"]).parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(base64.b64decode(secret["data"][item["key"]]))
+        path.chmod(source["defaultMode"])
+    for path in (folder / "..data").iterdir():
+        (folder / path.name).symlink_to(path)
+
+
+def command_of(container, number, root):
+    """Its arguments, with the variables expanded and the paths under `root`."""
+    fields = {"metadata.labels['apps.kubernetes.io/pod-index']": str(number), "status.podIP": POD_IPS[number]}
+    values = {each["name"]: fields[each["valueFrom"]["fieldRef"]["fieldPath"]] for each in container["env"]}
+    words = (re.sub(r"\$\((\w+)\)", lambda found: values[found[1]], word) for word in container["args"])
+    return [sys.executable, "-m", "vicinal", *(f"{root}{word}" if word[0] == "/" else word for word in words)]
+
+
+@pytest.mark.live
+def test_nodes_run_on_the_arguments_and_files_that_it_renders(chart, tmp_path):
+    objects = render(chart)
+    assert objects["PodDisruptionBudget"]["spec"]["maxUnavailable"] == 1
+    spec = objects["StatefulSet"]["spec"]
+    pod, first = spec["template"]["spec"], spec["ordinals"]["start"]
+    [container] = pod["containers"]
+    ports = {each["name"]: each["containerPort"] for each in container["ports"]}
+    probe, mount = container["readinessProbe"]["httpGet"], container["volumeMounts"][0]["mountPath"]
+    with ExitStack() as stack:
+        nodes, bundles = {}, {}
+        for number in range(first, first + spec["replicas"]):
+            root = tmp_path / f"pod-{number}"
+            mount_secret(objects["Secret"], pod["volumes"][0]["secret"], bundle := Path(f"{root}{mount}"))
+            bundles[bundle] = files_in(bundle)
+            nodes[number] = stack.enter_context(psutil.Popen(command_of(container, number, root)))
+            stack.callback(lambda node=nodes[number]: node.is_running() and node.kill())
+        for number, node in nodes.items():
+            url = f"{probe['scheme'].lower()}://{POD_IPS[number]}:{ports[probe['port']]}"
+            until(lambda url=url: status_of(url + probe["path"])[0] == 200)
+            until(lambda url=url: status_of(url + "/safe-to-stop")[0] == 200)
+            listening = {each.laddr for each in node.net_connections() if each.status == psutil.CONN_LISTEN}
+            assert listening == {(POD_IPS[number], ports[container["livenessProbe"]["tcpSocket"]["port"]])}
+        for node in nodes.values():
+            node.terminate()
+            assert node.wait(pod["terminationGracePeriodSeconds"]) == 0
+    assert {bundle: files_in(bundle) for bundle in bundles} == bundles
+
+
+def test_a_large_city_keeps_its_plans_on_a_volume(chart):
+    (chart / "bundle" / "plans" / "large").write_bytes(bytes(1 << 20))
+    assert "see plansVolume" in template(chart).stderr
+    shutil.rmtree(chart / "bundle" / "plans")
+    objects = render(chart, "--set", "plansVolume.persistentVolumeClaim.claimName=plans")
+    volumes = objects["StatefulSet"]["spec"]["template"]["spec"]["volumes"]
+    assert {"name": "plans", "persistentVolumeClaim": {"claimName": "plans"}} in volumes
+
+
+def test_it_refuses_no_bundle_and_the_operators_own_folder(chart, tmp_path):
+    shutil.rmtree(chart / "bundle")
+    assert "--all-nodes" in template(chart).stderr
+    shutil.copytree(tmp_path / "site", chart / "bundle")
+    assert "with ca.key" in template(chart).stderr
