@@ -59,6 +59,8 @@ from vicinal.storage.maintenance.labelling import label_files
 log = logging.getLogger(__name__)
 GC_THRESHOLDS = 50_000, 20, 100
 """A close makes tens of thousands of objects that live for a second, and hardly any cycles."""
+RETURN_S = 1.5
+"""After its port has opened, a reader that found this node down may take this long to try another."""
 SWITCH_INTERVAL_S = 0.0005
 """The store's thread waits this long for the interpreter while the event loop is busy."""
 
@@ -227,7 +229,8 @@ class Node:
             return "is not sure of the newest change"
         if self._clock.vouched_s(monotonic_s()) is None:
             return "is not sure of the time"
-        return "" if self._reads.listening else "does not serve reads yet"
+        since_s = self._reads.listening_since_s
+        return "does not serve reads yet" if since_s is None or monotonic_s() < since_s + RETURN_S else ""
 
     def _status(self) -> NodeStatus:
         wall_s, agreed_s = time.time(), self._clock.now_s(monotonic_s())

@@ -62,7 +62,7 @@ class ReadProcess:
         self._check_plan = check_plan
         self._may_last = may_last
         self._obstacles = obstacles
-        self.listening = False
+        self.listening_since_s: float | None = None
         self._withdrawals: int | None = None
         """The pipe on which lasting answers are withdrawn."""
         self._connection: RpcConnection | None = None
@@ -82,7 +82,7 @@ class ReadProcess:
                         ):
                             await together(self._connection.closed.wait(), self._share(self._connection))
                     finally:
-                        self._withdrawals, self.listening = None, False
+                        self._withdrawals = self.listening_since_s = None
                 log.error("the read process stopped; starting it again")
             except OSError as error:
                 log.error("cannot start the read process: %s", error)
@@ -102,7 +102,7 @@ class ReadProcess:
 
     async def drain(self, limit_s: float) -> None:
         """Closes the readers' port, and waits for the reads in progress."""
-        if self._connection and self.listening:
+        if self._connection and self.listening_since_s is not None:
             with suppress(Unavailable):
                 await self._connection.call(asks.Drain(), limit_s)
 
@@ -162,7 +162,7 @@ class ReadProcess:
             case AskToStop():
                 return Obstacles(await self._obstacles())
             case asks.Listening():
-                self.listening = True
+                self.listening_since_s = monotonic_s()
                 return Done()
             case asks.AskTrust():
                 return asks.Trust(self._trusted_from())

@@ -102,7 +102,7 @@ class ChainKeeper:
 
     def has_settled(self) -> bool:
         """Whether it has made its start read, and counts in another node's."""
-        return self._start_read.disk is Disk.SOUND and not self._waits_for()
+        return self._start_read.disk in (Disk.SOUND, Disk.NEW) and not self._waits_for()
 
     def _waits_for(self) -> str | None:
         """Says so if its start read, or a change, is unfinished."""

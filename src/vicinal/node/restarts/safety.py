@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 
 from vicinal import __version__
+from vicinal.aio import monotonic_s
 from vicinal.core import levels
 from vicinal.core.errors import Unavailable
 from vicinal.core.quorums import majority
@@ -17,6 +18,8 @@ from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.site.site import Site
 
 ASK_S = 2.0
+START_S = 60.0
+"""A rollout takes a restarted node's yes as the sign that it is back, so for this long it must be."""
 BEHIND_WINDOWS_MAX = 1
 """The commit of the newest window may be on its way."""
 
@@ -27,6 +30,7 @@ class StopSafety:
     ) -> None:
         """`lack` gives this node's `Fitness.lack`."""
         self._site, self._name, self._mesh, self._cells, self._lack = site, name, mesh, cells, lack
+        self._started_s = monotonic_s()
 
     async def answer(self, request: RestartRequest) -> RestartReply:
         return self.fitness() if isinstance(request, AskFitness) else Obstacles(await self.obstacles())
@@ -43,6 +47,10 @@ class StopSafety:
 
     async def obstacles(self) -> list[str]:
         views, registrars = {self._name: self.fitness()}, self._site.registrars
+        if (lack := views[self._name].lack) and monotonic_s() < self._started_s + START_S:
+            return [f"it has only just started, and {lack}"]
+        if sources := sorted(self._site.newest.pool.drawing_on(self._name)):
+            return [f"its replica of cell {', '.join(sources)} is still being copied"]
         cells = {name: cell.config.replicas for name, cell in self._cells.items()}
         partners = set(registrars if self._name in registrars else ()).union(*cells.values())
 
@@ -68,7 +76,7 @@ def obstacles(
         for reason in _shortfall(name, registrars, views, None):
             harmed[reason].append("the vote on changes")
     reasons = [
-        f"{reason}, so {', '.join(groups)} would have no majority" for reason, groups in harmed.items()
+        f"{reason}, so {' and '.join(groups)} would have no majority" for reason, groups in harmed.items()
     ]
     return reasons or [
         f"its peers in cell {cell} have yet to learn which gateways report"
