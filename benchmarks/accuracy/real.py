@@ -1,6 +1,6 @@
 """Coverage and sharpness on real recordings under gateway outages, and the error on AQI-36's standard mask.
 
-python -m benchmarks.accuracy.real FOLDER [--seed 12000] [--runs 2] [--part late]
+python -m benchmarks.accuracy.real FOLDER [--seed 12000] [--runs 2] [--part late] [--whole]
 
 FOLDER holds the recordings `aqi36`, `intel-lab` and `dublin-noise`, which are replayed with the defaults.
 About every 200 windows, up to a third of the gateways, all adjacent, go dark for 3 to 72 windows.
@@ -39,13 +39,14 @@ TEST_MONTHS = np.array(["2014-06", "2014-09", "2014-12", "2015-03"], "datetime64
 BEIJING_S = 8 * 3600
 
 
-def outages(recording: Recording, timing: Timing, seed: int) -> list[Outage]:
+def outages(recording: Recording, timing: Timing, seed: int, whole: bool) -> list[Outage]:
     rng, city, windows = np.random.default_rng(seed), recording.city, window_range(recording, timing)
     masts = np.array([city.xy_m[members].mean(axis=0) for members in city.members])
     found, up = [], windows.start
     while (down := up + int(rng.integers(50, 300))) < windows.stop:
         up = down + round(3 * 24 ** rng.random())
         nearest = np.argsort(np.hypot(*(masts - rng.choice(masts)).T))[: rng.integers(len(masts) // 3) + 1]
+        nearest = range(len(masts)) if whole else nearest
         span_s = timing.start_s(down), timing.start_s(up)
         found += [
             Outage("gateway", city.gateway_ids[each], *span_s, rng.random() < 1 / 3) for each in nearest
@@ -83,11 +84,11 @@ def peer_scores(run: Run, kept: dict[str, np.ndarray], scope: int, of_changes: b
     return float(interval_score(-half, half, errors, KEPT_CONFIDENCE).mean())
 
 
-def trial(path: Path, timing: Timing, seed: int | None, part: str) -> tuple[list[list], str]:
+def trial(path: Path, timing: Timing, seed: int | None, part: str, whole: bool) -> tuple[list[list], str]:
     """With no seed, only the recording's own drops are hidden."""
     recording = Recording.open(path)
     if seed is not None:
-        recording = replace(recording, outages=outages(recording, timing, seed), drops_file=None)
+        recording = replace(recording, outages=outages(recording, timing, seed, whole), drops_file=None)
     recording = Excerpt(recording, part=part)
     tape, errors = play(recording, timing, window_range(recording, timing))
     scores = [each for each in tape.scores() if (each.subset, each.stat) == ("all", "avg")]
@@ -133,13 +134,16 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=12_000)
     parser.add_argument("--runs", type=int, default=2)
     parser.add_argument("--part", choices=PARTS, default="all")
+    parser.add_argument("--whole", action="store_true", help="each outage takes the whole network")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
     seeds = range(arguments.seed, arguments.seed + arguments.runs)
     plan = [
-        (arguments.folder / name, timing, seed, arguments.part) for name, timing in TRIALS for seed in seeds
+        (arguments.folder / name, timing, seed, arguments.part, arguments.whole)
+        for name, timing in TRIALS
+        for seed in seeds
     ]
-    found = in_parallel(trial, [*plan, (*plan[-1][:2], None, arguments.part)], arguments.jobs)
+    found = in_parallel(trial, [*plan, (*plan[-1][:2], None, arguments.part, False)], arguments.jobs)
     head = ["Recording", "Seed", "Scope", "Estimates", *CONFIDENCES, "Unknown", "MAE", "Score"]
     head += ["Over values'", "Over changes'", "Likely: held", "Over values'", "Over changes'", "Errors"]
     show("Real data", head, [row for rows, _ in found for row in rows])

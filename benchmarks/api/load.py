@@ -4,7 +4,8 @@
 
 Latency runs from when a request was due, and a reader gives up after two seconds. A few districts and sensors
 are far busier than the rest. SITE comes from stage.py, which must be running. `--pause` stops the first
-node's processes for that long, five seconds in.
+node's processes for that long, five seconds in. `--points` asks for spots that are all different, in
+the staged window of half an hour before.
 """
 
 import argparse
@@ -52,6 +53,10 @@ async def offer(options, rate, new, start_s, seed):
     async def read(due_s, node, scope, name):
         past = rng.random() < options.history
         path, reader = f"/v1/{scope}/{quote(name, safe='')}" + "/history" * past, None
+        if options.points:
+            near = rng.integers(len(city))
+            lat, lon = (each.item(near) + rng.normal(0, 4e-4) for each in (city.lat, city.lon))
+            path, name = f"/v1/point?lat={lat}&lon={lon}&at={due_s - 1800:.0f}", f"{lat},{lon}"
         try:
             async with asyncio.timeout(due_s + PATIENCE_S - time.time()):
                 reader = idle[node].pop() if idle[node] else await connect(node)
@@ -126,6 +131,7 @@ def main():
     }.items():
         parser.add_argument(f"--{name}", type=float, default=default)
     parser.add_argument("--nodes", type=int, default=3, help="how many to read from")
+    parser.add_argument("--points", action="store_true")
     options = parser.parse_args()
     everywhere = os.sched_getaffinity(0)
     os.sched_setaffinity(

@@ -33,6 +33,8 @@ LIFE_S, LIFE_MIN = 600, 4
 PAIRS_STEPS_MIN, PAIRS_HEARD_MIN = 150, 24
 EPISODE_MIN, EPISODE_MAX = 4, 100
 BLACKOUT_CHANCE = 0.15
+FORECAST_STRETCHES, FORECAST_S_MAX = 100, 86_400
+"""With no sensor live, learned pairs forecast for a time that they have seen this many times over."""
 
 
 class KernelMethod:
@@ -169,7 +171,14 @@ class PairsMethod:
 
     def doubt(self, window: int, values: Floats, field: PosteriorField) -> Floats:
         assert self.tracker is not None
+        if np.isnan(values).all():
+            return novelty.forecast_doubt(self.tracker, field)
         return novelty.doubt(self.tracker, values, field)
+
+    def horizon(self, window: int) -> float:
+        """For how many windows a network that is wholly silent is estimated."""
+        seen = self.tracker.steps if self.tracker and self.ready(window) else 0
+        return max(min(seen / FORECAST_STRETCHES, FORECAST_S_MAX / self._window_s), abstain.FRESH)
 
     def overdue(self, window: int) -> bool:
         return self.tracker is not None and self._held_out != window
@@ -208,6 +217,8 @@ class PairsMethod:
         reason = abstain.reasons(
             self._geometry, field, values, dynamics.long_run()[1].diagonal()[field.targets]
         )
+        if np.isnan(values).all():
+            reason[field.age <= self.horizon(self.tracker.belief.window)] = Reason.KNOWN
         unlearned = np.where(np.isinf(field.age), Reason.NEVER_SEEN, Reason.LEARNING)
         return np.where(dynamics.heard[field.targets] < PAIRS_HEARD_MIN, unlearned, reason)
 

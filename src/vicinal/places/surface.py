@@ -19,16 +19,20 @@ from vicinal.places.kriging import VARIOGRAMS, Neighbourhoods
 HIDDEN_MIN, HIDDEN_MAX = 5, 1500
 SAME_SPOT = 0.02
 """In spacings. Twins on one pole are hidden together."""
-BLENDED = 3
-"""So many of the best variograms are averaged, since a few sensors cannot tell them apart."""
+TEMPER, BLEND_BUDGET = 0.4, 1200
+"""Variograms are averaged by this power of their likelihood, since a few sensors cannot tell them apart.
+Many can, so the number averaged is at most the second over the number hidden."""
 REACH_MIN, REACH_QUANTILE, REACH_SLACK = 2.0, 0.98, 1.25
 """A spot may be this many spacings from a sensor, or a little further than nearly all hidden ones were."""
 POOLED = (0.1, 0.5, 2.0, 10.0)
 """How much the usual scatter of neighbours may count, beside that of a spot's own."""
-SLACK, FEW_SLACK = 1.08, 0.5
-"""Quantiles are times SLACK + FEW_SLACK / √n. A spot's error lasts, so a run holds few independent ones."""
+SLACK, FEW_SLACK, FEW = 1.08, 0.5, 6
+"""Quantiles are times SLACK + FEW_SLACK / √n + (FEW / n)², for n hidden sensors.
+
+A spot's error lasts, so a run holds few independent ones. And a few sensors may all be of one sort.
+"""
 TAILS = (1 - np.array(CONFIDENCES)) / 2
-TAIL_ERRORS_MIN, TAIL_FREEDOM = 5, 8
+TAIL_ERRORS_MIN, TAIL_FREEDOM, RARE = 5, 8, 0.01
 """A quantile with fewer errors beyond it is at least that of Student's distribution."""
 RESOLUTION = 1e-4
 
@@ -115,8 +119,8 @@ def _blend(hidden: Neighbourhoods, values: Floats, chosen: Ints, truth: Floats) 
     around = values.take(hidden.near)
     means = [np.einsum("ns,ns->s", hidden.solution(each)[:-1], around) for each in range(len(VARIOGRAMS))]
     errors = np.abs(np.array(means)[:, chosen] - truth).mean(axis=1) + RESOLUTION
-    best = np.argsort(errors, kind="stable")[:BLENDED]
-    odds = (errors[best[0]] / errors[best]) ** len(truth)
+    best = np.argsort(errors, kind="stable")[: max(BLEND_BUDGET // len(truth), 1)]
+    odds = (errors[best[0]] / errors[best]) ** (TEMPER * len(truth))
     best, odds = best[odds > 0.1], odds[odds > 0.1].astype(np.float64)
     return dict(zip(best.tolist(), (odds / odds.sum()).tolist(), strict=True))
 
@@ -146,7 +150,8 @@ def _quantiles(scores: Floats) -> Floats:
     found = np.interp(ranks, np.arange(1, count + 1), ranked) * [[-1], [1]]
     freedom = min(count, TAIL_FREEDOM)
     student = stdtrit(freedom, 1 - TAILS) * np.sqrt(np.mean(scores**2) * (1 - 2 / TAIL_FREEDOM + 2 / count))
+    # Where not one error should lie beyond, the furthest is too wild a guide, except for the rarest misses.
+    found = np.where((TAILS * count < 1) & (TAILS > RARE), 0, found)
     least = np.where(TAILS * count < TAIL_ERRORS_MIN, student, found.mean(axis=0) / 2)
-    return np.asarray(
-        (SLACK + FEW_SLACK / np.sqrt(count)) * np.maximum.accumulate(np.maximum(found, least), axis=1)
-    )
+    slack = SLACK + FEW_SLACK / np.sqrt(count) + (FEW / count) ** 2
+    return np.asarray(slack * np.maximum.accumulate(np.maximum(found, least), axis=1))
