@@ -1,7 +1,8 @@
 """A node starts on an empty disk and fetches days of history, while recorded readers time the live windows.
 
-Usage: python benchmarks/recovery/catch_up.py [--gateways 80] [--days 7] [--minutes 5]
+Usage: python benchmarks/recovery/catch_up.py [--gateways 80] [--days 7] [--minutes 5] [--replace]
 
+With `--replace`, the node stays dead, and a spare fetches the history in its place after `DELAY_S`.
 The old windows are copies of one real block. Each node needs about 1.7 MB a gateway for each day.
 """
 
@@ -41,6 +42,7 @@ from vicinal.testing.readers.http import node_urls, open_session
 
 SAMPLES = 300
 BATCH = 120
+DELAY_S = 10
 
 
 class Result(msgspec.Struct):
@@ -85,34 +87,35 @@ async def _follow(field: Field, node: str) -> tuple[float | None, int, list[tupl
     async with open_session(field.site, 0) as session:
         while time.time() < field.story.end_s:
             await asyncio.sleep(1)
-            for parent in map(psutil.Process, field.pids().nodes.values()):
+            for parent in map(psutil.Process, filter(psutil.pid_exists, field.pids().nodes.values())):
                 tree = [parent, *parent.children(recursive=True)]
                 peak_mb = max(peak_mb, sum(process.memory_full_info().pss for process in tree) // 10**6)
             if (status := await health.status(session, node_urls(field.site)[node])) and status.cells:
                 cell = status.cells[0]
                 progress.append((round(time.time() - start_s, 1), cell.catch_up_done, cell.catch_up_total))
-                if cell.caught_up:
+                if cell.caught_up and not status.under_replicated:
                     return progress[-1][0], peak_mb, progress
     return None, peak_mb, progress
 
 
-async def _wrong_windows(field: Field, windows: range) -> int:
+async def _wrong_windows(field: Field, windows: range, nodes: list[str]) -> int:
     urls, wrong = node_urls(field.site), 0
     async with open_session(field.site, 0) as session:
         for window in random.Random(0).sample(windows, min(SAMPLES, len(windows))):
             path, answers = f"/v1/windows/{field.story.timing.start_s(window)}?stat=avg&format=arrow", []
-            for node in field.cells[0].replicas[:2]:
+            for node in nodes:
                 async with session.get(urls[node] + path) as reply:
                     answers.append(await reply.read() if reply.ok else node)
             wrong += answers[0] != answers[1]
     return wrong
 
 
-def measure(folder: Path, gateways: int, days: float, minutes: float, seed: int = 0) -> Result:
+def measure(folder: Path, gateways: int, days: float, minutes: float, seed: int = 0, replace: bool = False) -> Result:
     timing = Timing()
-    story = city.prepare(folder, gateways, minutes, seed, timing, history=30)
+    story = city.prepare(folder, gateways, minutes, seed, timing, 3 + replace, history=30, spares=int(replace), replace_after_s=DELAY_S)
     site = Site.open(folder)
     empty, *donors = site.plans[0].cells[0].replicas
+    heir = site.newest.pool.spares[0] if replace else empty
     # The past ends now. The nodes fill in the few windows between it and the story's own history.
     end = timing.window_at(time.time()) - story.history
     past = range(end - round(days * 86_400 / timing.window_s), end)
@@ -133,14 +136,15 @@ def measure(folder: Path, gateways: int, days: float, minutes: float, seed: int 
         start_s = time.time()
         field.kill_node(empty)
         shutil.rmtree(field.node_data(empty))
+        field.start_node(heir)
+        took_s, peak_mb, progress = asyncio.run(_follow(field, heir))
         field.start_node(empty)
-        took_s, peak_mb, progress = asyncio.run(_follow(field, empty))
         faults = field.records / record.FAULTS
         record.add_fault(
-            faults, record.Fault("catch-up", start_s, start_s, (empty,), recovered_s=time.time())
+            faults, record.Fault("catch-up", start_s, time.time() if replace else start_s, (empty,), recovered_s=time.time())
         )
         field.finish()
-        wrong = asyncio.run(_wrong_windows(field, past))
+        wrong = asyncio.run(_wrong_windows(field, past, [heir, donors[0]]))
     verdict = checker.check(dataclasses.replace(checker.load(folder, [field.records], faults), older=True))
     wait_s, shown = verdict.kinds["catch-up"].wait_max_s, progress[:: max(1, len(progress) // 10)]
     return Result(gateways, len(past), size // 10**6, took_s, wait_s, peak_mb, shown, wrong, verdict)
@@ -151,10 +155,11 @@ def main(
     days: float = 7,
     minutes: float = 5,
     seed: int = 0,
+    replace: bool = False,
     keep: Annotated[Path | None, typer.Option(help="A new folder to run in.")] = None,
 ) -> None:
     with tempfile.TemporaryDirectory(prefix="vicinal-catch-up-") as scratch:
-        result = measure(keep or Path(scratch), gateways, days, minutes, seed)
+        result = measure(keep or Path(scratch), gateways, days, minutes, seed, replace)
     print(msgspec.json.encode(result).decode())
     raise typer.Exit(result.history.exit_code or int(result.catch_up_s is None or result.wrong_windows > 0))
 
