@@ -110,9 +110,21 @@ async def _wrong_windows(field: Field, windows: range, nodes: list[str]) -> int:
     return wrong
 
 
-def measure(folder: Path, gateways: int, days: float, minutes: float, seed: int = 0, replace: bool = False) -> Result:
+def measure(
+    folder: Path, gateways: int, days: float, minutes: float, seed: int = 0, replace: bool = False
+) -> Result:
     timing = Timing()
-    story = city.prepare(folder, gateways, minutes, seed, timing, 3 + replace, history=30, spares=int(replace), replace_after_s=DELAY_S)
+    story = city.prepare(
+        folder,
+        gateways,
+        minutes,
+        seed,
+        timing,
+        3 + replace,
+        history=30,
+        spares=int(replace),
+        replace_after_s=DELAY_S,
+    )
     site = Site.open(folder)
     empty, *donors = site.plans[0].cells[0].replicas
     heir = site.newest.pool.spares[0] if replace else empty
@@ -141,7 +153,10 @@ def measure(folder: Path, gateways: int, days: float, minutes: float, seed: int 
         field.start_node(empty)
         faults = field.records / record.FAULTS
         record.add_fault(
-            faults, record.Fault("catch-up", start_s, time.time() if replace else start_s, (empty,), recovered_s=time.time())
+            faults,
+            record.Fault(
+                "catch-up", start_s, time.time() if replace else start_s, (empty,), recovered_s=time.time()
+            ),
         )
         field.finish()
         wrong = asyncio.run(_wrong_windows(field, past, [heir, donors[0]]))

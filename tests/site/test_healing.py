@@ -1,12 +1,14 @@
 """Who decides changes, where replicas go, and what the nodes may sign by themselves."""
 
 from collections import Counter
+from contextlib import nullcontext
 
 import pytest
 from msgspec.structs import replace
 
 from tests.admin.editing import decide, proposed, settle
 from tests.admin.test_zones import make, zones_of_cells
+from vicinal.admin.dating import check_plan_begun
 from vicinal.core.errors import InputError
 from vicinal.core.quorums import Quorum
 from vicinal.site.auth.endorsements import endorse
@@ -123,6 +125,16 @@ def test_at_level_1_a_change_of_nodes_is_a_recut_and_spares_are_refused(tmp_path
     assert change.recut_because and change.pool is None
     with pytest.raises(InputError, match="vicinal upgrade"):
         proposed(site, add_spares=addresses(1))
+
+
+@pytest.mark.parametrize("level", [1, 2])
+def test_only_at_level_1_must_a_hand_over_wait_for_the_cells_to_end(tmp_path, level):
+    site = make(tmp_path, 4, level=level)
+    decide(site, 100, retire_nodes=("n1",), recut=True)
+    change = proposed(site, hand_over="n1")
+    with pytest.raises(InputError, match="only begins at") if level == 1 else nullcontext():
+        check_plan_begun(site, change, now_s=0.0)
+    assert bool(change.reassigned) == (level == 1) != bool(change.pool)
 
 
 def test_a_step_needs_a_write_quorum_of_this_sites_registrars_and_can_change_only_replicas(tmp_path):
