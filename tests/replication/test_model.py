@@ -19,6 +19,6 @@ def test_the_model_needs_each_rule(model, rule):
     assert search(model, without=rule).violated
 
 
-@pytest.mark.parametrize("model", ["moves", "votes", "joint", "stop"])
+@pytest.mark.parametrize("model", ["moves", "votes", "joint", "rebuild", "stop"])
 def test_the_model_is_not_safe_merely_because_it_gets_stuck(model):
     assert search(model, without=PROGRESS).violated

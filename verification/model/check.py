@@ -72,6 +72,11 @@ RULES = {
     218: "it covers only windows that the replica was trusted with",
     219: "it names the digest of the store",
     220: "using a token is not catching up",
+    231: "a rebuilt cell's serials jump",
+    232: "also in windows that the survivor lacks",
+    233: "the lost replicas are shut out by the epoch",
+    234: "the heirs wait until the survivor has the entry",
+    235: "they catch up before they vote on older windows",
 }
 PROGRESS = 999
 """In place of a rule: a violation then shows that the model does get as far as it should."""
@@ -88,6 +93,7 @@ MODELS = {
     "moves": (180, 181, 182, 183, 184, 185, 186, 187, 188),
     "votes": (191, 192, 193),
     "joint": (201, 202, 203, 204),
+    "rebuild": (231, 232, 233, 234, 235),
     "stop": tuple(range(211, 221)),
 }
 """Each model, and the rules that it can do without."""

@@ -135,10 +135,10 @@ def after_edit(site: Site, request: Request, nodes: list[Node], pool: Pool) -> P
     new = rebalancing.evacuated(new, leaving, {*added, *promoted} or set(new.nodes) - request.absent)
     new = rebalancing.shared_with(rebalancing.spread_over_zones(new) if request.zones else new, added)
     moves = {cell: move.without(request.lost) for cell, move in pool.moves.items()}
-    return _without_dead(new.with_pool(moves=moves), dead, set(old.nodes) - request.absent).pool
+    return without_dead(new.with_pool(moves=moves), dead, set(old.nodes) - request.absent).pool
 
 
-def _without_dead(old: Membership, dead: frozenset[str], running: set[str]) -> Membership:
+def without_dead(old: Membership, dead: frozenset[str], running: set[str]) -> Membership:
     """On the operator's word, these nodes are gone. A quorum that cannot be met without them is lowered."""
     if not (dead := dead & old.needed()):
         return old

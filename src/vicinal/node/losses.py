@@ -31,9 +31,13 @@ KEEP_SHOWN_TURNS = 10
 class LossRecords:
     def __init__(self, site: Site, data_dir: Path, cells: Mapping[str, HeldCell]) -> None:
         self._site, self._data_dir, self._cells = site, data_dir, cells
+        self._rebuilt: dict[str, set[str]] = {}
+        """The two heirs of each cell that was being rebuilt when this node opened it."""
 
     def marks(self, cell: str) -> DiskMarks:
-        files = CellFiles(self._data_dir, cell)
+        files, move = CellFiles(self._data_dir, cell), self._site.newest.pool.moves.get(cell)
+        if move and move.second:
+            self._rebuilt[cell] = set(move.heirs)
         return DiskMarks(blank_s(files), read_shown(files), restored_s(self._data_dir), read_token(files))
 
     async def run(self) -> None:
@@ -49,8 +53,9 @@ class LossRecords:
             await asyncio.to_thread(mark_blank, CellFiles(self._data_dir, cell), since_s)
             losses.marks.blank_s = since_s
         first = self._site.named(cell, None).signed_cells[0].replicas
-        # Heirs of a one-node site's history both start with nothing.
-        if (lost := losses.take()) and (len(first) > 1 or first[0] in lost):
+        # Heirs of a one-node site's history both start with nothing, as do those of a rebuilt cell.
+        lost = losses.take()
+        if lost and (len(first) > 1 or first[0] in lost) and set(lost) != self._rebuilt.pop(cell, None):
             await asyncio.to_thread(note_loss, CellFiles(self._data_dir, cell), lost)
 
     async def _keep_shown(self, cell: str, losses: LossFinder, due: bool) -> None:

@@ -179,6 +179,7 @@ class Node:
             retention=self._member.retention,
             marks=self._losses.marks(name),
             raise_versions=raised,
+            serial_floor=lambda window: site.newest.pool.serial_floor(name, site.timing.close_s(window)),
         )
         return HeldCell(self._context, config, services, self._pool, self._committed, self._ask)
 

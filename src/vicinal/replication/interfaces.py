@@ -127,7 +127,9 @@ class NodeServices:
     retention: KeepsAll = field(default_factory=KeepsAll)
     marks: DiskMarks = field(default_factory=DiskMarks)
     raise_versions: Callable[[bytes, bytes, int], tuple[bytes, bytes]] = lambda *parts: parts[:2]
-    """Adds to every version in a first block's summary and detail."""
+    """Adds to every version in a block's summary and detail."""
+    serial_floor: Callable[[int], int] = lambda _: 0
+    """A window's next serial must be above this, since replicas that are lost may have used any up to it."""
 
 
 class Network(Protocol):

@@ -55,7 +55,8 @@ class Proposer:
     def prepare(self, window: int) -> None:
         """Begins the prepare phase for a window's first block, so that it is over when the block is built."""
         self.check(window)
-        if (slot := (window, self._state.void_serials(window) + 1)) not in self._prepared:
+        floor = max(self._state.void_serials(window), self._services.serial_floor(window))
+        if (slot := (window, floor + 1)) not in self._prepared:
             self._prepared = {key: each for key, each in self._prepared.items() if abs(key[0] - window) < 2}
             ballot = self._ballot(*slot)
             self._prepared[slot] = ballot, self._background.spawn(self._majority(Prepare(*slot, ballot)))
@@ -79,7 +80,13 @@ class Proposer:
         if (waiting := state.waiting.get(window)) and not waiting.ids <= by_id.keys() | used:
             by_id |= {one.id: one for one in await state.read(state.store.reports(window))}
         reports = [one for one in by_id.values() if one.id not in used]
-        if previous and not reports and previous.serial + 1 not in state.votes.get(window, ()):
+        last = previous.serial if previous else state.void_serials(window)
+        serial = max(last, floor := self._services.serial_floor(window)) + 1
+        if (
+            previous
+            and not reports
+            and not any(last < each <= serial for each in state.votes.get(window, ()))
+        ):
             await state.settle(previous)
             return
         due = None if previous else self._services.due(window)
@@ -87,10 +94,9 @@ class Proposer:
         if stands and not await stands():
             return
         ids = (previous.used if previous else b"") + b"".join(report.id for report in reports)
-        last = previous.serial if previous else state.void_serials(window)
-        if last and not previous:
-            summary, detail = self._services.raise_versions(summary, detail, last)
-        value = Value(window, last + 1, ids, summary, detail)
+        if last < floor or (last and not previous):
+            summary, detail = self._services.raise_versions(summary, detail, serial - 1)
+        value = Value(window, serial, ids, summary, detail)
         for attempt in range(TRIES):
             nack = await self._try(value, due)
             if nack is None:

@@ -1,4 +1,4 @@
-"""Raises every version in a first block, for a window whose earlier versions were retracted."""
+"""Raises every version in a block, for a window whose earlier versions were retracted, or may be lost."""
 
 from dataclasses import replace
 from typing import TypeVar

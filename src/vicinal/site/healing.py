@@ -41,8 +41,9 @@ def _finish_moves(old: Membership, seen: Observation) -> Membership:
     """A move goes on without its silent sources if the other two replicas have everything."""
     moves = {}
     for cell, move in old.pool.moves.items():
-        if not seen.have_caught_up([move.heir], cell):
-            dropped = seen.silent if seen.have_caught_up(old.full_replicas(cell), cell) else ()
+        if not seen.have_caught_up(move.heirs, cell):
+            complete = not move.second and seen.have_caught_up(old.full_replicas(cell), cell)
+            dropped = seen.silent if complete else ()
             moves[cell] = move.without(dropped)
     return old.with_pool(moves=moves)
 
@@ -69,12 +70,13 @@ def _start_move(old: Membership, cell: str, seen: Observation) -> Membership:
     seats = [seat for seat in zip(replicas, old.target(cell), strict=True) if seat[0] != seat[1]]
     for leaver, heir in sorted(seats, key=lambda seat: seat[0] in seen.running):
         survivors = [node for node in replicas if node != leaver]
-        if (unfinished and leaver != unfinished.heir) or not seen.running.keys() >= {heir, *survivors}:
+        if (unfinished and leaver not in unfinished.heirs) or not seen.running.keys() >= {heir, *survivors}:
             continue
         complete = seen.have_caught_up(survivors, cell)
         if not complete and leaver not in seen.silent:
             continue
-        move = Move(heir, (*(unfinished.sources if unfinished else ()), leaver)).without([heir])
+        second = next((node for node in survivors if old.pool.is_heir(node, cell)), "")
+        move = Move(heir, (*old.pool.sources(cell), leaver), second).without([heir])
         new = replace(old, replicas={**old.replicas, cell: substituted(replicas, leaver, heir)})
         moves = old.pool.moves | {cell: move.without(seen.silent) if complete else move}
         return new.with_pool(moves=moves).with_targets({})

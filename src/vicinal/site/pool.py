@@ -18,9 +18,24 @@ class Move(msgspec.Struct, frozen=True, omit_defaults=True):
     heir: str
     sources: tuple[str, ...] = ()
     """Former replicas that may hold the only copy of something. Every catch-up in the cell needs them."""
+    second: str = ""
+    """Another heir, in a cell that is being rebuilt from one survivor."""
+
+    @property
+    def heirs(self) -> tuple[str, ...]:
+        return (self.heir, self.second) if self.second else (self.heir,)
 
     def without(self, nodes: Collection[str]) -> "Move":
-        return Move(self.heir, tuple(node for node in self.sources if node not in nodes))
+        return Move(self.heir, tuple(node for node in self.sources if node not in nodes), self.second)
+
+
+class Rebuild(msgspec.Struct, frozen=True):
+    """These cells lost two replicas, which until `until_s` may have acknowledged and published anything."""
+
+    cells: tuple[str, ...]
+    until_s: float
+    serial: int
+    """New blocks of the windows that had closed by then have serials and versions above this."""
 
 
 class Pool(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -42,15 +57,20 @@ class Pool(msgspec.Struct, frozen=True, omit_defaults=True):
     """For each cell with a move yet to begin, the node that each of its seats is to have."""
     moves: dict[str, Move] = {}
     """By cell."""
+    rebuilds: tuple[Rebuild, ...] = ()
 
     def has_zones(self) -> bool:
         return is_spread(list(self.zones), self.zones)
 
     def is_heir(self, node: str, cell: str) -> bool:
-        return cell in self.moves and self.moves[cell].heir == node
+        return cell in self.moves and node in self.moves[cell].heirs
 
     def sources(self, cell: str) -> tuple[str, ...]:
         return self.moves[cell].sources if cell in self.moves else ()
+
+    def serial_floor(self, cell: str, close_s: float) -> int:
+        """The highest serial that lost replicas can have given to the window that closes then."""
+        return max((r.serial for r in self.rebuilds if cell in r.cells and close_s <= r.until_s), default=0)
 
     def drawing_on(self, node: str) -> list[str]:
         """The cells of which the node is a source."""

@@ -214,7 +214,12 @@ class Member:
         self._listeners.on_credentials()
 
     def _outages(self) -> list[Period | None]:
-        return [self.chain.superseded, *(cell.outage() for cell in self._cells.values())]
+        rebuilds = (each for each in self.node.site.newest.pool.rebuilds if self._cells.keys() & each.cells)
+        return [
+            *((0.0, each.until_s) for each in rebuilds),
+            self.chain.superseded,
+            *(cell.outage() for cell in self._cells.values()),
+        ]
 
     def _may_delete(self) -> bool:
         """Only once it is sure of the settings, since its peers will delete as much."""

@@ -90,7 +90,8 @@ class Forwarder:
         """Tells the gateway's cells on this node of a report that it was told is stored."""
         for name, cell in self._cells.items():
             config = cell.config
-            if config.first_window <= window < config.end_window and cell.states:
+            given_up = cell.services.serial_floor(window) > 0
+            if config.first_window <= window < config.end_window and cell.states and not given_up:
                 losses = cell.replica.losses
                 if losses.may_lack(window, at_s) and self._has_sensors(gateway, name, window):
                     losses.hear_acknowledged(window)

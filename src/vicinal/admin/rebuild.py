@@ -1,0 +1,176 @@
+"""The way out when nodes are gone for good, and have taken a cell's or the registrars' quorum with them.
+
+One edit retires them, and gives each cell that has a single replica left two heirs under a new epoch. The
+lost nodes may have published more than the survivor has. So gateways send their reports again, and whatever
+the cell then publishes of earlier windows has versions far above any that they can have reached.
+
+If too few registrars are left to carry it out, the operator decides the edit alone. Every other node must
+then answer, since any of them may have learned a configuration that only the lost ones had decided.
+"""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from vicinal.admin import confirmation, moves
+from vicinal.admin.client import PATIENT_CONNECT_S, AdminClient, connected
+from vicinal.admin.dating import empty_edit
+from vicinal.admin.differences import some
+from vicinal.admin.exchange import Say, ask_news, catch_up, peek, propose, title
+from vicinal.admin.nodes import chosen_nodes, without_dead
+from vicinal.admin.request import Request
+from vicinal.core import levels
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.quorums import Quorum
+from vicinal.node.messages.cluster import News
+from vicinal.replication.acceptance import VOID_MAX
+from vicinal.replication.reconfiguration.messages import AcceptorState, AskAcceptor
+from vicinal.site import paths, rebuilding
+from vicinal.site.locks import lock_folder
+from vicinal.site.membership import Membership
+from vicinal.site.plan import (
+    Configuration,
+    Contents,
+    Header,
+    checked_header,
+    pack_configuration,
+    write_packed,
+)
+from vicinal.site.pool import Rebuild
+from vicinal.site.provisioning import enrolment
+from vicinal.site.settings import Node
+from vicinal.site.site import Site
+
+SERIAL_GAP = 1_000_000
+"""More revisions than all of a day's windows have, since a day's version is the sum of theirs."""
+MARGIN_S = 10.0
+"""For the clocks of the lost nodes."""
+
+
+@dataclass(frozen=True)
+class Loss:
+    nodes: tuple[str, ...]
+    added: tuple[str, ...] = ()
+    """HOST:PORT of the nodes that take their places."""
+    dry_run: bool = False
+
+
+def rebuild(site: Site, loss: Loss, say: Say) -> None:
+    async def run() -> None:
+        async with connected(site, PATIENT_CONNECT_S) as client:
+            with lock_folder(site.path / paths.GATEWAYS):
+                await _rebuild(client, loss, say)
+
+    asyncio.run(run())
+
+
+async def _rebuild(client: AdminClient, loss: Loss, say: Say) -> None:
+    site, request = client.site, Request(lost=loss.nodes, add_nodes=loss.added)
+    running = await peek(client) if loss.dry_run else list(await catch_up(client, say))
+    _check(site, loss, running)
+    if _lacks_quorum(site, loss) and not loss.dry_run and (pending := await _accepted(client, running)):
+        await _impose(client, pending, running)
+        _check(site, loss, running)
+    if site.membership.needed().isdisjoint(loss.nodes) or _is_under_way(site.membership, loss):
+        say(f"Nothing to change: {' and '.join(loss.nodes)} had been given up already.")
+    else:
+        nodes, news = chosen_nodes(site, request), await ask_news(client, running)
+        header = _header(site, loss, nodes, news)
+        _describe(site, header, say)
+        if loss.dry_run:
+            return
+        added = enrolment.admit_nodes(site, nodes)
+        await client.send_credentials(running)
+        await _decide(client, loss, header, running, say)
+        say(f"{title(site.configurations[header.number - 1])} is made.")
+        for name in added:
+            say(f"Make the files of node {name} with: vicinal bundle SITE --node {name} --out DIR")
+    if not loss.dry_run:
+        await moves.follow(client, Request(), list(await client.call_all(AskAcceptor(False))), say)
+        say(f"Never start {' or '.join(loss.nodes)} again.")
+
+
+def _check(site: Site, loss: Loss, running: Sequence[str]) -> None:
+    levels.require(site.level, 2, "rebuilding a cell")
+    if answering := [name for name in loss.nodes if site.node(name).name in running]:
+        raise InputError(f"{answering[0]} answers, so it is not lost; nothing has changed")
+    absent = sorted(site.membership.needed().difference(running, loss.nodes))
+    if absent and _lacks_quorum(site, loss):
+        raise Unavailable(
+            f"too few registrars are left, so every other node must answer, and {' and '.join(absent)} "
+            "did not; start each, or name it with --lost too"
+        )
+
+
+def _lacks_quorum(site: Site, loss: Loss) -> bool:
+    return not Quorum.of_registrars(site.registrars).is_met_by(set(site.registrars).difference(loss.nodes))
+
+
+def _is_under_way(membership: Membership, loss: Loss) -> bool:
+    """Whether the lost nodes are retired, and ordinary moves will take the seats that they still have."""
+    retired = set(membership.nodes).isdisjoint(loss.nodes)
+    targeted = any(node in membership.target(cell) for cell in membership.replicas for node in loss.nodes)
+    return retired and not targeted and rebuilding.rebuilt(membership, loss.nodes) == membership
+
+
+def _header(site: Site, loss: Loss, nodes: list[Node], news: dict[str, News]) -> Header:
+    old, added = site.membership, [node.name for node in nodes if node.name not in site.membership.nodes]
+    new = rebuilding.rebuilt(rebuilding.succeeded(old, loss.nodes, added, news), loss.nodes)
+    new = without_dead(new.with_pool(registrars=old.registrars), frozenset(loss.nodes), set(news))
+    now_s = max((each.now_s for each in news.values() if each.now_s), default=time.time())
+    if cells := new.changes_since(old):
+        voids = (each.void for told in news.values() for each in told.timeline.retractions)
+        serial = 2 * max([0, *voids, *(each.serial for each in old.pool.rebuilds)]) + SERIAL_GAP
+        if serial > VOID_MAX:
+            raise InputError("this site's versions cannot be raised any further; restore it from a backup")
+        new = new.with_pool(rebuilds=(*old.pool.rebuilds, Rebuild(tuple(cells), now_s + MARGIN_S, serial)))
+    return msgspec.structs.replace(
+        empty_edit(site, now_s), nodes=tuple(nodes), reassigned=cells, pool=new.pool
+    )
+
+
+def _describe(site: Site, header: Header, say: Say) -> None:
+    assert header.pool
+    for cell, replicas in header.reassigned.items():
+        heirs = header.pool.moves[cell].heirs
+        (survivor,) = set(replicas).difference(heirs)
+        districts = some(site.cell(cell).districts)
+        say(f"Cell {cell} ({districts}) is rebuilt from {survivor}, on {' and '.join(heirs)}.")
+    if others := header.pool.targets.keys() - header.reassigned.keys():
+        say(f"Cells that keep two replicas, and lose nothing: {some(others)}.")
+    if header.reassigned:
+        say(
+            "Readings and alerts that only the lost nodes had may be gone. Gateways send again what they "
+            "still have, which is up to 6 hours of reports. A result that the survivor had missed stays at "
+            f"its earlier version until then, and gets a version above {header.pool.rebuilds[-1].serial:,}."
+        )
+
+
+async def _decide(client: AdminClient, loss: Loss, header: Header, running: list[str], say: Say) -> None:
+    async def packed() -> bytes:
+        return pack_configuration(header, Contents(), client.authority.sign)
+
+    if _lacks_quorum(client.site, loss):
+        await _impose(client, await packed(), running)
+        confirmation.forget(client.site.path)  # Every node that is left now has every change.
+    else:
+        await propose(client, packed, await client.call_all(AskAcceptor(False), running), say)
+
+
+async def _accepted(client: AdminClient, running: list[str]) -> bytes:
+    """The next configuration, if the lost registrars may have seen it chosen."""
+    states: dict[str, AcceptorState] = await client.call_all(AskAcceptor(True), running)
+    latest = max(states.values(), key=lambda each: (each.attempt, each.vote.accepted), default=None)
+    is_open = latest and latest.attempt[0] == client.site.newest.number
+    return latest.vote.value.detail if is_open and latest and latest.vote.value else b""
+
+
+async def _impose(client: AdminClient, packed: bytes, running: list[str]) -> None:
+    """Once it is in the operator's folder it is decided, and any later command passes it on."""
+    site = client.site
+    checked_header(packed, site.newest, site.path)
+    site.extend([Configuration.read(write_packed(site.path, packed), site.newest)])
+    await catch_up(client, lambda _: None, running)
