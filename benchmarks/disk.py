@@ -37,8 +37,8 @@ async def measure(name: str, gateways: int, folder: Path) -> None:
     store = await SqliteStore.open(data, cell.id)
     await store.commit(list(newest.values()))
     await store.close()
-    for scope, view in cache.TABLES:
-        cache.build(Catalog(site, data), cell.id, scope, view, min(newest) // SPAN)
+    for scope in ("district", "sensor"):
+        cache.build(Catalog(site, data), cell.id, scope, min(newest) // SPAN)
     for part in (data / "cells" / cell.id / "history", data / cache.FOLDER):
         each = size(part) / len(scenario.city)
         print(

@@ -13,7 +13,7 @@ import uvloop
 
 from vicinal.node.node import SWITCH_INTERVAL_S
 from vicinal.replication.store import FOREVER, SPAN, StoredReport, Value, Vote, digest_of
-from vicinal.storage.archive import Archive
+from vicinal.storage.reader import BlockReader
 from vicinal.storage.store import SqliteStore
 
 CELL, BASE = "p1-c1", 500_000 * SPAN
@@ -79,9 +79,9 @@ async def long_history(folder):
         store = await timed(f"open {HISTORY_DAYS} days", lambda: SqliteStore.open(folder, CELL))
         digest = await timed(f"digest of {HISTORY_DAYS} days", lambda s=store: s.digest(BASE + 1, FOREVER))
         assert digest == expected
-        with closing(Archive(folder, CELL)) as archive:
+        with closing(BlockReader(folder, CELL)) as reader:
             spans = await timed(
-                f"archive: spans of {HISTORY_DAYS} days", lambda: asyncio.to_thread(archive.spans)
+                f"reader: spans of {HISTORY_DAYS} days", lambda: asyncio.to_thread(reader.spans)
             )
             assert spans == await store.spans()
     await store.close()

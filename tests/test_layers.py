@@ -23,6 +23,7 @@ LAYERS = [
     "publisher",
     "replication",
     "storage",
+    "archive",
     "schema",
     "api",
     "web",

@@ -28,7 +28,7 @@ from vicinal.live.scenario import Scene
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import SPAN, Value
 from vicinal.results import codec
-from vicinal.storage.archive import Archive
+from vicinal.storage.reader import BlockReader
 from vicinal.storage.store import SqliteStore
 from vicinal.testing.bench.city import MeasuredCity
 from vicinal.testing.bench.costs import Costs
@@ -82,9 +82,9 @@ async def commit(live: MeasuredCity, values: list[Value]) -> None:
 
 def inexact(live: MeasuredCity, owed: list[int]) -> list[int]:
     """Those from the first window on that still has a silent gateway, on the last node."""
-    with closing(Archive(live.node_data(live.nodes[-1]), live.cells[0].id)) as archive:
+    with closing(BlockReader(live.node_data(live.nodes[-1]), live.cells[0].id)) as reader:
         for at, window in enumerate(owed):
-            [(_, _, summary)] = archive.summaries(window, window + 1)
+            [(_, _, summary)] = reader.summaries(window, window + 1)
             if len(codec.decode_summary(summary).silent_gateways):
                 return owed[at:]
     return []

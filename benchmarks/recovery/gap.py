@@ -19,7 +19,7 @@ from vicinal.core.timing import Timing
 from vicinal.live import warm
 from vicinal.live.harness import BOOT_S
 from vicinal.site.site import Site
-from vicinal.storage.archive import Archive
+from vicinal.storage.reader import BlockReader
 from vicinal.testing.chaos import city
 from vicinal.testing.chaos import history as record
 from vicinal.testing.chaos.checkers import checker
@@ -61,10 +61,10 @@ def measure(folder: Path, gateways: int, hours: float, minutes: float, seed: int
         start_s = time.time()
         for node in field.nodes:
             field.start_node(node)
-        archives, filled = [Archive(Path(store), cell) for store in stores], 0
+        readers, filled = [BlockReader(Path(store), cell) for store in stores], 0
         while filled < len(missed) and time.time() < story.end_s:
             time.sleep(POLL_S)
-            filled = min(len(archive.serials(missed.start, missed.stop)) for archive in archives)
+            filled = min(len(reader.serials(missed.start, missed.stop)) for reader in readers)
         end_s, faults = time.time(), field.records / record.FAULTS
         core_s = {node: _core_s(psutil.Process(pid)) for node, pid in field.pids().nodes.items()}
         down = record.Fault("down", story.live_s, start_s, recovered_s=start_s, majority=False)

@@ -21,7 +21,6 @@ from vicinal.api.rollups import cache as hourly
 from vicinal.api.rollups.periods import days_from
 from vicinal.core.timing import Timing
 from vicinal.replication.store import SPAN
-from vicinal.results.block import View
 from vicinal.results.rollup_aqi import aqi
 from vicinal.results.selection import Selection
 from vicinal.results.table import SCHEMA
@@ -128,14 +127,14 @@ def test_cached_and_computed_hours_agree_to_the_bit_and_late_data_revises_both(r
 
 def test_the_cache_spares_the_blocks_and_damage_to_it_changes_no_answer(hours, tmp_path, monkeypatch):
     catalog, piece = Catalog(hours.site, hours.site.data_dir("n3")), (W + SPAN, W + 2 * SPAN)
-    catalog.archive(hours.cell)
+    catalog.blocks(hours.cell)
     catalog.data_dir = tmp_path
     pieces = [piece, (piece[0], piece[0] + 180), (piece[0] + 180, piece[1])]
     monkeypatch.setattr(loader, "JOB_S", 1000)
     question = Tallies([[piece]], "sensor", {0: "s8"}, Selection(stats=("avg", "leq")))
     computed = loader.load(catalog, hours.cell, question, pieces)
-    monkeypatch.setattr(hourly, "CHUNK_ROWS", 16)
-    hourly.build(catalog, hours.cell, "sensor", View.READ, piece[0] // SPAN)
+    monkeypatch.setattr(hourly.tallies, "CHUNK_TALLIES", 32)
+    hourly.build(catalog, hours.cell, "sensor", piece[0] // SPAN)
     with monkeypatch.context() as patch:
         patch.setattr(loader._Loader, "_from_blocks", None)
         assert loader.load(catalog, hours.cell, question, pieces) == computed
@@ -155,7 +154,7 @@ def test_a_damaged_cache_is_built_again(tmp_path, monkeypatch):
         rig.stop("n2", "n3")
         rig.publish(range(W + 200, W + 361))
         folder = hourly.folder_of(Catalog(rig.site, rig.site.data_dir("n1")), rig.cell)
-        (file,) = until(lambda: list(folder.glob("district-read-*")), 60)
+        (file,) = until(lambda: list(folder.glob("district-*")), 60)
         sound, answer = file.read_bytes(), rig.get(f"{DISTRICT}/history?step=hour")
         file.write_bytes(bytes(len(sound)))
         assert rig.get(f"{DISTRICT}/history?step=hour") == answer

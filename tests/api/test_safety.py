@@ -20,7 +20,7 @@ from vicinal.replication.store import Claim
 from vicinal.site.cells import cut_cells
 from vicinal.site.plan import Header, write_configuration
 from vicinal.site.site import Site
-from vicinal.storage.archive import Archive
+from vicinal.storage.reader import BlockReader
 
 READS = [
     "/v1/districts",
@@ -256,14 +256,14 @@ def test_a_waiting_reader_gets_the_window_when_it_is_published(rig):
 
 def test_damage_is_reported_and_the_answer_borrowed(rig, monkeypatch):
     rig.publish([W, W + 1])
-    value, folder = Archive.value, rig.site.data_dir("n1")
+    value, folder = BlockReader.value, rig.site.data_dir("n1")
 
-    def damaged(archive, *which):
-        if folder in archive._files.index.path.parents:
+    def damaged(reader, *which):
+        if folder in reader._files.index.path.parents:
             raise Damaged("a checksum failed")
-        return value(archive, *which)
+        return value(reader, *which)
 
-    monkeypatch.setattr(Archive, "value", damaged)
+    monkeypatch.setattr(BlockReader, "value", damaged)
     assert versions(rig.get(f"/v1/windows/{START_S}")) == {("00:00:00", 1)}
     assert until(lambda: rig.protocols["n1"].damage) == [(rig.cell, W)]
 

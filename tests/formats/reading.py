@@ -26,8 +26,8 @@ from vicinal.site.auth.tokens import Access, reader_token
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint, datadir
-from vicinal.storage.archive import Archive
 from vicinal.storage.maintenance.backup import restore
+from vicinal.storage.reader import BlockReader
 from vicinal.storage.store import SqliteStore
 
 SAMPLES = Path(__file__).parent
@@ -50,8 +50,8 @@ def opened(path):
 
 
 def blocks_of(site, cell, data=None):
-    with closing(Archive(data or site.data_dir(NODE), cell)) as archive:
-        values = map(archive.value, sorted(archive.serials(0, FOREVER)))
+    with closing(BlockReader(data or site.data_dir(NODE), cell)) as reader:
+        values = map(reader.value, sorted(reader.serials(0, FOREVER)))
         return [codec.decode(value.summary, value.detail) for value in values]
 
 

@@ -42,7 +42,7 @@ from vicinal.gateway import datagram
 from vicinal.node.workers.remap import in_range
 from vicinal.publisher.publisher import Publisher
 from vicinal.results import codec
-from vicinal.storage.archive import Archive
+from vicinal.storage.reader import BlockReader
 
 BYTES_MAX = 512 << 20
 """Beyond what the imports took."""
@@ -110,12 +110,12 @@ def rows(rng):
         while True:
             shutil.copytree(original, data)
             _spoil_a_row(rng.choice(sorted(data.rglob("*.db"))), rng)
-            with closing(Archive(data, damage.CELL)) as archive:
+            with closing(BlockReader(data, damage.CELL)) as reader:
                 for value in damage.VALUES:
                     with suppress(Damaged):
-                        assert archive.value(value.window) in (value, None)
+                        assert reader.value(value.window) in (value, None)
                 with suppress(Damaged):
-                    assert set(archive.reports(BASE + 30)) <= {each.body for each in damage.REPORTS}
+                    assert set(reader.reports(BASE + 30)) <= {each.body for each in damage.REPORTS}
             yield "refused" if asyncio.run(damage.recover(data))[1] else "taken"
             shutil.rmtree(data)
 

@@ -9,15 +9,15 @@ from tests.node.tier import until
 from vicinal.core.report import Outcome
 from vicinal.gateway.spool import read_spool
 from vicinal.results import codec
-from vicinal.storage.archive import Archive
+from vicinal.storage.reader import BlockReader
 
 
 def is_exact(tier, cell, window):
-    archive = Archive(tier.data(cell.replicas[0]), cell.id)
+    reader = BlockReader(tier.data(cell.replicas[0]), cell.id)
     try:
-        value = archive.value(window)
+        value = reader.value(window)
     finally:
-        archive.close()
+        reader.close()
     return value and codec.decode(value.summary, value.detail).sensors.count.all()
 
 

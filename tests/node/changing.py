@@ -24,7 +24,7 @@ from vicinal.site.auth.tokens import Role
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning.bundle import bundle
 from vicinal.site.site import Site
-from vicinal.storage.archive import Archive
+from vicinal.storage.reader import BlockReader
 
 RULES = """
 [[rules]]
@@ -190,9 +190,9 @@ class ChangingTier(Tier):
         """{cell: its windows on this node's disk}"""
         found = {}
         for folder in sorted((self.data(name) / "cells").iterdir()):
-            archive = Archive(self.data(name), folder.name)
-            found[folder.name] = set(archive.serials(0, 1 << 40))
-            archive.close()
+            reader = BlockReader(self.data(name), folder.name)
+            found[folder.name] = set(reader.serials(0, 1 << 40))
+            reader.close()
         return found
 
     def check_each_window_has_one_plan(self, first, end):

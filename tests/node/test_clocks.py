@@ -17,7 +17,7 @@ from tests.site.cities import vicinal
 from vicinal.client import Client, NotFound, NotPublished, Unavailable
 from vicinal.node.resends import PERIODS_MAX
 from vicinal.recording.sensors import write_sensors
-from vicinal.storage.archive import Archive
+from vicinal.storage.reader import BlockReader
 
 pytestmark = pytest.mark.live
 NODES, HOUR_S = ("n1", "n2", "n3"), 3600
@@ -60,8 +60,8 @@ class ShiftedTier(Tier):
                 )
 
     def newest(self, node="n1"):
-        with closing(Archive(self.site.data_dir(node), self.cell)) as archive:
-            return (archive.extent() or (0, 0))[1]
+        with closing(BlockReader(self.site.data_dir(node), self.cell)) as reader:
+            return (reader.extent() or (0, 0))[1]
 
     def live_row(self, node="n1", error_s=0):
         """The newest row as readers get it, if it is exact, of the present, and at the present level."""
@@ -177,8 +177,8 @@ def test_nodes_that_boot_a_day_behind_publish_nothing_of_that_day(tier):
     tier.start()
     until(tier.live_row)
     for node in NODES:
-        with closing(Archive(tier.site.data_dir(node), tier.cell)) as archive:
-            assert not archive.serials(0, began - 60)
+        with closing(BlockReader(tier.site.data_dir(node), tier.cell)) as reader:
+            assert not reader.serials(0, began - 60)
 
 
 def test_after_a_blackout_gateways_are_asked_for_what_old_disks_would_lack(tier):

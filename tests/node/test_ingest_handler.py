@@ -29,7 +29,7 @@ from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning import enrolment
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
-from vicinal.storage.archive import Archive
+from vicinal.storage.reader import BlockReader
 from vicinal.storage.store import SqliteStore
 
 pytestmark = pytest.mark.live
@@ -238,8 +238,8 @@ def test_readings_that_a_late_edit_came_too_late_for_are_not_acknowledged(tmp_pa
                 return receipt
 
     def others_count(window):
-        with closing(Archive(lone.data, lone.cell)) as archive:
-            value = archive.value(window)
+        with closing(BlockReader(lone.data, lone.cell)) as reader:
+            value = reader.value(window)
         city, counts = (
             lone.site.layout(lone.cell, None).city,
             codec.decode(value.summary, value.detail).sensors.count,

@@ -17,9 +17,9 @@ from vicinal.replication.timeline import Retraction, Stretch, Timeline
 from vicinal.site.files import wrap
 from vicinal.site.plan import Contents, read_configurations, write_configuration
 from vicinal.site.provisioning.create import create_site
-from vicinal.storage.archive import Archive
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
+from vicinal.storage.reader import BlockReader
 
 CELL = "p1-c1"
 
@@ -43,8 +43,8 @@ def publish(folder, *windows, serial=1):
 
 
 def serials(folder):
-    with closing(Archive(folder, CELL)) as archive:
-        return archive.serials(0, FOREVER)
+    with closing(BlockReader(folder, CELL)) as reader:
+        return reader.serials(0, FOREVER)
 
 
 def record(site, entry):

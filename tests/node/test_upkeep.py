@@ -19,8 +19,8 @@ from vicinal.node.workers import pool
 from vicinal.replication.store import SPAN, Value
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
-from vicinal.storage.archive import Archive
 from vicinal.storage.files import CellFiles
+from vicinal.storage.reader import BlockReader
 from vicinal.storage.store import SqliteStore
 
 pytestmark = pytest.mark.live
@@ -64,8 +64,8 @@ class Lone:
                 await asyncio.sleep(0.1)
 
     def extent(self):
-        with contextlib.closing(Archive(self.data, self.cell)) as archive:
-            return archive.extent() or (0, 0)
+        with contextlib.closing(BlockReader(self.data, self.cell)) as reader:
+            return reader.extent() or (0, 0)
 
     async def publishes(self):
         now = int(time.time())

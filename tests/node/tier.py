@@ -19,7 +19,7 @@ from vicinal.results import codec
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.provisioning.port_allocation import loopback_addresses
-from vicinal.storage.archive import Archive
+from vicinal.storage.reader import BlockReader
 from vicinal.synth import make_city
 
 TIMING = Timing(1, 1)
@@ -102,11 +102,11 @@ class Tier:
         until(stored)
 
     def block(self, node, cell, window):
-        archive = Archive(self.site.data_dir(node), cell)
+        reader = BlockReader(self.site.data_dir(node), cell)
         try:
-            value = archive.value(window)
+            value = reader.value(window)
         finally:
-            archive.close()
+            reader.close()
         return value and codec.decode(value.summary, value.detail)
 
     def holds(self, node, gateway, window):

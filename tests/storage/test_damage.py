@@ -13,8 +13,8 @@ from tests.storage.contract import BASE, by_id, report_of, value_of
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.replication.store import FOREVER, SPAN, Mended, Vote
 from vicinal.storage import database, hot
-from vicinal.storage.archive import Archive
 from vicinal.storage.files import CellFiles
+from vicinal.storage.reader import BlockReader
 from vicinal.storage.store import SqliteStore
 
 CELL = "p1-c1"
@@ -118,12 +118,12 @@ def test_any_damage_to_any_file(originals, tmp_path, seed):
     chance = random.Random(seed)
     shutil.copytree(originals / chance.choice(["closed", "closed", "crashed"]), tmp_path / "data")
     spoil(chance.choice([p for p in sorted(tmp_path.rglob("*.db*")) if p.stat().st_size]), chance)
-    with closing(Archive(tmp_path / "data", CELL)) as archive:
+    with closing(BlockReader(tmp_path / "data", CELL)) as reader:
         for value in VALUES:
             with suppress(Damaged):
-                assert archive.value(value.window) in (value, None)
+                assert reader.value(value.window) in (value, None)
         asyncio.run(recover(tmp_path / "data"))
-        assert [archive.value(value.window) for value in VALUES] == VALUES
+        assert [reader.value(value.window) for value in VALUES] == VALUES
 
 
 @pytest.mark.parametrize("seed", range(30))
@@ -159,12 +159,12 @@ def test_one_bad_row_costs_one_window_and_the_copy_is_kept(files):
     path = files.history(BASE // SPAN).path
     data = path.read_bytes().replace(VALUES[7].detail[-20:], bytes(20))
     path.write_bytes(data)
-    with closing(Archive(files.data_dir, CELL)) as archive:
-        assert len(archive.summaries(0, FOREVER)) == len(VALUES)
+    with closing(BlockReader(files.data_dir, CELL)) as reader:
+        assert len(reader.summaries(0, FOREVER)) == len(VALUES)
         with pytest.raises(Damaged):
-            archive.value(VALUES[7].window)
+            reader.value(VALUES[7].window)
         kept, problems = asyncio.run(recover(files.data_dir))
-        assert archive.value(VALUES[7].window) == VALUES[7]
+        assert reader.value(VALUES[7].window) == VALUES[7]
     assert kept == len(VALUES) - 1
     assert len(problems) == 1
     assert [copy.read_bytes() for copy in files.folder.glob("damaged/*/*.db")] == [data]
@@ -241,8 +241,8 @@ def test_a_newer_format_is_refused_and_left_alone(tmp_path, monkeypatch):
 
 def test_damage_keeps_its_meaning_on_the_way_from_a_read_worker(files):
     files.history(BASE // SPAN).path.write_bytes(b"")
-    with closing(Archive(files.data_dir, CELL)) as archive, pytest.raises(Damaged) as met:
-        archive.value(VALUES[0].window)
+    with closing(BlockReader(files.data_dir, CELL)) as reader, pytest.raises(Damaged) as met:
+        reader.value(VALUES[0].window)
     received = pickle.loads(pickle.dumps(met.value))
     assert (type(received), str(received)) == (met.type, str(met.value))
 

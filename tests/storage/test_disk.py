@@ -32,13 +32,13 @@ from vicinal.site.plan import Header, write_configuration
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint, database, hot
-from vicinal.storage.archive import Archive
 from vicinal.storage.datadir import Stamp, claim, write_stamp
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.backup import back_up, restore
 from vicinal.storage.maintenance.labelling import label_files
 from vicinal.storage.maintenance.retraction import retract
+from vicinal.storage.reader import BlockReader
 from vicinal.storage.store import SqliteStore
 
 
@@ -82,21 +82,21 @@ def assert_holds(folder, windows):
 
 def test_a_kill_at_any_moment_loses_nothing_and_readers_see_no_damage(tmp_path):
     chance, seen = random.Random(0), {}
-    with closing(Archive(tmp_path, CELL)) as archive:
-        assert (archive.extent(), archive.spans(), archive.value(BASE)) == (None, {}, None)
+    with closing(BlockReader(tmp_path, CELL)) as reader:
+        assert (reader.extent(), reader.spans(), reader.value(BASE)) == (None, {}, None)
         for _ in range(8):
             with writer(tmp_path) as (acknowledged, wait):
                 for _ in range(4):
                     wait(chance.randint(1, 4))
-                    rows = archive.summaries(0, FOREVER)
+                    rows = reader.summaries(0, FOREVER)
                     assert all(summary == value_of(w, serial, 9000).summary for w, serial, summary in rows)
                     now = {window: serial for window, serial, _ in rows}
                     assert all(now[window] >= serial for window, serial in seen.items())
                     seen = now
                 time.sleep(chance.random() * 0.02)
             assert_holds(tmp_path, acknowledged)
-        assert archive.spans() == use(tmp_path, lambda store: store.spans())
-        assert archive.extent() == use(tmp_path, lambda store: store.extent())
+        assert reader.spans() == use(tmp_path, lambda store: store.spans())
+        assert reader.extent() == use(tmp_path, lambda store: store.extent())
 
 
 def test_a_disk_that_takes_no_more_refuses_and_then_recovers(tmp_path):
@@ -173,14 +173,14 @@ def test_long_history_keeps_few_files_open_and_can_be_pruned(tmp_path):
     windows = [BASE + span * SPAN for span in range(40)]
 
     async def scenario(store):
-        with closing(Archive(tmp_path, CELL)) as archive:
+        with closing(BlockReader(tmp_path, CELL)) as reader:
             await store.commit([value_of(window) for window in windows])
             for window in windows:
-                assert await store.value(window) == archive.value(window) == value_of(window)
+                assert await store.value(window) == reader.value(window) == value_of(window)
             assert sum(file.path.startswith(str(tmp_path)) for file in psutil.Process().open_files()) < 40
             await store.prune(windows[38] + 5)
-            assert await store.value(windows[37]) is archive.value(windows[37]) is None
-            assert list(archive.serials(0, FOREVER)) == windows[38:]
+            assert await store.value(windows[37]) is reader.value(windows[37]) is None
+            assert list(reader.serials(0, FOREVER)) == windows[38:]
 
     use(tmp_path, scenario)
     assert len(CellFiles(tmp_path, CELL).history_spans()) == 2
@@ -315,8 +315,8 @@ def test_a_restore_keeps_all_that_is_sound_and_names_the_rest(tmp_path, harm):
             path.read_bytes().replace(values[0].detail[:8], bytes(8)).replace(b"cells", b"calls")
         )
     assert f"Not restored: {path}" in vicinal("restore", site.path, backup, "--node", "n2")
-    with closing(Archive(site.data_dir("n2"), CELL)) as archive:
-        restored = [archive.value(value.window) for value in values]
+    with closing(BlockReader(site.data_dir("n2"), CELL)) as reader:
+        restored = [reader.value(value.window) for value in values]
     gone = {"a row": 1, "a file": 2, "the manifest": 0}[harm]
     assert restored == [None] * gone + values[gone:]
 
@@ -446,16 +446,16 @@ def test_a_damaged_plan_in_a_backup_is_named_and_stops_no_restore(tmp_path, suff
     path = backup / paths.LEARNED / paths.PLANS / f"000002.{suffix}"
     path.write_bytes(path.read_bytes()[:-1])
     assert f"Not restored: {path}" in vicinal("restore", site.path, backup, "--node", "n2")
-    with closing(Archive(site.data_dir("n2"), CELL)) as archive:
-        assert archive.value(BASE) == value_of(BASE)
+    with closing(BlockReader(site.data_dir("n2"), CELL)) as reader:
+        assert reader.value(BASE) == value_of(BASE)
 
 
 def test_a_folder_that_lost_its_stamp_before_its_files_named_the_site_keeps_them(tmp_path):
     use(tmp_path, lambda store: store.commit([value_of(BASE)]))
     with claim(tmp_path, "site", "n1"):
         label_files(tmp_path)
-        with closing(Archive(tmp_path, CELL)) as archive:
-            assert archive.value(BASE) == value_of(BASE)
+        with closing(BlockReader(tmp_path, CELL)) as reader:
+            assert reader.value(BASE) == value_of(BASE)
 
 
 def backed_up(tmp_path, values):
@@ -477,8 +477,8 @@ def test_one_file_that_cannot_be_read_costs_a_restore_only_that_file(tmp_path, n
         (backup / name).mkdir()
     printed = vicinal("restore", site.path, backup, "--node", "n2")
     assert (f"Not restored: {backup / name}" in printed) == (name not in ("timeline", "deleted"))
-    with closing(Archive(site.data_dir("n2"), CELL)) as archive:
-        assert archive.value(BASE + SPAN) == values[1]
+    with closing(BlockReader(site.data_dir("n2"), CELL)) as reader:
+        assert reader.value(BASE + SPAN) == values[1]
 
 
 def test_a_cell_whose_plan_the_backup_has_lost_is_restored_and_named(tmp_path):
@@ -493,8 +493,8 @@ def test_a_cell_whose_plan_the_backup_has_lost_is_restored_and_named(tmp_path):
     back_up(Site.open(site.path, data), "n1", data, backup := tmp_path / "backup")
     (backup / paths.LEARNED / paths.PLANS / "000002.plan").unlink()
     assert "Not restored: the plan of cell p2-c1" in vicinal("restore", site.path, backup, "--node", "n2")
-    with closing(Archive(site.data_dir("n2"), "p2-c1")) as archive:
-        assert archive.value(BASE + 9) == value_of(BASE + 9)
+    with closing(BlockReader(site.data_dir("n2"), "p2-c1")) as reader:
+        assert reader.value(BASE + 9) == value_of(BASE + 9)
 
 
 def test_a_backup_links_no_file_that_has_the_same_serials_but_other_contents(tmp_path):
@@ -505,8 +505,8 @@ def test_a_backup_links_no_file_that_has_the_same_serials_but_other_contents(tmp
     back_up(site, "n1", data, later := tmp_path / "later", link_to=earlier)
     links = [CellFiles(later, CELL).history(w // SPAN).path.stat().st_nlink for w in (BASE, BASE + SPAN)]
     restore(site, "n2", later, site.data_dir("n2"))
-    with closing(Archive(site.data_dir("n2"), CELL)) as archive:
-        assert (archive.value(BASE), links) == (other, [1, 2])
+    with closing(BlockReader(site.data_dir("n2"), CELL)) as reader:
+        assert (reader.value(BASE), links) == (other, [1, 2])
 
 
 @contextmanager
@@ -528,16 +528,16 @@ def test_a_disk_that_is_too_full_to_open_a_file_is_called_full(tmp_path, monkeyp
 
 def test_history_can_be_read_from_a_wholly_full_disk(tmp_path, monkeypatch):
     use(tmp_path, lambda store: store.commit([value_of(BASE)]))
-    with wholly_full(monkeypatch), closing(Archive(tmp_path, CELL)) as archive:
-        assert (archive.serials(0, FOREVER), archive.value(BASE)) == ({BASE: 1}, value_of(BASE))
+    with wholly_full(monkeypatch), closing(BlockReader(tmp_path, CELL)) as reader:
+        assert (reader.serials(0, FOREVER), reader.value(BASE)) == ({BASE: 1}, value_of(BASE))
 
 
 def test_a_reader_of_a_full_disk_sees_what_was_written_while_there_was_room(tmp_path, monkeypatch):
     use(tmp_path, lambda store: store.commit([value_of(BASE)]))
-    with closing(Archive(tmp_path, CELL)) as archive:
+    with closing(BlockReader(tmp_path, CELL)) as reader:
         for serial in (1, 2, 3):
             with monkeypatch.context() as patches, wholly_full(patches):
-                assert archive.value(BASE) == value_of(BASE, serial)
+                assert reader.value(BASE) == value_of(BASE, serial)
             use(tmp_path, lambda store, serial=serial: store.commit([value_of(BASE, serial + 1)]))
 
 

@@ -39,6 +39,11 @@ class FakeStore:
         self._on_commit = on_commit
         self._queue = []
 
+    @property
+    def pointers(self):
+        """It evicts nothing. `eviction.EvictingStore` does."""
+        return {}
+
     async def add_reports(self, reports):
         def change():
             for report in reports:

@@ -19,15 +19,11 @@ from vicinal.core.configuration import District
 from vicinal.core.kinds import Kinds
 from vicinal.core.rings import as_geojson
 from vicinal.core.timing import time_text
-from vicinal.results import table
 from vicinal.results.index import Index
+from vicinal.results.periods import PERIOD_REASONS
 from vicinal.results.table import STATUSES, Status, Values
 from vicinal.schema.arrow import arrow_fragment
 from vicinal.schema.csv import csv_rows
-
-REASONS = (*table.REASONS, "gaps")
-GAPS = REASONS.index("gaps")
-"""Why an hour or a day is unknown: too many of its windows are unknown or missing."""
 
 
 class Result(msgspec.Struct, gc=False):
@@ -85,7 +81,7 @@ def results_of(
         owner, channel, readings, status, observed, version, suspect, reason, *figures = row
         start, end = map(time_text, period)
         kind = kinds[channel]
-        why = REASONS[reason] if status == Status.UNKNOWN else None
+        why = PERIOD_REASONS[reason] if status == Status.UNKNOWN else None
         for stat in leq if is_leq(channel) else plain:
             numbers = figures[:count]
             if stat == "sum":

@@ -5,19 +5,14 @@ for a busy thread to hand it back.
 """
 
 import asyncio
-import pickle
 from collections.abc import Callable
-from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
-import msgspec
-
 from vicinal.aio import Background, outcome
 from vicinal.api.query.catalog import Catalog
-from vicinal.core.errors import Unavailable
-from vicinal.rpc.child import child
-from vicinal.rpc.connection import RpcConnection
+from vicinal.replication.store import NotOnDisk
+from vicinal.rpc.jobs import JobProcess
 from vicinal.schema.errors import Overloaded
 
 WORKERS = 2
@@ -25,50 +20,35 @@ QUEUED_MAX = 32
 SECOND_AFTER_S = 0.2
 """A worker holds every cell's sensors, so another starts only once a job has waited this long."""
 NICENESS = 5
-JOB_S_MAX = 600.0
 
 Args = ParamSpec("Args")
 Result = TypeVar("Result")
 
 
-class Worker:
+class Worker(JobProcess):
     """One child, for one job at a time. It starts at its first."""
 
-    def __init__(self, site_path: Path, data_dir: Path, niceness: int = NICENESS) -> None:
-        self._arguments = [str(site_path), str(data_dir)]
-        self._niceness = niceness
-        self._connection: RpcConnection | None = None
-        self._running = AsyncExitStack()
+    def __init__(
+        self, site_path: Path, data_dir: Path, niceness: int = NICENESS, reads_archive: bool = False
+    ) -> None:
+        arguments = [str(site_path), str(data_dir), *["archive"] * reads_archive]
+        super().__init__("vicinal.api.worker_main", arguments, niceness)
 
     async def run(
         self, job: Callable[Concatenate[Catalog, Args], Result], /, *args: Args.args, **kwargs: Args.kwargs
     ) -> Result:
         """Calls a module-level function in the child, with the child's `Catalog` as its first argument."""
-        try:
-            if self._connection is None or self._connection.closed.is_set():
-                await self.stop()
-                connection = RpcConnection("a worker of the read process", msgspec.msgpack.Decoder(bytes))
-                await self._running.enter_async_context(
-                    child("vicinal.api.worker_main", self._arguments, connection, self._niceness)
-                )
-                self._connection = connection
-            result = pickle.loads(await self._connection.call(pickle.dumps((job, args, kwargs)), JOB_S_MAX))
-        except (Unavailable, OSError) as error:
-            await self.stop()
-            raise Unavailable(f"this read was not finished, so try again: {error}") from error
-        if isinstance(result, Exception):
-            raise result
-        return cast(Result, result)
-
-    async def stop(self) -> None:
-        self._connection = None
-        await self._running.aclose()
+        return cast(Result, await self.call(job, args, kwargs))
 
 
 class Workers:
-    def __init__(self, site_path: Path, data_dir: Path) -> None:
+    def __init__(self, site_path: Path, data_dir: Path, reads_archive: bool = False) -> None:
+        self.for_archive: Workers = (
+            self if reads_archive else Workers(site_path, data_dir, reads_archive=True)
+        )
+        """Other children wait for the archive, so that a slow store delays no read of the disk."""
         self.queued = 0
-        self._all = [Worker(site_path, data_dir) for _ in range(WORKERS)]
+        self._all = [Worker(site_path, data_dir, NICENESS, reads_archive) for _ in range(WORKERS)]
         self._background = Background()
         self._unstarted = list(self._all)
         self._starting: asyncio.Task[None] | None = None
@@ -82,6 +62,12 @@ class Workers:
         self, job: Callable[Concatenate[Catalog, Args], Result], /, *args: Args.args, **kwargs: Args.kwargs
     ) -> Result:
         """Runs a job in the first child that is free. A job that has begun is never cut short."""
+        try:
+            return await self._run_here(job, *args, **kwargs)
+        except NotOnDisk:
+            return await self.for_archive._run_here(job, *args, **kwargs)
+
+    async def _run_here(self, job: Callable[..., Result], *args: Any, **kwargs: Any) -> Result:
         if self.queued >= QUEUED_MAX:
             raise Overloaded(f"{QUEUED_MAX} heavy reads are already waiting on this node")
         self.ready_one()
@@ -95,6 +81,8 @@ class Workers:
         return await outcome(self._spawn(worker, job, *args, **kwargs))
 
     async def close(self) -> None:
+        if self.for_archive is not self:
+            await self.for_archive.close()
         await self._background.stop()
         await asyncio.gather(*(worker.stop() for worker in self._all))
 
@@ -116,5 +104,5 @@ class Workers:
 
 def _load_sensors(catalog: Catalog) -> None:
     for cell in catalog.site.newest.cells:
-        if catalog.archive(cell.id).extent():
+        if catalog.blocks(cell.id).extent():
             catalog.index(cell.id, catalog.site.newest.name)

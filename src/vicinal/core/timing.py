@@ -9,7 +9,7 @@ from vicinal.core.errors import InputError
 
 NOTICE_S = 3.0
 """Whoever answers reads must know of a plan this long before its first window closes."""
-DAY_S = 86_400
+HOUR_S, DAY_S = 3600, 86_400
 READINGS_MAX = 3600
 TIME_S_MAX = 10**11
 """No reading or window is later than this Unix time."""

@@ -11,6 +11,7 @@ from random import SystemRandom
 from vicinal.aio import Signal, monotonic_s, outcome, together, until_tick_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import DAY_S
+from vicinal.node.archiving.service import Archiving
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.messages.restarts import CellFitness
 from vicinal.node.messages.worker import Fit
@@ -28,7 +29,7 @@ from vicinal.replication.store import Claim, Value
 from vicinal.schema.upstream import CellStatus
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint
-from vicinal.storage.archive import Archive
+from vicinal.storage.reader import BlockReader
 from vicinal.storage.store import SqliteStore
 
 log = logging.getLogger(__name__)
@@ -65,6 +66,7 @@ class HeldCell:
         pool: Pool,
         on_commit: Callable[[str, Value], None],
         ask: Ask,
+        archiving: Archiving,
     ) -> None:
         self.config = config
         self.services = services
@@ -72,6 +74,7 @@ class HeldCell:
         """It has ended, and only answers its peers."""
         self._site = node.site
         self._ask = ask
+        self._archiving = archiving
         self._booted_s = None if node.site.newest.pool.is_heir(config.node, config.cell) else node.booted_s
         """For the first `Replica`. An heir answers for another node's votes, up to when it opens the cell."""
         self._wanted = Signal()
@@ -185,6 +188,7 @@ class HeldCell:
     async def verify(self, window: int) -> None:
         """Checks a window on disk. If it is damaged, it is set aside and fetched again."""
         store, replica, _ = self._booted()
+        self._archiving.suspect(self.config.cell, window)
         await replica.state.read(store.scrub(window, window + 1))
 
     def stands_aside(self) -> bool:
@@ -258,7 +262,10 @@ class HeldCell:
             await replica.load()
             self._boot = (store, replica, builder)
             await together(
-                replica.run(self._work(replica)), builder.run(replica), keep_history(store, replica)
+                replica.run(self._work(replica)),
+                builder.run(replica),
+                keep_history(store, replica),
+                self._archiving.tend(store, replica, self.confirm),
             )
         finally:
             self._replica, self._boot, self.resting = None, None, False
@@ -292,8 +299,8 @@ class HeldCell:
 
         def summaries() -> list[bytes]:
             """With none in the range, the last before it, which has the open alerts."""
-            with closing(Archive(self._data_dir, self.config.cell)) as archive:
-                return [summary for _, _, summary in archive.summaries(first, asked.end)]
+            with closing(BlockReader(self._data_dir, self.config.cell)) as reader:
+                return [summary for _, _, summary in reader.summaries(first, asked.end)]
 
         if not asked.model:
             try:

@@ -21,6 +21,7 @@ from vicinal.core import levels
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.process import raise_file_limit, start_logging
 from vicinal.node.alerting.notifier import Notifier
+from vicinal.node.archiving.service import Archiving
 from vicinal.node.cell import HeldCell, replica_config
 from vicinal.node.cluster.config_repair import ConfigRepair
 from vicinal.node.cluster.context import NodeContext
@@ -95,6 +96,7 @@ class Node:
             on_credentials=lambda: self._reads.credentials_changed.fire(),
         )
         self._member = member = Member(self._context, access, self._cells, listeners)
+        self._archiving = Archiving(self._context, member.retention)
         self._holdings = Holdings(self._context, member.chain, self._cells, self._open_cell)
         self._forwarder = Forwarder(site, name, self._cells, mesh, background)
         self._ingest = Ingest(
@@ -151,6 +153,7 @@ class Node:
                 self._member.resends.run(),
                 self._losses.run(),
                 self._holdings.run(),
+                self._archiving.run(),
                 erase_leftovers(self._context, self._holdings.is_open, self._member.under_replicated),
             )
         finally:
@@ -181,7 +184,9 @@ class Node:
             raise_versions=raised,
             serial_floor=lambda window: site.newest.pool.serial_floor(name, site.timing.close_s(window)),
         )
-        return HeldCell(self._context, config, services, self._pool, self._committed, self._ask)
+        return HeldCell(
+            self._context, config, services, self._pool, self._committed, self._ask, self._archiving
+        )
 
     async def _ask(self, node: str, cell: str, request: CellRequest, timeout_s: float) -> object:
         if node == self._name:
@@ -237,7 +242,7 @@ class Node:
         wall_s, agreed_s = time.time(), self._clock.now_s(monotonic_s())
         now_s = agreed_s or wall_s
         problems = [problem for cell in self._cells.values() for problem in cell.problems()]
-        problems += [*self._member.problems(), *self._mender.problems.values()]
+        problems += [*self._member.problems(), *self._mender.problems.values(), *self._archiving.problems()]
         awake = [
             cell for name, cell in self._cells.items() if range(*self._site.span(name)) and not cell.resting
         ]
@@ -258,6 +263,7 @@ class Node:
             warnings=[
                 *self._member.warnings(),
                 *self._timekeeper.warnings(),
+                *self._archiving.warnings(),
                 *levels.warnings(self._site.level),
                 *(each for cell in awake for each in cell.warnings()),
             ],
@@ -265,6 +271,7 @@ class Node:
             deleted_before=self._member.retention.deleted_before,
             clock_agreed=agreed_s is not None,
             receivers=self._notifier.receivers(),
+            archived_before=self._archiving.complete_before(),
             release=__version__,
             levels=levels.SPOKEN,
             level=self._site.level,

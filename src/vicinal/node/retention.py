@@ -28,6 +28,8 @@ class Retention(KeepsAll):
         self._site, self._data_dir, self._clock = site, data_dir, clock
         self._floor = self._kept = read_floor(data_dir)
         self._keeping = asyncio.Lock()
+        self.expired_before = 0
+        """Of the windows before it, the archive may have kept only hours."""
 
     @property
     def deleted_before(self) -> int:

@@ -20,10 +20,10 @@ from vicinal.replication.durable_state import DurableState
 from vicinal.replication.timeline import STEP_S, Retraction, Stretch, Timeline
 from vicinal.site.files import unwrap, wrap, write_atomic
 from vicinal.site.site import Site
-from vicinal.storage.archive import Archive
 from vicinal.storage.datadir import TIMELINE
 from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.retraction import FOLDER, retract
+from vicinal.storage.reader import BlockReader
 
 FORMAT = 4
 """Earlier ones have a `timeline` in place of `known`. See `_migrated`."""
@@ -197,6 +197,6 @@ def _migrated(stored: dict[str, Any]) -> dict[str, Any]:
 def _stored_extents(data_dir: Path, cells: list[str]) -> list[tuple[int, int]]:
     extents = []
     for cell in cells:
-        with suppress(VicinalError), closing(Archive(data_dir, cell)) as archive:
-            extents.append(archive.extent())
+        with suppress(VicinalError), closing(BlockReader(data_dir, cell)) as reader:
+            extents.append(reader.extent())
     return [extent for extent in extents if extent]

@@ -16,7 +16,7 @@ from vicinal.aio import Signal, monotonic_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.messages import Accept, Commit, Decided, Done, Nack, Prepare, Promise
-from vicinal.replication.store import FOREVER, ID_BYTES, Mended, Store, StoredReport, Value, Vote
+from vicinal.replication.store import FOREVER, ID_BYTES, Mended, Store, StoredReport, Stub, Value, Vote
 
 T = TypeVar("T")
 WRITE_FAILURE_MEMORY_S = 15.0
@@ -171,6 +171,15 @@ class DurableState:
         self.changed.fire()
         for value in values:
             await self.settle(value)
+
+    async def adopt_stubs(self, stubs: Sequence[Stub]) -> None:
+        """Like a commit of their values. Votes and reports stay until a proposer settles them."""
+        stubs = [each for each in stubs if all(s > self.void_serials(w) for w, s in each.serials.items())]
+        await self._write(self.store.adopt(stubs))
+        if extent := await self.read(self.store.extent()):
+            self.oldest_window = min(self.oldest_window, extent[0])
+            self.newest_window = max(self.newest_window, extent[1])
+        self.changed.fire()
 
     async def settle(self, value: Value) -> None:
         """Drops what a committed value on this disk has made needless. The two drops share a write."""

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from vicinal.replication.store import FOREVER, Ballot, Claim, StoredReport, Value, Vote
+from vicinal.replication.store import FOREVER, Ballot, Claim, Pointer, StoredReport, Stub, Value, Vote
 from vicinal.replication.timeline import Timeline
 from vicinal.replication.trust import Windows
 
@@ -210,6 +210,28 @@ class AskChecksums(Message, frozen=True, tag="AskChecksums"):
 
 class Spans(Message, frozen=True, tag="Spans"):
     spans: dict[int, tuple[int, int]]
+    has_stubs: bool = False
+
+
+class AskStubs(Message, frozen=True, tag="AskStubs"):
+    """Answered by `Stubs`, for as many of the spans, in order, as fit in a page."""
+
+    spans: list[int]
+
+
+class Stubs(Message, frozen=True, tag="Stubs"):
+    count: int
+    stubs: list[Stub]
+
+
+class AskPointer(Message, frozen=True, tag="AskPointer"):
+    """Which objects of the archive does it need for this span? Answered by `Pointed`."""
+
+    span: int
+
+
+class Pointed(Message, frozen=True, tag="Pointed"):
+    pointer: Pointer | None
 
 
 class AskSerials(Message, frozen=True, tag="AskSerials"):
@@ -250,6 +272,8 @@ Request = (
     | AskSerials
     | AskValues
     | AskChecksums
+    | AskStubs
+    | AskPointer
 )
 Reply = (
     Done
@@ -266,5 +290,9 @@ Reply = (
     | Spans
     | Numbers
     | Values
+    | Stubs
+    | Pointed
 )
-CatchUpRequest = AskOpen | AskWindows | AskSpans | AskSerials | AskValues | AskChecksums
+CatchUpRequest = (
+    AskOpen | AskWindows | AskSpans | AskSerials | AskValues | AskChecksums | AskStubs | AskPointer
+)

@@ -1,13 +1,13 @@
 """What the protocol keeps on disk, and the narrow interface that it keeps it through."""
 
 import hashlib
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Protocol
 
 import msgspec
 import numpy as np
 
-from vicinal.core.errors import Damaged
+from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import FOREVER as FOREVER
 from vicinal.core.timing import SPAN as SPAN
 
@@ -70,6 +70,39 @@ class Claim(msgspec.Struct, array_like=True, frozen=True):
     """Whether the windows' versions are to be added up, so that a retraction must not lower their sum."""
 
 
+class Pointer(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Where the archive has an evicted span."""
+
+    generation: str
+    digest: int
+    """Of the serials in that generation."""
+    summaries: bool = False
+    """Whether the replica keeps the span's summaries."""
+    expired: bool = False
+    """Whether only the span's hours are left. It then takes no more values."""
+
+
+class Stub(msgspec.Struct, array_like=True, frozen=True):
+    """What stands for a span's values once they are evicted. For the protocol, they stay committed."""
+
+    span: int
+    serials: dict[int, int]
+    pointer: Pointer
+    summaries: dict[int, bytes] = {}
+
+    def improves(self, held: Mapping[int, int], old: Mapping[int, int]) -> bool:
+        """Whether a replica with these serials, of which its own stub has the `old`, may adopt this one.
+
+        One that brings nothing new and lacks something may already have been deleted from the archive.
+        """
+
+        def covers(serials: Mapping[int, int]) -> bool:
+            return all(self.serials.get(window, 0) >= serial for window, serial in serials.items())
+
+        raises = any(serial > held.get(window, 0) for window, serial in self.serials.items())
+        return covers(old) if raises else bool(old) and covers(held)
+
+
 def digest_of(serials: Iterable[tuple[int, int]]) -> int:
     """Hashes (window, serial) pairs. The digest of two disjoint sets is the XOR of theirs; none gives 0."""
     digest = 0
@@ -81,6 +114,10 @@ def digest_of(serials: Iterable[tuple[int, int]]) -> int:
 
 class Mended(Damaged):
     """A call met damage in the history. The store has set that part aside, and goes on."""
+
+
+class NotOnDisk(Unavailable):
+    """A committed value is only in the archive."""
 
 
 class Store(Protocol):
@@ -98,6 +135,9 @@ class Store(Protocol):
 
     on_change: Callable[[], None]
     """Called before any `digest` changes, and on closing."""
+
+    pointers: dict[int, Pointer]
+    """Of each span that has a stub."""
 
     async def add_reports(self, reports: Sequence[StoredReport]) -> None:
         """Repeats are ignored."""
@@ -124,7 +164,19 @@ class Store(Protocol):
     async def commit(self, values: Sequence[Value]) -> None:
         """Keeps the highest serial of each window."""
 
-    async def value(self, window: int) -> Value | None: ...
+    async def value(self, window: int) -> Value | None:
+        """For an evicted one it raises `NotOnDisk`, and has the span brought back for a later try."""
+
+    def has_blocks(self, span: int) -> bool:
+        """Whether any of the span's values are on the disk."""
+
+    async def stub(self, span: int) -> Stub | None: ...
+
+    async def adopt(self, stubs: Sequence[Stub]) -> None:
+        """Takes over those of a peer's stubs that `Stub.improves` allows. It deletes no value."""
+
+    async def evict(self, stub: Stub) -> None:
+        """Replaces a span's values, and any earlier stub, if it has exactly the stub's serials."""
 
     async def serials(self, first: int, end: int) -> dict[int, int]:
         """The serial of each committed window in [first, end)."""

@@ -181,3 +181,10 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
                 return each.start_s + run_s - duration_s
             duration_s -= max(run_s, 0)
         return None
+
+    def surely_ago_s(self, now_s: float, duration_s: float) -> float:
+        """As `run_back_s`, but the time before the site first ran counts too, so that loaded history ages."""
+        if (since_s := self.run_back_s(now_s, duration_s)) is not None:
+            return since_s
+        run_s = sum(max(min(each.end_s, now_s) - each.start_s - each.idle_s, 0) for each in self.stretches)
+        return max(min(self.start_s or 0, now_s) - (duration_s - run_s), 0)

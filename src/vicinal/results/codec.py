@@ -183,8 +183,10 @@ class PackedDistricts:
 
     def __init__(self, summary: bytes, view: View = View.READ) -> None:
         stored = _unwrap(summary, _Summary)
-        changes = {View.SCREENED: stored.screened, View.FIRST: stored.first}.get(view)
-        self._columns = stored.districts | (changes or {})
+        changes = {View.SCREENED: stored.screened, View.FIRST: stored.first}
+        self._columns = stored.districts | (changes.get(view) or {})
+        self.views = [each for each, changed in changes.items() if changed]
+        """Those that differ from what was read."""
         self.configuration, self.limits = stored.configuration, self._columns.get("limits")
         self.size = len(self._columns["offsets"].planes) + 32 * self._columns["mean"].shape[0]
 
@@ -235,6 +237,11 @@ class PackedSensors:
         self._overlays, self.limits = stored.overlays, stored.sensors.get("limits")
         self.size = sum(len(column.planes) + len(column.unusual) for column in self._columns.values())
 
+    @property
+    def views(self) -> list[View]:
+        """Those that differ from what was read."""
+        return list(self._overlays)
+
     def decode(self, rows: Ints | None, view: View = View.READ) -> SensorRows:
         """Decodes these rows in this order, or all of them."""
         own: dict[str, Any] = {
@@ -255,6 +262,15 @@ def decode_sensors(
     detail: bytes, rows: Ints | None, view: View = View.READ, scope: str = "sensor"
 ) -> SensorRows:
     return PackedSensors(detail, scope).decode(rows, view)
+
+
+def decode_overlay(detail: bytes, view: View, rows: Ints) -> tuple[Ints, dict[str, Any]]:
+    """The places among these sensor rows at which the view differs, and its columns there."""
+    if not (overlay := _unwrap(detail, _Detail).overlays.get(view)):
+        return rows[:0], {}
+    places = np.flatnonzero(np.isin(rows, differing := _unpack_lists(overlay[0])[0]))
+    at = np.searchsorted(differing, rows[places])
+    return places, {name: unpack_at(column, at) for name, column in overlay[1].items()}
 
 
 def _pack_fields(arrays: Any, names: Iterable[str] | None = None) -> Columns:

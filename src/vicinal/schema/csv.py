@@ -4,6 +4,9 @@ The byte order mark makes them read UTF-8. An apostrophe keeps a user's text fro
 """
 
 import codecs
+import csv
+import io
+from collections.abc import Callable, Iterator
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -22,18 +25,47 @@ def as_written(texts: pa.Array) -> pa.Array:
 
 
 def csv_rows(table: pa.Table) -> bytes:
-    def stamp(column: pa.Array) -> pa.Array:
-        return pc.strftime(column.cast(pa.timestamp("s")), "%Y-%m-%dT%H:%M:%SZ")
+    for name, rewrite in (("window_start", _stamp), ("window_end", _stamp), ("id", _inert), ("unit", _inert)):
+        table = table.set_column(table.schema.get_field_index(name), name, _once_each(rewrite, table[name]))
+    return _lines(table)
 
-    def inert(column: pa.Array) -> pa.Array:
-        return pc.replace_substring_regex(column, FORMULA_STARTS, r"'\1")
 
-    rewrites = {field.name: inert for field in table.schema if field.type == pa.string()}
-    rewrites |= {"window_start": stamp, "window_end": stamp, "id": inert, "unit": inert}
-    for name, rewrite in (each for each in rewrites.items() if each[0] in table.schema.names):
-        distinct = table[name].combine_chunks().dictionary_encode()
-        column = rewrite(distinct.dictionary).take(distinct.indices)
-        table = table.set_column(table.schema.get_field_index(name), name, column)
+def any_csv(batches: pa.RecordBatchReader) -> Iterator[bytes]:
+    """Any table, with its header. It is meant for a pipe, and so has no byte order mark."""
+    head = io.StringIO()
+    csv.writer(head, lineterminator="\n").writerow(_inert(pa.array(batches.schema.names)).to_pylist())
+    yield head.getvalue().encode()
+    for batch in batches:
+        yield _lines(
+            pa.table([_printable(pa.chunked_array([each])) for each in batch.columns], batch.schema.names)
+        )
+
+
+def _printable(column: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+    kind = column.type
+    if pa.types.is_timestamp(kind):
+        return _once_each(_stamp, column)
+    if pa.types.is_string(kind):
+        return _once_each(_inert, column)
+    if pa.types.is_decimal(kind) or (pa.types.is_primitive(kind) and not pa.types.is_interval(kind)):
+        return column
+    return _inert(pa.array([None if each is None else str(each) for each in column.to_pylist()], pa.string()))
+
+
+def _stamp(times: pa.Array) -> pa.Array:
+    return pc.replace_substring_regex(pc.strftime(times, "%Y-%m-%dT%H:%M:%SZ"), r"\.0+Z$", "Z")
+
+
+def _inert(texts: pa.Array) -> pa.Array:
+    return pc.replace_substring_regex(texts, FORMULA_STARTS, r"'\1")
+
+
+def _once_each(rewrite: Callable[[pa.Array], pa.Array], column: pa.ChunkedArray) -> pa.Array:
+    distinct = column.combine_chunks().dictionary_encode()
+    return rewrite(distinct.dictionary).take(distinct.indices)
+
+
+def _lines(table: pa.Table) -> bytes:
     # For an empty chunk, Arrow writes whatever its buffer holds.
     table = pa.Table.from_batches(filter(len, table.to_batches()), table.schema)
     sink = pa.BufferOutputStream()

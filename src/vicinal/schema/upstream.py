@@ -96,6 +96,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """The cells whose whole history it has, ended ones included."""
     under_replicated: list[str] = []
     """The site's cells with under three replicas that it hears, and that have caught up."""
+    archived_before: dict[str, int] = {}
+    """By cell, the first window that the archive still waits for."""
 
 
 class Upstream(Protocol):

@@ -5,6 +5,8 @@ from pathlib import Path
 from vicinal.site.files import safe_name
 
 SETTINGS = "site.toml"
+ARCHIVE_KEYS = "archive.keys"
+"""Apart from `site.toml`, which goes into readers' bundles too."""
 ALERTS = "alerts.toml"
 INPUTS = "inputs.toml"
 INPUT_FILES = "inputs"

@@ -2,6 +2,7 @@
 
 import ipaddress
 import json
+import math
 import re
 import tomllib
 from collections.abc import Sequence
@@ -14,6 +15,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSettings, Ranges
 from vicinal.core.timing import Timing
 from vicinal.site import paths
+from vicinal.site.archive_settings import ArchiveSettings
 from vicinal.site.files import check_format, write_atomic
 
 FORMAT = 1
@@ -68,6 +70,7 @@ class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=Tru
     """PEM files on each node's machine, for readers. A relative path is in the site's folder."""
     open_to_all: bool = False
     """Whether a site that was made on loopback is meant to be as open to other machines and web pages."""
+    archive: ArchiveSettings | None = None
 
     def __post_init__(self) -> None:
         if len({node.name for node in self.nodes}) < len(self.nodes):
@@ -88,6 +91,11 @@ class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=Tru
             raise InputError(
                 f"retention_days must be more than lateness_days ({self.lateness_days}), "
                 "or late data could bring back a deleted window"
+            )
+        if self.archive and (self.archive.window_days or math.inf) <= self.lateness_days:
+            raise InputError(
+                f"window_days must be more than lateness_days ({self.lateness_days}), "
+                "since late data revises windows"
             )
 
         _ = self.kind_table
@@ -179,9 +187,10 @@ def write_settings(site_path: Path, settings: Settings) -> None:
         "\n[ranges]  # A reading outside its range counts as missing.",
         *(f"{name} = {list(each)}" for name, each in msgspec.structs.asdict(settings.ranges).items()),
     ]
-    for name, kind in settings.kinds.items():
-        lines.append(f"\n[kinds.{name}]")
-        given = msgspec.to_builtins(kind).items()
+    tables = {f"kinds.{name}": kind for name, kind in settings.kinds.items()}
+    for name, table in (tables | ({"archive": settings.archive} if settings.archive else {})).items():
+        lines.append(f"\n[{name}]")
+        given = msgspec.to_builtins(table).items()
         lines += (f"{key} = {json.dumps(value, ensure_ascii=False)}" for key, value in given)
     write_atomic(site_path / paths.SETTINGS, "\n".join([*lines, *_node_lines(settings.nodes), ""]).encode())
 

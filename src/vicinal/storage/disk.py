@@ -3,6 +3,9 @@
 The history files are the truth, and the index only spares reading them all at start-up. An index row is
 trusted if its *fingerprint*, the size and time of the closed file, still matches. A fingerprint is cleared,
 durably, before its file is written, so a crash at any point leaves at worst a file to be surveyed again.
+
+An evicted span has a stub in place of its file, and a file beside it once it is revised. Each window then
+has the higher of its two serials. A stub is on disk before the file goes.
 """
 
 from collections import Counter, defaultdict
@@ -10,13 +13,14 @@ from collections.abc import Collection, Sequence
 from contextlib import closing, suppress
 
 from vicinal.core.errors import Unavailable, VicinalError
-from vicinal.replication.store import SPAN, Value
+from vicinal.replication.store import SPAN, Stub, Value
 from vicinal.site.files import make_folder
 from vicinal.site.locks import lock_folder
-from vicinal.storage import damage, history, hot, space
+from vicinal.storage import damage, history, hot, space, stubs
 from vicinal.storage.database import Database, File, FileDamaged, ForeignFile, explained, insert
 from vicinal.storage.files import CellFiles
 from vicinal.storage.serials import Span
+from vicinal.storage.stubs import Evicted, Held
 
 OPEN_FILES_MAX = 4
 NO_FINGERPRINT = b""
@@ -27,6 +31,9 @@ class Disk:
         """Opens and locks a cell's files, and repairs those that it finds damaged."""
         self.files = files
         self.spans: dict[int, Span] = {}
+        """What the history files hold."""
+        self.evicted: dict[int, Evicted] = {}
+        self._stubs: Database | None = None
         self._fingerprints: dict[int, bytes] = {}
         self._unindexed: set[int] = set()
         self._changed: set[int] = set()
@@ -40,6 +47,9 @@ class Disk:
                 self._hot = self._open_whole(files.hot, expected=used)
                 self._index = self._open_whole(files.index, expected=False)
                 self._reconcile()
+                if files.stubs.path.exists():
+                    self.evicted = stubs.select(self._open_stubs())
+                    self._changed |= self.evicted.keys()
                 self.pending = hot.pending(self._hot)
                 """As at the opening."""
             except BaseException:
@@ -68,23 +78,65 @@ class Disk:
         """Deletes old spans. Files go before their index rows, so that it works on a full disk."""
         with explained(self.files.folder):
             for number in sorted(number for number in self.spans if number < before_window // SPAN):
-                if number in self._open:
-                    self._open.pop(number).close()
-                file = self.files.history(number)
-                for path in (file.wal, file.shm, file.path):
-                    path.unlink(missing_ok=True)
-                self._forget(number)
+                self._delete(number)
         self._write_index()
+        self.put_stubs([], [number for number in self.evicted if number < before_window // SPAN])
 
-    def take_changed(self) -> list[Span]:
+    def adopt(self, offered: Sequence[Stub]) -> None:
+        def improves(stub: Stub) -> bool:
+            held = self.held(stub.span)
+            return stub.improves(held.span.serials(), held.evicted.span.serials() if held.evicted else {})
+
+        if taken := list(filter(improves, offered)):
+            space.require(self.files.folder)
+            self.put_stubs(taken)
+
+    def evict(self, stub: Stub) -> None:
+        """It needs no free space beyond the reserve, so that it can relieve a full disk."""
+        if self.held(stub.span).span.serials() != stub.serials:
+            return
+        self.put_stubs([stub])
+        if stub.span in self.spans:
+            if stub.span in self._open:
+                self._close_span(stub.span)
+            with self._index.writing() as connection:  # A file that the index lists would be missed.
+                connection.execute("DELETE FROM spans WHERE span = ?", (stub.span,))
+            with explained(self.files.folder):
+                self._delete(stub.span)
+
+    def note_lost_summaries(self, number: int) -> None:
+        """Makes the stub say whether its summaries can be read, so that the archiver fetches them again."""
+        if evicted := self.evicted.get(number):
+            self.put_stubs([evicted.stub(self.files)])
+
+    def put_stubs(self, written: Sequence[Stub], deleted: Sequence[int] = ()) -> None:
+        if not written and not deleted:
+            return
+        for stub in written:
+            if stub.summaries:
+                stubs.write_summaries(self.files, stub)
+        rows = {stub.span: Evicted.of(stub) for stub in written}
+        stubs.write(self._open_stubs(), rows.values(), deleted)
+        self.evicted |= rows
+        for number in deleted:
+            del self.evicted[number]
+        self._changed |= {*rows, *deleted}
+        with explained(self.files.folder):
+            for number in [*deleted, *(stub.span for stub in written if not stub.summaries)]:
+                self.files.summaries(number).unlink(missing_ok=True)
+
+    def held(self, number: int) -> Held:
+        return Held.of(self.spans.get(number) or Span.empty(number), self.evicted.get(number))
+
+    def take_changed(self) -> list[Held]:
         """The spans that changed since the last call. One that is gone is empty."""
         changed, self._changed = self._changed, set()
-        return [self.spans.get(number) or Span.empty(number) for number in changed]
+        return list(map(self.held, sorted(changed)))
 
     def repair(self, found: FileDamaged) -> None:
         """Remakes a damaged file. It leaves every file closed, but keeps the lock."""
         self._close_files()
-        known = [self.files.hot, self.files.index, *map(self.files.history, self.spans)]
+        known = [self.files.hot, self.files.index, self.files.stubs, *map(self.files.history, self.spans)]
         for file in known:
             if file.path == found.path:
                 damage.remake(file, self.files.folder, found.reason)
@@ -149,6 +201,18 @@ class Disk:
         self._always_open.append(database)
         return database
 
+    def _open_stubs(self) -> Database:
+        self._stubs = self._stubs or self._open_whole(self.files.stubs, expected=False)
+        return self._stubs
+
+    def _delete(self, number: int) -> None:
+        if number in self._open:
+            self._open.pop(number).close()
+        file = self.files.history(number)
+        for path in (file.wal, file.shm, file.path):
+            path.unlink(missing_ok=True)
+        self._forget(number)
+
     def _reconcile(self) -> None:
         indexed = {row[0]: (Span(*row[:4]), row[4]) for row in self._index.scan("spans")}
         for number in sorted({*indexed, *self.files.history_spans()}):
@@ -157,7 +221,7 @@ class Disk:
             self._changed.add(number)
             if fingerprint == NO_FINGERPRINT or fingerprint != self._fingerprint_of(number):
                 self._resurvey(number)
-        for draft in self.files.folder.glob("history/*.draft"):
+        for draft in [*self.files.folder.glob("history/*.draft"), *self.files.folder.glob("summaries/.*")]:
             draft.unlink()
         with suppress(Unavailable):
             self._write_index()
@@ -174,9 +238,13 @@ class Disk:
             self._close_span(number)
 
     def _newer(self, number: int, best: dict[int, Value]) -> list[Value]:
-        span = self.spans.get(number)
+        """One with the stub's own serial counts, since that is how evicted blocks are brought back."""
+        span, evicted = self.spans.get(number), self.evicted.get(number)
         return [
-            best[window] for window in sorted(best) if not span or best[window].serial > span.serial(window)
+            value
+            for window, value in sorted(best.items())
+            if (not span or value.serial > span.serial(window))
+            and (not evicted or value.serial >= evicted.span.serial(window) + evicted.pointer.expired)
         ]
 
     def _history(self, number: int) -> Database:

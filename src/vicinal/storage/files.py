@@ -26,6 +26,9 @@ _HISTORY = Schema(
     ),
 )
 _INDEX = Schema({"spans": "span INTEGER PRIMARY KEY, count INTEGER, digest INTEGER, packed BLOB, seal BLOB"})
+_STUBS = Schema(
+    {"stubs": "span INTEGER PRIMARY KEY, count INTEGER, digest INTEGER, packed BLOB, pointer BLOB"}
+)
 
 
 @dataclass(frozen=True)
@@ -53,6 +56,15 @@ class CellFiles:
     def index(self) -> File:
         """What each history file holds. It can be rebuilt from them."""
         return self._file(self.folder / "index.db", _INDEX)
+
+    @property
+    def stubs(self) -> File:
+        """The evicted spans. It is made with the first."""
+        return self._file(self.folder / "stubs.db", _STUBS)
+
+    def summaries(self, span: int) -> Path:
+        """Of an evicted span that late data can still reach."""
+        return self.folder / "summaries" / str(span)
 
     @property
     def checkpoint(self) -> Path:

@@ -83,8 +83,13 @@ class Serials:
     def __init__(self) -> None:
         self._spans: dict[int, Span] = {}
         self._numbers: list[int] = []
+        self._totals: dict[int, tuple[int, int]] | None = None
 
     def put(self, span: Span) -> None:
+        if self._totals and span.count and span.number in self._totals:
+            self._totals[span.number] = span.count, span.digest
+        else:
+            self._totals = None
         if span.count:
             if span.number not in self._spans:
                 insort(self._numbers, span.number)
@@ -112,7 +117,9 @@ class Serials:
         return digest
 
     def totals(self) -> dict[int, tuple[int, int]]:
-        return {number: (span.count, span.digest) for number, span in sorted(self._spans.items())}
+        if self._totals is None:
+            self._totals = {n: (self._spans[n].count, self._spans[n].digest) for n in self._numbers}
+        return self._totals.copy()
 
     def extent(self) -> tuple[int, int] | None:
         return (

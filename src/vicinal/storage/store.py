@@ -18,12 +18,13 @@ from pathlib import Path
 from typing import TypeVar
 
 from vicinal.core.errors import Damaged, Unavailable, VicinalError
-from vicinal.replication.store import SPAN, Mended, StoredReport, Value, Vote
+from vicinal.replication.store import SPAN, Mended, NotOnDisk, Pointer, StoredReport, Stub, Value, Vote
 from vicinal.storage import damage, history, hot, space
 from vicinal.storage.database import Database, FileDamaged
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
 from vicinal.storage.serials import Serials, Span, serials_of
+from vicinal.storage.stubs import Held
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -46,7 +47,12 @@ class _Mend:
     wrong: Collection[int] = ()
 
 
-_Write = hot.Change | _Commit | _Prune | _Mend
+@dataclass(frozen=True)
+class _Stubs:
+    change: Callable[[], None]
+
+
+_Write = hot.Change | _Commit | _Prune | _Mend | _Stubs
 _Waiting = tuple[_Write, "asyncio.Future[None]"]
 
 
@@ -57,9 +63,13 @@ class SqliteStore:
         self.files = disk.files
         self.lost: dict[int, int] = {}
         self.on_change: Callable[[], None] = lambda: None
+        self.bring_back: Callable[[int], None] = lambda _: None
+        """Called with a span when one of its evicted values is needed."""
+        self.pointers: dict[int, Pointer] = {}
+        self._with_stubs: dict[int, Held] = {}
         self._serials = Serials()
-        for span in disk.take_changed():
-            self._serials.put(span)
+        for held in disk.take_changed():
+            self._put(held)
         self._pending = disk.pending
         self._writer = writer
         self._queue: list[_Waiting] = []
@@ -131,10 +141,29 @@ class SqliteStore:
         serial = self._serials.serial(window)
         if not serial:
             return None
+        self._require_on_disk(window)
         value = await self._read(self._history_thread, partial(self._unless_pruned, window, serial))
         if value and value.serial > self._serials.serial(window):
             await self._write(_Commit([]))  # Its commit is about to return, and digests must not trail it.
         return value
+
+    def has_blocks(self, span: int) -> bool:
+        return bool(self._local(span))
+
+    async def stub(self, span: int) -> Stub | None:
+        self._check()
+        held = self._with_stubs.get(span)
+        if not held or not held.evicted:
+            return None
+        read = partial(held.evicted.stub, self.files)
+        return await self._read(None, read) if held.evicted.pointer.summaries else read()
+
+    async def adopt(self, stubs: Sequence[Stub]) -> None:
+        await self._write(_Stubs(partial(self._disk.adopt, stubs)))
+
+    async def evict(self, stub: Stub) -> None:
+        await self._write(_Stubs(partial(self._disk.evict, stub)))
+        await self._read(self._history_thread, self._history.close)  # An open file keeps its space.
 
     async def serials(self, first: int, end: int) -> dict[int, int]:
         self._check()
@@ -154,12 +183,15 @@ class SqliteStore:
 
     async def scrub(self, first: int, end: int) -> None:
         """Checks every row of the spans that touch [first, end), the index, and the hot file's structure."""
-        await self._read(None, partial(_verify_fixtures, self.files))
+        await self._read(None, partial(_verify_fixtures, self.files, bool(self.pointers)))
         for span in self._serials.over(first, end):
-            await self._read(None, partial(self._verify_span, span))
+            if local := self._local(span.number):
+                await self._read(None, partial(self._verify_span, local))
+            elif (stub := await self.stub(span.number)) and stub.pointer != self.pointers.get(span.number):
+                await self._write(_Stubs(partial(self._disk.note_lost_summaries, span.number)))
 
     async def checksums(self, span: int) -> dict[int, tuple[int, int]]:
-        if not self._serials.get(span):
+        if not self._local(span):
             return {}
         return await self._read(None, partial(history.checksums, self.files.history(span)))
 
@@ -171,6 +203,25 @@ class SqliteStore:
         self._pruned_before = max(self._pruned_before, before_window // SPAN * SPAN)
         await self._write(_Prune(before_window))
         await self._read(self._history_thread, self._history.close)  # An open file keeps its space.
+
+    def _put(self, held: Held) -> None:
+        number = held.span.number
+        self._serials.put(held.span)
+        if held.evicted:
+            self._with_stubs[number], self.pointers[number] = held, held.evicted.pointer
+        elif self._with_stubs.pop(number, None):
+            del self.pointers[number]
+
+    def _local(self, number: int) -> Span | None:
+        """What the span's history file holds, if anything."""
+        span = self._with_stubs[number].local if number in self._with_stubs else self._serials.get(number)
+        return span if span and span.count else None
+
+    def _require_on_disk(self, window: int) -> None:
+        if (held := self._with_stubs.get(window // SPAN)) and not held.is_on_disk(window):
+            if not self.pointers[window // SPAN].expired:
+                self.bring_back(window // SPAN)
+            raise NotOnDisk("the window is only in the archive")
 
     def _check(self) -> None:
         if self._damage:
@@ -202,8 +253,8 @@ class SqliteStore:
             gained, spans, error = await asyncio.wrap_future(performing)
             if spans or lost:
                 self.on_change()
-            for span in spans:
-                self._serials.put(span)
+            for held in spans:
+                self._put(held)
             self._note_lost(lost)
             for window, change in gained.items():
                 self._pending[window] = self._pending.get(window, 0) + change
@@ -234,7 +285,7 @@ class SqliteStore:
 
     def _perform(
         self, writes: list[_Write], lost: dict[int, int]
-    ) -> tuple[Counter[int], list[Span], Exception | None]:
+    ) -> tuple[Counter[int], list[Held], Exception | None]:
         """Makes the writes, on the writer's thread. A commit that fails may still have changed some spans."""
         gained: Counter[int] = Counter()
         try:
@@ -245,6 +296,9 @@ class SqliteStore:
             elif mends := [write for write in writes if isinstance(write, _Mend)]:
                 for mend in mends:
                     self._mend(mend, lost)
+            elif restubbings := [write for write in writes if isinstance(write, _Stubs)]:
+                for each in restubbings:
+                    each.change()
             else:
                 self._commit([write for write in writes if isinstance(write, _Commit)], lost)
         except Exception as error:
@@ -340,9 +394,10 @@ def _group_of(write: _Write) -> type | None:
     return None if isinstance(write, hot.Change) else type(write)
 
 
-def _verify_fixtures(files: CellFiles) -> None:
+def _verify_fixtures(files: CellFiles, has_stubs: bool) -> None:
     """Reports are soon read and checked anyway, and a backlog of them would take long."""
     with closing(Database(files.hot)) as reports:
         reports.verify_structure()
-    with closing(Database(files.index)) as index:
-        index.verify()
+    for file in [files.index, files.stubs] if has_stubs else [files.index]:
+        with closing(Database(file)) as database:
+            database.verify()

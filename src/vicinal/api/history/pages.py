@@ -14,11 +14,12 @@ from vicinal.api.query.coordinator import gather
 from vicinal.api.query.partial import Omissions
 from vicinal.api.query.requests import Reach, Series
 from vicinal.api.rollups import periods
-from vicinal.api.rollups.periods import HOUR_S, Period, Subject
+from vicinal.api.rollups.periods import Subject
 from vicinal.api.rows import joined
 from vicinal.core.errors import Unavailable
-from vicinal.core.timing import DAY_S, time_text
+from vicinal.core.timing import DAY_S, HOUR_S, time_text
 from vicinal.replication.store import FOREVER, SPAN
+from vicinal.results.periods import Period, windows_of
 from vicinal.results.selection import Selection
 from vicinal.schema.errors import Unconfirmed
 
@@ -93,7 +94,7 @@ async def page(node: ReadNode, query: Query) -> tuple[bytes, int | None]:
 async def check_confirmable(node: ReadNode, query: Query) -> None:
     """Refuses a range if any of its cells cannot confirm its own part, so that no answer lacks rows."""
     timing, since, until = node.site.settings.timing, 0, FOREVER
-    first, end = periods.windows_of(timing, (int(query.start_s), math.ceil(query.end_s)))
+    first, end = windows_of(timing, (int(query.start_s), math.ceil(query.end_s)))
     for cell in query.subject.homes:
         start, stop = node.site.span(cell)
         if max(start, first) < min(stop, end) and (floor := await node.reads.floor(cell)) > first:
@@ -156,7 +157,7 @@ async def _skip_empty(node: ReadNode, subject: Subject, start_s: float) -> float
 
 
 async def _windows(query: Query, node: ReadNode, subject: Subject, chosen: list[Period]) -> bytes:
-    whole = periods.windows_of(node.site.settings.timing, (chosen[0][0], chosen[-1][1]))
+    whole = windows_of(node.site.settings.timing, (chosen[0][0], chosen[-1][1]))
     fragments: list[tuple[int, bytes]] = []
     for cell, first, end in node.catalog.cells_over(*whole):
         if ids := tuple(subject.homes.get(cell, {}).values()):

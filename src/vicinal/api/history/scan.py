@@ -1,22 +1,28 @@
 """Reads a few rows from each of many stored blocks. Runs in a worker."""
 
 import itertools
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
 from cachetools import LRUCache
 
-from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.catalog import Catalog, locating
+from vicinal.api.rollups.cache import SERIES, Cache, Key
+from vicinal.archive.span import ArchivedSpan
+from vicinal.archive.tables.series import SensorSeries
 from vicinal.core.arrays import Ints
 from vicinal.core.configuration import Name
 from vicinal.results.block import DistrictRows, SensorRows, View
 from vicinal.results.codec import PackedDistricts, PackedSensors, decode_configuration
 from vicinal.results.index import Index
+from vicinal.storage.stubs import Held
 
 RECENT_BYTES_MAX = 128 << 20
 """Room for an hour of a full cell's sensors."""
+FEW_WINDOWS = 4
+"""These are quicker to read from their blocks."""
 
 Part = SensorRows | DistrictRows
 
@@ -52,19 +58,77 @@ def scan(
     scope: str,
     view: View,
     windows: list[int],
-    choose: Callable[[Index], Ints] | None,
+    choose: Callable[[Index], Ints],
 ) -> Iterator[Run]:
-    """`windows` must be in order. Those that are not on this disk are left out. No `choose` takes all."""
-    blocks = _blocks(catalog, cell, scope, view, windows, keep=choose is not None)
-    for (name, _), run in itertools.groupby(blocks, lambda block: (block.configuration, block.rows.limits)):
+    """`windows` must be in order, but the runs need not be. Windows that have no block are left out."""
+    left = dict.fromkeys(windows)
+    if scope == "sensor" and windows:
+        for held in catalog.blocks(cell).held(windows[0], windows[-1] + 1):
+            for run in _by_sensor(catalog, cell, view, held, left, choose):
+                left = {window: None for window in left if window not in run.serials}
+                yield run
+    blocks = _blocks(catalog, cell, scope, view, list(left))
+    for (name, _), alike in itertools.groupby(blocks, lambda block: (block.configuration, block.rows.limits)):
         index, serials = catalog.index(cell, name), dict[int, int]()
-        rows, packed = choose(index) if choose else np.arange(len(index.owner[scope])), _noted(run, serials)
+        rows, packed = choose(index), _noted(alike, serials)
         part = (
-            PackedSensors.decode_many(packed, rows if choose else None, view)
+            PackedSensors.decode_many(packed, rows, view)
             if scope != "district"
             else PackedDistricts.decode_many(list(packed), rows)
         )
         yield Run(name, index, rows, serials, part)
+
+
+def is_by_sensor(catalog: Catalog, cell: str, window: int) -> bool:
+    """Whether the window's span is stored by sensor too, so that all its windows cost no more than one."""
+    return any(
+        held.evicted or Cache(catalog, cell).has(Key(SERIES, held.span.number, held.span.digest))
+        for held in catalog.blocks(cell).held(window, window + 1)
+    )
+
+
+def _by_sensor(
+    catalog: Catalog,
+    cell: str,
+    view: View,
+    held: Held,
+    windows: Collection[int],
+    choose: Callable[[Index], Ints],
+) -> list[Run]:
+    """What the cache or the archive has of these windows of a span, at the serials that the replica has."""
+    wanted = {window: serial for window, serial in held.span.serials().items() if window in windows}
+
+    def runs(series: SensorSeries, archived: ArchivedSpan | None = None) -> list[Run]:
+        found = []
+        for number, part in enumerate(series.parts):
+            at = [
+                place
+                for place, window in enumerate(part.windows)
+                if wanted.get(window) == part.serials[place]
+            ]
+            if at and (archived or view not in part.views):
+                rows = choose(index := catalog.index(cell, part.configuration))
+                columns = series.pick(number, rows)
+                if archived and view in part.views:
+                    archived.overlay(number, rows, view, columns)
+                serials = {part.windows[place]: part.serials[place] for place in at}
+                found.append(
+                    Run(
+                        part.configuration,
+                        index,
+                        rows,
+                        serials,
+                        series.rows_of(number, columns, np.array(at)),
+                    )
+                )
+        return found
+
+    if held.evicted and not held.evicted.pointer.expired and not all(map(held.is_on_disk, wanted)):
+        with locating(min(wanted)):
+            archived = catalog.blocks(cell).open(held.evicted)
+            return runs(archived.series, archived)
+    key = Key(SERIES, held.span.number, held.span.digest)
+    return (len(wanted) > FEW_WINDOWS and Cache(catalog, cell).with_series(key, runs)) or []
 
 
 def _noted(blocks: Iterable[_Opened], serials: dict[int, int]) -> Iterator[Any]:
@@ -74,11 +138,9 @@ def _noted(blocks: Iterable[_Opened], serials: dict[int, int]) -> Iterator[Any]:
         yield block.rows
 
 
-def _blocks(
-    catalog: Catalog, cell: str, scope: str, view: View, windows: list[int], keep: bool
-) -> Iterator[_Opened]:
-    archive, kind = catalog.archive(cell), view if scope == "district" else None
-    serials = archive.serials(windows[0], windows[-1] + 1) if windows else {}
+def _blocks(catalog: Catalog, cell: str, scope: str, view: View, windows: list[int]) -> Iterator[_Opened]:
+    reader, kind = catalog.blocks(cell), view if scope == "district" else None
+    serials = reader.serials(windows[0], windows[-1] + 1) if windows else {}
     known = {
         window: _recent.get((cell, scope, kind, window, serials[window]))
         for window in windows
@@ -86,7 +148,7 @@ def _blocks(
     }
     missing = [window for window, block in known.items() if block is None]
     summaries = (
-        {row[0]: row for row in archive.summaries(missing[0], missing[-1] + 1)} if missing and kind else {}
+        {row[0]: row for row in reader.summaries(missing[0], missing[-1] + 1)} if missing and kind else {}
     )
     for window, block in known.items():
         if block is None:
@@ -94,11 +156,10 @@ def _blocks(
                 _, serial, summary = summaries[window]
                 districts = PackedDistricts(summary, view)
                 block = _Opened(window, serial, districts.configuration, districts)
-            elif kind is None and (value := archive.value(window, serials[window])):
+            elif kind is None and (value := reader.value(window, serials[window])):
                 name = decode_configuration(value.summary)
                 block = _Opened(window, value.serial, name, PackedSensors(value.detail, scope))
             else:
                 continue
-            if keep:
-                _recent[cell, scope, kind, window, block.serial] = block
+            _recent[cell, scope, kind, window, block.serial] = block
         yield block

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from vicinal.api.history.scan import Run, scan
+from vicinal.api.history.scan import Run, is_by_sensor, scan
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Series
 from vicinal.api.rows import items, results_of, table_of_values
@@ -15,10 +15,15 @@ from vicinal.results.index import Index
 from vicinal.results.table import Values, district_values, place_values, places_of, raw_values, sensor_values
 from vicinal.schema.arrow import arrow_fragment
 
+JOB_BLOCKS = 120
+
 
 def load(catalog: Catalog, cell: str, request: Series, windows: list[int]) -> dict[int, tuple[int, bytes]]:
-    """The serial and the fragment of each of the windows, which must be in order."""
+    """The serial and the fragment of the windows, which must be in order, or of as many as one job takes."""
     scope, selection, loaded = request.scope, request.selection, dict[int, tuple[int, bytes]]()
+
+    if scope == "place" or (scope == "sensor" and not is_by_sensor(catalog, cell, windows[0])):
+        windows = windows[:JOB_BLOCKS]
 
     def choose(index: Index) -> Ints:
         return index.rows_named(scope, request.ids, selection)

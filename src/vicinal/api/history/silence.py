@@ -23,14 +23,14 @@ def silent_since(catalog: Catalog, node: str, cell: str) -> dict[str, int]:
 
 def _within(catalog: Catalog, cell: str) -> dict[str, int]:
     """Further back than a span, it looks at one window a span, and at the rest where a silence began."""
-    archive = catalog.archive(cell)
-    if (extent := archive.extent()) is None:
+    reader = catalog.blocks(cell)
+    if (extent := reader.extent()) is None:
         return {}
     oldest, newest = extent
     seen, before = _last.get(cell, (-1, {}))
 
     def silent_in(window: int) -> set[str] | None:
-        for _, _, stored in archive.summaries(window, window + 1):
+        for _, _, stored in reader.summaries(window, window + 1):
             summary = decode_summary(stored)
             names = catalog.index(cell, summary.configuration).layout.city.gateway_ids
             return {names[gateway] for gateway in summary.silent_gateways.tolist()}

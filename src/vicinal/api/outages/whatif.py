@@ -35,7 +35,7 @@ def suppose(catalog: Catalog, cell: str, request: Suppose, model: bytes, window:
     from vicinal.publisher.publisher import Publisher
     from vicinal.publisher.whatif import had_they_died
 
-    if (value := catalog.archive(cell).value(window)) is None:
+    if (value := catalog.blocks(cell).value(window)) is None:
         raise Unavailable(f"cell {cell} has published too little to say")
     block = decode(value.summary, value.detail)
     configuration = catalog.site.of_cell(cell, block.summary.configuration)

@@ -1,29 +1,37 @@
-"""What a process needs at hand to turn stored blocks into answers: the site, its archives and its indexes."""
+"""What a process needs at hand to turn stored blocks into answers: the site, its blocks and its indexes."""
 
-from functools import lru_cache
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import cached_property, lru_cache
 from pathlib import Path
 
+from vicinal.archive.archive import Archive
+from vicinal.archive.reader import ArchiveReader
 from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
 from vicinal.core.kinds import Kinds
-from vicinal.replication.store import Value
+from vicinal.replication.store import NotOnDisk, Value
 from vicinal.results.index import Index
 from vicinal.results.selection import Box
 from vicinal.schema.errors import DamagedWindow
 from vicinal.site.site import Site
-from vicinal.storage.archive import Archive
 
 HOMES_KEPT = 4096
 
 
-class LocatingArchive(Archive):
+@contextmanager
+def locating(window: int) -> Iterator[None]:
     """Says which window is damaged, so that the replica can repair it."""
+    try:
+        yield
+    except Damaged as damage:
+        raise DamagedWindow(str(damage), window) from damage
 
+
+class LocatingReader(ArchiveReader):
     def value(self, window: int, listed: int | None = None) -> Value | None:
-        try:
+        with locating(window):
             return super().value(window, listed)
-        except Damaged as damage:
-            raise DamagedWindow(str(damage), window) from damage
 
     def summaries(self, first: int, end: int) -> list[tuple[int, int, bytes]]:
         try:
@@ -35,10 +43,12 @@ class LocatingArchive(Archive):
 
 
 class Catalog:
-    def __init__(self, site: Site, data_dir: Path) -> None:
+    def __init__(self, site: Site, data_dir: Path, reads_archive: bool = False) -> None:
+        """Unless it `reads_archive`, what is evicted raises `NotOnDisk`, and no store is awaited."""
+        self._reads_archive = reads_archive
         self.site = site
         self.data_dir = data_dir
-        self._archives: dict[str, Archive] = {}
+        self._readers: dict[str, ArchiveReader] = {}
         self._indexes: dict[tuple[str, Name | None], Index] = {}
         self._homes = lru_cache(HOMES_KEPT)(lambda _, scope, name: site.lists.homes(scope, name))
 
@@ -46,11 +56,17 @@ class Catalog:
     def kinds(self) -> Kinds:
         return self.site.shared.kinds
 
-    def archive(self, cell: str) -> Archive:
-        """A cell's archive, which only one thread may use."""
-        if cell not in self._archives:
-            self._archives[cell] = LocatingArchive(self.data_dir, cell)
-        return self._archives[cell]
+    @cached_property
+    def archive(self) -> Archive:
+        if not self._reads_archive:
+            raise NotOnDisk("this history is only in the archive")
+        return Archive.of(self.site)
+
+    def blocks(self, cell: str) -> ArchiveReader:
+        """A cell's reader, which only one thread may use."""
+        if cell not in self._readers:
+            self._readers[cell] = LocatingReader(self.data_dir, cell, lambda: self.archive)
+        return self._readers[cell]
 
     def index(self, cell: str, configuration: Name | None) -> Index:
         """The index of the cell's blocks that name this configuration."""

@@ -24,6 +24,7 @@ from vicinal.api.query.requests import (
     AnyRequest,
     Blocks,
     Fetch,
+    FetchEvicted,
     Floor,
     Heavy,
     Mark,
@@ -33,7 +34,7 @@ from vicinal.api.query.requests import (
     Stored,
 )
 from vicinal.core.errors import Unavailable
-from vicinal.core.timing import NOTICE_S
+from vicinal.core.timing import DAY_S, NOTICE_S
 from vicinal.replication.store import FOREVER, SPAN, Claim
 from vicinal.schema.errors import NotFound
 from vicinal.schema.upstream import NodeStatus, Upstream
@@ -323,7 +324,7 @@ class Coordinator:
             raise refusal from None
         if request.is_confirmed():
             breaker.succeeded()
-        if not isinstance(request, Pulse | Heavy):
+        if not isinstance(request, Pulse | Heavy | FetchEvicted):
             self._pace.note(asked_s, time.monotonic())
             if source != sources[0]:
                 self._first_choice[cell] = (source, time.monotonic())
@@ -397,7 +398,9 @@ class Coordinator:
         newest = self._newest_windows.get(cell, 0)
         past = detail and held is None and window is not None and window < newest
         with self._limits.loads if past else contextlib.nullcontext():
-            stored: Stored | None = await self._ask_if_sound(cell, Fetch(window, detail, have))
+            stored: Stored | None = await self._ask_if_sound(
+                cell, self._fetching(window, newest)(window, detail, have)
+            )
         if stored is None:
             return None
         if held is None or (stored.window, stored.serial) != have:
@@ -411,6 +414,18 @@ class Coordinator:
             if detail:
                 self._newest[cell, False] = self.likely[cell, False] = held
         return held
+
+    def _fetching(self, window: int | None, newest: int) -> type[Fetch]:
+        site = self._catalog.site
+        if (
+            window is None
+            or site.level < 2
+            or not site.settings.archive
+            or site.settings.archive.hot_days is None
+        ):
+            return Fetch
+        hot = site.settings.archive.hot_days * DAY_S / site.settings.timing.window_s
+        return FetchEvicted if not newest or (window // SPAN + 1) * SPAN <= newest - hot else Fetch
 
     async def _follow(self, cell: str) -> None:
         """Listens for another node's commits, while someone waits on a cell that is not served from here."""

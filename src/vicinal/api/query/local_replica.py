@@ -23,6 +23,7 @@ from vicinal.api.query.requests import (
     AnyRequest,
     Blocks,
     Fetch,
+    FetchEvicted,
     Floor,
     Mark,
     Piece,
@@ -39,11 +40,11 @@ from vicinal.api.query.requests import (
 from vicinal.api.rollups import loader
 from vicinal.api.workers import Workers
 from vicinal.core.errors import Damaged, Unavailable
-from vicinal.replication.store import FOREVER, SPAN, Claim, digest_of
+from vicinal.replication.store import FOREVER, SPAN, Claim, NotOnDisk, digest_of
 from vicinal.schema.errors import DamagedWindow
 from vicinal.schema.upstream import Upstream
 from vicinal.schema.whatif import DistrictIf
-from vicinal.storage.archive import Archive
+from vicinal.storage.reader import BlockReader
 
 RETRY_S = (0.002, 0.005, 0.01, 0.01, 0.02, 0.02, 0.05, 0.05, 0.1, 0.1, 0.1, 0.2, 0.2, 0.2, 0.2, 0.2)
 SPLIT = 8
@@ -56,7 +57,7 @@ Loader = Callable[[list[int]], Awaitable[dict[int, tuple[int, Item]]]]
 
 
 Rows = dict[int, tuple[int, bytes]]
-"""A serial and a fragment for each window."""
+"""A serial and a fragment for each window. One that has expired has None."""
 
 
 def series_cache() -> LRUCache[Hashable, Rows]:
@@ -65,7 +66,7 @@ def series_cache() -> LRUCache[Hashable, Rows]:
 
 
 def _size_of(rows: Rows) -> int:
-    return min(sum(len(each) + ROW_BYTES for _, each in rows.values()) + KEY_BYTES, SERIES_BYTES_MAX)
+    return min(sum(len(each or b"") + ROW_BYTES for _, each in rows.values()) + KEY_BYTES, SERIES_BYTES_MAX)
 
 
 class LocalReplica:
@@ -133,9 +134,9 @@ class LocalReplica:
         holds = dict(zip(trusted, await self._upstream.confirm(trusted), strict=True))
         return [holds.get(claim) for claim in claims]
 
-    async def read(self, job: Callable[[Archive], Item]) -> Item:
+    async def read(self, job: Callable[[BlockReader], Item]) -> Item:
         loop = asyncio.get_running_loop()
-        return await loop.run_in_executor(self._disk, lambda: job(self._catalog.archive(self.cell)))
+        return await loop.run_in_executor(self._disk, lambda: job(self._catalog.blocks(self.cell)))
 
     async def attempts(self) -> AsyncIterator[int]:
         """Paces the tries after a false claim, and gives up in the end."""
@@ -156,24 +157,41 @@ class LocalReplica:
                 stored = await self._reload(request, stored)
             reload = True
             if stored is None:
-                if await self.confirm(first, end, 0):
+                expired = window is not None and await self.read(
+                    lambda reader: bool(reader.expired(first, end))
+                )
+                if expired or await self.confirm(first, end, 0):
                     return None
             elif await self.confirm(stored.window, end, digest_of([(stored.window, stored.serial)])):
                 return stored
         raise AssertionError
 
     async def _reload(self, request: Fetch, held: Stored | None) -> Stored | None:
-        def load(archive: Archive) -> Stored | None:
+        def load(reader: BlockReader) -> Stored | None:
             window = request.window
             if window is None:
-                if (extent := archive.extent()) is None:
+                if (extent := reader.extent()) is None:
                     return None
                 window = extent[1]
-            if held and archive.serials(window, window + 1) == {held.window: held.serial}:
+            if held and reader.serials(window, window + 1) == {held.window: held.serial}:
                 return held
-            return next(iter(_stored(window, window + 1, request.detail, archive)), None)
+            return next(iter(_stored(window, window + 1, request.detail, reader)), None)
 
-        return await self.read(load)
+        try:
+            return await self.read(load)
+        except NotOnDisk:
+            window = (
+                request.window
+                if request.window is not None
+                else max(await self.read(BlockReader.extent) or [0])
+            )
+            return next(iter(await self._stored(window, window + 1, request.detail)), None)
+
+    async def _stored(self, first: int, end: int, detail: bool) -> list[Stored]:
+        try:
+            return await self.read(partial(_stored, first, end, detail))
+        except NotOnDisk:
+            return await self.workers.for_archive.run(_stored_anywhere, self.cell, first, end, detail)
 
     async def _floor(self, _: Floor) -> int:
         async def floor() -> int | None:
@@ -236,19 +254,22 @@ class LocalReplica:
         self, held: dict[int, tuple[int, Any]], first: int, end: int, load: Loader[Item] | None
     ) -> list[int]:
         """Brings `held` up to date with the disk over a range, and lists its windows there."""
-        serials = await self.read(lambda archive: archive.serials(first, end))
+        serials, expired = await self.read(
+            lambda reader: (reader.serials(first, end), reader.expired(first, end))
+        )
         for pruned in [window for window in held if first <= window < end and window not in serials]:
             del held[pruned]
-        if load is None:
-            held.update((window, (serial, None)) for window, serial in serials.items())
-        elif stale := sorted(w for w, serial in serials.items() if held.get(w, (0,))[0] != serial):
+        held.update(
+            (w, (serial, None)) for w, serial in serials.items() if load is None or w // SPAN in expired
+        )
+        if load and (stale := sorted(w for w, serial in serials.items() if held.get(w, (0,))[0] != serial)):
             held.update(await load(stale))
         return sorted(window for window in held if first <= window < end)
 
     async def _serials(self, request: Serials) -> dict[int, int]:
         if request.hint:
             await self._require_caught_up()
-            return await self.read(lambda archive: archive.serials(request.first, request.end))
+            return await self.read(lambda reader: reader.serials(request.first, request.end))
         held = await self._each(request.first, request.end, None)
         return {window: serial for window, (serial, _) in held.items()}
 
@@ -257,16 +278,21 @@ class LocalReplica:
             # One read at a time, so that the newest results can slip in between.
             loaded: list[Stored] = []
             for group in _groups(windows, 1 if request.detail else JOB_WINDOWS):
-                loaded += await self.read(partial(_stored, group[0], group[-1] + 1, request.detail))
+                loaded += await self._stored(group[0], group[-1] + 1, request.detail)
             return {stored.window: (stored.serial, stored) for stored in loaded}
 
-        return [stored for _, stored in (await self._each(request.first, request.end, load)).values()]
+        return [
+            stored for _, stored in (await self._each(request.first, request.end, load)).values() if stored
+        ]
 
     async def _series(self, request: Series) -> dict[int, bytes]:
         async def load(windows: list[int]) -> dict[int, tuple[int, bytes]]:
-            loaded = {}
-            for group in _groups(windows, SPAN if request.scope == "district" else JOB_WINDOWS):
-                loaded.update(await self.workers.run(series.load, self.cell, request, group))
+            loaded: Rows = {}
+            while windows and (
+                some := await self.workers.run(series.load, self.cell, request, windows[:SPAN])
+            ):
+                loaded |= some
+                windows = [window for window in windows if window not in some]
             return loaded
 
         first, end = request.first, request.end
@@ -304,9 +330,9 @@ class LocalReplica:
         first_span, alone = request.first_span, set[int]()
         if request.hint:
             await self._require_caught_up()
-            return {s: state for s, state in (await self.read(Archive.spans)).items() if s >= first_span}
+            return {s: state for s, state in (await self.read(BlockReader.spans)).items() if s >= first_span}
         async for _ in self.attempts():
-            before, self._spans = self._spans, await self.read(lambda archive: archive.spans())
+            before, self._spans = self._spans, await self.read(lambda reader: reader.spans())
             spans = {span: state for span, state in self._spans.items() if span >= first_span}
             alone |= {span for span, state in spans.items() if before.get(span, state) != state}
             alone.add(max(spans, default=first_span))
@@ -334,6 +360,7 @@ class LocalReplica:
 
     _answers: ClassVar[dict[type, Callable[[Any, Any], Awaitable[Any]]]] = {
         Fetch: _fetch,
+        FetchEvicted: _fetch,
         Floor: _floor,
         Reach: _reach,
         Pulse: _pulse,
@@ -362,8 +389,12 @@ def _groups(windows: list[int], size: int) -> list[list[int]]:
     return [windows[at : at + size] for at in range(0, len(windows), size)]
 
 
-def _stored(first: int, end: int, detail: bool, archive: Archive) -> list[Stored]:
+def _stored_anywhere(catalog: Catalog, cell: str, first: int, end: int, detail: bool) -> list[Stored]:
+    return _stored(first, end, detail, catalog.blocks(cell))
+
+
+def _stored(first: int, end: int, detail: bool, reader: BlockReader) -> list[Stored]:
     if not detail:
-        return [Stored(*row) for row in archive.summaries(first, end)]
-    values = filter(None, map(archive.value, range(first, end)))
+        return [Stored(*row) for row in reader.summaries(first, end)]
+    values = filter(None, map(reader.value, range(first, end)))
     return [Stored(value.window, value.serial, value.summary, value.detail) for value in values]

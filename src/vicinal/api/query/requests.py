@@ -54,6 +54,13 @@ class Fetch(Request, frozen=True, tag="Fetch"):
         return None
 
 
+class FetchEvicted(Fetch, frozen=True, tag="FetchEvicted"):
+    """A window so old that its block may have to be rebuilt from the archive. From level 2."""
+
+    patience_s: ClassVar[float] = 3.0
+    deadline_s: ClassVar[float] = 15.0
+
+
 class Floor(Request, frozen=True, tag="Floor"):
     """The first window that can be confirmed. Zero, unless too few replicas have caught up."""
 
@@ -155,4 +162,6 @@ class Suppose(Heavy, frozen=True, tag="Suppose"):
     confidence: float
 
 
-AnyRequest = Suppose | Fetch | Floor | Reach | Pulse | Serials | Spans | Blocks | Series | Tallies
+AnyRequest = (
+    Suppose | Fetch | FetchEvicted | Floor | Reach | Pulse | Serials | Spans | Blocks | Series | Tallies
+)

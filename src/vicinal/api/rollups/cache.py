@@ -1,168 +1,161 @@
-"""Keeps each span's tallies on disk. At ten seconds a window, a span is an hour.
+"""Keeps each span's tallies on disk, and the newest spans' sensors by id.
 
-It is only a cache. A file is named by its span's digest, so it counts only while that holds, and any file
-may be deleted at any time. One that fails a checksum is deleted, and the builder then makes it again.
+It is only a cache, in the archive's formats. A file is named by its span's digest, so it counts only while
+that holds, and any file may be deleted at any time. One that fails a checksum is deleted, and built again.
 """
 
-import itertools
 import logging
 import os
 import struct
 import zlib
-from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
-import numpy as np
-import zstandard
 
-from vicinal.api.history.scan import Run, scan
 from vicinal.api.query.catalog import Catalog
-from vicinal.core.arrays import Ints
-from vicinal.core.configuration import Name
+from vicinal.archive import encoding
+from vicinal.archive.manifest import CURVES, SENSORS, Part, Range, tallies_file
+from vicinal.archive.tables import parquet, tallies, windows
+from vicinal.archive.tables.runs import Run, runs_of
+from vicinal.archive.tables.series import SensorSeries
 from vicinal.core.errors import Damaged
-from vicinal.replication.store import SPAN, digest_of
-from vicinal.results.block import SensorRows, View
-from vicinal.results.index import Index
-from vicinal.results.rollup import Samples, Tally
+from vicinal.replication.store import SPAN, Value, digest_of
 from vicinal.site.files import safe_name
 
-FORMAT = 4
+FORMAT = 5
 FOLDER = "hourly"
-PARTS = ((0, SPAN), (0, SPAN // 2), (SPAN // 2, SPAN))
-"""The pieces of a span that are kept. Its halves serve the time zones whose days begin at half past."""
-TABLES = (("district", View.READ), ("district", View.SCREENED), ("sensor", View.READ), ("place", View.READ))
-CHUNK_ROWS = 128
-BUILD_ROWS = 500_000
-"""Rows times windows that are tallied in one step."""
+SERIES = "series"
+"""The table of sensors' windows. Each other table has the tallies of the scope that it is named after."""
 _PREFIX = struct.Struct("<II")
-"""The length and checksum of the contents."""
+"""A file of series begins with the size and checksum of its `_Contents`."""
+
+T = TypeVar("T")
+Read = Callable[[int, int], bytes]
 
 log = logging.getLogger(__name__)
 
 
 class Key(NamedTuple):
-    scope: str
-    view: View
+    table: str
     span: int
     digest: int
 
     @property
     def file_name(self) -> str:
-        return f"{self.scope}-{self.view}-{self.span}-{self.digest:x}"
+        return f"{self.table}-{self.span}-{self.digest:x}"
 
 
 class _Contents(msgspec.Struct, array_like=True):
-    """A file begins with this. Compressed chunks of rows follow."""
-
-    path: str
-    parts: list[list[tuple[Name | None, list[tuple[int, int, int]]]]]
-    """For each of `PARTS`, and each configuration in it: each chunk's start, size and checksum."""
-    digests: list[int]
+    label: str
+    parts: list[Part]
+    tables: dict[str, tuple[int, list[Range]]]
+    """Where each Parquet file begins, after the contents, and its ranges."""
 
 
 def folder_of(catalog: Catalog, cell: str) -> Path:
     return catalog.data_dir / FOLDER / f"{catalog.site.id}-{safe_name(cell)}-{FORMAT}"
 
 
-def get(
-    catalog: Catalog, cell: str, key: Key, part: int, choose: Callable[[Index], Ints]
-) -> tuple[int, list[tuple[Index, Tally]]] | None:
-    """The part's digest, and the tally of the chosen rows under each of its configurations."""
-    path = folder_of(catalog, cell) / key.file_name
-    try:
-        with path.open("rb", buffering=0) as file:
-            size_max = os.fstat(file.fileno()).st_size
+class Cache:
+    """One cell's files."""
 
-            def read(start: int, size: int, checksum: int) -> bytes:
-                if zlib.crc32(data := os.pread(file.fileno(), min(size, size_max), start)) != checksum:
-                    raise Damaged("a checksum failed")
-                return data
+    def __init__(self, catalog: Catalog, cell: str) -> None:
+        self._catalog, self._cell, self._folder = catalog, cell, folder_of(catalog, cell)
 
-            size, checksum = _PREFIX.unpack(file.read(_PREFIX.size))
-            contents = msgspec.msgpack.decode(read(_PREFIX.size, size, checksum), type=_Contents)
-            if contents.path != _label(path):
+    def has(self, key: Key) -> bool:
+        return (self._folder / key.file_name).exists()
+
+    def with_tallies(self, key: Key, use: Callable[[tallies.Reader], T]) -> T | None:
+        return self._with_file(key, lambda read: use(tallies.Reader(read, self._label(key))))
+
+    def with_series(self, key: Key, use: Callable[[SensorSeries], T]) -> T | None:
+        def opened(read: Read) -> T:
+            size, checksum = _PREFIX.unpack(read(0, _PREFIX.size))
+            head = parquet.checked(read(_PREFIX.size, size), checksum, key.file_name)
+            contents = msgspec.msgpack.decode(head, type=_Contents)
+            if contents.label != self._label(key):
                 raise Damaged("it belongs elsewhere")
-            found = []
-            for configuration, chunks in contents.parts[part]:
-                index, tallies = catalog.index(cell, configuration), [Tally.empty(0)]
-                for chunk, rows in itertools.groupby(choose(index).tolist(), lambda row: row // CHUNK_ROWS):
-                    start, *rest = chunks[chunk]
-                    tally = Tally.from_bytes(zstandard.decompress(read(_PREFIX.size + size + start, *rest)))
-                    tallies.append(tally.take(np.array(list(rows)) % CHUNK_ROWS))
-                found.append((index, Tally.concatenate(tallies)))
-            return contents.digests[part], found
-    except FileNotFoundError:
-        return None
-    except (OSError, Damaged, struct.error, msgspec.DecodeError) as error:
-        log.warning("building %s again: %s", path, error)
-        with suppress(OSError):
-            path.unlink()
-        return None
+
+            def table(name: str) -> parquet.Reader:
+                start, ranges = contents.tables[name]
+                start += _PREFIX.size + size
+                return parquet.Reader(
+                    lambda at: parquet.checked(read(start + at[0], at[1]), at[2], name), ranges
+                )
+
+            indexes = [self._catalog.index(self._cell, part.configuration) for part in contents.parts]
+            return use(SensorSeries(contents.parts, indexes, table))
+
+        return self._with_file(key, opened)
+
+    def build(self, table: str, span: int) -> None:
+        """An evicted span's tallies are copied from the archive."""
+        blocks, site = self._catalog.blocks(self._cell), self._catalog.site
+        for held in blocks.held(span * SPAN, (span + 1) * SPAN):
+            key = Key(table, span, held.span.digest)
+            if held.evicted and held.evicted.pointer.digest == key.digest and table != SERIES:
+                self._keep(key, blocks.open(held.evicted).fetch(tallies_file(table)))
+            elif runs := runs_of(
+                self._values(table, span), partial(self._catalog.index, self._cell), _scopes(table)
+            ):
+                key = Key(table, span, digest_of(pair for run in runs for pair in run.serials.items()))
+                label, cuts = self._label(key), encoding.cuts_of(span, site.settings.timing)
+                self._keep(
+                    key,
+                    _series_file(label, runs) if table == SERIES else tallies.write(label, table, runs, cuts),
+                )
+
+    def _values(self, table: str, span: int) -> Iterator[Value]:
+        blocks, first, end = self._catalog.blocks(self._cell), span * SPAN, (span + 1) * SPAN
+        if table == "district":
+            return (
+                Value(window, serial, b"", summary, b"")
+                for window, serial, summary in blocks.summaries(first, end)
+            )
+        return filter(None, (blocks.value(*listed) for listed in blocks.serials(first, end).items()))
+
+    def _label(self, key: Key) -> str:
+        return tallies.label_of(self._catalog.site.id, self._cell, key.table, key.digest)
+
+    def _with_file(self, key: Key, use: Callable[[Read], T]) -> T | None:
+        path = self._folder / key.file_name
+        try:
+            with path.open("rb", buffering=0) as file:
+                size_max = os.fstat(file.fileno()).st_size
+                return use(lambda start, size: os.pread(file.fileno(), min(size, size_max), start))
+        except FileNotFoundError:
+            return None
+        except (OSError, Damaged, struct.error, msgspec.DecodeError) as error:
+            log.warning("building %s again: %s", path, error)
+            with suppress(OSError):
+                path.unlink()
+            return None
+
+    def _keep(self, key: Key, data: bytes) -> None:
+        try:
+            self._folder.mkdir(parents=True, exist_ok=True)
+            draft = self._folder / f"draft-{os.getpid()}"
+            draft.write_bytes(data)
+            draft.replace(self._folder / key.file_name)
+        except OSError as error:
+            log.warning("carrying on without %s: %s", self._folder / key.file_name, error)
 
 
-def build(catalog: Catalog, cell: str, scope: str, view: View, span: int) -> None:
-    """Tallies every row of a span. Runs in a worker."""
-    (early_digest, early), (late_digest, late) = (
-        _tally_all(catalog, cell, scope, view, span * SPAN + first, span * SPAN + end)
-        for first, end in PARTS[1:]
-    )
-    whole = {
-        name: Tally.merge([half[name] for half in (early, late) if name in half]) for name in early | late
-    }
-    digests = [early_digest ^ late_digest, early_digest, late_digest]
-    path = folder_of(catalog, cell) / Key(scope, view, span, digests[0]).file_name
-    compressor, body = zstandard.ZstdCompressor(level=1), bytearray()
-
-    def chunks_of(tally: Tally) -> Iterator[tuple[int, int, int]]:
-        rows = np.arange(len(tally.extremes))
-        for first in rows[::CHUNK_ROWS]:
-            chunk = compressor.compress(tally.take(rows[first : first + CHUNK_ROWS]).to_bytes())
-            yield len(body), len(chunk), zlib.crc32(chunk)
-            body.extend(chunk)
-
-    parts = [
-        [(name, list(chunks_of(tally))) for name, tally in each.items()] for each in (whole, early, late)
-    ]
-    contents = msgspec.msgpack.encode(_Contents(_label(path), parts, digests))
-    try:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        draft = path.with_name(f"draft-{os.getpid()}")
-        draft.write_bytes(_PREFIX.pack(len(contents), zlib.crc32(contents)) + contents + body)
-        draft.replace(path)
-    except OSError as error:
-        log.warning("carrying on without %s: %s", path, error)
+def build(catalog: Catalog, cell: str, table: str, span: int) -> None:
+    """Runs in a worker that may read the archive."""
+    Cache(catalog, cell).build(table, span)
 
 
-def tally_of(run: Run, scope: str) -> Tally:
-    """Sums a run of windows, with a row for each of its rows."""
-    every, layout = slice(None), run.index.layout
-    if isinstance(run.part, SensorRows):
-        flat, sizes = Samples.of_sensors(run.part, every), np.ones_like(run.rows)
-    else:
-        flat, sizes = Samples.of_districts(run.part, every), layout.total_size[run.rows]
-    samples = flat.cut(len(run.serials))
-    return Tally.of(
-        samples, run.index.channel[scope][run.rows], sizes, layout.timing.readings, run.part.limits
-    )
+def _scopes(table: str) -> list[str]:
+    return ["sensor" if table == SERIES else table]
 
 
-def _tally_all(
-    catalog: Catalog, cell: str, scope: str, view: View, first: int, end: int
-) -> tuple[int, dict[Name | None, Tally]]:
-    windows, digest = sorted(catalog.archive(cell).serials(first, end)), 0
-    tallies: dict[Name | None, list[Tally]] = defaultdict(list)
-    owners = {"sensor": catalog.site.cell(cell).sensors, "place": len(catalog.site.newest.places)}
-    step = max(1, BUILD_ROWS // (owners.get(scope) or 1))
-    for at in range(0, len(windows), step):
-        for run in scan(catalog, cell, scope, view, windows[at : at + step], None):
-            digest ^= digest_of(run.serials.items())
-            tallies[run.configuration] = [Tally.merge([*tallies[run.configuration], tally_of(run, scope)])]
-    return digest, {name: each[0] for name, each in tallies.items()}
-
-
-def _label(path: Path) -> str:
-    return f"{path.parent.name}/{path.name}"
+def _series_file(label: str, runs: list[Run]) -> bytes:
+    sensors, curves = windows.write_sensors(runs), windows.write_curves(runs)
+    tables = {SENSORS: (0, sensors.ranges), CURVES: (len(sensors.data), curves.ranges)}
+    head = msgspec.msgpack.encode(_Contents(label, [encoding.part_of(run, "") for run in runs], tables))
+    return b"".join([_PREFIX.pack(len(head), zlib.crc32(head)), head, sensors.data, curves.data])

@@ -1,31 +1,38 @@
 """Tallies some sensors or districts over pieces of history. Runs in a worker."""
 
 import itertools
+import threading
 import time
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import cache as remembered
+from functools import partial
 
 import numpy as np
 from cachetools import LRUCache
 
-from vicinal.api.history.scan import scan
-from vicinal.api.query.catalog import Catalog
+from vicinal.api.history.scan import Run, scan
+from vicinal.api.query.catalog import Catalog, locating
 from vicinal.api.query.requests import Piece, Tallied, Tallies
-from vicinal.api.rollups import cache
+from vicinal.api.rollups.cache import Cache, Key
+from vicinal.archive.tables import tallies
 from vicinal.core.arrays import Ints
-from vicinal.core.errors import Unavailable
+from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import CHANNELS
 from vicinal.replication.store import SPAN, digest_of
-from vicinal.results.block import View
 from vicinal.results.index import Index
-from vicinal.results.rollup import SUSPECT, VERSION, WINDOWS, Tally
+from vicinal.results.rollup import Tally
 
 JOB_S = 0.25
 UNCACHED_MAX = 3
 """So many finished hours may be missing from the cache before another replica is worth trying."""
 BLOCK = 30
 """Windows whose tally is remembered together, so that tallying a piece again costs only what has changed."""
+ARCHIVE_READS = 16
+"""At once."""
 
+_threads = ThreadPoolExecutor(ARCHIVE_READS)
 Found = list[tuple[Index, Tally]]
 _recent: LRUCache[Hashable, Found] = LRUCache(
     40_000, lambda found: 8 + sum(len(t.extremes) for _, t in found)
@@ -42,38 +49,62 @@ def load(
     catalog: Catalog, cell: str, request: Tallies, pieces: list[Piece]
 ) -> dict[Piece, tuple[int, Tallied | None]]:
     """The digest and tally of as many of the pieces as `JOB_S` allows."""
-    loader, loaded, until_s = _Loader(catalog, cell, request), {}, time.monotonic() + JOB_S
+    loader, until_s = _Loader(catalog, cell, request), time.monotonic() + JOB_S
+    loaded: dict[Piece, tuple[int, Tallied | None]] = {}
     if request.cached and loader.uncached(pieces) > UNCACHED_MAX:
         raise Unavailable("this node has yet to build its hourly sums")
-    for piece in pieces:
-        loaded[piece] = loader.load(*piece)
-        if time.monotonic() > until_s:
+    for evicted, alike in itertools.groupby(pieces, loader.needs_archive):
+        if evicted and loaded:
             break
+        for some in _batches(list(alike), ARCHIVE_READS if evicted else 1):
+            loaded |= loader.load(some)
+            if time.monotonic() > until_s:
+                return loaded
     return loaded
+
+
+def _batches(pieces: list[Piece], spans: int) -> Iterator[dict[int, list[Piece]]]:
+    """By span, so many spans at a time."""
+    grouped = ((span, list(own)) for span, own in itertools.groupby(pieces, lambda piece: piece[0] // SPAN))
+    return iter(lambda: dict(itertools.islice(grouped, spans)), {})
 
 
 class _Loader:
     def __init__(self, catalog: Catalog, cell: str, request: Tallies) -> None:
         self._catalog, self._cell, self._request = catalog, cell, request
         self._scope, self._view = request.scope, request.selection.view
-        self._cached_view = self._view if (self._scope, self._view) in cache.TABLES else View.READ
-        self._spans = catalog.archive(cell).spans()
+        self._blocks, self._cache = catalog.blocks(cell), Cache(catalog, cell)
+        self._spans, self._evicted = self._blocks.spans(), self._blocks.evicted()
         self._chosen = remembered(self._choose)
+        self._indexing = threading.Lock()
 
     def uncached(self, pieces: list[Piece]) -> int:
-        folder, spans = cache.folder_of(self._catalog, self._cell), {first // SPAN for first, _ in pieces}
-        return sum(not (folder / self._key(span).file_name).exists() for span in spans & self._spans.keys())
+        spans = {first // SPAN for first, _ in pieces}
+        return sum(
+            span in self._spans and span not in self._evicted and not self._cache.has(self._key(span))
+            for span in spans
+        )
 
-    def load(self, first: int, end: int) -> tuple[int, Tallied | None]:
-        if first // SPAN not in self._spans:
-            return 0, None
-        digest, found = self._from_cache(first, end) or self._from_blocks(first, end)
+    def needs_archive(self, piece: Piece) -> bool:
+        span = piece[0] // SPAN
+        return span in self._evicted and span in self._spans and not self._cache.has(self._key(span))
+
+    def load(self, pieces: dict[int, list[Piece]]) -> dict[Piece, tuple[int, Tallied | None]]:
+        """Several spans are read at once, to overlap the waits for a store."""
+        summed = (_threads.map if len(pieces) > 1 else map)(self._from_tallies, pieces, pieces.values())
+        return {
+            piece: self._answer(*known.get(piece) or self._from_blocks(*piece))
+            for own, known in zip(pieces.values(), list(summed), strict=True)
+            for piece in own
+        }
+
+    def _answer(self, digest: int, found: Found) -> tuple[int, Tallied | None]:
         if not found:
             return digest, None
-        keys = np.concatenate([self._chosen(index)[1] for index, _ in found])
-        tally = Tally.concatenate([tally for _, tally in found])
+        keys, tally = self._chosen(found[0][0])[1], found[0][1]
         if len(found) > 1:
-            keys, tally = tally.merged_by(keys)
+            keys = np.concatenate([self._chosen(index)[1] for index, _ in found])
+            keys, tally = Tally.concatenate([each for _, each in found]).merged_by(keys)
         return digest, Tallied(keys.tolist(), tally.to_bytes())
 
     def _choose(self, index: Index) -> tuple[Ints, Ints]:
@@ -90,41 +121,67 @@ class _Loader:
     def _rows(self, index: Index) -> Ints:
         return self._chosen(index)[0]
 
-    def _key(self, span: int) -> cache.Key:
-        return cache.Key(self._scope, self._cached_view, span, self._spans[span][1])
+    def _key(self, span: int) -> Key:
+        return Key(self._scope, span, self._spans[span][1])
 
-    def _from_cache(self, first: int, end: int) -> tuple[int, Found] | None:
-        """A view that is not kept is the same as what was read, while no row is suspect or revised."""
-        span = first // SPAN
-        if (part := (first - span * SPAN, end - span * SPAN)) not in cache.PARTS:
-            return None
-        held = cache.get(self._catalog, self._cell, self._key(span), cache.PARTS.index(part), self._rows)
-        if held and self._view != self._cached_view:
-            for sums in (tally.limbs.sum(0) for _, tally in held[1]):
-                differ = (
-                    sums[:, SUSPECT] if self._view == View.SCREENED else sums[:, VERSION] - sums[:, WINDOWS]
-                )
-                if differ.any():
-                    return None
-        return held
+    def _from_tallies(self, span: int, pieces: list[Piece]) -> dict[Piece, tuple[int, Found]]:
+        """Those of a span's pieces that the cache or the archive has sums for."""
+        if span not in self._spans:
+            return dict.fromkeys(pieces, (0, Found()))
+        use, key, evicted = partial(self._summed, pieces), self._key(span), self._evicted.get(span)
+        known = self._cache.with_tallies(key, use) or {}
+        if len(known) < len(pieces) and evicted and evicted.pointer.digest == key.digest:
+            with locating(pieces[0][0]):
+                return known | self._blocks.open(evicted).with_tallies(self._scope, use)
+        return known
+
+    def _summed(self, pieces: list[Piece], file: tallies.Reader) -> dict[Piece, tuple[int, Found]]:
+        within = {}
+        for piece in pieces:
+            with suppress(tallies.TooCoarse):
+                within[piece] = [part.within(*piece) for part in file.parts]
+        known = {piece: (0, Found()) for piece in within}
+        for number, part in enumerate(file.parts):
+            if groups := {piece: own for piece, each in within.items() if (own := each[number])}:
+                with self._indexing:
+                    rows = self._rows(index := self._catalog.index(self._cell, part.configuration))
+                tally = file.tally(part, self._view, rows, list(groups.values()))
+                for at, (piece, own) in enumerate(groups.items()):
+                    digest, found = known[piece]
+                    share = (
+                        tally.take(np.arange(at, len(tally.extremes), len(groups)))
+                        if len(groups) > 1
+                        else tally
+                    )
+                    known[piece] = digest ^ part.digest(own), [*found, (index, share)]
+        return known
 
     def _from_blocks(self, first: int, end: int) -> tuple[int, Found]:
-        serials, request = self._catalog.archive(self._cell).serials(first, end), self._request
+        serials, request = self._blocks.serials(first, end), self._request
+        if (evicted := self._evicted.get(first // SPAN)) and evicted.pointer.expired:
+            if evicted.pointer.digest != self._key(first // SPAN).digest:
+                raise Unavailable("this replica lacks the newest sums of a period whose windows have expired")
+            raise InputError(
+                "the windows of this period have expired, and the archive kept no hours of this time zone"
+            )
         whose = (self._cell, self._scope, tuple(request.ids.values()), request.selection)
         digest, found, step = (
             0,
             Found(),
-            SPAN if len(serials) == SPAN and self._scope == "district" else BLOCK,
+            SPAN if len(serials) == SPAN and (evicted or self._scope == "district") else BLOCK,
         )
         for _, group in itertools.groupby(sorted(serials.items()), lambda pair: pair[0] // step):
             pairs = tuple(group)
             if (known := _recent.get((whose, pairs))) is None:
                 windows = [window for window, _ in pairs]
                 runs = list(scan(self._catalog, self._cell, self._scope, self._view, windows, self._rows))
-                pairs = tuple(pair for run in runs for pair in run.serials.items())
-                known = _recent[whose, pairs] = [
-                    (run.index, cache.tally_of(run, self._scope)) for run in runs
-                ]
+                pairs = tuple(sorted(pair for run in runs for pair in run.serials.items()))
+                known = _recent[whose, pairs] = [(run.index, _tally_of(run, self._scope)) for run in runs]
             digest ^= digest_of(pairs)
             found += known
         return digest, found
+
+
+def _tally_of(run: Run, scope: str) -> Tally:
+    """Sums a run of windows, with a row for each of its rows."""
+    return tallies.summed(run.index, scope, run.part, slice(None), run.rows, len(run.serials))

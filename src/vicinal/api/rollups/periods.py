@@ -14,23 +14,19 @@ from msgspec.structs import replace
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import gather
-from vicinal.api.query.requests import Piece, Tallied, Tallies
+from vicinal.api.query.requests import Tallied, Tallies
 from vicinal.api.rollups.loader import UNCACHED_MAX, pieces_of
-from vicinal.api.rows import GAPS, items, results_of
+from vicinal.api.rows import items, results_of
 from vicinal.api.workers import WORKERS
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import CHANNELS
-from vicinal.core.timing import DAY_S, Timing, time_text
+from vicinal.core.timing import DAY_S, HOUR_S, Timing, time_text
+from vicinal.results.periods import QUARTER_S, Period, period_values, windows_of
 from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.selection import Selection
-from vicinal.results.table import STATUSES, Values
 
-HOUR_S, QUARTER_S = 3600, 900
 COLLECTS_MAX = 4
-
-Period = tuple[int, int]
-"""[start, end) in Unix seconds. It holds the windows that start in it, and its rows give their extent."""
 
 
 def hours_from(start_s: float, zone: tzinfo = UTC) -> Iterator[Period]:
@@ -47,10 +43,6 @@ def days_from(start_s: float, zone: ZoneInfo) -> Iterator[Period]:
         datetime.combine(first + timedelta(days), datetime.min.time(), zone) for days in itertools.count()
     )
     return (day for day in itertools.pairwise(int(each.timestamp()) for each in midnights) if day[0] < day[1])
-
-
-def windows_of(timing: Timing, period: Period) -> Piece:
-    return -(-period[0] // timing.window_s), -(-period[1] // timing.window_s)
 
 
 def check_length(timing: Timing, name: str, length_s: int) -> None:
@@ -155,23 +147,8 @@ def render(catalog: Catalog, subject: Subject, periods: list[Period], tallies: l
         subject.selection.stats,
     )
     period, key, rolled, tally = rolled_of(timing, periods, tallies)
-    low, high = rolled.bound(confidence)
     sums = tally.sums(rolled, key % CHANNELS, timing.readings, confidence) if "sum" in stats else ()
-    values = Values(
-        scope=subject.scope,
-        confidence=confidence,
-        owner=key // CHANNELS,
-        channel=key % CHANNELS,
-        readings=np.rint(rolled.readings).astype(np.int64),
-        status=np.array([STATUSES.index(status) for status in rolled.status], np.int8),
-        mean=rolled.mean,
-        lo=low,
-        hi=high,
-        observed=rolled.observed,
-        version=rolled.version,
-        suspect=rolled.suspect,
-        reason=np.full_like(key, GAPS),
-    )
+    values = period_values(subject.scope, confidence, key // CHANNELS, key % CHANNELS, rolled)
     if subject.selection.likely:
         *_, rolled, tally = rolled_of(timing, periods, tallies, likely=True)
         values = values.with_likely(*rolled.bound(confidence))

@@ -25,12 +25,13 @@ from vicinal.api.http.streaming import send, stream
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.partial import Omissions
-from vicinal.api.rollups.periods import HOUR_S, check_length, windows_of
+from vicinal.api.rollups.periods import check_length
 from vicinal.api.routes.excerpts import assemble, format_param, in_part
 from vicinal.api.rows import CityResults
 from vicinal.core import levels
 from vicinal.core.errors import InputError
-from vicinal.core.timing import DAY_S, FOREVER
+from vicinal.core.timing import DAY_S, FOREVER, HOUR_S
+from vicinal.results.periods import windows_of
 from vicinal.results.table import schema_of
 from vicinal.schema.arrow import arrow_fragment, table_of_fragment, table_of_json
 from vicinal.schema.csv import csv_head, csv_rows

@@ -15,12 +15,13 @@ from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Tallied
 from vicinal.api.rollups import periods
-from vicinal.api.rollups.periods import HOUR_S, Period, Subject
+from vicinal.api.rollups.periods import Subject
 from vicinal.api.routes.excerpts import assemble, format_param
 from vicinal.api.routes.history import converted
 from vicinal.api.rows import Results
-from vicinal.core.timing import DAY_S, FOREVER, time_text
+from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, time_text
 from vicinal.results.block import View
+from vicinal.results.periods import Period
 from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.rollup_aqi import NOWCAST_HOURS, PM25, aqi, nowcast
 from vicinal.results.selection import Selection

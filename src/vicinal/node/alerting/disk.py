@@ -16,17 +16,17 @@ from vicinal.results.block import Summary
 from vicinal.results.codec import decode_summary
 from vicinal.site.files import write_atomic
 from vicinal.site.site import Site
-from vicinal.storage.archive import Archive
 from vicinal.storage.files import CellFiles
+from vicinal.storage.reader import BlockReader
 
 
-def _readable(archive: Archive, first: int, end: int) -> Iterator[Summary]:
+def _readable(reader: BlockReader, first: int, end: int) -> Iterator[Summary]:
     """Goes round damage, which the replica's own checks repair."""
     try:
-        yield from [decode_summary(summary) for _, _, summary in archive.summaries(first, end)]
+        yield from [decode_summary(summary) for _, _, summary in reader.summaries(first, end)]
     except VicinalError:
         for window in range(first, end) if end - first > 1 else ():
-            yield from _readable(archive, window, window + 1)
+            yield from _readable(reader, window, window + 1)
 
 
 class LocalHistory:
@@ -43,8 +43,8 @@ class LocalHistory:
         self._kept: Collection[int] | None = None
         self._issuing: set[int] = set()
         """The windows of those in which a record was issued."""
-        self._archives = {
-            other: Archive(data_dir, other)
+        self._readers = {
+            other: BlockReader(data_dir, other)
             for other, theirs in tenures.items()
             if other == cell
             or (site.span(other)[1] <= self.first_window and set(theirs) & set(tenures[cell]))
@@ -66,7 +66,7 @@ class LocalHistory:
         summary = decode_summary(data)
         window, edition = summary.window, (int(summary.districts.version.sum()), data)
         with suppress(VicinalError):
-            if cell in self._archives and not self._archives[cell].serials(window, window + 1):
+            if cell in self._readers and not self._readers[cell].serials(window, window + 1):
                 if (state := decode(summary.alerts)) and state.records:
                     self._issuing.add(window)
                 if self._keeps(window):
@@ -86,8 +86,8 @@ class LocalHistory:
         for start in range(max(first, 0), end, SPAN):
             found = [
                 (summary, cell)
-                for cell, archive in self._over(start, min(start + SPAN, end))
-                for summary in _readable(archive, start, min(start + SPAN, end))
+                for cell, reader in self._over(start, min(start + SPAN, end))
+                for summary in _readable(reader, start, min(start + SPAN, end))
             ]
             for held in self._handed_over(start, min(start + SPAN, end)).values():
                 found += ((decode_summary(data), cell) for cell, (_, data) in held.items())
@@ -96,7 +96,7 @@ class LocalHistory:
                     yield summary, self._site.layout(cell, summary.configuration)
 
     def serials(self, first: int, end: int) -> dict[int, int]:
-        serials = self._summed(first, end, lambda archive: archive.serials(first, end))
+        serials = self._summed(first, end, lambda reader: reader.serials(first, end))
         for window, held in self._handed_over(first, end).items():
             serials[window] = serials.get(window, 0) + sum(versions for versions, _ in held.values())
         return serials
@@ -105,17 +105,17 @@ class LocalHistory:
         """Earlier cells are left out once no late data can reach them."""
         newest = 0
         with suppress(VicinalError):
-            newest = (self._archives[self._cell].extent() or (0, 0))[1]
+            newest = (self._readers[self._cell].extent() or (0, 0))[1]
         first = max(newest, self.first_window) - self.lateness_windows
         return self._summed(
             first,
             self.first_window + 1,
-            lambda archive: {span: d for span, (_, d) in archive.spans().items()},
+            lambda reader: {span: d for span, (_, d) in reader.spans().items()},
         )
 
     def reports(self, window: int) -> list[bytes]:
         with suppress(VicinalError):
-            return self._archives[self._cell].reports(window)
+            return self._readers[self._cell].reports(window)
         return []
 
     def reviewed(self) -> dict[int, int] | None:
@@ -128,8 +128,8 @@ class LocalHistory:
             write_atomic(self._reviewed, msgspec.json.encode(digests))
 
     def close(self) -> None:
-        for archive in self._archives.values():
-            archive.close()
+        for reader in self._readers.values():
+            reader.close()
 
     def _handed_over(self, first: int, end: int) -> dict[int, dict[str, tuple[int, bytes]]]:
         return {
@@ -138,19 +138,21 @@ class LocalHistory:
             if window in self._handed
         }
 
-    def _over(self, first: int, end: int) -> list[tuple[str, Archive]]:
-        spans = {cell: self._site.span(cell) for cell in self._archives}
+    def _over(self, first: int, end: int) -> list[tuple[str, BlockReader]]:
+        spans = {cell: self._site.span(cell) for cell in self._readers}
         return [
             (cell, each)
-            for cell, each in self._archives.items()
+            for cell, each in self._readers.items()
             if spans[cell][0] < end and first < spans[cell][1]
         ]
 
-    def _summed(self, first: int, end: int, read: Callable[[Archive], Mapping[int, int]]) -> dict[int, int]:
+    def _summed(
+        self, first: int, end: int, read: Callable[[BlockReader], Mapping[int, int]]
+    ) -> dict[int, int]:
         total: dict[int, int] = {}
-        for _, archive in self._over(first, end):
+        for _, reader in self._over(first, end):
             with suppress(VicinalError):
-                total |= {key: total.get(key, 0) + value for key, value in read(archive).items()}
+                total |= {key: total.get(key, 0) + value for key, value in read(reader).items()}
         return total
 
 
@@ -174,7 +176,7 @@ class LocalReads:
         `elsewhere` fetches a window's summary of another cell. After a recut it has a district's past alerts.
         """
         self._data_dir, self._newest, self._elsewhere = data_dir, newest, elsewhere
-        self._archives: dict[str, Archive] = {}
+        self._readers: dict[str, BlockReader] = {}
         self._last: dict[str, _Entry] = {}
 
     async def newest(self, cell: str) -> _Entry | None:
@@ -195,16 +197,16 @@ class LocalReads:
         return next(iter(found), None)
 
     async def windows(self, cell: str, first: int, end: int) -> list[_Entry]:
-        return [_Entry(summary.window, summary) for summary in _readable(self._archive(cell), first, end)]
+        return [_Entry(summary.window, summary) for summary in _readable(self._reader(cell), first, end)]
 
     async def spans(self, cell: str, first_span: int) -> list[int]:
-        return [span for span in self._archive(cell).spans() if span >= first_span]
+        return [span for span in self._reader(cell).spans() if span >= first_span]
 
     def close(self) -> None:
-        for archive in self._archives.values():
-            archive.close()
+        for reader in self._readers.values():
+            reader.close()
 
-    def _archive(self, cell: str) -> Archive:
-        if cell not in self._archives:
-            self._archives[cell] = Archive(self._data_dir, cell)
-        return self._archives[cell]
+    def _reader(self, cell: str) -> BlockReader:
+        if cell not in self._readers:
+            self._readers[cell] = BlockReader(self._data_dir, cell)
+        return self._readers[cell]

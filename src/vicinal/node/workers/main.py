@@ -23,7 +23,7 @@ from vicinal.rpc.connection import RpcConnection
 from vicinal.site.rosters import Rosters
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint
-from vicinal.storage.archive import Archive
+from vicinal.storage.reader import BlockReader
 
 log = logging.getLogger(__name__)
 
@@ -61,11 +61,11 @@ class CellState:
         self._site = site
         self._cell = cell
         self._data_dir = data_dir
-        self._archive = Archive(data_dir, cell)
+        self._reader = BlockReader(data_dir, cell)
         self._history = LocalHistory(site, cell, data_dir)
         self._reading = 0
         self._remapper = Remapper(site, rosters, cell)
-        extent = self._archive.extent()
+        extent = self._reader.extent()
         self._publishers = Publishers(site, cell, extent[1] + 1 if extent else 0, self._new_publisher)
 
     @property
@@ -78,7 +78,7 @@ class CellState:
         return publisher
 
     def close(self) -> None:
-        self._archive.close()
+        self._reader.close()
         self._history.close()
 
     def handle(self, job: jobs.Job) -> jobs.Answer:
@@ -143,7 +143,7 @@ class CellState:
 
     def _has_unread_past(self) -> bool:
         """Whether windows were published before those that a starting worker absorbs."""
-        first, last = self._archive.extent() or (0, 0)
+        first, last = self._reader.extent() or (0, 0)
         return (
             last - first >= jobs.WARM_WINDOWS
             or self._site.span(self._cell)[0] > self._site.plans[0].first_window
@@ -159,7 +159,7 @@ class CellState:
 
     def _absorb(self, window: int, halo: list[bytes]) -> None:
         self._reading = window
-        if value := self._archive.value(window):
+        if value := self._reader.value(window):
             if publisher := self._publishers.for_absorbing(codec.decode_configuration(value.summary)):
                 halo, _ = in_range(halo, publisher.layout)
                 publisher.absorb(window, value.summary, value.detail, halo, value.serial)
@@ -169,7 +169,7 @@ class CellState:
     def _keep_suspects(self, publisher: Publisher) -> None:
         """Gives a cold worker the newest block's suspects. Damage here must not hold back a window."""
         with suppress(Damaged):
-            if (extent := self._archive.extent()) and (value := self._archive.value(extent[1])):
+            if (extent := self._reader.extent()) and (value := self._reader.value(extent[1])):
                 block = codec.decode(value.summary, value.detail)
                 if self._site.layout(self._cell, block.summary.configuration) is publisher.layout:
                     publisher.keep_suspects(block)

@@ -15,26 +15,31 @@ from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.messages import (
     AskChecksums,
     AskOpen,
+    AskPointer,
     AskSerials,
     AskSpans,
+    AskStubs,
     AskValues,
     AskWindows,
     CatchUpRequest,
     Heartbeat,
     Numbers,
     OpenWindows,
+    Pointed,
     Spans,
+    Stubs,
     Values,
 )
 from vicinal.replication.peers import Peers
 from vicinal.replication.recovery.tokens import StopTokens
 from vicinal.replication.recovery.voting_floor import VotingFloor
-from vicinal.replication.store import FOREVER, SPAN
+from vicinal.replication.store import FOREVER, SPAN, Stub
 
 log = logging.getLogger(__name__)
 PAGE_BYTES = 1 << 20
 PAGE_WINDOWS = 64
 PAGE_REPORTS = 512
+PAGE_SPANS = 32
 PAGE_TIMEOUT_S = 30.0
 RECENT_WINDOWS = 30
 SWEEP_S = 10.0
@@ -198,17 +203,31 @@ class AntiEntropy:
     async def _sweep(self, peer: str) -> None:
         state, floor = self._state, self._voting.floor()
         digest = state.digest(floor, FOREVER)
-        theirs = (await self._peers.ask(peer, AskSpans(floor, digest), Spans)).spans
-        if not theirs:
+        reply = await self._peers.ask(peer, AskSpans(floor, digest), Spans)
+        if not (theirs := reply.spans):
             self.to_fetch = self.fetched
             return
         ours = await state.read(state.store.spans())
         differing = [span for span in theirs if theirs[span] != ours.get(span) and span >= floor // SPAN]
         lacking = sum(max(0, theirs[span][0] - ours.get(span, (0, 0))[0]) for span in differing)
         self.to_fetch = self.fetched + lacking
-        for span in sorted(differing, reverse=True):
-            await self._pull(peer, max(floor, span * SPAN), (span + 1) * SPAN, urgent=False)
+        wanted = sorted(differing, reverse=True)
+        while wanted:
+            count = await self._adopt_stubs(peer, wanted[:PAGE_SPANS]) if reply.has_stubs else len(wanted)
+            for span in wanted[:count]:
+                first, end = span * SPAN, (span + 1) * SPAN
+                if state.digest(first, end) != theirs[span][1]:
+                    await self._pull(peer, max(floor, first), end, urgent=False)
+            del wanted[:count]
         self.to_fetch = self.fetched
+
+    async def _adopt_stubs(self, peer: str, spans: list[int]) -> int:
+        """Returns how many of the spans the peer has answered for."""
+        await self._give_way()
+        page = await self._peers.ask(peer, AskStubs(spans), Stubs, PAGE_TIMEOUT_S)
+        await self._state.adopt_stubs(page.stubs)
+        self.fetched = min(self.fetched + sum(len(stub.serials) for stub in page.stubs), self.to_fetch)
+        return page.count
 
     async def _pull(self, peer: str, first: int, end: int, urgent: bool) -> None:
         state = self._state
@@ -237,7 +256,9 @@ def _differs(theirs: tuple[int, int] | None, serial: int, checksum: int) -> bool
     return theirs is not None and theirs[0] == serial and theirs[1] != checksum
 
 
-async def answer(state: DurableState, request: CatchUpRequest) -> Numbers | OpenWindows | Spans | Values:
+async def answer(
+    state: DurableState, request: CatchUpRequest
+) -> Numbers | OpenWindows | Spans | Values | Stubs | Pointed:
     """A replica answers these even while it catches up itself, or two restarts would wait for each other."""
     store = state.store
     match request:
@@ -247,13 +268,28 @@ async def answer(state: DurableState, request: CatchUpRequest) -> Numbers | Open
             return await _open_page(state, windows)
         case AskSpans(first, digest):
             same = digest == state.digest(first, FOREVER)
-            return Spans({} if same else await state.read(store.spans()))
+            return Spans({} if same else await state.read(store.spans()), bool(store.pointers))
         case AskSerials(first, end):
             return Numbers(await state.read(store.serials(first, end)))
         case AskChecksums(span):
             return Spans(await state.read(store.checksums(span)))
         case AskValues(windows):
             return await _page(state, windows)
+        case AskStubs(spans):
+            return await _stubs_page(state, spans)
+        case AskPointer(span):
+            return Pointed(store.pointers.get(span))
+
+
+async def _stubs_page(state: DurableState, spans: list[int]) -> Stubs:
+    stubs, size = list[Stub](), 0
+    for count, span in enumerate(spans):
+        if size >= PAGE_BYTES:
+            return Stubs(count, stubs)
+        if stub := await state.read(state.store.stub(span)):
+            stubs.append(stub)
+            size += sum(map(len, stub.summaries.values()))
+    return Stubs(len(spans), stubs)
 
 
 async def _open_page(state: DurableState, windows: list[int]) -> OpenWindows:

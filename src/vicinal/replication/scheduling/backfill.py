@@ -18,7 +18,7 @@ from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery.voting_floor import VotingFloor
 from vicinal.replication.scheduling.gathering import Gatherer
 from vicinal.replication.scheduling.live import LiveScheduler
-from vicinal.replication.store import SPAN
+from vicinal.replication.store import SPAN, NotOnDisk
 from vicinal.replication.trust import Windows
 
 log = logging.getLogger(__name__)
@@ -235,6 +235,8 @@ class Backfill:
         except Unavailable as error:
             log.debug("late window %d of cell %s waits: %s", window, self._config.cell, error)
             self._failed[window] = monotonic_s()
+            if isinstance(error, NotOnDisk):  # While the archive is down, these must not hide the others.
+                self._state.requeue(window)
             return
         self._progress_s = monotonic_s()
         self._gaps.pop(window, None)

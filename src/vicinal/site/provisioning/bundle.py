@@ -85,8 +85,8 @@ def _nodes(site: Site, names: set[str], draft: Path) -> None:
     secrets = [path for name in sorted(names) for path in _node_secrets(site, name)]
     _copy(site, draft, [site.path / paths.SETTINGS, site.path / paths.AUTHORITY], PUBLIC)
     _copy(site, draft, [site.path / paths.GRANTS, *secrets], SECRET)
-    if (site.path / paths.ALERTS).exists():
-        _copy(site, draft, [site.path / paths.ALERTS], SECRET)  # It may hold a webhook's password.
+    optional = site.path / paths.ALERTS, site.path / paths.ARCHIVE_KEYS  # A webhook may have a password.
+    _copy(site, draft, list(filter(Path.exists, optional)), SECRET)
     shutil.copytree(site.path / paths.PLANS, draft / paths.PLANS)
 
 

@@ -21,16 +21,17 @@ from vicinal.site.plan import copy_learned, keep_configurations, read_configurat
 from vicinal.site.shared import keep_started, read_started
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint, damage, history
-from vicinal.storage.archive import Archive
 from vicinal.storage.database import Database, File, connect, explained
 from vicinal.storage.datadir import CELLS, STAMP, TIMELINE, Stamp, check_stamp, read_stamp, write_stamp
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
 from vicinal.storage.floor import read_floor, write_floor
 from vicinal.storage.maintenance.restoration import note_restoration
+from vicinal.storage.reader import BlockReader
 from vicinal.storage.serials import Span
 
-FORMAT = 2
+FORMAT = 3
+"""One with no stubs is still written as format 2, which the release before can restore."""
 MANIFEST = "manifest"
 _MAGIC = b"VICIBACK"
 SALVAGE_BYTES = 4096
@@ -49,6 +50,9 @@ class SavedSpan(msgspec.Struct, frozen=True):
 class SavedCell(msgspec.Struct, frozen=True):
     hot_sha256: str
     spans: dict[int, SavedSpan]
+    stubs_sha256: str = ""
+    evicted_spans: int = 0
+    """The backup has only their stubs."""
 
     @property
     def windows(self) -> int:
@@ -97,7 +101,8 @@ def back_up(
         _copy_started(data_dir, draft)
         _copy_timeline(data_dir, draft)
         write_floor(draft, read_floor(data_dir))
-        write_new(draft / MANIFEST, wrap(_MAGIC, FORMAT, msgspec.json.encode(manifest)), SECRET)
+        format_ = FORMAT if any(cell.stubs_sha256 for cell in manifest.cells.values()) else FORMAT - 1
+        write_new(draft / MANIFEST, wrap(_MAGIC, format_, msgspec.json.encode(manifest)), SECRET)
     return manifest
 
 
@@ -147,6 +152,7 @@ def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progr
                     source.history(number), target, target.history(number), saved.spans[number].sha256
                 )
             ]
+            losses += _put_back_stubs(source, target, saved)
             _copy_checkpoint(source, target)
             with closing(Disk(target)) as disk:  # Builds the index, so that the node starts quickly.
                 windows[cell] = sum(span.count for span in disk.spans.values())
@@ -209,14 +215,52 @@ def _back_up_cell(source: CellFiles, target: CellFiles, earlier: _Linkable, prog
     with closing(Database(target.hot)) as copy:
         _blaming(source.hot, copy.verify)
     saved = SavedCell(_finish(target.hot), {})
-    with closing(Archive(source.data_dir, source.cell)) as archive:
-        for number in progress(sorted({*archive.spans(), *source.history_spans()}), source.cell):
-            span = Span.empty(number).raised(archive.serials(number * SPAN, (number + 1) * SPAN))
+    with closing(BlockReader(source.data_dir, source.cell)) as reader:
+        for number in progress(sorted({*reader.spans(), *source.history_spans()}), source.cell):
             file, copied = source.history(number), target.history(number)
-            if span.count or file.path.exists():  # Else retention has just deleted it.
-                saved.spans[number] = earlier.link(span, file, copied) or _back_up_span(span, file, copied)
+            try:
+                if span := _on_disk(reader, file, number):
+                    saved.spans[number] = earlier.link(span, file, copied) or _back_up_span(
+                        span, file, copied
+                    )
+            except VicinalError:
+                if _on_disk(reader, file, number):
+                    raise
+                copied.path.unlink(missing_ok=True)
     _copy_checkpoint(source, target)
-    return saved
+    # Stubs go last: a file that has gone meanwhile has one by now.
+    return _back_up_stubs(source, target, saved) if source.stubs.path.exists() else saved
+
+
+def _on_disk(blocks: BlockReader, file: File, number: int) -> Span | None:
+    """What a history file must hold, or None if it has been evicted or deleted."""
+    local = next((each.local for each in blocks.held(number * SPAN, (number + 1) * SPAN)), Span.empty(number))
+    return local if local.count or file.path.exists() else None
+
+
+def _back_up_stubs(source: CellFiles, target: CellFiles, saved: SavedCell) -> SavedCell:
+    _snapshot(source.stubs, target.stubs)
+    with closing(Database(target.stubs)) as copy:
+        _blaming(source.stubs, copy.verify)
+        evicted = len(copy.select("stubs"))
+    _copy_summaries(source, target)
+    return msgspec.structs.replace(saved, stubs_sha256=_finish(target.stubs), evicted_spans=evicted)
+
+
+def _put_back_stubs(source: CellFiles, target: CellFiles, saved: SavedCell) -> list[str]:
+    """Returns the losses."""
+    _copy_summaries(source, target)
+    expected = saved.stubs_sha256 or source.stubs.path.exists()
+    if expected and not _put_back(source.stubs, target, target.stubs, saved.stubs_sha256):
+        return [f"{source.stubs.path} is damaged or missing: only peers can say what else the archive has"]
+    return []
+
+
+def _copy_summaries(source: CellFiles, target: CellFiles) -> None:
+    """Each has a checksum of its own, and a node fetches one that is lost from the archive."""
+    for path in source.summaries(0).parent.glob("[0-9]*"):
+        target.summaries(0).parent.mkdir(exist_ok=True)
+        _salvage(path, target.summaries(0).with_name(path.name))
 
 
 def _back_up_span(expected: Span, source: File, target: File) -> SavedSpan:

@@ -4,7 +4,7 @@ import shutil
 from collections.abc import Sequence
 from contextlib import closing
 
-from vicinal.replication.store import SPAN
+from vicinal.replication.store import SPAN, Stub
 from vicinal.replication.timeline import Retraction
 from vicinal.storage import damage
 from vicinal.storage.database import Row
@@ -30,15 +30,22 @@ def retract(files: CellFiles, retractions: Sequence[Retraction], applied: Sequen
             each.covers(row[0]) for each in retractions
         )
 
-    spans = [
-        files.history(number)
-        for number in files.history_spans()
-        if any(each.first // SPAN <= number <= (each.end - 1) // SPAN for each in retractions)
-    ]
+    def is_touched(span: int) -> bool:
+        return any(each.first // SPAN <= span <= (each.end - 1) // SPAN for each in retractions)
+
+    spans = list(map(files.history, filter(is_touched, files.history_spans())))
     for path in (files.checkpoint, files.index.path, files.index.wal, files.index.shm):
         path.unlink(missing_ok=True)
     for file in [files.hot, *spans]:
         damage.remake(file, files.folder, "it held windows of a wrong time", keep, f"{FOLDER}/{serial}")
     shutil.rmtree(files.data_dir / "hourly", ignore_errors=True)
-    with closing(Disk(files)):
-        pass
+    with closing(Disk(files)) as disk:
+        stubs = [_without(disk.evicted[n].stub(files), retractions) for n in filter(is_touched, disk.evicted)]
+        disk.put_stubs(
+            [each for each in stubs if each.serials], [each.span for each in stubs if not each.serials]
+        )
+
+
+def _without(stub: Stub, retractions: Sequence[Retraction]) -> Stub:
+    serials = {w: s for w, s in stub.serials.items() if not any(each.voids(w, s) for each in retractions)}
+    return Stub(stub.span, serials, stub.pointer, stub.summaries)

@@ -1,0 +1,409 @@
+"""Decides what one replica uploads, evicts and deletes. It does no I/O itself, so the simulation runs it too.
+
+Safety rests on these rules:
+
+1. Upload only a state of a span that a majority has confirmed.
+2. Evict only after this replica has itself matched the stores' objects to its blocks, and only if the span
+   still has those serials when the stub is written.
+3. Delete an object only when every replica has answered that it holds a later state, and has no stub that
+   names the object. A disk only moves forward, so none will come to need it.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
+from contextlib import suppress
+from typing import NamedTuple, Protocol
+
+from vicinal.aio import Signal, monotonic_s
+from vicinal.archive.progress import Progress, joined
+from vicinal.core.errors import Damaged, Unavailable, VicinalError
+from vicinal.core.timing import DAY_S, HOUR_S, SPAN, time_text
+from vicinal.replication.messages import AskPointer, Check, Checked, Pointed
+from vicinal.replication.replica import Replica
+from vicinal.replication.store import Claim, Pointer, Stub, Value
+
+TICK_S_MIN, TICK_S_MAX = 1.0, 60.0
+ROUND_S = 30.0
+"""Each kind of work gets this long in a round, so that a backlog of one holds up no other."""
+TURN_S = 2.0
+"""The next replica waits this much longer, and a quarter of `quiet_s`, before it uploads a span."""
+SCRUB_S = 30 * DAY_S
+"""Each replica checks the whole archive in this time."""
+SURVEY_SPANS = 1000
+
+
+class Horizons(NamedTuple):
+    """The first window of which each thing is still kept."""
+
+    blocks: int = 0
+    """On the replica's disk."""
+    summaries: int = 0
+    """There too, so that alerts never need the store."""
+    windows: int = 0
+    """In the archive."""
+    hours: int = 0
+
+
+class Uploaded(NamedTuple):
+    pointer: Pointer
+    end: int
+    """It has the span's windows before this one."""
+
+
+class Jobs(Protocol):
+    """One cell's work on the stores. Each raises `Unavailable`, or `Damaged` for a lost object."""
+
+    async def survey(self, claims: Sequence[Claim]) -> dict[int, Uploaded]:
+        """For each claim's span that has one: the generation with its digest, or else the newest."""
+
+    async def upload(self, claim: Claim) -> Pointer | None:
+        """Matches the stores' objects to this replica's blocks, and writes what is lacking or wrong.
+
+        Returns None if the blocks have changed since the claim.
+        """
+
+    async def stub(self, span: int, pointer: Pointer | None, summaries: bool, expired: bool) -> Stub:
+        """Checks every object of that generation, or of the newest, and mends one from its other copy."""
+
+    async def is_safe(self) -> bool:
+        """Whether the stores may hold the only copies."""
+
+    async def values(self, first: int, end: int) -> list[Value]:
+        """Some of these windows' evicted blocks, from the first on."""
+
+    async def delete_superseded(self, span: int, newest: Pointer, kept: Collection[str]) -> None: ...
+
+    async def delete_before(self, span: int) -> None: ...
+
+    async def publish(self, progress: Progress) -> None: ...
+
+
+class Archiver:
+    def __init__(
+        self,
+        replica: Replica,
+        confirm: Callable[[list[Claim]], Awaitable[list[bool]]],
+        jobs: Jobs,
+        horizons: Callable[[], Horizons | None],
+        quiet_s: float,
+    ) -> None:
+        """`horizons` gives None while the time is in doubt."""
+        self._replica, self._state, self._config = replica, replica.state, replica.config
+        self._confirm, self._jobs, self._quiet_s = confirm, jobs, quiet_s
+        self._find_horizons, self._horizons = horizons, Horizons()
+        self._uploaded: dict[int, Uploaded | None] = {}
+        self._unchanged: dict[int, tuple[Claim, float]] = {}
+        """For each span that is not settled: its state, and since when."""
+        self._untidy: dict[int, float] = {}
+        """Spans that may have superseded objects, and when to see to them."""
+        self._wanted: dict[int, None] = {}
+        self._suspects: set[int] = set()
+        self._asked = Signal()
+        self._scrubbed: tuple[int, float] | None = None
+        self._deleted_before = 0
+        self._republish = False
+        self.progress: Progress | None = None
+        """As it was last published."""
+        self.damaged: dict[int, str] = {}
+        self.failure = ""
+        self.unsafe = False
+        """Whether spans are due for eviction, but the stores may not hold their only copies."""
+
+    def want(self, span: int) -> None:
+        """Brings an evicted span's blocks back to the disk, since the protocol needs one."""
+        if span not in self._wanted and span not in self.damaged:
+            self._wanted[span] = None
+            self._asked.fire()
+
+    def suspect(self, span: int) -> None:
+        """A read has met damage in the span's objects."""
+        if span not in self._suspects and span not in self.damaged:
+            self._suspects.add(span)
+            self._asked.fire()
+
+    def damage(self) -> str:
+        """For the operator, while any span is `damaged`."""
+        span, timing = min(self.damaged), self._config.timing
+        start, end = (time_text(timing.start_s(each * SPAN)) for each in (span, span + 1))
+        more = f", nor of {len(self.damaged) - 1} later periods" * (len(self.damaged) > 1)
+        return (
+            f"the archive has no sound copy of {start} to {end}{more}: {self.damaged[span]}; "
+            "put the object back from the store's own versions or backups"
+        )
+
+    async def run(self) -> None:
+        tick_s = min(max(self._quiet_s / 4, TICK_S_MIN), TICK_S_MAX)
+        while True:
+            await asyncio.sleep(TICK_S_MIN / 4)
+            if not self._replica.voting.caught_up or (horizons := self._find_horizons()) is None:
+                continue
+            self._horizons = horizons
+            try:
+                busy = await self._round()
+                self.failure = ""
+            except VicinalError as error:
+                busy, self.failure = False, str(error)
+            if self.failure or not (busy or self._wanted or self._suspects):
+                await self._asked.wait(tick_s)
+
+    async def _round(self) -> bool:
+        """Does what is due. Returns whether it left some of that for the next round."""
+        store, horizons = self._state.store, self._horizons
+        held = await self._state.read(store.spans())
+        spans = {span: digest for span, (_, digest) in held.items() if span >= horizons.hours // SPAN}
+        self._watch(spans)
+        await self._survey()
+        await self._publish(spans, again=bool(self.failure))
+        left = [
+            await self._each(self._bring_back, self._wanted),
+            await self._each(
+                self._upload, sorted(filter(self._is_to_upload, self._unchanged), key=self._turn)
+            ),
+            await self._each(self._evict, filter(self._is_to_evict, self._unchanged)),
+            await self._each(self._thin, filter(self._is_to_thin, store.pointers)),
+            await self._each(
+                self._tidy, (each for each, at_s in self._untidy.items() if at_s <= monotonic_s())
+            ),
+            await self._each(self._check, [*self._suspects, *self._next_to_scrub(spans)]),
+        ]
+        await self._survey()
+        if await self._publish(spans) and horizons.hours > self._deleted_before:
+            await self._jobs.delete_before(horizons.hours // SPAN)
+            self._deleted_before = horizons.hours
+        return any(left)
+
+    async def _each(self, work: Callable[[int], Awaitable[object]], spans: Iterable[int]) -> bool:
+        """Returns whether time ran out. Late data that waits for its blocks cuts other work short."""
+        until_s, wanted = monotonic_s() + ROUND_S, bool(self._wanted)
+        for span in list(spans):
+            try:
+                await work(span)
+            except Damaged as damage:
+                self.suspect(span)
+                self.damaged[span] = str(damage)
+            if monotonic_s() > until_s or (self._wanted and not wanted):
+                return True
+        return False
+
+    def _watch(self, spans: dict[int, int]) -> None:
+        """Notes since when each span has stood still, unless it is wholly evicted."""
+        store, now_s = self._state.store, monotonic_s()
+        for known in (self._uploaded, self._unchanged, self._untidy, self._wanted, self.damaged):
+            for span in known.keys() - spans.keys():
+                del known[span]
+        self._suspects &= spans.keys()
+        for span, digest in spans.items():
+            pointer, (claim, _) = store.pointers.get(span), self._unchanged.get(span, (None, 0.0))
+            if pointer and not store.has_blocks(span) and (pointer.digest == digest or pointer.expired):
+                self._unchanged.pop(span, None)
+                self._uploaded.pop(span, None)
+            elif claim and claim.digest == digest and claim.end == (span + 1) * SPAN:
+                continue
+            elif (now := self._claim(span)).digest and now != claim:
+                pending = claim and self._replica.holds(claim) and not self._is_uploaded(span)
+                if not pending:
+                    self._unchanged[span] = now, now_s
+
+    def _claim(self, span: int) -> Claim:
+        """Of all the span's windows, or while it is still growing, of those in hours that are over."""
+        timing, published = self._config.timing, self._state.newest_window + 1
+        first, end = span * SPAN, (span + 1) * SPAN
+        if published < min(end, self._config.end_window):
+            end = max(-(-(timing.start_s(published) // HOUR_S * HOUR_S) // timing.window_s), first)
+        return Claim(self._config.cell, first, end, self._state.digest(first, end), summed=True)
+
+    def _turn(self, span: int) -> int:
+        replicas = self._config.replicas
+        return (replicas.index(self._config.node) - span) % len(replicas)
+
+    def _is_quiet(self, span: int, turn: int = 0) -> bool:
+        patience_s = self._quiet_s + turn * (TURN_S + self._quiet_s / 4)
+        return monotonic_s() - self._unchanged[span][1] >= patience_s
+
+    def _is_uploaded(self, span: int) -> bool:
+        uploaded = self._uploaded.get(span)
+        return uploaded is not None and uploaded.pointer.digest == self._unchanged[span][0].digest
+
+    def _is_to_upload(self, span: int) -> bool:
+        return (
+            not self._is_uploaded(span)
+            and self._is_quiet(span, self._turn(span))
+            and span not in self.damaged
+        )
+
+    def _is_to_evict(self, span: int) -> bool:
+        return (
+            self._unchanged[span][0].end == (span + 1) * SPAN <= self._horizons.blocks
+            and self._is_uploaded(span)
+            and self._is_quiet(span)
+            and not self._is_open(span)
+        )
+
+    def _is_to_thin(self, span: int) -> bool:
+        pointer, end, horizons = self._state.store.pointers[span], (span + 1) * SPAN, self._horizons
+        if pointer.expired or span in self._unchanged or end <= horizons.hours:
+            return False
+        due = end <= horizons.windows or pointer.summaries != (end > horizons.summaries)
+        return due and not self._is_open(span)
+
+    def _is_open(self, span: int) -> bool:
+        state = self._state
+        return (
+            span in self._replica.repair.disputed
+            or span in self.damaged
+            or any(w in state.waiting or w in state.votes for w in range(span * SPAN, (span + 1) * SPAN))
+        )
+
+    async def _is_safe(self) -> bool:
+        """A no stands until the progress is next published."""
+        self.unsafe = self.unsafe or not await self._jobs.is_safe()
+        return not self.unsafe
+
+    async def _confirmed(self, claim: Claim) -> bool:
+        with suppress(Unavailable):
+            return all(await self._confirm([claim]))
+        return False
+
+    async def _survey(self) -> None:
+        """Looks up the spans that it knows nothing of, and those that a peer may have uploaded by now."""
+        claims = [
+            claim
+            for span, (claim, _) in self._unchanged.items()
+            if span not in self._uploaded or (not self._is_uploaded(span) and self._is_quiet(span))
+        ]
+        for at in range(0, len(claims), SURVEY_SPANS):
+            found = await self._jobs.survey(some := claims[at : at + SURVEY_SPANS])
+            self._uploaded |= {claim.first // SPAN: found.get(claim.first // SPAN) for claim in some}
+
+    async def _upload(self, span: int) -> Pointer | None:
+        claim = self._unchanged[span][0]
+        pointer = await self._jobs.upload(claim) if await self._confirmed(claim) else None
+        if pointer:
+            self._uploaded[span] = Uploaded(pointer, claim.end)
+            self._tidy_later(span)
+        return pointer
+
+    async def _evict(self, span: int) -> None:
+        if not await self._is_safe():
+            return
+        own, uploaded = self._state.store.pointers.get(span), self._uploaded[span]
+        if own and own.expired and uploaded:  # Most of its blocks are gone, so there is nothing to match.
+            await self._replace_by_stub(
+                span, own if own.digest == uploaded.pointer.digest else uploaded.pointer
+            )
+        elif pointer := await self._upload(span):
+            await self._replace_by_stub(span, pointer)
+
+    async def _thin(self, span: int) -> None:
+        """Gives an evicted span the stub that its age calls for: with summaries, without, or of hours."""
+        pointer = self._state.store.pointers.get(span)
+        if pointer and await self._is_safe() and await self._confirmed(self._claim(span)):
+            await self._replace_by_stub(span, pointer)
+            self._tidy_later(span)
+
+    async def _replace_by_stub(self, span: int, pointer: Pointer) -> None:
+        end, horizons = (span + 1) * SPAN, self._horizons
+        stub = await self._jobs.stub(span, pointer, end > horizons.summaries, end <= horizons.windows)
+        await self._replica.scheduler.give_way()
+        if not self._is_open(span):
+            await self._state.read(self._state.store.evict(stub))
+
+    async def _bring_back(self, span: int) -> None:
+        first, end = span * SPAN, (span + 1) * SPAN
+        try:
+            while values := await self._jobs.values(first, end):
+                await self._replica.scheduler.give_way()
+                await self._state.read(self._state.store.commit(values))
+                first = values[-1].window + 1
+        finally:
+            self._wanted.pop(span, None)
+
+    def _tidy_later(self, span: int) -> None:
+        """Reads that began with the old objects get that long to finish."""
+        self._untidy[span] = monotonic_s() + self._quiet_s + TURN_S
+
+    async def _tidy(self, span: int) -> None:
+        self._tidy_later(span)
+        own, uploaded = self._state.store.pointers.get(span), self._uploaded.get(span)
+        newest, end = uploaded or (own, (span + 1) * SPAN)
+        if not newest:
+            return
+        pointers = await self._all_pointers(span, Claim(self._config.cell, span * SPAN, end, newest.digest))
+        if pointers is not None:
+            expired = all(each and each.expired and each.digest == newest.digest for each in pointers)
+            named = [each for each in pointers if each]
+            if expired or not newest.expired:
+                await self._jobs.delete_superseded(span, newest, {each.generation for each in named})
+                if all(each.digest == newest.digest for each in named):
+                    self._untidy.pop(span, None)
+
+    async def _all_pointers(self, span: int, claim: Claim) -> list[Pointer | None] | None:
+        """Every replica's, if all hold what the claim says."""
+        if not await self._confirmed(claim):
+            return None
+        pointers, peers = [self._state.store.pointers.get(span)], self._replica.peers
+        try:
+            for peer in self._config.peers:
+                if not all((await peers.ask(peer, Check([claim]), Checked)).holds):
+                    return None
+                pointers.append((await peers.ask(peer, AskPointer(span), Pointed)).pointer)
+        except Unavailable:
+            return None
+        return pointers
+
+    def _next_to_scrub(self, spans: Collection[int]) -> list[int]:
+        """The damaged spans and one other, if it is time. Each boot begins at another place."""
+        pause_s = min(SCRUB_S / max(len(spans), 1), self._quiet_s + TURN_S)
+        self._scrubbed = place, since_s = self._scrubbed or (self._state.newest_window, monotonic_s())
+        if not spans or monotonic_s() - since_s < pause_s:
+            return []
+        self._scrubbed, self._republish = (place + 1, monotonic_s()), True
+        offset = self._turn(0) * len(spans) // len(self._config.replicas)
+        return [*self.damaged, list(spans)[(place + offset) % len(spans)]]
+
+    async def _check(self, span: int) -> None:
+        """Mends a span's objects: from the other store, from the blocks here, or by a later generation."""
+        try:
+            if pointer := self._state.store.pointers.get(span):
+                await self._check_stub(span, pointer)
+            elif span in self._unchanged and self._is_uploaded(span):
+                await self._upload(span)
+            self.damaged.pop(span, None)
+        except Damaged as damage:
+            self.damaged[span] = str(damage)
+        self._suspects.discard(span)
+
+    async def _check_stub(self, span: int, pointer: Pointer) -> None:
+        """A stub from a backup or an old disk may name a generation that has since been superseded."""
+        try:
+            await self._jobs.stub(span, pointer, False, False)
+        except Damaged:
+            with suppress(Damaged):
+                await self._state.adopt_stubs([await self._jobs.stub(span, None, False, False)])
+            if self._state.store.pointers.get(span) == pointer:
+                raise
+        self._tidy_later(span)
+
+    async def _publish(self, spans: Collection[int], again: bool = False) -> bool:
+        """Returns whether the stores have this replica's view of the progress."""
+        config, ends = self._config, dict.fromkeys(self._state.store.pointers, SPAN)
+        for span, uploaded in self._uploaded.items():
+            if uploaded and span not in ends:
+                ends[span] = (
+                    self._unchanged[span][0].end if self._is_uploaded(span) else uploaded.end
+                ) - span * SPAN
+        waiting = [
+            (span * SPAN + ends.get(span, 0), (span + 1) * SPAN) for span in spans if ends.get(span) != SPAN
+        ]
+        waiting.append(((max(spans, default=-1) + 1) * SPAN, config.end_window))
+        progress = Progress(
+            joined((span, span + 1) for span in spans if span in ends),
+            joined((max(first, config.first_window), min(end, config.end_window)) for first, end in waiting),
+        )
+        if again or self._republish or progress != self.progress:
+            if not await self._confirmed(Claim(config.cell, 0, 1, 0)):
+                return False
+            await self._jobs.publish(progress)
+            self.unsafe = self.unsafe and not await self._jobs.is_safe()
+            self.progress, self._republish = progress, False
+        return True

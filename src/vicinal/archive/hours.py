@@ -1,0 +1,76 @@
+"""Every row's UTC hours as results, from the tallies of the spans that they lie in."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from vicinal.archive.tables import results, tallies
+from vicinal.core.arrays import Ints
+from vicinal.core.timing import HOUR_S
+from vicinal.results.block import View
+from vicinal.results.index import Index
+from vicinal.results.periods import windows_of
+from vicinal.results.rollup import Tally
+
+TABLE_ROWS = 16_000
+
+
+class Source(NamedTuple):
+    file: tallies.Reader
+    indexes: Sequence[Index]
+    """Of each of its parts."""
+
+
+class _Share(NamedTuple):
+    """What one run of blocks adds to some hours."""
+
+    file: tallies.Reader
+    part: tallies.Part
+    layout: Index
+    pieces: dict[int, slice]
+    """By the hour's place."""
+
+
+def tables(
+    sources: Sequence[Source],
+    scope: str,
+    start_s: int,
+    end_s: int,
+    wanted: Callable[[dict[str, str]], bool] = lambda _: True,
+) -> Iterator[pa.Table]:
+    """Tables of `results.SCHEMA`, each of one channel. `wanted` sees a channel's labels."""
+    timing = sources[0].indexes[0].layout.timing
+    if timing.window_s > HOUR_S:
+        return
+    extents = [windows_of(timing, (at_s, at_s + HOUR_S)) for at_s in range(start_s, end_s, HOUR_S)]
+    by_channel = defaultdict(list)
+    for file, indexes in sources:
+        for part, index in zip(file.parts, indexes, strict=True):
+            if pieces := {at: found for at, extent in enumerate(extents) if (found := part.within(*extent))}:
+                for channel in results.rows_by_channel(index, scope):
+                    by_channel[channel].append(_Share(file, part, index, pieces))
+    for channel, shares in sorted(by_channel.items()):
+        if wanted(results.labels_of(shares[-1].layout, scope, channel)):
+            yield from _of_channel(shares, scope, channel, np.array(extents))
+
+
+def _of_channel(shares: list[_Share], scope: str, channel: int, extents: Ints) -> Iterator[pa.Table]:
+    """Rows are matched by id, since an hour may have blocks of several layouts, and even cells."""
+    rows = {each.layout: np.sort(results.rows_by_channel(each.layout, scope)[channel]) for each in shares}
+    names = {index: index.id_arrays[scope].take(index.owner[scope][own]) for index, own in rows.items()}
+    ids = pc.unique(pa.chunked_array(list(names.values()))).sort()
+    numbers = {index: pc.index_in(own, ids).to_numpy().astype(np.int64) for index, own in names.items()}
+    step = max(TABLE_ROWS // len(extents), 1)
+    for low in range(0, len(ids), step):
+        keys, parts = [], []
+        for file, part, index, pieces in shares:
+            chosen = (low <= numbers[index]) & (numbers[index] < low + step)
+            keys.append((numbers[index][chosen, None] * len(extents) + list(pieces)).ravel())
+            parts.append(file.tally(part, View.READ, rows[index][chosen], list(pieces.values())))
+        key, tally = Tally.concatenate(parts).merged_by(np.concatenate(keys))
+        owner, hour = np.divmod(key, len(extents))
+        yield results.periods_table(shares[-1].layout, ids, scope, channel, owner, extents[hour], tally)

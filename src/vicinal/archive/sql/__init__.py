@@ -1,0 +1,1 @@
+"""The views that `vicinal sql` gives DuckDB."""

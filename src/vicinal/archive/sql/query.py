@@ -1,0 +1,56 @@
+"""Runs a query in DuckDB over the archive's views."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+
+import duckdb
+import pyarrow as pa
+
+from vicinal.archive.sql.contents import Contents
+from vicinal.archive.sql.scans import scan_hours, scan_windows
+from vicinal.archive.sql.source import Source
+from vicinal.archive.tables import results
+from vicinal.archive.tables.parquet import TIME
+from vicinal.core.errors import InputError
+from vicinal.core.spread import CONFIDENCE_DEFAULT
+
+_RESULTS = """
+CREATE VIEW {view} AS
+SELECT window_start, window_end, scope, id, kind, stat, unit, status,
+    mean, coalesce(lo, mean) AS lo, coalesce(hi, mean) AS hi,
+    {confidence}::DOUBLE AS confidence, observed, version, suspect, reason
+FROM stored_{view}
+UNION ALL
+SELECT window_start, window_end, scope, id, kind, 'sum', unit, status,
+    coalesce(sum, mean * readings),
+    coalesce(sum_lo, coalesce(lo, mean) * readings),
+    coalesce(sum_hi, coalesce(hi, mean) * readings),
+    {confidence}::DOUBLE, observed, version, suspect, reason
+FROM stored_{view} WHERE stat = 'avg'
+"""
+
+
+@contextmanager
+def connected(contents: Contents, sensors: Source) -> Iterator[duckdb.DuckDBPyConnection]:
+    """A database with the views. A query that fails raises the archive's error, or else `InputError`."""
+    sources = {
+        "windows": Source(results.SCHEMA, partial(scan_windows, contents)),
+        "hours": Source(results.SCHEMA, partial(scan_hours, contents)),
+    }
+    until_s = contents.complete_until_s()
+    with duckdb.connect(config={"autoinstall_known_extensions": False}) as database:
+        database.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false")
+        database.execute("SET python_enable_replacements = false")
+        database.register("sensors", sensors)
+        database.register(
+            "archive", pa.table({"complete_until": pa.array([until_s and until_s * 10**6], TIME)})
+        )
+        for view, source in sources.items():
+            database.register(f"stored_{view}", source)
+            database.execute(_RESULTS.format(view=view, confidence=CONFIDENCE_DEFAULT))
+        try:
+            yield database
+        except (duckdb.Error, pa.ArrowException, OSError) as error:
+            failures = (each.failure for each in (*sources.values(), sensors))
+            raise next(filter(None, failures), InputError(str(error))) from None

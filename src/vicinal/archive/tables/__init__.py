@@ -1,0 +1,1 @@
+"""The files of one span, as bytes. `docs/archive.md` describes them for readers."""

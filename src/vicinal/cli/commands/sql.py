@@ -1,0 +1,47 @@
+"""`vicinal sql`"""
+
+import shutil
+import sys
+import tempfile
+from importlib.util import find_spec
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from vicinal.core.errors import InputError
+
+
+def command(
+    site: Annotated[Path, typer.Argument(metavar="SITE", help="The site's folder, or a node's bundle.")],
+    query: Annotated[str, typer.Argument(metavar="QUERY", help="In DuckDB's SQL.")],
+) -> None:
+    """Query the archive, and print the answer as CSV.
+
+    The views are windows and hours, with each result's newest version at 95%; sensors, with their labels;
+    and archive, whose complete_until says how far they reach.
+    """
+    if not find_spec("duckdb"):
+        raise InputError("this needs DuckDB: pip install 'vicinal[sql]'")
+
+    from vicinal.archive.archive import Archive, cells_of
+    from vicinal.archive.sql.contents import Contents
+    from vicinal.archive.sql.query import connected
+    from vicinal.archive.sql.sensors import sensors_source
+    from vicinal.core.timing import time_text
+    from vicinal.schema.csv import any_csv
+    from vicinal.site.site import Site
+
+    opened = Site.open(site)
+    contents = Contents(Archive.of(opened), cells_of(opened))
+    # A query that meets damage midway must print no rows.
+    with tempfile.TemporaryFile() as spool:
+        with connected(contents, sensors_source(opened)) as database:
+            if (answer := database.sql(query)) is not None:
+                spool.writelines(any_csv(answer.to_arrow_reader()))
+        spool.seek(0)
+        shutil.copyfileobj(spool, sys.stdout.buffer)
+    sys.stdout.flush()
+    until_s = contents.complete_until_s()
+    reach = f"complete up to {time_text(until_s)}" if until_s else "not yet complete for any time"
+    print(f"The archive is {reach}.", file=sys.stderr)

@@ -1,0 +1,1 @@
+"""Runs the archive's work in a node."""

@@ -1,0 +1,134 @@
+"""The API and SQL give the same results, whether blocks are on the disk, evicted or expired."""
+
+import pytest
+
+from tests.archive.past import MIDNIGHT_S, Past, replayed, sql, value_at, vicinal
+from vicinal.core.timing import SPAN, Timing, time_text
+from vicinal.replication.store import Value
+from vicinal.results.block import View
+
+RANGE = f"from={MIDNIGHT_S - 86400}&to={MIDNIGHT_S + 40 * 86400}"
+STATS = "stat=avg,sum,leq"
+
+
+def subjects():
+    city, blocks = replayed()
+    overlaid = {view: int(overlay.rows[0]) for block in blocks for view, overlay in block.overlays.items()}
+    ids = "&".join(f"id={city.sensor_ids[row]}" for row in sorted({0, 74, 149, *overlaid.values()}))
+    return "scope=district", f"scope=sensor&{ids}"
+
+
+def answers(past, steps):
+    paths = (
+        f"/v1/history?{whose}&{RANGE}&{STATS}&{step}&view={view}&confidence=0.973&likely=true"
+        for whose in subjects()
+        for step in steps
+        for view in View
+    )
+    return {path: past.rows(path) for path in paths}
+
+
+def keyed(rows):
+    def plain(name, value):
+        if name in ("mean", "lo", "hi", "confidence", "observed"):
+            return None if value in ("", None) else float(value)
+        return "" if value is None else str(value).lower()
+
+    found = {
+        (r["window_start"], r["scope"], r["id"], r["kind"], r["stat"]): {n: plain(n, v) for n, v in r.items()}
+        for r in rows
+    }
+    assert len(found) == len(rows) > 0
+    return found
+
+
+@pytest.mark.parametrize("window_s", [70, 3600])
+def test_answers_stay_the_same_to_the_bit_and_sql_agrees(tmp_path, window_s):
+    periods = "step=hour", "step=hour&tz=Asia/Kolkata", "step=day&tz=Australia/Adelaide"
+    with Past(tmp_path, SPAN + 200, Timing(window_s, window_s // 10)) as past:
+        whole = [f"/v1/windows/{window * window_s}?view=screened" for window in past.windows[:500:170]]
+        windows, hours = answers(past, ["step=window"]), answers(past, periods)
+        cities = list(map(past.get, whole))
+        assert {row["status"] for rows in windows.values() for row in rows} == {"exact", "partial", "unknown"}
+        assert len({str(rows) for rows in windows.values()}) == len(windows), "each view differs"
+
+        past.evict()
+        past.forget()
+        assert answers(past, ["step=window"]) == windows
+        assert answers(past, periods) == hours
+        assert list(map(past.get, whole)) == cities
+        until = time_text(past.windows.stop * window_s)
+        for view, step in (("windows", "window"), ("hours", "hour")):
+            served = [
+                row
+                for whose in subjects()
+                for row in past.rows(f"/v1/history?{whose}&{RANGE}&{STATS}&step={step}")
+            ]
+            query = f"SELECT * FROM {view} WHERE id IN {tuple({row['id'] for row in served})}"
+            assert keyed(sql(past.site, query)) == keyed(
+                [row for row in served if row["window_end"] <= until]
+            )
+        summed = keyed(sql(past.site, query))
+
+        past.evict(expired=True)
+        past.forget()
+        assert len(list(past.store.rglob("*.sensors.parquet"))) == 1
+        assert answers(past, periods) == hours
+        assert keyed(sql(past.site, query)) == summed
+        kept = time_text(past.spans[-1] * SPAN * window_s)
+        left = {path: [row for row in rows if row["window_start"] >= kept] for path, rows in windows.items()}
+        assert answers(past, ["step=window"]) == left
+        assert past.raw(whole[0])[0] == 404
+        assert sql(past.site, "SELECT min(window_start) AS first FROM windows") == [{"first": kept}]
+
+
+def test_hours_of_a_quarter_hour_zone_outlive_windows_only_if_it_is_the_sites(tmp_path):
+    path = f"/v1/history?{subjects()[1]}&{RANGE}&step=hour&tz="
+    with Past(tmp_path, SPAN + 9, time_zone="Asia/Kathmandu") as past:
+        before = {zone: past.rows(path + zone) for zone in ("UTC", "Asia/Kathmandu", "Asia/Kolkata")}
+        past.evict()
+        past.forget()
+        assert {zone: past.rows(path + zone) for zone in before} == before
+        past.evict(expired=True)
+        assert "time zone" in past.get(path + before.popitem()[0], expect=400)["detail"]
+        assert {zone: past.rows(path + zone) for zone in before} == before
+
+
+def test_a_revision_of_an_evicted_span_is_served_at_once_and_is_in_sql_only_once(tmp_path):
+    with Past(tmp_path, SPAN + 9) as past:
+        window = past.windows[7]
+        other = value_at(window, shift=20)
+        revision = Value(window, 50, b"", other.summary, other.detail)
+        count = "SELECT count(*) AS rows, count(DISTINCT (window_start, id, kind, stat)) AS keys FROM windows"
+        past.evict(summaries=True)
+        (before,), stale = sql(past.site, count), answers(past, ["step=window", "step=hour"])
+        past.run(past.commit(past.cell, [revision], past.names))
+        mixed = answers(past, ["step=window", "step=hour"])
+        assert all(mixed[path] != stale[path] for path in stale)
+        past.upload()
+        assert len(list(past.store.rglob("*.manifest.json"))) == 3
+        assert sql(past.site, count) == [before] == [dict.fromkeys(before, before["rows"])]
+        past.evict()
+        past.forget()
+        assert len(list(past.store.rglob("*.manifest.json"))) == 2
+        assert answers(past, ["step=window", "step=hour"]) == mixed
+        assert past.jobs().blocks.value(window) == revision
+
+
+def test_sql_says_how_far_it_reaches_joins_sensors_and_names_mistakes(tmp_path):
+    with Past(tmp_path, SPAN) as past:
+        empty = vicinal("sql", past.site.path, "SELECT id FROM hours")
+        assert (empty.stdout, "not yet complete" in empty.stderr) == ("id\n", True)
+        past.upload()
+        until = time_text(MIDNIGHT_S + 3600)
+        done = vicinal(
+            "sql", past.site.path, "SELECT *, '=1+1' AS text, -1 AS number, [1, 2] AS list FROM archive"
+        )
+        assert done.stdout == f'complete_until,text,number,list\n"{until}","\'=1+1",-1,"[1, 2]"\n'
+        assert until in done.stderr
+        joined = (
+            "SELECT count(*) AS n FROM hours JOIN sensors USING (id, kind) WHERE stat = 'avg' AND lat > -90"
+        )
+        assert sql(past.site, joined) == [{"n": str(len(replayed()[0]))}]
+        wrong = vicinal("sql", past.site.path, "SELECT nothing FROM windows")
+        assert (wrong.returncode, wrong.stdout, "Traceback" in wrong.stderr) == (2, "", False)
