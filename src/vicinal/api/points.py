@@ -1,8 +1,10 @@
 """Estimates for any spot, made in the read process from a confirmed block. No worker is asked."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import lru_cache, partial
 from typing import Any, TypeVar
 
@@ -14,17 +16,21 @@ from vicinal.api.http.admission import Gate
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.entry import Entry
+from vicinal.api.rows import Result, results_of
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.places import geocentric_m
 from vicinal.places.interpolator import Interpolator
 from vicinal.results.block import SensorRows, View
+from vicinal.results.selection import Selection
+from vicinal.results.table import place_values
 
 CELLS_KEPT, PREPARED_KEPT = 32, 64
-GATHER_S = 0.01
+GATHER_S = 0.015
 """Spots are worked out together, since ten cost little more than one."""
 
 Spot = tuple[float, float]
 """Latitude and longitude."""
+Question = tuple[Spot, Selection]
 T = TypeVar("T")
 
 
@@ -43,10 +49,9 @@ class Points:
         tree, home = await self._once(self._catalog.last_name(cells[0]), partial(self._sensors_of, cells))
         return cells[home.item(tree.query(_positions([spot]))[1][0])]
 
-    async def rows(self, entry: Entry, spot: Spot) -> SensorRows:
-        """A row for each channel of the entry's cell."""
+    async def results(self, entry: Entry, spot: Spot, selection: Selection) -> list[Result]:
         batches = await self._once(entry.key, partial(self._batches_for, entry))
-        return await batches.join(spot)
+        return await batches.join((spot, selection))
 
     def close(self) -> None:
         self._thread.shutdown(wait=False, cancel_futures=True)
@@ -72,16 +77,32 @@ class Points:
         home = np.arange(len(cells), dtype=np.uint16).repeat([each.owned for each in layouts])
         return KDTree(np.concatenate(positions), balanced_tree=False), home
 
-    def _batches_for(self, entry: Entry) -> Coalescer[Spot, SensorRows]:
+    def _batches_for(self, entry: Entry) -> Coalescer[Question, list[Result]]:
         interpolator = self._interpolators(entry.index.layout)
         fields = interpolator.fields(entry.sensors(View.SCREENED))
 
-        async def estimate(spots: list[Spot]) -> list[SensorRows]:
-            rows = interpolator.rows(fields, interpolator.spots(_positions(spots)))
-            return [rows.take(each) for each in np.arange(len(rows.mean)).reshape(-1, len(spots)).T]
+        async def estimate(asked: list[Question]) -> list[list[Result]]:
+            rows = interpolator.rows(fields, interpolator.spots(_positions([spot for spot, _ in asked])))
+            return _results(entry, rows, asked)
 
         return Coalescer(estimate, GATHER_S)
 
 
 def _positions(spots: list[Spot]) -> Floats:
     return geocentric_m(*np.array(spots).T)
+
+
+def _results(entry: Entry, rows: SensorRows, asked: list[Question]) -> list[list[Result]]:
+    """Each question's results. Those with one selection are worked out together."""
+    layout, ids = entry.index.layout, [f"{lat},{lon}" for (lat, lon), _ in asked]
+    period = layout.timing.start_s(entry.window), layout.timing.close_s(entry.window)
+    numbers, found = np.arange(len(rows.mean)).reshape(-1, len(asked)), defaultdict(list)
+    for selection in {selection for _, selection in asked}:
+        channels = np.isin(layout.channels, selection.channels(layout.kinds))
+        chosen = numbers[channels][:, [each == selection for _, each in asked]].ravel()
+        values = place_values(layout, rows, selection.confidence, chosen, likely=selection.likely)
+        for row in results_of(
+            ids, layout.kinds, [period] * len(chosen), replace(values, scope="point"), selection.stats
+        ):
+            found[row.id, selection].append(row)
+    return [found[name, selection] for name, (_, selection) in zip(ids, asked, strict=True)]

@@ -31,7 +31,7 @@ from vicinal.api.http.routing import JSON, Param, Route, choice, json_response
 from vicinal.api.node import ReadNode
 from vicinal.api.query.alerts import AlertReader, Corrected, reader_of
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.rules import DARK, SUSPECT
+from vicinal.core.rules import AT, DARK, SUSPECT
 from vicinal.core.timing import FOREVER
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.text import number, one_of, time_s
@@ -259,7 +259,8 @@ class _Chosen:
         return chosen
 
     def has(self, rule: str | None, district: str) -> bool:
-        return (rule is None or self.rule in (None, public_rule(rule))) and self.district in (None, district)
+        names = (None, public_rule(rule), rule.partition(AT)[0]) if rule else (self.rule,)
+        return self.rule in names and self.district in (None, district)
 
 
 def _heads(status: Status, chosen: _Chosen) -> list[Head]:

@@ -1,6 +1,5 @@
 """Any spot's results, and the people at listed places."""
 
-from dataclasses import replace
 from operator import attrgetter
 from typing import Any, Literal
 
@@ -14,10 +13,9 @@ from vicinal.api.query.coordinator import gather
 from vicinal.api.query.entry import Entry
 from vicinal.api.routes.excerpts import format_param
 from vicinal.api.routes.latest import AT
-from vicinal.api.rows import Result, results_of
+from vicinal.api.rows import Result
 from vicinal.core.errors import InputError
 from vicinal.places.exposure import Exposure, exposures
-from vicinal.results.table import place_values
 from vicinal.schema.errors import NotPublished
 from vicinal.schema.text import number, time_s
 from vicinal.site.plan import Plan
@@ -53,12 +51,8 @@ async def point(node: ReadNode, request: web.Request) -> web.StreamResponse:
             break
     else:
         raise _not_published(request)
-    layout, rows = entry.index.layout, await node.points.rows(entry, spot)
-    values = replace(place_values(layout, rows, selection.confidence, likely=selection.likely), scope="point")
-    periods = [(layout.timing.start_s(entry.window), layout.timing.close_s(entry.window))] * len(rows.mean)
-    results = results_of([f"{spot[0]},{spot[1]}"], layout.kinds, periods, values, selection.stats)
-    chosen = (row for row in results if row.kind in selection.kinds or not selection.kinds)
-    return json_response(PointResults([PointResult(*_point_fields(row)) for row in chosen]))
+    results = await node.points.results(entry, spot, selection)
+    return json_response(PointResults([PointResult(*_point_fields(row)) for row in results]))
 
 
 async def exposure(node: ReadNode, request: web.Request) -> web.StreamResponse:
