@@ -35,17 +35,21 @@ def usage(processes: list[psutil.Process]) -> str:
     return f"{files} files, {threads} threads, {sizes}"
 
 
+def start(cluster: Cluster, reads: float) -> None:
+    cluster.warm(cluster.nodes)
+    cluster.start_sensors(cluster.gateways)
+    cluster.start_nodes(cluster.nodes)
+    cluster.start_readers(reads)
+    cluster.wait_ready(cluster.nodes)
+    cluster.kill_dark()
+
+
 def main(minutes: int = 60, gateways: int = 16, reads: float = 10) -> None:
     interrupt_on_termination()
     with tempfile.TemporaryDirectory(prefix="vicinal-hour-") as scratch:
         city.prepare(site := Path(scratch), gateways, minutes + 1, 0, Timing(2), history=40)
         with Cluster(site) as cluster:
-            cluster.warm(cluster.nodes)
-            cluster.start_sensors(cluster.gateways)
-            cluster.start_nodes(cluster.nodes)
-            cluster.start_readers(reads)
-            cluster.wait_ready(cluster.nodes)
-            cluster.kill_dark()
+            start(cluster, reads)
             start_s, sensors = time.time(), cluster.site.plans[0].city.sensor_ids
             for minute in range(1, minutes + 1):
                 failure = run_command(
