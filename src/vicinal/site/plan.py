@@ -232,6 +232,8 @@ class Configuration:
         fields["first_replicas"] = header.reassigned.get(first.id, before)
         fields["signed_settings"] = fields.pop("settings")
         del fields["endorsements"]
+        for name in ("site", "timing", "nodes", "pool", "parts", "signed_settings") if previous else ():
+            fields[name] = _reusing(fields[name], getattr(previous, name))
         return cls(**fields, name=(header.number, hashlib.sha256(data).digest()[:NAME_BYTES]), path=path)
 
     @property
@@ -310,6 +312,15 @@ class Configuration:
 def place_lists(configurations: Iterable[Configuration]) -> list[Places]:
     """Their distinct lists of places, oldest first."""
     return list({each.parts.get("places"): each.places for each in configurations}.values())
+
+
+def _reusing(value: Any, earlier: Any) -> Any:
+    """The same value, made of the earlier one, or of its fields, where equal."""
+    if value == earlier:
+        return earlier
+    if not (isinstance(value, SharedSettings) and earlier):
+        return value
+    return SharedSettings(*map(_reusing, msgspec.structs.astuple(value), msgspec.structs.astuple(earlier)))
 
 
 def _sharing(cells: list[Cell], earlier: list[Cell]) -> list[Cell]:

@@ -1,6 +1,8 @@
 """Works out a gateway's `Schedule` from the site's chain of configurations."""
 
+from bisect import bisect_left
 from collections.abc import Callable
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -27,17 +29,15 @@ class Changes(NamedTuple):
 
     @classmethod
     def of(cls, site: Site) -> "Changes":
-        changes, calibrations = cls(0, []), None
+        number, kept, calibrations = 0, list[Configuration](), None
         for each in site.configurations:
-            kept = [old for old in changes.configurations if old.first_window < each.first_window]
-            if not kept or _read_by_gateways(kept[-1]) != _read_by_gateways(each):
-                kept.append(each)
-            before = changes.configurations
-            if kept != before and list(map(_dated, kept)) != list(map(_dated, before)):
-                changes = cls(max(changes.number, each.number, each.moved_by), kept)
+            at = bisect_left(kept, each.first_window, key=attrgetter("first_window"))
+            added = [each] * (not at or _read_by_gateways(kept[at - 1]) != _read_by_gateways(each))
+            if list(map(_dated, added)) != list(map(_dated, kept[at:])):
+                number, kept[at:] = max(number, each.number, each.moved_by), added
             if calibrations is not (calibrations := each.parts.get("corrections")):
-                changes = changes._replace(number=max(changes.number, each.number))
-        return changes
+                number = max(number, each.number)
+        return cls(number, kept)
 
     def within_lateness(self, site: Site, now_s: float) -> list[Configuration]:
         """Those with windows that may be given readings, now or under a lateness that is still to begin."""
