@@ -55,5 +55,7 @@ def test_history_and_late_data_survive_a_patch_run_with_one_node_dead(make_tier)
         until(lambda: [row["status"] for row in revised().values()] == ["exact"])
         across = f"/v1/sensors/{sensor}/history?from={first}"
         until(lambda: "or end by" in probe(tier, "n2", across)[1])
+        before = f"/v1/history?scope=sensor&id={sensor}&stat=avg&from={first}&to={first + 3}&partial=true"
+        until(lambda: len(client.get(before)["results"]) == 3)
         tier.start("n1")
         exact_throughout(client, sensor, first, now())

@@ -98,9 +98,7 @@ async def check_confirmable(node: ReadNode, query: Query) -> None:
     for cell in query.subject.homes:
         start, stop = node.site.span(cell)
         if max(start, first) < min(stop, end) and (floor := await node.reads.floor(cell)) > first:
-            reach = max(start, first)
-            with suppress(Unavailable):
-                reach = await node.reads.ask(cell, Reach(reach)) if node.site.level >= 2 else reach
+            reach = await _reach(node, cell, max(start, first))
             if reach < min(stop, end):
                 since, until = max(since, min(floor, stop)), min(until, reach)
     if since:
@@ -110,6 +108,15 @@ async def check_confirmable(node: ReadNode, query: Query) -> None:
         raise Unconfirmed(
             f"until more replicas have caught up, this can begin no earlier than {text}{other}", text
         )
+
+
+async def _reach(node: ReadNode, cell: str, first: int) -> int:
+    """Up to where a cell can confirm the windows from `first` on, although that is below its floor."""
+    reach = first
+    with suppress(Unavailable):
+        if node.site.level >= 2:
+            reach = await node.reads.ask(cell, Reach(first))
+    return reach
 
 
 async def floors_of(node: ReadNode, subject: Subject, omissions: Omissions) -> dict[str, int]:
@@ -123,7 +130,7 @@ async def floors_of(node: ReadNode, subject: Subject, omissions: Omissions) -> d
     return await omissions.each(subject.homes, floor)
 
 
-def confirmable_part(
+async def confirmable_part(
     node: ReadNode, subject: Subject, floors: dict[str, int], first: int, end: int
 ) -> tuple[Subject, set[str]]:
     """The subject without the ids whose history of [first, end) would not be whole, and their districts.
@@ -131,8 +138,8 @@ def confirmable_part(
     An id goes from all its cells, since an hour that spans a recut would be wrong without one of them.
     """
     lost: dict[int, set[str]] = {}
-    for cell, start, _ in node.catalog.cells_over(first, end):
-        if floors.get(cell, FOREVER) > start:
+    for cell, start, stop in node.catalog.cells_over(first, end):
+        if cell not in floors or (floors[cell] > start and await _reach(node, cell, start) < stop):
             listed = node.site.named(cell, node.catalog.last_name(cell))
             for place, name in subject.homes.get(cell, {}).items():
                 lost[place] = listed.districts_of(name) if subject.scope == "sensor" else {name}

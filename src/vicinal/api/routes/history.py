@@ -114,7 +114,9 @@ async def _query_of(
         first, end = windows_of(
             timing, (int(start_s), next(periods_from(node, step, zone, max(end_s - 0.001, 0)))[1])
         )
-        subject, lost = confirmable_part(node, subject, floors, first, end if "to" in query else FOREVER)
+        subject, lost = await confirmable_part(
+            node, subject, floors, first, end if "to" in query else FOREVER
+        )
     return Query(subject, step, zone, max(start_s, 0), end_s, published_s, raw, arrow), await omissions.named(
         lost
     )
