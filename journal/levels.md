@@ -1,0 +1,33 @@
+# Levels, and rolling restarts
+
+**Problem.** Nodes of two releases refused each other, so every upgrade stopped the city. Nothing said when a node could be stopped.
+
+## Decisions
+
+- **The level is a field of the chain**, inherited by later entries. What is written or sent goes by the newest configuration.
+  What is built into a block goes by the block's own, which is the same on every node for ever. Going by the time of reading would
+  give one version two values.
+- **Raising it fences like an edit in use.** A node fetches the entry before it answers a peer that has it, so nothing of level 2
+  reaches a disk that lacks the entry, and the old release can then be relied on to refuse that disk.
+- **TLS offers one protocol name for each level spoken.** Two ends need one in common. The name that is agreed decides nothing else.
+- **`/safe-to-stop` asks the peers afresh**, and uses no gossip, since what a peer said before its own restart must not count. Each peer
+  judges its own fitness and answers in words, so a later release can be stricter with no new message. The same call carries the release.
+- **A stop waits for the calm between two windows**, where leads and gateways move for free. There is no message that hands over a lead.
+- Level 1 is commit 85dca58. It has the probe and the clean stop, since it is the old side of every rolling test.
+
+## What the first rolls found
+
+| Found | Cause | Fix |
+|---|---|---|
+| 18 reads failed on two nodes | The drain cut off long polls, on the guess that they are like subscriptions | It waits for them, up to 12 s |
+| One read failed on two nodes, in a later run | A restarted node answered 200 with its first open port, and the next was down 95 ms after a reader had found the first one down | It answers 503 until it has served for 1.5 s |
+| A new site with no gateway was never safe to stop | Its disks still counted as unconfirmed | New disks count, as they do in the start read |
+| By reading: a site with silent gateways could not be rolled | A restarted replica never learns which gateways report | Only one of the two peers must know, and for 30 s at most |
+| By reading: webhook messages would be repeated | Peers ask for a sender's receipts only after their turn | A stopping node sends its receipts |
+
+A window still takes 3.5 s if a gateway falls silent just as its node restarts, in a cell so small that one gateway stands out.
+The nodes cannot tell it from one that is changing nodes, and wait for it as they do after a crash.
+
+## Python
+
+The failure of every reader's connection on conda-forge's Python came from a socket option whose name that build lacks.
