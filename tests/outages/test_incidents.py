@@ -1,5 +1,6 @@
 """Records and their grouping, with builders that restart, lag and disagree."""
 
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -9,13 +10,17 @@ from hypothesis import strategies as st
 
 from tests.outages.grid import grid_city, whole
 from vicinal.core.timing import FOREVER, Timing
+from vicinal.gateway.service import CHORES_S
+from vicinal.gateway.uplink import replica_selection as selection
 from vicinal.outages import tracker
 from vicinal.outages.adjacency import Adjacency
 from vicinal.outages.incidents import Page, incidents, together_windows
-from vicinal.outages.record import decode
+from vicinal.outages.record import decode, hold_windows
 from vicinal.outages.tracker import Tracker
 
-LAYOUT, TIMING = whole(grid_city()), Timing()
+TIMING = Timing(15)
+"""A silence counts after three of these windows."""
+LAYOUT = replace(whole(grid_city()), timing=TIMING)
 
 
 def summary(window, silent, outages=b""):
@@ -98,6 +103,14 @@ def test_heartbeats_tell_a_deaf_gateway_from_a_dead_one_that_calls_as_it_dies_an
 
     [found] = last([("g00", 5, 30), ("g01", 5, 30)], until, [12], heartbeats)
     assert [each.connected for each in found.silences] == [True, False]
+
+
+@pytest.mark.parametrize("window_s", [1, 2, 10, 60])
+def test_an_idle_gateway_has_called_before_its_silence_counts(window_s):
+    longest_s = (
+        selection.HEARTBEAT_S + 1.5 * CHORES_S + selection.QUIET_BEFORE_S + selection.QUIET_AFTER_S + 1
+    )
+    assert hold_windows(Timing(window_s)) * window_s > longest_s
 
 
 def test_a_window_that_is_filled_in_has_no_record_and_one_after_a_gap_starts_a_page():

@@ -107,7 +107,7 @@ def test_pages_hold_every_sensor_and_gateway_once_and_can_be_filtered(town):
 
 
 def test_an_outage_has_the_labels_that_its_gateways_share(town):
-    town.publish(3, silent=["g21", "g22"])
+    town.publish(4, silent=["g21", "g22"])
     [outage] = town.rig.get("/v1/outages")["open"]
     assert outage["labels"] == {"feeder": "F2"}
     assert "(feeder F2)" in outage["summary"]

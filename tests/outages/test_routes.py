@@ -29,7 +29,7 @@ def test_an_outage_across_two_cells_is_one_on_every_node_and_outlives_its_late_d
     assert {each["district"] for one in outage["gateways"] for each in one["settles"]} == {"east", "west"}
     assert "3 unreachable, 1 connected but hearing no sensor. Repair in this order" in outage["summary"]
 
-    town.publish(3)
+    town.publish(4)
     for window in range(W + 2, W + 7):
         town.deliver_late(window)
     answer = rig.client().outages()
@@ -48,9 +48,9 @@ def test_an_outage_across_two_cells_is_one_on_every_node_and_outlives_its_late_d
 def test_old_outages_are_found_across_pages_and_windows_that_were_filled_in(town, monkeypatch):
     monkeypatch.setattr(tracker, "PAGE_ENTRIES", 1)
     for gateway in ("g00", "g55", "g05"):
-        town.publish(3, silent=[gateway])
-        town.publish(5)
-    town.publish(3, silent=["g50"])
+        town.publish(4, silent=[gateway])
+        town.publish(4)
+    town.publish(4, silent=["g50"])
     stopped, town.window = town.window, town.window + 21
     town.cells.clear()
     town.publish(1, silent=["g50"])
@@ -63,7 +63,7 @@ def test_old_outages_are_found_across_pages_and_windows_that_were_filled_in(town
     assert [each["start"] for each in answer["open"]] == [time_text(START_S + 240)]
     assert client.outages(state="open")["open"] == answer["open"]
     assert [ids(each) for each in client.outages(district="east")["past"]] == [["g55"]]
-    assert [ids(each) for each in client.outages(START_S + 110, START_S + 190)["past"]] == [["g55"]]
+    assert [ids(each) for each in client.outages(START_S + 120, START_S + 200)["past"]] == [["g55"]]
 
 
 def test_an_outage_beside_a_cell_that_cannot_be_read_is_marked_incomplete(town):

@@ -71,6 +71,7 @@ def test_hazards_come_before_dark_districts_and_labels_say_what_for(page, rig, s
     expect(page.locator("#risk .line.dark")).to_have_count(4)
     expect(page.get_by_label("PM2.5")).to_be_checked()
     expect(page.locator(".label .alert").first).to_have_text(re.compile(r"▲ d\d+ heat22\.50 °C"))
+    expect(page.locator("#answer")).to_contain_text("what to repair first")
     last = page.locator("#risk .line.dark").last
     last.focus()
     scrolled = page.locator("aside").evaluate("aside => aside.scrollTop")

@@ -52,7 +52,7 @@ def test_it_follows_an_outage_and_explains_each_sensor(page, rig):
     expect(page.locator("#reading")).to_contain_text("Neither live neighbours nor past readings say enough")
     expect(page.locator(".figure")).to_have_count(0)
     find(page, "nobody")
-    expect(page.locator("#reading")).to_contain_text("there is no sensor 'nobody'")
+    expect(page.locator("#matches")).to_contain_text("Nothing has that name")
 
 
 def test_late_data_replaces_the_estimate_in_the_chart(page, rig, clock):
@@ -209,8 +209,11 @@ def test_nine_sensors_on_a_phone(page, tmp_path, clock):
     with Rig(tmp_path / "site", city=grid_city(3, 3, 9)) as rig:
         rig.publish(W)
         visit(page, rig)
+        find(page, "s1")
+        expect(page).to_have_url(re.compile("at="))
+        page.get_by_label("Close").click()
         page.locator("#map").click()
-        expect(page.locator("#reading h2")).to_have_text("s4")
+        expect(page).to_have_url(re.compile("sensor=s1"))
         assert page.evaluate("document.documentElement.scrollWidth") <= 375
 
 

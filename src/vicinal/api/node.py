@@ -29,6 +29,7 @@ from vicinal.replication.store import FOREVER
 from vicinal.results.table import Values
 from vicinal.schema.errors import NotFound
 from vicinal.schema.upstream import NodeStatus, Upstream
+from vicinal.site import map_file
 from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
@@ -123,7 +124,12 @@ class ReadNode:
             own,
             endings=self.access.endings(),
             problems=[*own.problems, *problems, *self.access.problems(), *self.certificate.problems()],
-            warnings=[*own.warnings, *self.access.warnings(), *self.certificate.warnings()],
+            warnings=[
+                *own.warnings,
+                *self.access.warnings(),
+                *self.certificate.warnings(),
+                *map_file.load_leniently(self.site.path)[1],
+            ],
         )
 
     async def _unreadable(self, cell: str, floor: int) -> str:

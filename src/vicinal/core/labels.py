@@ -50,6 +50,14 @@ class Labels(msgspec.Struct, frozen=True):
         listed = _SENSORS.decode(zstandard.decompress(data)) if (data := self.sensors.get(district)) else []
         return {(name, kind): labelled for name, kind, labelled in listed}
 
+    def text_of(self, district: str) -> str:
+        """A text that has all the values of a district's sensors among other things, for a quick search."""
+        return (
+            zstandard.decompress(data).decode(errors="replace")
+            if (data := self.sensors.get(district))
+            else ""
+        )
+
     def of_gateways(self, districts: Iterable[str]) -> dict[str, Labelled]:
         """Of those that serve these districts. Each has the labels on which its sensors do not differ."""
         packed = filter(None, map(self.gateways.get, districts))

@@ -15,8 +15,8 @@ from vicinal.core.errors import Damaged
 from vicinal.core.timing import Timing
 
 FORMAT = 1
-HOLD_S = 30
-"""Longer than a change of node takes, and than the time between an idle gateway's heartbeats."""
+HOLD_S = 40
+"""Longer than a change of node takes, and than the 36 s that can lie between an idle gateway's heartbeats."""
 
 
 def hold_windows(timing: Timing) -> int:

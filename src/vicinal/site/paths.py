@@ -7,6 +7,7 @@ from vicinal.site.files import safe_name
 SETTINGS = "site.toml"
 ARCHIVE_KEYS = "archive.keys"
 """Apart from `site.toml`, which goes into readers' bundles too."""
+MAP = "map.toml"
 ALERTS = "alerts.toml"
 INPUTS = "inputs.toml"
 INPUT_FILES = "inputs"

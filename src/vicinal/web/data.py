@@ -18,26 +18,34 @@ from vicinal.api.node import ReadNode
 from vicinal.api.query.entry import Entry
 from vicinal.api.routes import history, immutable, latest
 from vicinal.api.routes.cells import CONFIGURATION, cell_of, configuration_of
+from vicinal.core.channels import is_leq
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import KindSpec
-from vicinal.results.index import Index
+from vicinal.outages import record
+from vicinal.results.block import View
 from vicinal.results.selection import Selection
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.text import one_of, time_s
+from vicinal.site import map_file
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
 from vicinal.web import search
 from vicinal.web import truth as map_truth
+from vicinal.web.categories import bands_of
 
 CONFIDENCE = 0.95
 SUSPECT, MISSED = 4, 8
 """Bits of a sensor's `flags`, above the two that hold its status. MISSED: the truth is outside its bound."""
 TRUTH_WINDOWS_MAX = 400
+AT = Param("at", "A past time, in place of now")
 ID = Param("id", "A browser cannot put every id in a path: it drops `.` and `..`", required=True)
 
 
 async def overview(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    plan = node.site.plans[0] if len(node.site.plans) == 1 else await _shown_configuration(node)
+    if (window := _past_window(node, request)) is not None or len(node.site.plans) == 1:
+        plan = node.site.plan_at(window or 0)
+    else:
+        plan = await _shown_configuration(node)
     site, now_s = node.site, node.access.now_s()
     return json_response(
         {
@@ -48,8 +56,16 @@ async def overview(node: ReadNode, request: web.Request) -> web.StreamResponse:
             "simulated": site.shared.simulated,
             "truth": map_truth.has_truth(site),
             "cells": [cell.id for cell in plan.cells],
+            "outages": site.level >= 2,
+            "streets": map_file.load_leniently(site.path)[0],
         }
     )
+
+
+def _past_window(node: ReadNode, request: web.Request) -> int | None:
+    """The last that had closed at the time `at`, if that is given."""
+    text = request.query.get("at")
+    return None if text is None else node.site.settings.timing.window_at(time_s(text, "at")) - 1
 
 
 async def _shown_configuration(node: ReadNode) -> Configuration:
@@ -73,9 +89,18 @@ async def shapes(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
         layout = node.catalog.index(cell, configuration.name).layout
         kinds = [layout.kinds[code] for code in np.unique(layout.city.kind[: layout.owned]).tolist()]
+        rules = node.site.shared_settings(configuration).rules
         return {
             "sensors": layout.owned,
-            "kinds": [{"name": kind.name, "unit": kind.unit, "digits": _digits(kind)} for kind in kinds],
+            "kinds": [
+                {
+                    "name": kind.name,
+                    "unit": kind.unit,
+                    "digits": _digits(kind),
+                    "bands": bands_of(kind, rules),
+                }
+                for kind in kinds
+            ],
             **msgspec.structs.asdict(shapes_of(layout, configuration.districts)),
         }
 
@@ -88,12 +113,15 @@ def _digits(kind: KindSpec) -> int:
 
 
 async def pointer(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    """Names a cell's newest frame.
+    """Names a cell's newest frame, or that of a past time.
 
     Each cell has its own, so one with no majority does not stop the others.
     """
-    if (entry := await node.reads.newest(cell_of(node, request))) is None:
-        raise NotPublished("no window has been published yet")
+    cell, window = cell_of(node, request), _past_window(node, request)
+    if (
+        entry := await (node.reads.newest(cell) if window is None else node.reads.window(cell, window))
+    ) is None:
+        raise NotPublished("no such window has been published")
     start_s = node.site.settings.timing.start_s(entry.window)
     body = msgspec.json.encode({"start_s": start_s, "serial": entry.serial, "name": entry.content_name})
     return await send(request, JSON, [body], cacheable(node, immutable.POINTER_LIFETIME))
@@ -102,7 +130,8 @@ async def pointer(node: ReadNode, request: web.Request) -> web.StreamResponse:
 async def frame(node: ReadNode, request: web.Request) -> web.StreamResponse:
     site, detail = node.site, flag_of(request, "sensors")
     entry = await immutable.named_entry(node, cell_of(node, request), request.match_info["name"], detail)
-    key, make = (entry.key, "map frame", detail), partial(_frame, site, entry.index, entry, detail)
+    view = View.FIRST if flag_of(request, "first") else View.READ
+    key, make = (entry.key, "map frame", detail, view), partial(_frame, site, entry, detail, view)
     return await _send_shared(node, request, key, make, cacheable(node, immutable.FOR_EVER))
 
 
@@ -111,33 +140,61 @@ async def find(node: ReadNode, request: web.Request) -> web.StreamResponse:
     scope = scope and one_of("scope", scope, search.SCOPES)
     shown = await _shown_configuration(node)
 
-    def look() -> search.Found | None:
+    def look() -> dict[str, object]:
         layouts = [node.catalog.index(cell.id, shown.name).layout for cell in shown.cells]
         names = {key: each.name for key, each in shown.districts.items()}
-        return search.find(layouts, names, text, scope, request.query.get("kind"))
+        found = search.find(layouts, names, text, scope, request.query.get("kind"))
+        return {"found": found, "matches": [] if found or scope else search.matches(layouts, shown, text)}
 
     with node.limits.renders:
-        return json_response({"found": await asyncio.to_thread(look)})
+        return json_response(await asyncio.to_thread(look))
 
 
-def _frame(site: Site, index: Index, entry: Entry, detail: bool) -> dict[str, Any]:
-    gateway_ids = index.layout.city.gateway_ids
+def _frame(site: Site, entry: Entry, detail: bool, view: View) -> dict[str, Any]:
+    summary = dataclasses.replace(entry.summary, districts=entry.summary.view(view))
     return {
         "start_s": site.settings.timing.start_s(entry.window),
-        "configuration": site.named(entry.cell, entry.summary.configuration).number,
+        "configuration": site.named(entry.cell, summary.configuration).number,
         "suspects": latest.suspects_in(entry),
-        "districts": index.table.districts(entry.summary, CONFIDENCE, ("avg",))
+        "districts": entry.index.table.districts(summary, CONFIDENCE, ("avg",))
         .select(["id", "kind", "status", "mean", "lo", "hi", "observed", "reason", "suspect"])
         .to_pylist(),
-        "silent_gateways": [gateway_ids[gateway] for gateway in entry.summary.silent_gateways.tolist()],
-        "sensors": _sensors(site, index, entry) if detail else None,
+        "silent_gateways": _silent_gateways(entry, view),
+        "sensors": _sensors(site, entry, view) if detail else None,
+        "places": _places(entry) if detail and entry.index.places else [],
     }
 
 
-def _sensors(site: Site, index: Index, entry: Entry) -> dict[str, bytes]:
+def _silent_gateways(entry: Entry, view: View) -> list[str]:
+    """Only the record of outages still has those whose reports came later."""
+    names = entry.index.layout.city.gateway_ids
+    silent = {names[gateway] for gateway in entry.summary.silent_gateways.tolist()}
+    if view == View.FIRST and (page := record.decode(entry.summary.outages)):
+        silent.update(spell.gateway.id for spell in page.spells if spell.end is None)
+    return sorted(silent)
+
+
+def _places(entry: Entry) -> list[dict[str, Any]]:
+    places, kinds = entry.index.places, entry.index.layout.kinds
+    values = entry.values("place", Selection(CONFIDENCE))
+    return [
+        {
+            "id": places.ids[at],
+            "at": (places.lat[at], places.lon[at]),
+            "kind": kinds[channel].name,
+            "mean": mean,
+        }
+        for at, channel, mean in zip(
+            values.owner.tolist(), values.channel.tolist(), values.mean.tolist(), strict=True
+        )
+        if not is_leq(channel)
+    ]
+
+
+def _sensors(site: Site, entry: Entry, view: View) -> dict[str, bytes]:
     """Arrays in the cell's order, which msgspec writes as base64."""
-    owned = index.layout.owned
-    values = entry.values("sensor", Selection(CONFIDENCE), np.arange(owned))
+    index, owned = entry.index, entry.index.layout.owned
+    values = entry.values("sensor", Selection(CONFIDENCE, view=view), np.arange(owned))
     flags = values.status + SUSPECT * values.suspect
     arrays = {"mean": values.mean.astype("<f4")}
     truth = map_truth.of_sensors(site, index.layout.city, owned, entry.window)
@@ -190,7 +247,7 @@ def _with_id_in_query(path: str) -> Route:
 
 
 ROUTES = [
-    Route("/map/site", overview, "For the map only: this node's clock, the nodes and today's cells"),
+    Route("/map/site", overview, "For the map only: this node's clock, the nodes and today's cells", (AT,)),
     Route(
         "/map/cells/{cell}/shapes",
         shapes,
@@ -207,12 +264,15 @@ ROUTES = [
             Param("kind", "Which sensor of the id to go to"),
         ),
     ),
-    Route("/map/cells/{cell}/newest", pointer, "For the map only: the name of a cell's newest frame"),
+    Route("/map/cells/{cell}/newest", pointer, "For the map only: the name of a cell's newest frame", (AT,)),
     Route(
         "/map/cells/{cell}/frames/{name}",
         frame,
         "For the map only: one version of a cell's window. Caches may keep it for ever",
-        (Param("sensors", "Adds every sensor's average and status", {"type": "boolean", "default": False}),),
+        (
+            Param("sensors", "Adds every sensor's average and status", {"type": "boolean", "default": False}),
+            Param("first", "As first published", {"type": "boolean", "default": False}),
+        ),
     ),
     Route(
         "/map/truth",
@@ -222,7 +282,7 @@ ROUTES = [
     ),
     *(
         _with_id_in_query(f"/v1/{scope}/{{id}}{rest}")
-        for scope in ("sensors", "districts")
+        for scope in ("sensors", "districts", "places")
         for rest in ("", "/history")
     ),
 ]

@@ -9,6 +9,7 @@ from aiohttp import web
 from vicinal.api.http.routing import Route
 from vicinal.api.node import ReadNode
 from vicinal.schema.errors import NotFound
+from vicinal.site import map_file
 from vicinal.web import data
 
 STATIC = Path(__file__).with_name("static")
@@ -20,7 +21,7 @@ MEDIA = {
     ".txt": "text/plain",
 }
 POLICY = (
-    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; "
+    "default-src 'none'; script-src 'self'; style-src 'self'; "
     "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self'"
 )
 
@@ -28,6 +29,7 @@ POLICY = (
 async def page(node: ReadNode, request: web.Request) -> web.StreamResponse:
     # A policy is fixed at load, and an open page must reach nodes that are added later, at any address.
     policy = f"{POLICY} {'https:' if node.site.settings.reader_tls else 'http:'}"
+    policy += f"; img-src 'self' data: {map_file.load_leniently(node.site.path)[0].tile_origin}".rstrip()
     headers = {"Content-Security-Policy": policy, "Referrer-Policy": "no-referrer"}
     body = (STATIC / "index.html").read_bytes()
     return web.Response(body=body, content_type="text/html", charset="utf-8", headers=headers)

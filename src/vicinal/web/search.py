@@ -1,15 +1,20 @@
-"""Finds what a reader typed among the districts, gateways and sensors."""
+"""Finds what a reader typed among the districts, gateways, sensors, places and labels."""
 
+import re
 import unicodedata
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from itertools import islice
 
 import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Ints
 from vicinal.core.layout import Layout
+from vicinal.site.plan import Configuration
 
 SCOPES = ("district", "gateway", "sensor")
+MATCHES_MAX = 12
+_ACCENTS = re.compile("[\u0300-\u036f]")
 
 
 class Found(msgspec.Struct):
@@ -66,3 +71,42 @@ def _sensors_of(layout: Layout, scope: str, name: str) -> Ints:
         else np.flatnonzero(getattr(city, scope) == ids.index(name))
     )
     return np.asarray(sensors[sensors < layout.owned])
+
+
+class Match(msgspec.Struct):
+    scope: str
+    id: str
+    text: str
+    """The name or label that matched."""
+
+
+def matches(layouts: Sequence[Layout], shown: Configuration, text: str) -> list[Match]:
+    """The first whose name or label has each word of the text, in any case and with or without accents."""
+    words = _plain(text).split()
+
+    def fits(name: str) -> bool:
+        plain = _plain(name)
+        return all(word in plain for word in words)
+
+    def found() -> Iterator[Match]:
+        districts = sorted({name for layout in layouts for name in layout.city.district_ids})
+        names = {key: each.name or key for key, each in shown.districts.items()}
+        yield from (Match("district", key, name) for key in districts if fits(name := names.get(key, key)))
+        yield from (Match("place", name, name) for name in shown.places.ids if fits(name))
+        seen = set[str]()
+        for district in filter(lambda name: fits(shown.labels.text_of(name)), districts):
+            for (sensor, _), labels in shown.labels.of_sensors(district).items():
+                yield from (
+                    Match("sensor", sensor, each)
+                    for each in labels.values()
+                    if each not in seen and fits(each)
+                )
+                seen.update(labels.values())
+
+    return list(islice(found(), MATCHES_MAX)) if words else []
+
+
+def _plain(text: str) -> str:
+    return (
+        text.lower() if text.isascii() else _ACCENTS.sub("", unicodedata.normalize("NFKD", text).casefold())
+    )

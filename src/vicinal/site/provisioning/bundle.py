@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.site import paths
+from vicinal.site import map_file, paths
 from vicinal.site.auth.bearer import token_proof
 from vicinal.site.auth.ca import names_host
 from vicinal.site.auth.grants import Role, read_grants, read_signed, revoked_certificates
@@ -87,6 +87,10 @@ def _nodes(site: Site, names: set[str], draft: Path) -> None:
     _copy(site, draft, [site.path / paths.GRANTS, *secrets], SECRET)
     optional = site.path / paths.ALERTS, site.path / paths.ARCHIVE_KEYS  # A webhook may have a password.
     _copy(site, draft, list(filter(Path.exists, optional)), SECRET)
+    if map_file.load(site.path).tiles:
+        _copy(site, draft, [site.path / paths.MAP], PUBLIC)
+    if (site.path / paths.ALERTS).exists():
+        _copy(site, draft, [site.path / paths.ALERTS], SECRET)  # It may hold a webhook's password.
     shutil.copytree(site.path / paths.PLANS, draft / paths.PLANS)
 
 

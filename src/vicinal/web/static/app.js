@@ -3,10 +3,13 @@
 import { addressOf, readAddress, state, writeAddress } from "./address.js";
 import { City } from "./city.js";
 import { Detail } from "./detail.js";
+import { offerSearch } from "./find.js";
 import { Nodes, paced } from "./nodes.js";
-import { showDistricts, showFreshness, showGateways, showSuspects } from "./panels.js";
+import { showOutages } from "./outages.js";
+import { showDistricts, showEstimated, showFreshness, showGateways, showSuspects } from "./panels.js";
 import { showAnswer, showRecent, showRisk } from "./risk.js";
 import { KINDS, byId, element, fill, kindName, seconds, unfolded } from "./text.js";
+import { TimeControl } from "./time.js";
 import { isHazard } from "./verdicts.js";
 import { View } from "./view.js";
 
@@ -16,7 +19,9 @@ const nodes = new Nodes();
 const city = new City(nodes, draw);
 const view = new View(city, chooseOnMap, draw);
 const detail = new Detail(nodes, city, draw);
+const timeControl = new TimeControl(city);
 let frame = 0, suggesting = true, opened = false;
+let unrevealed = null; // a choice that the map is to go to, once its position is known
 
 /** However often it is called, the page is drawn once a frame. */
 function draw() {
@@ -28,7 +33,10 @@ function draw() {
     if (suggesting && ROOMY.matches && (!state.choice || state.choice.suggested)) suggest();
     detail.draw();
     view.draw();
+    if (unrevealed && unrevealed === state.choice && view.reveal(unrevealed)) unrevealed = null;
     showRisk(city);
+    showEstimated(city, state.kind);
+    showOutages(city);
     showRecent(city);
     showGateways(city);
     showSuspects(city);
@@ -40,6 +48,7 @@ function draw() {
 
 function tick() {
   city.followClock();
+  if (city.findLapsed()) draw();
   showAnswer(city, showFreshness(city, nodes));
 }
 
@@ -47,6 +56,7 @@ function showControls() {
   const radio = (value) => Object.assign(element("input"), { type: "radio", name: "kind", value });
   if (!KINDS.has(state.kind)) state.kind = KINDS.has("pm25") ? "pm25" : [...KINDS.keys()][0];
   fill("kinds", [...KINDS.keys()].map((kind) => element("label", radio(kind), kindName(kind))));
+  timeControl.draw();
   byId("simulated").hidden = !city.site.simulated;
   byId("truth-mode").hidden = !city.site.truth;
   for (const input of document.querySelectorAll("[type=radio]")) input.checked = state[input.name] === input.value;
@@ -69,7 +79,10 @@ function open(reveal) {
   opened = true;
   if (state.at) view.restore(state.at);
   detail.open();
-  if (state.choice && reveal) locate();
+  if (!state.choice || !reveal) return;
+  state.choice.linked = true;
+  if (["district", "sensor", "gateway"].includes(state.choice.scope)) locate();
+  else unrevealed = state.choice;
 }
 
 const locate = paced(async () => {
@@ -93,12 +106,6 @@ function close() {
   draw();
 }
 
-async function find(text) {
-  const found = await city.find(text);
-  const kind = found?.kinds.includes(state.kind) ? null : found?.kinds[0];
-  location.hash = found ? addressOf(found.scope, found.id, kind) : addressOf("sensor", text);
-}
-
 function askToken(refused) {
   const dialog = byId("sign-in"), form = dialog.querySelector("form");
   byId("refused").hidden = !refused;
@@ -116,16 +123,20 @@ function askToken(refused) {
 }
 
 addEventListener("hashchange", () => {
+  const { choice, time } = state;
   readAddress();
+  const timed = state.time !== time && state.choice?.id === (choice?.suggested ? undefined : choice?.id); // only the time has changed
+  city.followTime();
   if (!opened) return;
   showControls();
-  open(!state.at);
-  detail.focus();
+  open(!state.at && !timed);
+  if (!timed) detail.focus();
   draw();
 });
 document.addEventListener("change", ({ target }) => {
   if (target.type !== "radio") return;
   state[target.name] = target.value;
+  city.followTime();
   const { choice, kind } = state;
   if (target.name === "kind" && choice?.scope === "sensor" && city.sensor(choice.id, kind)?.kind !== kind) return close();
   if (target.name !== "mode") detail.open();
@@ -139,18 +150,11 @@ document.addEventListener("click", ({ target }) => {
 document.addEventListener("keydown", ({ key }) => key === "Escape" && state.choice && close());
 byId("close").addEventListener("click", close);
 byId("whole").addEventListener("click", () => view.showWhole());
-byId("find").addEventListener("submit", (event) => {
-  event.preventDefault();
-  const input = event.target.querySelector("input");
-  find(input.value).catch(() => {
-    input.setCustomValidity("No node answers just now.");
-    input.reportValidity();
-    input.setCustomValidity("");
-  });
-});
+offerSearch(city);
 setInterval(tick, 1000);
 
 readAddress();
+city.followTime();
 nodes.follow({
   askToken,
   joined() {

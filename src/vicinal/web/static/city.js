@@ -1,8 +1,10 @@
-// What the page knows of the city: its cells, and the newest window of each.
+// What the page knows of the city: its cells, and the window on show of each.
 
+import { state } from "./address.js";
 import { paced } from "./nodes.js";
+import { Scale } from "./scale.js";
 import { KINDS, seconds } from "./text.js";
-import { assess } from "./verdicts.js";
+import { assess, assessPast } from "./verdicts.js";
 
 // A sensor's flags. The low two bits are its status.
 export const STATUS = 3, EXACT = 0, PARTIAL = 1, SUSPECT = 4, MISSED = 8;
@@ -17,6 +19,21 @@ function decode(base64, Type) {
   return new Type(bytes.buffer);
 }
 
+const NO_PAST = { records: [], failed: false, unavailable: [], more: false }, NO_OUTAGES = { open: [], past: [], failed: false };
+
+/** What is asked of the time control. An answer to any other is dropped. */
+const wanted = () => (state.time === null ? "live" : `${state.time} ${state.known}`);
+const timed = () => (state.time === null ? {} : { at: state.time });
+const unlessUnpublished = (error) => {
+  if (error.code !== "not_published") throw error;
+};
+
+/** By the even-odd rule. */
+function encloses(rings, [lat, lon]) {
+  const crosses = ([y1, x1], [y2, x2]) => y1 > lat !== y2 > lat && lon < x1 + ((lat - y1) * (x2 - x1)) / (y2 - y1);
+  return rings.flatMap((ring) => ring.filter((corner, i) => crosses(corner, ring.at(i - 1)))).length % 2 === 1;
+}
+
 const isBefore = (a, b) => Boolean(b) && (a.start_s - b.start_s || a.serial - b.serial) < 0;
 
 class Cell {
@@ -25,7 +42,9 @@ class Cell {
   shapes = null; // {sensors: how many, kinds, districts: [{id, name, centre, rings, traced}], gateways: {id: [lat, lon]}}
   bounds = null;
   names = new Map(); // of its districts, by id
-  frame = null; // {start_s, configuration, districts: [row], silent_gateways: [id], suspects}
+  frame = null; // {start_s, configuration, districts: [row], silent_gateways: [id], suspects, places}
+  lapsed = false; // whether its frame is overdue while others go on
+  #listed = null; // the configuration of its shapes and sensors
   detailed = false; // whether its sensors are wanted
   sensors = null; // columns: {id, gateway, district, kind, lat, lon}
   values = null; // typed arrays in the same order: {flags, mean, truth}
@@ -35,22 +54,28 @@ class Cell {
     this.refresh = paced(() => this.retired || this.#load(nodes).then(changed), 500);
   }
 
+  /** Call it when another time is chosen. */
+  forget() {
+    this.#pointer = this.announced = this.frame = this.values = null;
+  }
+
   /** Rows are positions, so shapes and sensors must be those of the frame's own configuration. */
   async #load(nodes) {
-    const path = `/map/cells/${encodeURIComponent(this.id)}`, detailed = this.detailed;
-    const pointer = await nodes.get(`${path}/newest`).catch((error) => {
-      if (error.code !== "not_published") throw error;
-    });
+    const path = `/map/cells/${encodeURIComponent(this.id)}`, detailed = this.detailed, asked = wanted();
+    const view = state.time !== null && state.known === "then" && { first: true };
+    const pointer = await nodes.get(`${path}/newest`, timed()).catch(unlessUnpublished);
     if (pointer && isBefore(pointer, this.#pointer)) throw new Error("a cache gave an old pointer");
-    const { sensors: values, ...frame } = pointer ? await nodes.get(`${path}/frames/${pointer.name}`, { sensors: detailed }) : {};
+    const { sensors: values, ...frame } = pointer ? await nodes.get(`${path}/frames/${pointer.name}`, { sensors: detailed, ...view }) : {};
     const named = frame.configuration ? { configuration: frame.configuration } : {};
-    const known = this.shapes && frame.configuration === this.frame?.configuration;
+    const known = this.shapes && (!pointer || frame.configuration === this.#listed);
     const shapes = known ? this.shapes : await nodes.get(`${path}/shapes`, named);
     const sensors = detailed && ((known && this.sensors) || (await nodes.get(path.replace("/map", "/v1"), named)).sensors);
+    if (asked !== wanted()) return;
     if (!known) {
+      this.#listed = frame.configuration;
       this.bounds = L.latLngBounds(shapes.districts.flatMap((district) => district.rings.flat()));
       this.names = new Map(shapes.districts.map(({ id, name }) => [id, name]));
-      for (const { name, ...kind } of shapes.kinds) KINDS.set(name, kind);
+      for (const { name, bands, ...kind } of shapes.kinds) KINDS.set(name, { ...kind, scale: new Scale(bands) });
     }
     Object.assign(this, { shapes, sensors, frame: frame.districts && frame });
     this.#pointer = pointer;
@@ -67,7 +92,10 @@ export class City {
   site = null;
   cells = [];
   risk = null; // see `assess`
-  past = { records: [], failed: false, unavailable: [], more: false };
+  past = NO_PAST;
+  outages = NO_OUTAGES;
+  unpublished = false; // whether the chosen time has no verdicts
+  #shown = wanted();
   #nodes;
   #aheadS = 0;
   #alertsS = 0;
@@ -76,7 +104,7 @@ export class City {
   constructor(nodes, changed) {
     this.#nodes = nodes;
     this.reload = paced(async () => {
-      this.site = await nodes.get("/map/site");
+      this.site = await nodes.get("/map/site", timed());
       this.#aheadS = this.site.now_s - performance.now() / 1000;
       nodes.learn(this.site.nodes);
       // A frame from the future was published under a wrong clock, and must not hold back the true ones.
@@ -87,24 +115,70 @@ export class City {
       this.refreshAlerts();
     }, 1000);
     this.refreshAlerts = paced(async () => {
-      this.risk = assess(...(await Promise.all([nodes.get("/v1/alerts", { state: "open" }), nodes.get("/v1/alerts/verdicts")])), this.site?.simulated);
+      const asked = wanted(), risk = await this.#readRisk();
+      if (asked !== wanted()) return;
+      Object.assign(this, { risk, unpublished: !risk });
       this.#alertsS = this.nowS;
       changed();
       refreshPast();
+      refreshOutages();
     }, 1000);
-    const refreshPast = paced(async () => {
-      const from = Math.floor(this.nowS - PAST.spanS);
+    const refreshOutages = paced(async () => {
+      const asked = wanted(), from = Math.max(0, Math.floor((state.time ?? this.nowS) - PAST.spanS));
       try {
-        const { past, unavailable = [], next } = await nodes.get("/v1/alerts", { state: "past", from, limit: PAST.limit });
-        // A twin that was replaced goes on under another id, and is no alert of its own.
-        this.past = { records: past.filter((each) => !each.replaced_by), failed: false, unavailable, more: Boolean(next) };
+        const answer = this.site.outages && (await nodes.get("/v1/outages", { from, ...timed() }).catch(unlessUnpublished));
+        if (asked === wanted()) this.outages = answer || NO_OUTAGES;
       } catch (error) {
-        this.past.failed = true;
+        this.outages = { ...this.outages, failed: true };
         throw error;
       } finally {
         changed();
       }
     }, 2000);
+    const refreshPast = paced(async () => {
+      const asked = wanted(), from = Math.max(0, Math.floor((state.time ?? this.nowS) - PAST.spanS)), to = state.time !== null && { to: state.time + 1 };
+      try {
+        const { past, unavailable = [], next } = await nodes.get("/v1/alerts", { state: "past", from, ...to, limit: PAST.limit });
+        if (asked !== wanted()) return;
+        // A twin that was replaced goes on under another id, and is no alert of its own.
+        this.past = { records: past.filter((each) => !each.replaced_by), failed: false, unavailable, more: Boolean(next) };
+      } catch (error) {
+        this.past = { ...this.past, failed: true };
+        throw error;
+      } finally {
+        changed();
+      }
+    }, 2000);
+  }
+
+  async #readRisk() {
+    const nodes = this.#nodes, trial = this.site?.simulated, revised = state.known === "now";
+    if (state.time === null) return assess(...(await Promise.all([nodes.get("/v1/alerts", { state: "open" }), nodes.get("/v1/alerts/verdicts")])), trial);
+    const verdicts = await nodes.get("/v1/alerts/verdicts", timed()).catch(unlessUnpublished);
+    return verdicts ? assessPast(verdicts, revised, trial) : null;
+  }
+
+  /** Call it when the time control may have changed. Nothing of one time is ever shown as another's. */
+  followTime() {
+    if (this.#shown === wanted()) return;
+    this.#shown = wanted();
+    Object.assign(this, { risk: null, unpublished: false, past: NO_PAST, outages: NO_OUTAGES });
+    for (const cell of this.cells) cell.forget();
+    if (this.site) this.reload();
+  }
+
+  /** Marks the cells that have stopped while others go on. Returns whether that has changed. */
+  findLapsed() {
+    const isOld = ({ frame }) => state.time === null && Boolean(frame) && this.overdue(frame.start_s + this.site.window_s);
+    const someLive = this.cells.some((cell) => cell.frame && !isOld(cell));
+    const changed = this.cells.filter((cell) => cell.lapsed !== (someLive && isOld(cell)));
+    for (const cell of changed) cell.lapsed = !cell.lapsed;
+    return changed.length > 0;
+  }
+
+  /** Those of the cells that have a window to show. */
+  get #frames() {
+    return this.cells.flatMap((cell) => (cell.frame && !cell.lapsed ? cell.frame : []));
   }
 
   #cell(id) {
@@ -132,7 +206,7 @@ export class City {
 
   /** The close of the oldest window on show, or null if there is none. */
   get closeS() {
-    const starts = this.cells.flatMap((cell) => cell.frame?.start_s ?? []);
+    const starts = this.#frames.map((frame) => frame.start_s);
     return starts.length ? Math.min(...starts) + this.site.window_s : null;
   }
 
@@ -142,11 +216,11 @@ export class City {
   }
 
   get alertsOverdue() {
-    return this.overdue(this.#alertsS);
+    return state.time === null && this.overdue(this.#alertsS);
   }
 
   get shown() {
-    return this.cells.filter((cell) => cell.detailed && cell.sensors && cell.values);
+    return this.cells.filter((cell) => cell.detailed && cell.sensors && cell.values && !cell.lapsed);
   }
 
   get districts() {
@@ -154,16 +228,40 @@ export class City {
   }
 
   get silentGateways() {
-    return [...new Set(this.cells.flatMap((cell) => cell.frame?.silent_gateways ?? []))];
+    return [...new Set(this.#frames.flatMap((frame) => frame.silent_gateways))];
   }
 
   get suspects() {
-    return this.cells.flatMap((cell) => cell.frame?.suspects ?? []);
+    return this.#frames.flatMap((frame) => frame.suspects);
   }
 
-  /** Each district's newest row of one kind, by id. */
+  get lapsedDistricts() {
+    return this.cells.flatMap((cell) => (cell.lapsed ? cell.shapes.districts : []));
+  }
+
+  /** For each district that is not exact, its row of that kind or else its least heard. The least heard come first. */
+  estimated(kind) {
+    const rows = this.#frames.flatMap((frame) => frame.districts).filter((row) => row.status !== "exact").sort((a, b) => a.observed - b.observed);
+    const chosen = [...Map.groupBy(rows, (row) => row.id).values()].map((own) => own.find((row) => row.kind === kind) ?? own[0]);
+    return chosen.sort((a, b) => a.observed - b.observed);
+  }
+
+  places(kind) {
+    return this.#frames.flatMap((frame) => frame.places).filter((place) => place.kind === kind);
+  }
+
+  districtAt(spot) {
+    return this.cells.filter((cell) => cell.bounds?.contains(spot)).flatMap((cell) => cell.shapes.districts).find(({ rings }) => encloses(rings, spot))?.id;
+  }
+
+  /** The parameters that give one id's results at the time on show. */
+  get moment() {
+    return state.time === null ? {} : { at: state.time - this.site.window_s };
+  }
+
+  /** Each district's row of one kind, by id. */
   rows(kind) {
-    const rows = this.cells.flatMap((cell) => cell.frame?.districts ?? []);
+    const rows = this.#frames.flatMap((frame) => frame.districts);
     return new Map(rows.filter((row) => row.kind === kind).map((row) => [row.id, row]));
   }
 
@@ -187,9 +285,14 @@ export class City {
     });
   }
 
-  /** {scope, id, kinds, at}, or null. Without a scope, it forgives case and stray spaces. */
+  /** {scope, id, kinds, at}, or null. */
   async find(id, scope, kind) {
-    return (await this.#nodes.get("/map/find", { id, ...(scope && { scope }), ...(kind && { kind }) })).found;
+    return (await this.#nodes.get("/map/find", { id, scope, ...(kind && { kind }) })).found;
+  }
+
+  /** {found, matches}: as `find`, or else those with a name or label that has the text in it. */
+  search(text) {
+    return this.#nodes.get("/map/find", { id: text });
   }
 
   nameOf(district) {
@@ -204,6 +307,7 @@ export class City {
   /** Takes an event of /v1/changes. */
   note({ cell: id, window_start, serial }) {
     const cell = this.#cell(id), startS = seconds(window_start);
+    if (state.time !== null) return startS === cell?.frame?.start_s && cell.refresh();
     if (startS < (cell ? (cell.frame?.start_s ?? 0) : this.closeS)) return;
     if (!cell) return this.reload();
     cell.announced = { start_s: startS, serial };

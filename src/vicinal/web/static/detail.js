@@ -1,14 +1,16 @@
-// The panel of the chosen district, sensor or gateway.
+// The panel of the chosen district, sensor, place, spot, gateway or outage.
 
-import { state } from "./address.js";
+import { addressOf, spotOf, state } from "./address.js";
 import { Chart } from "./chart.js";
 import { showGateway } from "./gateway.js";
 import { History, spanS } from "./history.js";
 import { paced } from "./nodes.js";
+import { peakS, showOutage } from "./outages.js";
 import { judgements } from "./risk.js";
+import { SPOT_REASONS, showSpot } from "./spot.js";
 import { nearest } from "./verdicts.js";
-import { CAUSES, REASONS, amount, bound, byId, chips, clock, duration, element, figure, fill, kindName } from "./text.js";
-import { link, moment, percent, plural, seconds, statusOf, tag } from "./text.js";
+import { CAUSES, REASONS, amount, bound, byId, category, chips, clock, duration, element, facts, figure, fill, kindName } from "./text.js";
+import { likelyRange, link, moment, percent, plural, seconds, statusOf, tag } from "./text.js";
 
 const NEIGHBOURS_SHOWN = 8, GATEWAYS_SHOWN = 12;
 const HISTORIES_KEPT = 20;
@@ -19,7 +21,7 @@ export class Detail {
   #nodes;
   #city;
   #changed;
-  #found = null; // {row, history, retired, evidence, suspects}, or a gateway's {statuses}, or {problem}
+  #found = null; // {row, history, retired, evidence, suspects, labels}, a gateway's {statuses, labels}, {outage}, {spot} or {problem}
   #opener = null; // where the keyboard was before it came here
   #load = paced(() => this.#read(), 200);
   #reload = paced(() => void this.#load(), 1000); // a backlog brings many notices a second
@@ -35,9 +37,9 @@ export class Detail {
     const panel = byId("detail");
     if (!state.choice && panel.contains(document.activeElement)) this.#leave();
     panel.hidden = !state.choice;
-    this.#found = state.evidence = null;
+    this.#found = state.evidence = state.repairs = null;
     if (!state.choice) return;
-    byId("past").hidden = state.choice.scope === "gateway";
+    byId("past").hidden = !["district", "sensor", "place"].includes(state.choice.scope);
     for (const input of byId("spans").elements) {
       input.nextElementSibling.textContent = duration(spanS(input.value, this.#city.site.window_s));
     }
@@ -65,9 +67,10 @@ export class Detail {
   }
 
   async #read() {
-    const { choice, kind, span } = state;
+    const { choice, kind, span, time, known } = state;
     if (!choice || !this.#city.site) return;
-    const current = () => state.choice === choice && state.kind === kind && state.span === span;
+    const when = this.#city.moment;
+    const current = () => state.choice === choice && state.kind === kind && state.span === span && state.known === known;
     const show = (found) => {
       if (!current()) return false;
       this.#found = found;
@@ -77,19 +80,26 @@ export class Detail {
     };
     try {
       if (choice.scope === "gateway") return show(await this.#gateway(choice.id));
+      if (choice.scope === "outage") return show(await this.#outage(choice));
+      if (choice.scope === "point") {
+        const [lat, lon] = spotOf(choice.id);
+        return show({ spot: (await this.#nodes.get("/v1/point", { lat, lon, stat: "avg", likely: true, ...when })).results });
+      }
       const stat = choice.scope === "district" ? this.#city.statOf(kind) : "avg";
       const params = choice.scope === "sensor" ? { explain: true } : { kind };
-      const { results, ...why } = await this.#nodes.get(`/map/${choice.scope}s`, { id: choice.id, stat, ...params });
+      const view = time !== null && known === "then" && { view: "first" };
+      const { results, ...why } = await this.#nodes.get(`/map/${choice.scope}s`, { id: choice.id, stat, likely: true, ...params, ...when, ...view });
       const row = results.find((each) => each.kind === kind) ?? results[0];
       if (!row) return show({ problem: `It has no ${kindName(kind)} sensors.` });
-      const retired = this.#city.hasPassed(seconds(row.window_end)) && !(await this.#city.find(choice.id, choice.scope))?.kinds.includes(row.kind);
-      const history = this.#history(choice, row, span), found = { row, history, retired, ...why };
+      const retired = time === null && choice.scope !== "place" && this.#city.hasPassed(seconds(row.window_end)) && !(await this.#city.find(choice.id, choice.scope))?.kinds.includes(row.kind);
+      const history = this.#history(choice, row, span), found = { row, history, retired, ...why, labels: this.#found?.labels };
       if (!show(found)) return;
       byId("past").hidden = false;
+      if (choice.scope === "sensor") found.labels ??= await this.#labels("sensors", { id: choice.id, kind: row.kind });
       await history.update(this.#nodes, seconds(row.window_end), this.#city.site.truth && stat === "avg");
       if (show(found)) this.#chart.show(history, this.#thresholds(choice, row));
     } catch (error) {
-      if (error.status === 404) return show({ problem: `Nothing to show: ${error.message}.` });
+      if ([400, 404].includes(error.status)) return show({ problem: `Nothing to show: ${error.message}.` });
       fill("chart-note", element("span.problem", "This panel could not be updated. Trying again."));
       throw error;
     }
@@ -97,11 +107,25 @@ export class Detail {
 
   async #gateway(id) {
     if (!this.#city.gatewayAt(id) && !(await this.#city.find(id, "gateway"))) return { problem: "There is no such gateway." };
-    return { statuses: await this.#nodes.getFromEach("/v1/status") };
+    const statuses = state.time === null ? await this.#nodes.getFromEach("/v1/status") : [];
+    return { statuses, labels: this.#found?.labels ?? (await this.#labels("gateways", { id })) };
+  }
+
+  async #labels(list, params) {
+    return (await this.#nodes.get(`/v1/${list}`, params))[list][0]?.labels ?? {};
+  }
+
+  /** A link to one that has since ended opens at its own time. Before it began, it is shown as it is known now. */
+  async #outage(choice) {
+    const read = (params) => this.#nodes.get(`/v1/outages/${encodeURIComponent(choice.id)}`, params), { time, known } = state;
+    const outage = await (time !== null && known === "then" ? read({ at: time }).catch(() => read()) : read());
+    if (choice.linked && outage.end && time === null && state.choice === choice) location.replace(addressOf("outage", choice.id, null, peakS(outage)));
+    choice.linked = false;
+    return { outage };
   }
 
   #history(choice, { kind, stat }, span) {
-    const key = JSON.stringify([choice.scope, choice.id, kind, stat, span]), kept = this.#histories;
+    const key = JSON.stringify([choice.scope, choice.id, kind, stat, span, state.time]), kept = this.#histories;
     const history = kept.get(key) ?? new History(choice, kind, stat, span, this.#city.site.window_s);
     kept.delete(key);
     kept.set(key, history);
@@ -118,15 +142,18 @@ export class Detail {
   draw() {
     const city = this.#city, { choice } = state, found = this.#found;
     if (!choice) return;
-    if (found?.statuses) return showGateway(city, choice.id, found.statuses);
-    const district = choice.scope === "district";
+    if (found?.statuses) return showGateway(city, choice.id, found);
+    if (found?.outage) return showOutage(city, found.outage);
+    if (found?.spot) return showSpot(city, choice.id, found.spot);
+    const district = choice.scope === "district", judged = district && judgements(city, choice.id);
     fill(
       "reading",
-      element("h2", district ? city.nameOf(choice.id) : choice.id),
-      district && judgements(city, choice.id),
+      element("h2", district ? city.nameOf(choice.id) : ({ outage: "Outage", point: "This spot" }[choice.scope] ?? choice.id)),
+      judged.before,
       found?.row ? this.#reading(found) : element("p", found?.problem ?? "Loading…"),
     );
-    fill("evidence", found?.row && (district ? this.#gateways(choice.id) : this.#evidence(found)));
+    const more = found?.row && (district ? this.#gateways(choice.id) : choice.scope === "sensor" && this.#evidence(found));
+    fill("evidence", judged.after, facts(found?.labels ?? {}), more);
   }
 
   #reading({ row, history, retired, suspects }) {
@@ -139,10 +166,10 @@ export class Detail {
     }
     const home = row.scope === "sensor" && this.#city.sensor(row.id, row.kind), truth = history.truth.get(seconds(row.window_start));
     const suspect = suspects?.find((each) => each.kind === row.kind), what = row.stat === "leq" ? "Leq" : "average";
-    const facts = [
+    const notes = [
       row.status === "partial" && `95% bound ${bound(row, row.kind)}`,
       truth !== undefined && `truth ${figure(truth, row.kind)}`,
-      `${percent(row.observed)} heard`,
+      row.scope !== "place" && `${percent(row.observed)} heard`,
     ];
     return [
       element(
@@ -150,9 +177,10 @@ export class Detail {
         `${kindName(row.kind)}, ${duration(this.#city.site.window_s)} ${what} to ${clock(seconds(row.window_end))}`,
         home && [" · ", link("district", home.district, null, this.#city.nameOf(home.district)), " · ", link("gateway", home.gateway)],
       ),
-      element("p", row.mean !== null && element("span.figure", amount(row.mean, row.kind)), tag(statusOf(row), row.status)),
-      element("p", facts.filter(Boolean).join(" · ")),
-      row.reason && element("p", REASONS[row.reason] ?? row.reason),
+      element("p", row.mean !== null && element("span.figure", amount(row.mean, row.kind)), tag(statusOf(row), row.status), " ", category(row)),
+      likelyRange(row),
+      element("p", notes.filter(Boolean).join(" · ")),
+      row.reason && element("p", (row.scope === "place" ? SPOT_REASONS : REASONS)[row.reason] ?? row.reason),
       suspect && element("p.problem", `Suspect since ${moment(seconds(suspect.since))}. ${CAUSES[suspect.cause] ?? ""}`),
       suspect?.estimate != null && element("p", `Alerts count it as ${amount(suspect.estimate, row.kind)}.`),
       row.suspect && !suspect && element("p.quiet", "This includes suspect readings, which alerts leave out."),

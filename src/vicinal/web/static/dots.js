@@ -3,7 +3,8 @@
 import { EXACT, MISSED, PARTIAL, STATUS, SUSPECT } from "./city.js";
 import { ACCENT, INK, STATUS_COLOURS } from "./scale.js";
 
-const REACH_PX = 12;
+const REACH_PX = 4;
+const PICKED_RADIUS_MIN = 5; // smaller sensors stand too close together to leave any ground to click on
 
 /** Each draws one symbol of radius r. The legend uses them too. */
 export const MARKS = {
@@ -30,6 +31,13 @@ export const MARKS = {
   suspect(pen, x, y, r) {
     const reach = r + 2.5;
     outline(pen, INK, 1, [x, y - 1.3 * reach], [x + 1.2 * reach, y + 0.8 * reach], [x - 1.2 * reach, y + 0.8 * reach]);
+    pen.stroke();
+  },
+  place(pen, x, y, r, colour) {
+    const half = r + 2;
+    outline(pen, INK, 1.5, [x - half, y + half], [x - half, y - half / 3], [x, y - 1.3 * half], [x + half, y - half / 3], [x + half, y + half]);
+    pen.fillStyle = colour ?? "#fff";
+    pen.fill();
     pen.stroke();
   },
   missed(pen, x, y, r) {
@@ -63,6 +71,7 @@ export class Dots {
   #projected = new WeakMap();
   #placed = [];
   #gateways = [];
+  #places = [];
 
   constructor(map) {
     this.#map = map;
@@ -73,7 +82,7 @@ export class Dots {
 
   /** The status view has every kind at once. Returns how many sensors of each sort the cells hold. */
   draw(city, { kind, mode }, scale) {
-    const pen = this.#clear(), tally = { exact: 0, partial: 0, unknown: 0, suspect: 0, missed: 0 };
+    const pen = this.#clear(), tally = { exact: 0, partial: 0, unknown: 0, suspect: 0, missed: 0, places: 0 };
     this.#placed = [];
     for (const cell of city.shown) this.#place(cell, mode === "status" ? null : kind, tally);
     const size = this.#map.getSize();
@@ -91,15 +100,18 @@ export class Dots {
         if (mode === "truth" && cell.values.flags[i] & MISSED) MARKS.missed(pen, x, y, r);
       }
     }
+    this.#places = mode === "value" ? city.places(kind).map((place) => ({ place, ...this.#map.latLngToContainerPoint(place.at) })) : [];
+    for (const { x, y, place } of this.#places) MARKS.place(pen, x, y, r, scale.colour(place.mean ?? NaN));
+    tally.places = this.#places.length;
     this.#gateways = city.silentGateways.map((id) => ({ id, ...this.#map.latLngToContainerPoint(city.gatewayAt(id)) }));
     for (const { x, y } of this.#gateways) MARKS.silent(pen, x, y, Math.max(r, 2));
     return tally;
   }
 
-  /** The sensor, as {cell, i, status}, or the silent gateway, as {id}, that is drawn nearest to a point. */
+  /** The sensor, as {cell, i, status}, the {place} or the silent gateway, as {id}, that is drawn at a point. */
   nearest(point) {
-    let best = null, least = REACH_PX ** 2;
-    for (const list of [this.#gateways, this.#placed]) {
+    let best = null, least = (this.radius + REACH_PX) ** 2;
+    for (const list of [this.#gateways, this.#places, this.radius >= PICKED_RADIUS_MIN ? this.#placed : []]) {
       for (const dot of list) {
         const squared = (dot.x - point.x) ** 2 + (dot.y - point.y) ** 2;
         if (squared < least) [best, least] = [dot, squared];

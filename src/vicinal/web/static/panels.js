@@ -1,25 +1,28 @@
 // The lists beside the map, and the notice that what is shown is out of date.
 
-import { KINDS, bound, byId, chips, clock, count, duration, element, figure, fill, kindName } from "./text.js";
+import { state } from "./address.js";
+import { KINDS, amount, bound, byId, category, chips, clock, count, duration, element, figure, fill, kindName } from "./text.js";
 import { link, listed, moment, percent, plural, tag } from "./text.js";
 
-const GATEWAYS_SHOWN = 12, SUSPECTS_SHOWN = 6, DISTRICTS_SHOWN = 50;
+const GATEWAYS_SHOWN = 12, SUSPECTS_SHOWN = 6, DISTRICTS_SHOWN = 16, ESTIMATED_SHOWN = 5, LAPSED_NAMED = 3;
 
 export function showFreshness(city, nodes) {
   const closeS = city.closeS, waiting = city.cells.filter((cell) => !cell.frame).length;
-  const since = closeS === null ? "" : ` The oldest values are from ${moment(closeS)}, ${duration(city.nowS - closeS)} ago.`;
+  const live = state.time === null, lapsed = city.lapsedDistricts.map(({ name }) => name);
+  const since = closeS === null || !live ? "" : ` The oldest values are from ${moment(closeS)}, ${duration(city.nowS - closeS)} ago.`;
   let problem = "";
   if (!nodes.connected) problem = `Not live: no central node answers for the whole city.${since} Still trying.`;
-  else if (closeS !== null && city.overdue(closeS)) problem = `Out of date: a newer window is overdue.${since}`;
+  else if (live && closeS !== null && city.overdue(closeS)) problem = `Out of date: a newer window is overdue.${since}`;
   const stale = Boolean(problem) && !(closeS === null && nodes.starting), [worst] = city.risk?.lines ?? [];
   const news = { alert: "Alert – ", clearing: "Alert – ", pending: "Past a threshold – ", warning: "Warning – ", dark: "Dark – " }[worst?.stage] ?? "";
   document.body.classList.toggle("stale", stale);
-  document.title = `${stale ? "Not live – " : news && worst.exercise ? `Exercise: ${news}` : news}Vicinal`;
-  byId("stale").hidden = !stale;
-  fill("stale", problem);
-  const window = closeS === null ? "no window yet" : `window to ${clock(closeS)}`;
+  document.title = `${stale ? "Not live – " : !live ? "Past – " : news && worst.exercise ? `Exercise: ${news}` : news}Vicinal`;
+  const names = `${lapsed.slice(0, LAPSED_NAMED).join(", ")}${lapsed.length > LAPSED_NAMED ? " and others" : ""}`;
+  byId("stale").hidden = !stale && !lapsed.length;
+  fill("stale", problem || (lapsed.length && `Nothing is known of ${plural(lapsed.length, "district")}, whose nodes do not answer: ${names}. The rest is live.`));
+  const window = closeS === null ? `no window${live ? " yet" : ""}` : `window to ${live ? clock(closeS) : moment(closeS)}`;
   const rest = closeS !== null && waiting ? ` · waiting for ${plural(waiting, "cell")}` : "";
-  if (city.site) fill("link", `${stale ? "Not live" : "Live"} · ${window}${rest} · node ${city.site.node}`);
+  if (city.site) fill("link", `${stale ? "Not live" : live ? "Live" : `The past, as known ${state.known}`} · ${window}${rest} · node ${city.site.node}`);
   return stale;
 }
 
@@ -46,13 +49,26 @@ export function showSuspects(city) {
   fill("suspects", suspects.length && [element("h2", plural(suspects.length, "suspect sensor")), ...table(rows)]);
 }
 
+/** How sure each district is that is not exact. */
+export function showEstimated(city, kind) {
+  const rows = city.estimated(kind);
+  const line = (row) => {
+    const value = row.mean === null ? tag("unknown") : element("b", `≈ ${amount(row.mean, row.kind)}`);
+    const heard = element("span.quiet", row.kind !== kind && `${kindName(row.kind)}: `, `${percent(row.observed)} heard `, category(row));
+    const made = link("district", row.id, row.kind, [element("b", city.nameOf(row.id)), element("span", value), heard, row.mean !== null && element("span.quiet", bound(row, row.kind))]);
+    made.classList.add("estimate");
+    return made;
+  };
+  fill("estimated", rows.length && [element("h3", "estimated", element("span.quiet", " with the 95% bound")), ...listed("estimated", rows, ESTIMATED_SHOWN, line)]);
+}
+
 /** Unknown ones first, and then the highest. */
 export function showDistricts(city, kind) {
   const rows = [...city.rows(kind).values()].sort((a, b) => (b.mean ?? 1e9) - (a.mean ?? 1e9));
   const line = (row) =>
     element(
       "tr",
-      element("td", link("district", row.id, kind, city.nameOf(row.id))),
+      element("td", link("district", row.id, kind, city.nameOf(row.id)), " ", category(row)),
       element("td", row.mean === null ? tag("unknown") : figure(row.mean, kind)),
       element("td.quiet", row.status === "partial" ? bound(row, kind) : row.status === "exact" && "exact"),
       element("td.quiet", percent(row.observed)),
@@ -60,7 +76,7 @@ export function showDistricts(city, kind) {
   const head = element("tr", ["District", KINDS.get(kind).unit, "95% bound", "Heard"].map((label) => element("th", label)));
   fill(
     "districts",
-    element("h2", `${kindName(kind)} in the newest window `, element("span.quiet", `(${count(rows.length)})`)),
+    element("h2", `${kindName(kind)} in every district `, element("span.quiet", `(${count(rows.length)})`)),
     rows.length && table([head, ...listed("districts", rows, DISTRICTS_SHOWN, line)]),
   );
 }

@@ -1,9 +1,10 @@
 // The answer to "is anywhere over, and how sure are we?": the headline, the ranked districts and the recent past.
 
 import { state } from "./address.js";
-import { amount, bound, clock, duration, element, figure, fill, kindName, link, listed, moment } from "./text.js";
+import { pastOutage } from "./outages.js";
+import { amount, bound, byId, clock, duration, element, facts, figure, fill, kindName, link, listed, moment } from "./text.js";
 import { exactDuration, percent, plural, seconds, tag } from "./text.js";
-import { isHazard, isSettled, look, nearest, reach } from "./verdicts.js";
+import { isHazard, isNear, isSettled, look, nearest, reach } from "./verdicts.js";
 
 const THRESHOLD_AT = 0.6; // of a gauge's width
 const UNDECIDED_SHOWN = 4, NEAREST_SHOWN = 3, OTHERS_SHOWN = 5;
@@ -23,15 +24,25 @@ const since = (time) => `since ${moment(seconds(time))}`;
 
 /** All is clear only if the node says so, and what it said is fresh. */
 export function showAnswer(city, stale) {
-  if (!city.risk) return fill("answer", element("h2.unknown", "Alerts are not known yet"));
+  if (!city.risk) return fill("answer", element("h2.unknown", city.unpublished ? "Nothing was published then" : "Alerts are not known yet"));
   const { byDistrict, blind, madeUp, clear, groups } = city.risk, old = stale || city.alertsOverdue;
   const [first, ...rest] = [false, true].flatMap((exercise) => counts(byDistrict, exercise));
   const sure = clear && !old, calm = !sure ? "No alerts known" : groups.length ? "All clear" : "No rule watches this city";
+  const near = [...byDistrict.values()].filter((lines) => lines[0].stage === "under" && lines.some(isNear)).length;
+  const { partial = [], unknown = [] } = Object.groupBy(city.estimated(state.kind), (row) => row.status);
+  const [largest] = city.outages.open;
+  const doubts = [
+    near && `${plural(near, "district")} near a threshold`,
+    partial.length && `${plural(partial.length, "district")} estimated, with ${partial.length > 1 ? "as little as " : ""}${percent(partial[0].observed)} heard`,
+    unknown.length && `${plural(unknown.length, "district")} unknown`,
+  ];
   fill(
     "answer",
     element(`h2.${first ? look(first) : sure ? "under" : "unknown"}`, first?.text ?? calm),
     rest.length && element("p", rest.map(({ text }) => text).join(" · ")),
     !first && sure && groups.length && element("p.quiet", "Every district is surely on the safe side of every threshold."),
+    element("p.doubts", doubts.filter(Boolean).join(" · ")),
+    largest && element("p", link("outage", largest.id, null, `${plural(city.outages.open.length, "outage")}: what to repair first`)),
     madeUp.size && element("p", tag("exercise"), ` The readings of ${plural(madeUp.size, "district")} are made up. They give no all-clear.`),
     old && element("p.problem", "This list is out of date. It is not an all-clear."),
     !old && blind.size && element("p.problem", `No fresh verdict for ${plural(blind.size, "district")}. This is not an all-clear.`),
@@ -49,13 +60,17 @@ function counts(byDistrict, exercise) {
 }
 
 export function showRisk(city) {
-  if (!city.risk) return;
+  if (!city.risk) return ["risk", "calm"].forEach((id) => fill(id));
   const { groups, dark, notices } = city.risk, ofKind = groups.filter(({ terms }) => terms.kind === state.kind);
   const closest = nearest(ofKind.flatMap(({ lines }) => lines)), lowest = ofKind.find(({ rule }) => rule === closest?.rule);
+  // Short of a warning, how much is estimated says more than the rules that this leaves undecided.
+  const estimated = city.estimated(state.kind).length > 0, above = byId(city.risk.lines.some(isSettled) ? "answer" : "outages");
+  if (above.nextElementSibling !== byId("risk")) above.after(byId("risk"));
   const group = (each) => {
     const { rule, terms, lines } = each, settled = lines.filter(isSettled).length;
-    const undecided = Math.min(lines.filter(isHazard).length - settled, UNDECIDED_SHOWN);
-    const shown = Math.max(settled + undecided + (each === lowest ? NEAREST_SHOWN : 0), 1), scale = scaleOf(terms, lines);
+    const undecided = Math.min(lines.filter(isHazard).length - settled, estimated && each !== groups[0] ? 1 : UNDECIDED_SHOWN);
+    const calm = Math.min(each === lowest && !estimated ? Infinity : lines.filter(isNear).length, NEAREST_SHOWN);
+    const shown = Math.max(settled + undecided + calm, 1), scale = scaleOf(terms, lines);
     return [
       element("h3", rule, element("span.quiet", ` ${meaning(terms)}`)),
       ...listed(`rule ${rule}`, lines, shown, (line) => lineLink(city, line, scale)),
@@ -66,7 +81,8 @@ export function showRisk(city) {
       element("h3", title, element("span.quiet", ` ${note}`)),
       ...listed(title, lines, OTHERS_SHOWN, (line) => lineLink(city, line)),
     ];
-  const hazards = groups.filter(({ lines }) => isHazard(lines[0])), first = hazards.length ? [] : groups.filter((each) => each === lowest);
+  const hazards = groups.filter(({ lines }) => isHazard(lines[0]));
+  const first = groups.filter((each) => !hazards.includes(each) && (each.lines.some(isNear) || (each === lowest && !hazards.length)));
   fill(
     "risk",
     ...hazards.map(group),
@@ -113,10 +129,16 @@ function gauge({ known, terms }, scale) {
   return element("span.gauge", marks, mark("threshold", terms.threshold));
 }
 
-/** What each rule makes of one district: those that are not calm, and the nearest of the kind on show. */
+/**
+ * What each rule makes of one district: those that are not calm, and the nearest of the kind on show.
+ * Gives {before, after} its value and chart. In the dark, those come first.
+ */
 export function judgements(city, district) {
   const lines = city.risk?.byDistrict.get(district) ?? [], own = nearest(lines.filter(({ terms }) => terms?.kind === state.kind));
-  return lines.filter((line) => line.stage !== "under" || line === own).map((line) => judgement(city, line));
+  const dark = city.rows(state.kind).get(district)?.observed <= 0.5 || lines.some(({ stage }) => stage === "dark");
+  const shown = lines.filter((line) => line.stage !== "under" || line === own), made = (line) => judgement(city, line);
+  const { before = [], after = [] } = Object.groupBy(shown, ({ stage }) => (dark || stage === "undecided" ? "after" : "before"));
+  return { before: before.map(made), after: after.map(made) };
 }
 
 function judgement(city, line) {
@@ -126,7 +148,7 @@ function judgement(city, line) {
     return element("div.judged", element(`div.line.${look(line)}`, head, when), element("p.quiet", alert.summary));
   }
   const { lines } = city.risk.groups.find((group) => group.rule === rule), { kind } = terms;
-  const facts = {
+  const about = {
     Rule: `${kindName(kind)} ${meaning(terms)}`,
     [`${Number((100 * terms.confidence).toFixed(6))}% bound`]: known.mean !== null && (known.lo < known.hi ? bound(known, kind) : "exact"),
     [`Chance ${side(terms)}`]: known.probability !== null && percent(known.probability),
@@ -141,7 +163,7 @@ function judgement(city, line) {
   return element(
     "div.judged",
     element(`div.line.${look(line)}`, head, value, gauge(line, scaleOf(terms, lines))),
-    element("dl", Object.entries(facts).flatMap(([name, fact]) => (fact ? [element("dt", name), element("dd", fact)] : []))),
+    facts(about),
     element("p.quiet", notes[stage] ?? alert?.summary),
   );
 }
@@ -153,7 +175,7 @@ export function showRecent(city) {
     const what = corrected
       ? `corrected: ${clock(seconds(record.start))} to ${clock(seconds(record.end))} was ${shown(record)}`
       : `${record.type} ${record.state}, after ${duration(seconds(record.closed) - seconds(record.opened))}`;
-    const name = link("district", record.district, record.terms?.kind, city.nameOf(record.district));
+    const name = link("district", record.district, record.terms?.kind, city.nameOf(record.district), seconds(record.furthest?.time ?? record.opened ?? record.end));
     const made = element("li", element("span.quiet", `${moment(seconds(record.issued ?? record.closed))} `), name, ` ${record.rule} ${what}`, record.simulated && [" ", tag("exercise")]);
     return Object.assign(made, { title: record.summary });
   };
@@ -161,12 +183,15 @@ export function showRecent(city) {
   const lack = failed
     ? `Past alerts cannot be read just now${records.length ? ", so this list may be out of date" : ""}. Trying again.`
     : unavailable.length && `The past alerts of ${plural(unavailable.length, "district")} cannot be read just now.`;
+  const endS = (record) => seconds(record.issued ?? record.closed ?? record.end);
+  const ended = [...records, ...city.outages.past.filter((each) => !each.merged_into)].sort((a, b) => endS(b) - endS(a));
+  const either = (record) => (record.gateways ? element("li", element("span.quiet", `${moment(endS(record))} `), pastOutage(record)) : item(record));
   fill(
     "recent",
-    (records.length || lack) && [
-      element("h2", "In the last day"),
+    (ended.length || lack) && [
+      element("h2", state.time === null ? "In the last day" : "In the day before"),
       lack && element("p.problem", lack),
-      element("ul", listed("recent", records, OTHERS_SHOWN, item)),
+      element("ul", listed("recent", ended, OTHERS_SHOWN, either)),
       more && element("p.quiet", "Only the newest are listed."),
     ],
   );

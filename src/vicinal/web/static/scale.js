@@ -1,38 +1,41 @@
 // Colours. The ramp darkens steadily, and each status has its own shape, so nothing rests on hue alone.
 
-export const RAMP = ["#f4d98c", "#f5b96e", "#f0975c", "#e3725a", "#c95267", "#a13c74", "#712f75", "#3b2160"];
+export const RAMP = ["#b9dfb0", "#ecd06f", "#f0a04f", "#e06552", "#a93b6e", "#3b2160"];
 export const INK = "#1c2530", ACCENT = "#1f4e79", ALARM = "#a8231a", CAUTION = "#a35400", EXERCISE = "#5b3fa3";
 export const STATUS_COLOURS = { exact: "#7fa3bf", partial: "#e69f00", unknown: INK };
-const STEPS = [0.05, 0.1, 0.2, 0.25, 0.5, 1, 2, 2.5, 5, 10, 20, 25, 50, 100, 200, 500, 1000, 2000];
+const RED = 0.6; // the share of the way along the ramp at which the first threshold is crossed
+const SHADES = 4; // within a band, so that a calm day still shows where it is worse
+const SHADED = 0.5; // how far toward the next band's colour those go
 
-/** Equal, round steps. The ends are open. */
+/** The colour at this share of the way along the ramp. */
+function along(share) {
+  const place = Math.min(share, 1) * (RAMP.length - 1), first = Math.min(Math.floor(place), RAMP.length - 2);
+  const [from, to] = [first, first + 1].map((i) => [1, 3, 5].map((at) => parseInt(RAMP[i].slice(at, at + 2), 16)));
+  return `rgb(${from.map((part, i) => Math.round(part + (to[i] - part) * (place - first)))})`;
+}
+
+/** A kind's fixed bands, so that a colour means the same on any day. The ends are open. */
 export class Scale {
-  #first = 0;
-  #step = 0;
-
-  /** Moves only when the values have left it or shrunk within it, so that colours keep their meaning. */
-  fit(values) {
-    const sorted = Float32Array.from(values).filter(Number.isFinite).sort();
-    if (!sorted.length) return;
-    const [low, high] = [0.02, 0.98].map((share) => sorted[Math.round(share * (sorted.length - 1))]);
-    const step = STEPS.find((size) => size * RAMP.length >= high - low) ?? STEPS.at(-1);
-    const inside = this.#place(low) >= -1 && this.#place(high) <= RAMP.length;
-    if (this.#step && inside && step > this.#step / 2.2) return;
-    this.#step = step;
-    this.#first = Math.round((low + high) / 2 / step - RAMP.length / 2) * step;
-    if (low >= 0) this.#first = Math.max(this.#first, 0);
+  /** Takes [start, words, over] for each band, rising. */
+  constructor(bands) {
+    const last = bands.length - 1, crossed = bands.findIndex(([, , over]) => over), red = crossed > 0 ? crossed : RED * last;
+    const share = (place) => (place <= red ? (RED * place) / red : RED + ((1 - RED) * (place - red)) / Math.max(last - red, 2));
+    this.bands = bands.map(([start, words], i) => ({
+      start,
+      words,
+      end: bands[i + 1]?.[0] ?? Infinity,
+      colours: Array.from({ length: SHADES }, (_, shade) => along(share(i + (SHADED * shade) / (SHADES - 1)))),
+    }));
   }
 
-  #place(value) {
-    return Math.floor((value - this.#first) / this.#step);
+  /** Results are float32, so one that equals a band's start may be stored a hair short of it. */
+  band(value) {
+    return this.bands.findLast(({ start }) => value >= start - 2e-7 * Math.abs(start)) ?? this.bands[0];
   }
 
+  /** Undefined for NaN. */
   colour(value) {
-    return RAMP[Math.max(0, Math.min(RAMP.length - 1, this.#place(value)))];
-  }
-
-  /** Where each colour begins. The first has no lower end. */
-  get labels() {
-    return RAMP.map((_, i) => (i && this.#step ? String(+(this.#first + i * this.#step).toFixed(2)) : ""));
+    const { start, end, colours } = this.band(value);
+    return colours[Math.max(0, Math.floor((SHADES * (value - start)) / (end - start)))];
   }
 }

@@ -2,7 +2,7 @@
 
 import { addressOf } from "./address.js";
 
-/** The kinds that the site has sensors of, by name: {unit, digits}. */
+/** The kinds that the site has sensors of, by name: {unit, digits, scale}. */
 export const KINDS = new Map();
 const NAMES = new Map([["pm25", "PM2.5"], ["pm10", "PM10"], ["no2", "NO₂"]]);
 export const REASONS = {
@@ -37,7 +37,7 @@ export function element(name, ...children) {
 }
 
 export const tag = (label, look = label) => element(`span.tag.${look}`, label);
-export const link = (scope, id, kind, label = id) => Object.assign(element("a", label), { href: addressOf(scope, id, kind) });
+export const link = (scope, id, kind, label = id, time = undefined) => Object.assign(element("a", label), { href: addressOf(scope, id, kind, time) });
 
 /** Replaces a panel's content if it differs, and keeps the keyboard's place in it. */
 export function fill(id, ...children) {
@@ -64,6 +64,12 @@ export function listed(name, items, most, make) {
   return [...(all ? items : items.slice(0, most)).map(make), Object.assign(toggle, { value: name })];
 }
 
+/** A list of names and what goes with each. One with nothing is left out. */
+export function facts(byName) {
+  const given = Object.entries(byName).filter(([, fact]) => fact);
+  return given.length && element("dl", given.flatMap(([name, fact]) => [element("dt", name), element("dd", fact)]));
+}
+
 export const chips = (...list) => element("div.chips", listed(...list));
 
 export const count = (n) => n.toLocaleString("en");
@@ -85,6 +91,20 @@ export const percent = (share) =>
 export function bound({ lo, hi }, kind) {
   const scale = 10 ** digits(kind);
   return `${figure(Math.floor(lo * scale) / scale, kind)} to ${figure(Math.ceil(hi * scale) / scale, kind)}`;
+}
+
+/** The words for a value, beside its colour on the map. */
+export function category({ mean, kind }) {
+  const { scale } = KINDS.get(kind) ?? {}, swatch = element("i");
+  if (!scale || mean === null) return null;
+  swatch.style.background = scale.colour(mean);
+  return element("span.category", swatch, scale.band(mean).words);
+}
+
+/** Nothing if it would only repeat the bound. */
+export function likelyRange(row) {
+  const likely = row.likely_lo != null && bound({ lo: row.likely_lo, hi: row.likely_hi }, row.kind);
+  return likely && likely !== bound(row, row.kind) && element("p", `Likely ${likely}, if nothing unseen is happening`);
 }
 
 /** For a rule's terms, which rounding would misstate. */

@@ -3,6 +3,7 @@
 const SEVERITIES = ["minor", "moderate", "severe", "extreme"];
 /** Each stage that a rule can be at in a district, from the least to the most pressing. */
 const STAGES = ["under", "notice", "undecided", "dark", "warning", "pending", "clearing", "alert"];
+const NEAR = 0.1; // of the threshold
 
 export const rank = (line) => STAGES.indexOf(line.stage);
 export const isHazard = (line) => rank(line) >= STAGES.indexOf("undecided") && line.stage !== "dark";
@@ -13,13 +14,17 @@ export const look = ({ stage, exercise }) => (exercise && stage !== "under" ? `$
 /** A verdict is `doubted` if the node does not count it as safe, even if it is `under`. */
 function stageOf(verdict, alert, doubted) {
   if (alert?.type === "alert") return alert.clearing ? "clearing" : "alert";
-  if (verdict?.verdict === "over") return "pending";
-  if (alert) return "warning";
+  if (verdict.told === "alert") return "alert";
+  if (verdict.verdict === "over") return "pending";
+  if (alert || verdict.told === "warning") return "warning";
   return doubted ? "undecided" : verdict.verdict;
 }
 
 /** How far past the threshold its bound reaches. Negative if it stops short. */
 export const reach = ({ terms, known }) => (known.mean === null ? 0 : terms.below ? terms.threshold - known.lo : known.hi - terms.threshold);
+
+/** Whether it is safe, but not by much. */
+export const isNear = (line) => line.stage === "under" && line.known.mean !== null && -reach(line) <= NEAR * Math.abs(line.terms.threshold);
 
 /** Of lines that are safe, the one that comes closest to its threshold. */
 export const nearest = (lines) => lines.filter(({ stage }) => stage === "under").sort((a, b) => reach(b) - reach(a))[0];
@@ -63,4 +68,16 @@ export function assess(alerts, { rules, verdicts }, trial) {
     madeUp: new Set(trial ? [] : verdicts.filter(({ simulated }) => simulated).map(({ district }) => district)),
     clear: alerts.clear,
   };
+}
+
+/**
+ * The same for a past time, from its verdicts alone. Each has the level that receivers had been `told`.
+ * If `revised`, one that late data has overturned is replaced, and has no level.
+ */
+export function assessPast(answer, revised, trial) {
+  const verdicts = answer.verdicts.map((each) =>
+    revised && each.corrected ? { ...each.corrected, simulated: each.simulated, clear: each.corrected.verdict === "under" } : { ...each, told: each.level },
+  );
+  const clear = !answer.stale.length && !answer.unavailable.length && verdicts.every((each) => each.clear && (each.told ?? "none") === "none");
+  return assess({ ...answer, open: [], warnings: [], notices: [], clear }, { rules: answer.rules, verdicts }, trial);
 }

@@ -1,12 +1,12 @@
 // The map itself: districts, their labels, the sensors' canvas, the choice and the legend.
 
-import { state } from "./address.js";
+import { spotId, spotOf, state } from "./address.js";
 import { Dots, MARKS } from "./dots.js";
-import { ACCENT, ALARM, CAUTION, EXERCISE, INK, RAMP, STATUS_COLOURS, Scale } from "./scale.js";
+import { ACCENT, ALARM, CAUTION, EXERCISE, INK, RAMP, STATUS_COLOURS } from "./scale.js";
 import { KINDS, amount, byId, count, element, figure, kindName } from "./text.js";
 import { look, urgency } from "./verdicts.js";
 
-const LABEL_PX = { x: 66, y: 34 }, MARKED_LABEL_PX = { x: 96, y: 34 };
+const LABEL_PX = { x: 66, y: 34 };
 const SENSOR_ZOOM = 15;
 const BORDERS = { alert: ALARM, clearing: ALARM, pending: CAUTION, warning: CAUTION, undecided: CAUTION, dark: INK };
 const SIGNS = { alert: "▲", clearing: "▲", pending: "△", warning: "△", undecided: "?", dark: "■" };
@@ -19,7 +19,8 @@ export class View {
   #outlines = new Map();
   #labels = L.layerGroup().addTo(this.map);
   #pointers = L.layerGroup().addTo(this.map);
-  #scales = new Map(); // by kind
+  #streets = null;
+  #named = []; // each label's element and district
   #tip = L.tooltip({ direction: "top", offset: [0, -6] });
   #mouse = null; // where it rests on the map
   #city;
@@ -39,12 +40,13 @@ export class View {
     });
     this.map.on("mousemove", ({ containerPoint }) => this.#hover(containerPoint));
     this.map.on("mouseout", () => this.#hover(null));
-    this.map.on("click", ({ containerPoint, originalEvent }) => {
-      const dot = this.#dots.nearest(containerPoint);
-      const district = [...this.#outlines].find(([, { ground }]) => ground.getElement() === originalEvent.target);
-      if (dot?.cell) choose("sensor", dot.cell.sensors.id[dot.i], dot.cell.sensors.kind[dot.i]);
+    this.map.on("click", ({ containerPoint, latlng }) => {
+      const district = this.#labelAt(containerPoint), dot = this.#dots.nearest(containerPoint), { lat, lng } = latlng.wrap();
+      if (district !== undefined) choose("district", district);
+      else if (dot?.cell) choose("sensor", dot.cell.sensors.id[dot.i], dot.cell.sensors.kind[dot.i]);
+      else if (dot?.place) choose("place", dot.place.id);
       else if (dot) choose("gateway", dot.id);
-      else if (district) choose("district", district[0].id);
+      else choose("point", spotId([lat, lng]));
     });
     new ResizeObserver(() => {
       this.#fit(() => this.map.invalidateSize());
@@ -60,7 +62,7 @@ export class View {
 
   showWhole() {
     state.at = null;
-    if (this.#whole) this.#fit(() => this.map.fitBounds(this.#whole, { padding: [8, 8], animate: false }));
+    if (this.#whole) this.#fit(() => this.map.fitBounds(this.#whole, { padding: [24, 12], animate: false }));
   }
 
   restore([lat, lon, zoom]) {
@@ -69,7 +71,7 @@ export class View {
 
   draw() {
     const city = this.#city, { kind, mode } = state;
-    if (!this.#scales.has(kind)) this.#scales.set(kind, new Scale());
+    this.#addStreets(city.site.streets);
     if (city.cells.length && city.cells.every((cell) => cell.bounds)) {
       const whole = L.latLngBounds(city.cells.flatMap(({ bounds }) => [bounds.getSouthWest(), bounds.getNorthEast()]));
       const changed = !this.#whole?.equals(whole);
@@ -78,12 +80,7 @@ export class View {
     }
     if (!this.#whole) return;
     city.lookAt(this.map.getBounds());
-    const rows = city.rows(kind), scale = this.#scales.get(kind);
-    scale.fit(
-      city.shown.length
-        ? city.shown.flatMap(({ sensors, values }) => [...values.mean.filter((_, i) => sensors.kind[i] === kind)])
-        : [...rows.values()].map((row) => row.mean ?? NaN),
-    );
+    const rows = city.rows(kind), { scale } = KINDS.get(kind);
     const tally = this.#dots.draw(city, state, scale);
     this.#drawDistricts(rows, scale);
     this.#drawLabels(rows);
@@ -96,6 +93,15 @@ export class View {
   goTo({ scope, at }) {
     if (scope !== "district") this.map.setView(at, Math.max(this.map.getZoom() ?? 0, SENSOR_ZOOM), { animate: false });
     else if (this.#whole && !this.map.getBounds().contains(at)) this.map.panTo(at, { animate: false });
+  }
+
+  /** Brings a spot, a place or an outage into view. Returns false while it is not known where that is. */
+  reveal(choice) {
+    const spots = choice.scope === "outage" ? state.repairs?.map(({ lat, lon }) => [lat, lon]) : [this.#positionOf(choice)].filter(Boolean);
+    if (!spots?.length || !this.#whole) return false;
+    if (choice.scope === "outage") this.map.fitBounds(L.latLngBounds(spots).pad(0.4), { maxZoom: SENSOR_ZOOM, animate: false });
+    else if (!this.map.getBounds().contains(spots[0])) this.map.panTo(spots[0], { animate: false });
+    return true;
   }
 
   /** A district's most pressing line, if it is one that the map marks. */
@@ -142,29 +148,60 @@ export class View {
 
   /** A marked district's label says what for, whatever kind is on show. Where labels overlap, the pressing win. */
   #drawLabels(rows) {
-    const { kind, mode, choice } = state, taken = [], view = this.map.getBounds();
-    const claim = ({ id }) => 2 * urgency(this.#worst(id) ?? { stage: "under" }) + (id === choice?.id);
+    const { kind, mode, choice } = state, view = this.map.getBounds(), made = [];
+    const claim = ({ id }) => 4 * urgency(this.#worst(id) ?? { stage: "under" }) + 2 * (id === choice?.id) + 1 - (rows.get(id)?.observed ?? 0);
     this.#labels.clearLayers();
-    for (const { id, centre } of this.#city.districts.sort((a, b) => claim(b) - claim(a))) {
-      const at = this.map.latLngToContainerPoint(centre), row = rows.get(id), line = this.#worst(id), name = this.#city.nameOf(id);
-      const near = ({ x, y, room }) => Math.abs(x - at.x) < room.x && Math.abs(y - at.y) < room.y;
-      if (!view.contains(centre) || taken.some(near)) continue;
-      taken.push({ ...at, room: line ? MARKED_LABEL_PX : LABEL_PX });
+    for (const { id, name, centre } of this.#city.districts.sort((a, b) => claim(b) - claim(a))) {
+      const at = this.map.latLngToContainerPoint(centre), row = rows.get(id), line = this.#worst(id);
+      if (!view.contains(centre) || made.some((each) => Math.abs(each.at.x - at.x) < LABEL_PX.x && Math.abs(each.at.y - at.y) < LABEL_PX.y)) continue;
       const judged = line?.known?.mean != null && element("b", line.known.lo < line.known.hi && "≈ ", amount(line.known.mean, line.terms.kind));
       const dark = line?.known && this.#city.risk.byDistrict.get(id).some(({ stage }) => stage === "dark");
       const html = line
-        ? element(`div.marked.${look(line)}`, line.exercise && element("i", "exercise"), `${SIGNS[line.stage]} ${name} ${line.rule}`, judged, dark && element("i", `${SIGNS.dark} dark`))
-        : element("div", name, row && mode === "value" && element("b", reading(row.status, row.mean, kind)));
+        ? element(`div.marked.${look(line)}`, line.exercise && element("i", "exercise"), element("span", `${SIGNS[line.stage]} ${name}`), ` ${line.rule}`, judged, dark && element("i", `${SIGNS.dark} dark`))
+        : element("div", element("span", name), row && mode === "value" && element("b", reading(row.status, row.mean, kind)));
       const icon = L.divIcon({ className: "label", html, iconSize: [0, 0] });
       this.#labels.addLayer(L.marker(centre, { icon, interactive: false, keyboard: false }));
+      made.push({ id, at, html });
+    }
+    // A long name takes more room than was guessed. All are measured before any goes, so the page is laid out once.
+    const overlap = (a, b) => a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom;
+    this.#named = [];
+    for (const label of made.map((each) => ({ ...each, box: each.html.getBoundingClientRect() }))) {
+      if (this.#named.some(({ box }) => overlap(box, label.box))) label.html.remove();
+      else this.#named.push(label);
     }
   }
 
-  /** Rings a chosen sensor and the neighbours that its estimate used, or a chosen gateway and its sensors. */
+  /** Labels are redrawn with each window, perhaps in the midst of a click, so they take no events themselves. */
+  #labelAt(point) {
+    const corner = byId("map").getBoundingClientRect(), x = corner.left + point.x, y = corner.top + point.y;
+    const holds = ({ left, right, top, bottom }) => left <= x && x <= right && top <= y && y <= bottom;
+    return this.#named.find(({ html }) => holds(html.getBoundingClientRect()))?.id;
+  }
+
+  /** Tile servers ask to know the site that calls them. They are told only its origin. */
+  #addStreets({ tiles, attribution }) {
+    if (!tiles || this.#streets) return;
+    this.#streets = L.tileLayer(tiles, { maxZoom: 20, maxNativeZoom: 18, referrerPolicy: "origin" }).addTo(this.map);
+    byId("credit").textContent = attribution;
+  }
+
+  #positionOf({ scope, id }) {
+    const city = this.#city, spot = scope === "point" && spotOf(id);
+    if (spot) return spot.length === 2 && spot.every(Number.isFinite) && spot;
+    if (scope === "place") return city.places(state.kind).find((place) => place.id === id)?.at;
+    return scope === "gateway" ? city.gatewayAt(id) : scope === "sensor" && city.sensor(id, state.kind)?.at;
+  }
+
+  /** Rings the choice, with the neighbours behind a sensor or the sensors of a gateway. It numbers an outage's repairs. */
   #drawPointers() {
     const { choice, evidence, kind } = state, city = this.#city, gateway = choice?.scope === "gateway";
     this.#pointers.clearLayers();
-    const at = gateway ? city.gatewayAt(choice.id) : choice?.scope === "sensor" && city.sensor(choice.id, kind)?.at;
+    for (const { rank, lat, lon } of state.repairs?.toReversed() ?? []) {
+      const icon = L.divIcon({ className: "rank", html: element("span", rank && String(rank)), iconSize: [20, 20] });
+      this.#pointers.addLayer(L.marker([lat, lon], { icon, interactive: false, keyboard: false, zIndexOffset: 1000 }));
+    }
+    const at = choice && this.#positionOf(choice);
     if (!at) return;
     const plain = { pane: "pointers", interactive: false, color: ACCENT, fill: false, weight: 1.5 };
     const ring = (place, style) => place && this.#pointers.addLayer(L.circleMarker(place, { ...plain, ...style }));
@@ -178,8 +215,9 @@ export class View {
   #hover(point) {
     this.#mouse = point;
     const dot = point && this.#dots.nearest(point);
+    byId("map").classList.toggle("pointing", Boolean(dot || (point && this.#labelAt(point))));
     if (!dot || (dot.cell && !dot.cell.values)) return this.#tip.close();
-    let text = `Gateway ${dot.id} is silent`;
+    let text = dot.place?.id ?? `Gateway ${dot.id} is silent`;
     if (dot.cell) {
       const { sensors, values } = dot.cell, kind = sensors.kind[dot.i], truth = values.truth?.[dot.i];
       text = `${sensors.id[dot.i]}: ${reading(dot.status, values.mean[dot.i], kind)} ${KINDS.get(kind).unit}`;
@@ -209,9 +247,9 @@ function legend(city, kind, mode, scale, tally) {
     MARKS[mark](pen, 8, 8.5, 3.5, mode === "status" ? STATUS_COLOURS[mark] : RAMP[2]);
     return element("span", canvas, `${count(n)} ${label}`);
   };
-  const swatches = scale.labels.map((label, i) => {
-    const swatch = element("span", label);
-    swatch.style.borderColor = RAMP[i];
+  const swatches = scale.bands.map(({ start, words, colours }, i) => {
+    const swatch = element("span", element("b", i ? String(start) : "\u00a0"), words);
+    swatch.style.borderImage = `linear-gradient(90deg, ${colours[0]}, ${colours.at(-1)}) 1`;
     return swatch;
   });
   const name = kindName(kind), { unit } = KINDS.get(kind), shown = city.shown.length;
@@ -222,6 +260,7 @@ function legend(city, kind, mode, scale, tally) {
     mode !== "status" && element("div.ramp", swatches),
     ...(!shown ? [] : mode === "truth" ? [missed] : statuses),
     tally.suspect && entry("suspect", tally.suspect, "suspect"),
+    tally.places && entry("place", tally.places, tally.places === 1 ? "place" : "places"),
     entry("silent", city.silentGateways.length, `silent gateway${city.silentGateways.length === 1 ? "" : "s"}`),
     shown < city.cells.length &&
       element("span.quiet", shown ? "Counts are for this part of the city." : "Zoom in to see sensors."),

@@ -1,0 +1,46 @@
+// The search box, and the button for the reader's own position.
+
+import { addressOf, spotId, state } from "./address.js";
+import { byId, element, fill, link } from "./text.js";
+
+const DEGREES = String.raw`([-+−]?\d+(?:[.,]\d+)?)\s*°?\s*`;
+const COORDINATES = new RegExp(String.raw`^\s*\(?${DEGREES}([NS])?(?:\s*[,;]\s*|\s+)${DEGREES}([EW])?\)?\s*$`, "i");
+
+/** [lat, lon] from text such as "53.35, -6.26" or "53,35° N 6,26° W". Otherwise null. */
+function coordinates(text) {
+  const parts = COORDINATES.exec(text);
+  const degrees = (digits, side) => Number(digits.replace(",", ".").replace("−", "-")) * (/[SW]/i.test(side ?? "") ? -1 : 1);
+  return parts && [degrees(parts[1], parts[2]), degrees(parts[3], parts[4])];
+}
+
+const say = (words) => fill("matches", element("li.problem", words));
+
+async function find(city, text) {
+  const { found, matches } = await city.search(text), spot = coordinates(text);
+  fill("matches");
+  if (found) location.hash = addressOf(found.scope, found.id, found.kinds.includes(state.kind) ? null : found.kinds[0]);
+  else if (spot && (Math.abs(spot[0]) > 90 || Math.abs(spot[1]) > 180)) say("Give the latitude and then the longitude, in degrees.");
+  else if (spot) location.hash = addressOf("point", spotId(spot));
+  else if (matches.length === 1) location.hash = addressOf(matches[0].scope, matches[0].id);
+  else if (!matches.length) say("Nothing has that name. Try a part of it, or click the map.");
+  else fill("matches", matches.map(({ scope, id, text: name }) => element("li", link(scope, id, null, [name, element("span.quiet", ` ${scope}`)]))));
+}
+
+export function offerSearch(city) {
+  const form = byId("find");
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    find(city, form.querySelector("input").value).catch(() => say("No node answers just now."));
+  });
+  form.addEventListener("input", () => fill("matches"));
+  document.addEventListener("click", () => setTimeout(() => fill("matches")));
+  addEventListener("hashchange", () => fill("matches"));
+  byId("locate").addEventListener("click", (event) => {
+    event.stopPropagation();
+    navigator.geolocation.getCurrentPosition(
+      ({ coords }) => (location.hash = addressOf("point", spotId([coords.latitude, coords.longitude]))),
+      () => say("Your browser gave no location. Click your spot on the map."),
+      { timeout: 15000 },
+    );
+  });
+}

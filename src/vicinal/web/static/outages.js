@@ -1,0 +1,85 @@
+// Outages: the list of the open ones, and the panel with the order of repair of the chosen one.
+
+import { state } from "./address.js";
+import { duration, element, facts, fill, link, listed, moment, percent, plural, seconds, tag } from "./text.js";
+
+const OUTAGES_SHOWN = 3, FIRST_SHOWN = 3, GATEWAYS_SHOWN = 20, VERDICTS_SHOWN = 6;
+export const LINKS = {
+  unreachable: { words: "unreachable", advice: "Check its power and its uplink." },
+  connected: { words: "hears nothing", advice: "It is connected, so check its sensors, their radio or their broker." },
+};
+
+const shared = (outage) => Object.entries(outage.labels).map((each) => each.join(" ")).join(" · ");
+const title = (outage) => `${plural(outage.gateways.length, "gateway")} out`;
+
+/** The last moment at which most of it was still out. */
+export function peakS(outage) {
+  const spells = outage.gateways.map(({ start, end }) => [seconds(start), Math.min(seconds(end ?? outage.end), seconds(outage.end))]);
+  const out = (s) => spells.filter(([startS, endS]) => startS < s && s <= endS).length;
+  return spells.map(([, endS]) => [out(endS), endS]).sort((a, b) => b[0] - a[0])[0][1];
+}
+
+export function showOutages(city) {
+  const { open, failed } = city.outages;
+  const item = (outage) => {
+    const silent = outage.gateways.filter(({ end }) => !end), first = silent.filter(({ rank }) => rank).slice(0, FIRST_SHOWN);
+    const states = Object.entries(Object.groupBy(outage.gateways, (each) => (each.end ? "back" : LINKS[each.link].words)));
+    return element(
+      "li",
+      link("outage", outage.id, null, element("b", title(outage))),
+      element("span.quiet", ` since ${moment(seconds(outage.start))}`),
+      element("div.quiet", [shared(outage), ...states.map(([words, own]) => `${own.length} ${words}`)].filter(Boolean).join(" · ")),
+      first.length && element("div.chips", "Repair first:", first.map(({ id }) => link("gateway", id))),
+    );
+  };
+  fill(
+    "outages",
+    (open.length || failed) && [
+      element("h2", open.length ? plural(open.length, "outage") : "Outages"),
+      failed && element("p.problem", "Outages cannot be read just now. Trying again."),
+      element("ul", listed("outages", open, OUTAGES_SHOWN, item)),
+    ],
+  );
+}
+
+/** An ended outage, for the list of the recent past. */
+export function pastOutage(outage) {
+  const lasted = duration(seconds(outage.end) - seconds(outage.start));
+  return [link("outage", outage.id, null, title(outage), peakS(outage)), ` for ${lasted} `, element("span.quiet", shared(outage))];
+}
+
+export function showOutage(city, outage) {
+  const startS = seconds(outage.start), endS = outage.end ? seconds(outage.end) : (city.closeS ?? city.nowS);
+  const district = (id) => link("district", id, null, city.nameOf(id));
+  fill(
+    "reading",
+    element("h2", title(outage), " ", tag(outage.state, outage.end ? "ended" : "dark")),
+    element("p", `${outage.end ? "From" : "Since"} ${moment(startS)}, for ${duration(endS - startS)}.`),
+    outage.merged_into && element("p", "It has grown into ", link("outage", outage.merged_into, null, "a larger outage"), "."),
+    !outage.complete && element("p.problem", "It may reach into districts that cannot be read just now."),
+    facts({ ...outage.labels, In: element("span.chips", outage.districts.map(district)) }),
+  );
+  const verdict = ({ rule, district: id }) => `${rule} in ${city.nameOf(id)}`;
+  const gateway = (each) => {
+    const own = Object.entries(each.labels).filter(([name]) => !Object.hasOwn(outage.labels, name));
+    const status = each.end ? element("span.quiet", `back at ${moment(seconds(each.end))}`) : tag(LINKS[each.link].words, each.link);
+    return element(
+      "li.repair",
+      element("b", each.rank && String(each.rank)),
+      element("span", link("gateway", each.id), " ", status),
+      element("b", each.gain !== null && `−${percent(each.gain)}`),
+      own.length && element("div.quiet", own.map(([, value]) => value).join(" · ")),
+      each.settles.length && element("div.settles", `Settles ${each.settles.map(verdict).join("; ")}`),
+    );
+  };
+  const ranked = outage.gateways.some(({ rank }) => rank);
+  const lost = (each) => element("li", verdict(each), element("span.quiet", ` for ${duration(each.undecided_s)}`));
+  fill(
+    "evidence",
+    element("h3", ranked ? "Order of repair" : "Gateways"),
+    ranked && element("p.quiet", "Each repair should narrow the districts' bounds by this share, after those above it."),
+    element("ul", listed("repairs", outage.gateways, GATEWAYS_SHOWN, gateway)),
+    outage.lost_verdicts.length && [element("h3", "Verdicts left undecided"), element("ul", listed("lost", outage.lost_verdicts, VERDICTS_SHOWN, lost))],
+  );
+  state.repairs = outage.gateways;
+}

@@ -1,0 +1,182 @@
+"""Outages, the past and a resident's spot, in a real browser, on two cells with a node down."""
+
+import re
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.api.rig import START_S, Rig, W
+from tests.outages.grid import Town
+from tests.outages.test_labels import ADDRESS, contents_of, write_list
+from tests.web.town import find, visit
+from vicinal.core.configuration import District
+from vicinal.core.timing import time_text
+from vicinal.recording.places import read_places
+from vicinal.site.plan import Contents
+
+NAMES = {"west": "Saint Kevin's and Merchants Quay West", "east": "São João de Donaudampfschifffahrtsviertel"}
+FEEDER = ["g21", "g22", "g23"]
+SIZES = {"desktop": {"width": 1366, "height": 768}, "phone": {"width": 375, "height": 667}}
+
+
+@pytest.fixture
+def town(tmp_path, clock):
+    listed, districts = (
+        contents_of(write_list(tmp_path / "list.csv")),
+        {key: District(NAMES[key]) for key in NAMES},
+    )
+    (tmp_path / "places.csv").write_text("place_id,lat,lon\nSaint Anne's School,50.0122,5.0190\n")
+    contents = Contents(
+        listed.city,
+        districts=districts,
+        places=read_places(tmp_path / "places.csv", None),
+        labels=listed.labels,
+    )
+    with Rig(tmp_path / "site", city=contents, sensors_max=120) as rig:
+        rig.stop("n3")
+        rig.cut.add("n3")
+        yield Town(rig, clock)
+
+
+@pytest.mark.parametrize("size", SIZES)
+def test_the_first_screen_says_what_is_estimated_and_near_with_figures_on_one_line(page, town, size):
+    page.set_viewport_size(SIZES[size])
+    town.publish(silent=["g21"])
+    visit(page, town.rig)
+    expect(page.locator("#answer")).to_contain_text(
+        "1 district near a threshold · 1 district estimated, with 94% heard"
+    )
+    estimate = page.locator("#estimated a")
+    expect(estimate).to_contain_text(
+        re.compile(rf"{NAMES['west']}≈ 12.0 µg/m³94% heard Moderate11\.\d to 12\.\d")
+    )
+    expect(estimate).to_be_in_viewport(ratio=1)
+    heights = page.locator(".line > :nth-child(2), .estimate > :nth-child(even)").evaluate_all(
+        "all => all.map(each => each.firstChild.getClientRects?.().length ?? 1)"
+    )
+    assert set(heights) == {1}
+    assert page.evaluate("document.documentElement.scrollWidth") <= SIZES[size]["width"]
+
+
+def test_an_outage_shows_its_order_of_repair_and_later_opens_at_its_own_time(page, town):
+    town.publish(2)
+    town.publish(5, silent=FEEDER[:2], deaf=FEEDER[2:])
+    [outage] = town.rig.get("/v1/outages")["open"]
+    visit(page, town.rig)
+    expect(page.locator("#outages")).to_contain_text("feeder F2")
+    page.get_by_role("link", name="3 gateways out").first.click()
+    expect(page.locator(".repair a")).to_have_text([each["id"] for each in outage["gateways"]])
+    expect(page.locator(".repair", has_text="g23")).to_contain_text(
+        re.compile(f"hears nothing.*{re.escape(ADDRESS)}")
+    )
+    expect(page.locator("#evidence")).to_contain_text(f"Settles smoke in {NAMES['west']}")
+    expect(page.locator("#map .rank")).to_have_count(3)
+    expect(page.locator("img")).to_have_count(0)
+
+    town.publish(4)
+    for window in range(W + 2, W + 7):
+        town.deliver_late(window)
+    expect(page.locator("#recent")).to_contain_text("3 gateways out for 50 s")
+    page.goto("about:blank")
+    page.goto(outage["link"])
+    expect(page).to_have_url(re.compile(f"time={time_text(START_S + 70)}"))
+    expect(page.locator("#link")).to_contain_text("The past, as known then")
+    expect(page.locator("#legend")).to_contain_text(re.compile("66 exact6 estimated.*3 silent gateways"))
+    expect(page.locator("#answer h2")).to_have_text("1 district undecided")
+    page.get_by_label("Known now").check()
+    expect(page.locator("#legend")).to_contain_text("72 exact0 estimated")
+    expect(page.locator("#answer h2")).to_have_text("All clear")
+
+
+def test_the_time_control_steps_and_stays_while_new_windows_come(page, town):
+    town.publish(silent=FEEDER)
+    town.publish(2)
+    visit(page, town.rig, "#district=west")
+    expect(page.locator("#link")).to_contain_text(":30")
+    for second in (20, 10):
+        page.get_by_label("Earlier window").click()
+        expect(page).to_have_url(re.compile(f"time={time_text(START_S + second)}"))
+    town.publish()
+    expect(page.locator("#reading")).to_contain_text("83% heard")
+    page.get_by_label("Time to show").fill("2020-01-01T12:00:05")
+    expect(page.locator("#answer h2")).to_have_text("Nothing was published then")
+    expect(page.locator("#districts a")).to_have_count(0)
+    page.get_by_role("button", name="Back to live").click()
+    expect(page.locator("#link")).to_contain_text(re.compile("^Live .*:40"))
+
+
+def test_a_resident_gets_a_spots_value_or_an_honest_unknown(page, town):
+    town.publish()
+    page.set_viewport_size(SIZES["phone"])
+    page.context.grant_permissions(["geolocation"])
+    page.context.set_geolocation({"latitude": 50.004, "longitude": 5.002})
+    visit(page, town.rig)
+    reading = page.locator("#reading")
+    page.get_by_role("button", name="My location").click()
+    expect(reading).to_contain_text(
+        re.compile(f"50.004, 5.002 · {NAMES['west']}.*12.0 µg/m³ Moderate.*95% bound")
+    )
+    expect(page.locator(".figure")).to_be_in_viewport(ratio=1)
+    find(page, "48,85° N 2,35° W")
+    expect(reading).to_contain_text(re.compile("48.85, -2.35.*unknown No sensor with a value stands near"))
+    find(page, "153, 6")
+    expect(page.locator("#matches")).to_contain_text("latitude and then the longitude")
+    page.keyboard.press("Escape")
+    page.get_by_role("button", name="Whole city").click()
+    page.locator("#map").click(position={"x": 187, "y": 60})
+    expect(page).to_have_url(re.compile(r"point=50\.01\d+,5\.01"))
+
+
+def test_part_of_a_name_finds_districts_places_and_addresses(page, town):
+    town.publish()
+    visit(page, town.rig)
+    find(page, "sao joao")
+    expect(page.locator("#reading h2")).to_have_text(NAMES["east"])
+    find(page, "cafe street 43")
+    expect(page.locator("#reading h2")).to_have_text("s430")
+    expect(page.locator("#evidence")).to_contain_text("feederF4")
+    find(page, "saint")
+    expect(page.locator("#matches a")).to_have_count(2)
+    page.locator("#matches a").last.click()
+    expect(page.locator("#reading")).to_contain_text(re.compile("Saint Anne's School.*12.0 µg/m³"))
+    expect(page.locator("#map .chosen")).to_be_visible()
+
+
+def test_a_label_opens_its_district_and_a_dark_one_starts_with_its_value_and_chart(page, town):
+    town.publish()
+    town.publish(8, silent=[f"g{x}{y}" for x in (1, 2) for y in range(6)])
+    visit(page, town.rig, "#district=east")
+    expect(page.locator("#reading h2")).to_have_text(NAMES["east"])
+    expect(page.locator("#outages a").first).to_be_visible()
+    page.locator(".label > div", has_text="Kevin").click(force=True)
+    expect(page.locator("#reading h2")).to_have_text(NAMES["west"])
+    expect(page.locator("#chart-note")).to_have_text("9 windows")
+    tops = [
+        page.locator(f"#detail {part}").first.bounding_box()["y"] for part in (".figure", "#chart", ".judged")
+    ]
+    assert tops == sorted(tops)
+
+
+def test_the_rest_of_the_city_stays_live_while_one_cell_has_stopped(page, town):
+    town.publish()
+    visit(page, town.rig)
+    expect(page.locator("#districts a")).to_have_count(2)
+    town.clock.set(W + 5)
+    town.fill(next(cell.id for cell in town.rig.site.newest.cells if "west" in cell.districts), W + 5)
+    page.reload()
+    expect(page.locator("#stale")).to_contain_text(f"{NAMES['east']}. The rest is live")
+    expect(page.locator("#districts a")).to_have_text([NAMES["west"]])
+    expect(page.locator("#answer")).to_contain_text("not an all-clear")
+
+
+def test_streets_come_from_the_server_that_the_site_names_and_a_mistake_costs_only_them(page, town):
+    town.publish()
+    settings, tiles = town.rig.site.path / "map.toml", f"{town.rig.url('n2')}/tiles"
+    settings.write_text(f'tiles = "{tiles}/{{z}}/{{x}}/{{y}}.png"\nattribution = "<b>Ours</b>"')
+    with page.expect_request(f"{tiles}/**"):
+        visit(page, town.rig)
+    expect(page.locator("#credit")).to_have_text("<b>Ours</b>")
+    settings.write_text('tiles = "https://tiles.example; script-src *"')
+    page.reload()
+    expect(page.locator("#legend")).to_contain_text("exact")
+    assert "map.toml: tiles must be like" in town.rig.get("/v1/status")["warnings"][-1]
