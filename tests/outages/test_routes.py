@@ -1,6 +1,12 @@
+import re
+
 import pytest
 
+from tests.admin.editing import decide
 from tests.api.rig import START_S, Rig, W
+from tests.outages.grid import Town, grid_city
+from tests.web.town import Clock
+from vicinal.api.outages import views
 from vicinal.core.timing import time_text
 from vicinal.outages import tracker
 
@@ -28,6 +34,7 @@ def test_an_outage_across_two_cells_is_one_on_every_node_and_outlives_its_late_d
     assert [each["id"] for each in outage["gateways"] if each["link"] == "connected"] == ["g33"]
     assert {each["district"] for one in outage["gateways"] for each in one["settles"]} == {"east", "west"}
     assert "3 unreachable, 1 connected but hearing no sensor. Repair in this order" in outage["summary"]
+    assert re.search(rb"vicinal_silent_gateways_connected\S+ 1.0", rig.raw("/metrics", "n2")[1])
 
     town.publish(4)
     for window in range(W + 2, W + 7):
@@ -73,6 +80,28 @@ def test_an_outage_beside_a_cell_that_cannot_be_read_is_marked_incomplete(town):
     answer = town.rig.get("/v1/outages")
     assert answer["unavailable"] == ["east"]
     assert {ids(each)[0]: each["complete"] for each in answer["open"]} == {"g00": True, "g24": False}
+
+
+def test_an_outage_keeps_its_id_through_a_recut_and_one_that_ends_there_is_closed(tmp_path, monkeypatch):
+    clock, rig = Clock(monkeypatch), Rig(tmp_path / "site", city=grid_city())
+    decide(rig.site, W + 5, sensors_max=120)
+    with rig:
+        (town := Town(rig, clock)).publish(5, silent=[*BORDER, "g00"])
+        going_on, ending = rig.get("/v1/outages")["open"]
+        for _ in range(6):
+            town.publish(silent=BORDER)
+            assert [each["id"] for each in rig.get("/v1/outages?state=open")["open"]] == [going_on["id"]]
+        assert len(town.cells) == 3
+        assert rig.get(f"/v1/outages/{going_on['id']}")["gateways"][0]["rank"] == 1
+        assert [each["id"] for each in rig.get("/v1/outages")["past"]] == [ending["id"]]
+
+
+def test_a_list_reads_few_whole_blocks_and_any_other_outage_is_ranked_when_asked_for(town, monkeypatch):
+    monkeypatch.setattr(views, "RANKED_CELLS_MAX", 1)
+    town.publish(4, silent=["g00", "g54", "g55"])
+    larger, smaller = town.rig.get("/v1/outages")["open"]
+    alone = town.rig.get(f"/v1/outages/{smaller['id']}")
+    assert [each["gateways"][0]["rank"] for each in (larger, smaller, alone)] == [1, None, 1]
 
 
 def test_bad_requests_are_refused(town):

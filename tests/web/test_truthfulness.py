@@ -82,7 +82,7 @@ def test_made_up_readings_are_shown_by_each_rules_own_verdict_and_give_no_all_cl
     visit(page, rig, "#district=d0&kind=temperature")
     expect(page.locator("#answer")).to_contain_text(re.compile("^No alerts known.*3 districts are made up"))
     story.publish(made_up=range(6), pm25={"d0": 2})
-    expect(page.locator("#detail .judged .line > :first-child")).to_have_text(
+    expect(page.locator("#reading .judged .line > :first-child")).to_have_text(
         ["smoke pending exercise", "heat under exercise"]
     )
     expect(page.locator(".line.undecided")).to_have_count(0)
@@ -101,8 +101,8 @@ def test_a_verdict_that_is_under_but_too_unsure_for_an_all_clear_is_undecided(pa
         ["d0"],
     )
     expect(page.locator("#answer h2")).to_have_text("1 district undecided")
-    expect(page.locator("#reading .judged .line > :first-child")).to_have_text(
-        ["heat under", re.compile("^smoke undecided")]
+    expect(page.locator("#detail .judged .line > :first-child")).to_have_text(
+        [re.compile("^smoke undecided"), "heat under"]
     )
 
 

@@ -81,6 +81,12 @@ class Estimator:
         for model in self._models:
             model.forget(sensors, windows)
 
+    def suppose_silent(self, sensors: Ints, windows: int) -> None:
+        """As `forget`, but for a copy. A Kalman filter would go on knowing them, so the kernel takes over."""
+        self.forget(sensors, windows)
+        for model in self._models:
+            model.by_pairs.tracker = None
+
     def remembered(self, window: int) -> tuple[range, Floats]:
         """The windows that it has a past of, and each sensor's value in a recent one. NaN if it has none."""
         values, edges = np.full(len(self._layout.city), np.nan), [window, window + 1]

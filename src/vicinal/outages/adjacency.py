@@ -1,5 +1,7 @@
 """Where a cell's gateways stand, and which are next to each other."""
 
+from functools import cache
+
 import numpy as np
 from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
@@ -27,6 +29,7 @@ class Adjacency:
 
     def __init__(self, city: City) -> None:
         self._city, self._tree = city, KDTree(group_means(city.xy_m, city.gateway))
+        self.describe = cache(self._describe)
 
     def neighbours(self, gateway: int) -> Ints:
         xy_m = self._tree.data
@@ -34,7 +37,7 @@ class Adjacency:
         between = cdist((xy_m[near] + xy_m[gateway]) / 2, xy_m[near]) < BETWEEN * apart[:, None] / 2
         return np.sort(near[~between.any(axis=1) & (near != gateway)])
 
-    def describe(self, gateway: int) -> Gateway:
+    def _describe(self, gateway: int) -> Gateway:
         city, neighbours = self._city, self.neighbours(gateway).tolist()
         own = self._districts([gateway])
         return Gateway(

@@ -19,5 +19,5 @@ def had_they_died(
     dead = np.flatnonzero(np.isin(city.gateway, [city.gateway_index.get(name, -1) for name in gateways]))
     remembered, heard = publisher.estimator.remembered(window)
     windows = max(min(windows, (window - remembered.start) // 2), 1)
-    publisher.estimator.forget(dead, remembered.stop - 1 - window + windows)
+    publisher.estimator.suppose_silent(dead, remembered.stop - 1 - window + windows)
     return publisher.rebuilt(block, heard, dead), windows

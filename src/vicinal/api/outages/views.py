@@ -23,6 +23,9 @@ from vicinal.outages.pages import Findings, PageReader
 from vicinal.results.codec import decode
 from vicinal.schema.outages import LostVerdict, Outage, OutageGateway, VerdictKey
 
+RANKED_CELLS_MAX = 8
+"""Ranking needs a cell's whole block. Once it has so many, other outages must be asked for singly."""
+
 _Orders = list[list[tuple[str, float, list[tuple[str, str]]]]]
 _readers: WeakKeyDictionary[ReadNode, PageReader] = WeakKeyDictionary()
 
@@ -90,10 +93,15 @@ async def rank(node: ReadNode, found: Findings, outages: Sequence[Outage]) -> No
 
     The work is a heavy read, done once for each window however many ask.
     """
-    outages = [each for each in outages if each.state == "open"]
+    cell_of = {name: cell for cell in found.newest for name in node.site.cell(cell).districts}
+    offered, outages, needed = [each for each in outages if each.state == "open"], [], set[str]()
+    for each in offered:
+        own = {cell_of[name] for name in each.districts if name in cell_of}
+        if not needed or own <= needed or len(needed | own) <= RANKED_CELLS_MAX:
+            outages.append(each)
+            needed |= own
     groups = tuple(tuple(gateway.id for gateway in each.gateways if gateway.end is None) for each in outages)
-    districts = {name for each in outages for name in each.districts}
-    cells = [cell for cell in found.newest if not districts.isdisjoint(node.site.cell(cell).districts)]
+    cells = sorted(needed)
 
     async def make() -> bytes:
         entries = await gather(node.reads.window(cell, found.newest[cell], detail=True) for cell in cells)

@@ -18,6 +18,7 @@ from vicinal.api.query.entry import Entry
 from vicinal.api.rows import Result, fragment
 from vicinal.core.errors import Unavailable
 from vicinal.core.rules import DARK
+from vicinal.outages import record
 from vicinal.results.selection import Selection
 from vicinal.schema.health import coverage_of
 from vicinal.schema.upstream import CellStatus, NodeStatus
@@ -147,6 +148,9 @@ def _add_results(scrape: Scrape, node: ReadNode, entry: Entry) -> None:
     scrape.add("gateways", "Gateways with sensors in the cell", len(node.site.cell(cell).gateways), cell=cell)
     silent = len(entry.summary.silent_gateways)
     scrape.add("silent_gateways", "Those with no report in the newest window", silent, cell=cell)
+    if page := record.decode(entry.summary.outages):
+        deaf = sum(spell.end is None and spell.connected_until >= page.window for spell in page.spells)
+        scrape.add("silent_gateways_connected", "Those of them that still call a node", deaf, cell=cell)
     values = entry.values("district", DISTRICT_ROWS, index.rows_in("district", DISTRICT_ROWS))
     rows = fragment(entry, values, DISTRICT_ROWS.stats)
     for row in msgspec.json.decode(b"[%b]" % rows, type=list[Result]):

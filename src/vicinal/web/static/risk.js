@@ -136,9 +136,9 @@ function gauge({ known, terms }, scale) {
 export function judgements(city, district) {
   const lines = city.risk?.byDistrict.get(district) ?? [], own = nearest(lines.filter(({ terms }) => terms?.kind === state.kind));
   const dark = city.rows(state.kind).get(district)?.observed <= 0.5 || lines.some(({ stage }) => stage === "dark");
-  const shown = lines.filter((line) => line.stage !== "under" || line === own), made = (line) => judgement(city, line);
-  const { before = [], after = [] } = Object.groupBy(shown, ({ stage }) => (dark || stage === "undecided" ? "after" : "before"));
-  return { before: before.map(made), after: after.map(made) };
+  const shown = lines.filter((line) => line.stage !== "under" || line === own), made = shown.map((line) => judgement(city, line));
+  const split = dark ? 0 : shown.findIndex(({ stage }) => stage === "undecided");
+  return split < 0 ? { before: made } : { before: made.slice(0, split), after: made.slice(split) };
 }
 
 function judgement(city, line) {

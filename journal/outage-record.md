@@ -1,0 +1,40 @@
+# The record of outages
+
+## The problem
+
+An outage must be one incident across cells, be told once, and be kept. But late data takes its gateways out of `silent_gateways`, cells
+decide their blocks apart, and a builder may lack the block before its own.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Incidents decided by the registrars | A second consensus, and a store of its own to back up, repair and archive |
+| Only each window's silent set in its block | A month's list would read 260,000 summaries of each cell |
+| Incidents in the alert state | They would need its merging of forks, and its inheritance at a recut, and still be cut at the cells' borders |
+| **Pages of spells in each live block, grouped by the reader** | Chosen |
+
+A builder that does not know the last few blocks starts a new page, and the reader joins spells that touch. That one rule covers a restart,
+an empty disk, an edit and a recut, so nothing is inherited or merged.
+
+Pages end by size, and otherwise daily. With hourly pages, one gateway that stayed dead for a year would have cost each reader 8,760 reads.
+
+Neighbours join only if they fell silent within 30 minutes of each other. Without that, a gateway that had been dead for a month would swallow
+a substation's failure beside it, and nobody would be told. The cost is that a slow spread can be two outages.
+
+Outages are told by the first cell's replicas, from the read process. Alerts avoid that process, but an outage needs confirmed blocks of every
+cell, and its order of repair needs a worker.
+
+## What was wrong at first
+
+- **A hold of 30 s.** Heartbeats are due after 25 s, but a gateway looks only every 2.5 to 7.5 s, and keeps clear of a close. On a real site a
+  gateway that heard nothing was therefore announced as unreachable. The hold is 40 s, and a test ties it to the gateway's constants.
+- **Dropping every short spell.** The property test found that an outage which had been told could vanish, if a builder restarted just before its
+  end. A spell that begins with its page is now kept.
+
+## Known limits
+
+- Late data overwrites the bounds that the order rested on, so a past outage has no order. The start message keeps the one that was told.
+- Receivers are not told when an open outage grows. Alertmanager's summary follows it.
+- A verdict that is undecided for another reason counts against any outage in its district.
+- An outage that ends just at a recut is dated up to 40 s late.
