@@ -82,7 +82,10 @@ def test_settled_and_unknown_blocks_are_small():
     publisher = make_publisher(layout, unknown_gateways=range(100))
     unknown = publisher.build(WINDOW, None, [], [])
     settled = publisher.build(WINDOW, unknown, reports(layout, readings), [])
-    assert sum(map(len, unknown)) < 1500
+    publisher.absorb(WINDOW, *unknown, [])
+    filled_in = publisher.build(WINDOW - 100, None, [], [])
+    assert sum(map(len, filled_in)) < 1500
+    assert sum(map(len, unknown)) < 1500 + 25 * 100  # A live block also records each silent gateway.
     assert sum(map(len, settled)) < 5 * 5000
 
 

@@ -89,8 +89,6 @@ def _nodes(site: Site, names: set[str], draft: Path) -> None:
     _copy(site, draft, list(filter(Path.exists, optional)), SECRET)
     if map_file.load(site.path).tiles:
         _copy(site, draft, [site.path / paths.MAP], PUBLIC)
-    if (site.path / paths.ALERTS).exists():
-        _copy(site, draft, [site.path / paths.ALERTS], SECRET)  # It may hold a webhook's password.
     shutil.copytree(site.path / paths.PLANS, draft / paths.PLANS)
 
 
