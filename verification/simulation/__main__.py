@@ -7,7 +7,7 @@ from collections import Counter
 from functools import partial
 
 from verification.simulation import clock_mutants, clocks, mutants, schedule, token_mutants
-from verification.simulation.changes import healing
+from verification.simulation.changes import healing, rebuilds
 from verification.simulation.changes import mutants as changes_mutants
 from verification.simulation.changes import run as changes
 
@@ -15,6 +15,7 @@ SUITES = {
     "protocol": (schedule.run_mixed, mutants.MUTANTS),
     "changes": (changes.run, changes_mutants.MUTANTS),
     "healing": (healing.run, healing.MUTANTS),
+    "rebuilds": (rebuilds.run, rebuilds.MUTANTS),
     "stops": (partial(schedule.run, only="patch_run"), token_mutants.TOKEN_MUTANTS),
     "clocks": (clocks.run, clock_mutants.MUTANTS),
 }
@@ -57,6 +58,7 @@ def main():
     for suite, text in (
         ("changes", "make edits, recuts and reassignments"),
         ("healing", "replace dead nodes, and move replicas"),
+        ("rebuilds", "lose two replicas, and rebuild from the third"),
         ("stops", "stop replicas cleanly, and swap their disks"),
         ("clocks", "set all clocks wrong"),
     ):

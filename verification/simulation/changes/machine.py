@@ -197,7 +197,11 @@ class Machine:
         return HeldCell(
             replace(member.node, data_dir=self),
             replica_config(site, name, self.name),
-            NodeServices(member.admit, lambda window: site.due(window).number),
+            NodeServices(
+                member.admit,
+                lambda window: site.due(window).number,
+                serial_floor=lambda window: site.newest.pool.serial_floor(name, TIMING.close_s(window)),
+            ),
             self,
             lambda _, value: member.epochs.note_window(value.window),
             self._ask,

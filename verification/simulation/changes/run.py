@@ -243,6 +243,11 @@ async def _gateway(world, name):
         )
 
 
+async def send_report(world, name, report):
+    """Returns once it is acknowledged. Its gateway has the first roster."""
+    await _deliver(world, name, SimpleNamespace(plan=1, schedule=0, rosters={1: 0}), report)
+
+
 async def _deliver(world, name, known, report):
     async def post(host):
         site = host.site
