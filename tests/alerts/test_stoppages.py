@@ -6,6 +6,7 @@ from collections import Counter
 import msgspec
 import pytest
 
+from tests.admin.editing import decide
 from tests.alerts.town import town
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import monotonic_s
@@ -140,6 +141,12 @@ def test_it_is_told_once_and_ended_whichever_nodes_restart_or_lose_their_disks(n
     nodes.start("n3", "n4", "n5")
     nodes.wait(200)
     assert nodes.told() == steps(nodes, "opened", "cleared")
+
+
+def test_a_cell_on_retired_nodes_is_not_taken_for_stopped_while_it_waits_to_move(nodes):
+    decide(nodes.site, 100, retire_nodes=nodes.cell.replicas)
+    nodes.wait(120)
+    assert nodes.stored() == {()}
 
 
 def test_a_webhook_that_was_down_gets_both_steps_in_order(nodes):

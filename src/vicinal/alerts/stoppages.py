@@ -129,7 +129,7 @@ class Detector:
         def is_most_of(group: Collection[str]) -> bool:
             return 2 * len(nodes.intersection(group)) > len(group)
 
-        return is_most_of(self._site.registrars) or is_most_of([node.name for node in self._site.placed_on()])
+        return is_most_of(self._site.registrars) or is_most_of(self._site.membership.needed())
 
     def _raise(self, cell: str, last: int, window: int) -> None:
         last = max([last, *(max(each.ended, each.last + 1) for each in self.stoppages if each.cell == cell)])

@@ -79,7 +79,7 @@ class StoppageWatch:
                 async with asyncio.timeout(ASK_S):
                     answers[peer] = await self._call(peer, SITE, request, ASK_S)
 
-        await asyncio.gather(*(ask(node.name) for node in self._site.placed_on() if node.name != self._name))
+        await asyncio.gather(*map(ask, sorted(self._site.membership.needed() - {self._name})))
         newest = dict(self._newest())
         for answer in answers.values():
             newest |= {cell: max(window, newest.get(cell, -1)) for cell, window in answer.newest.items()}
