@@ -1,0 +1,38 @@
+# Moving replicas, and replacing dead nodes
+
+## The problem
+
+A cell's replicas were part of its identity, so any change of nodes was a recut, which needs every holder, the dead one
+included. Only the operator's key could make a configuration. `--hand-over` served only ended cells, and restarted their
+other replicas, which then trusted nothing until the heir had answered.
+
+## Options
+
+| Question | Tried or argued | Chosen |
+|---|---|---|
+| Who moves a replica? | `apply` signs each move. Going from three nodes to three others takes three moves a cell, each after a copy of hours, so the command would have to stay running | The operator signs only *targets*. The registrars make every move, so planned and automatic ones share one path |
+| How do registrars agree on a step? | The proposer sends facts, and each checks each. That is a second copy of every rule | `next_step` is a pure function. Each endorses a step only if it arrives at the same one. Views that differ cost a retry a second later |
+| Where is the epoch checked? | A number for each cell on each request | The check that edits already had: a request names its sender's newest configuration, and a move is in use at once. It is stricter, and changed no message |
+| The dead node may hold the only copy | The design had a flag, `whole`, and *live only* heirs that neither give nor take a catch-up. It left open how the old node would ever give its data back | A move has *sources*: former replicas that every catch-up must also pull from. A returning node opens its store for just that. A planned move keeps its source too, so it costs no redundancy |
+| Registrars after a replacement, on four nodes | Keep all four. One more failure and a restart would then stop publishing, and mutes, which three nodes survive | Shrink to three, and grow when a spare runs. The price: if a second node dies before the first is back, the operator must retire it |
+| Retiring a dead one of three registrars | Refuse, as W = 3 cannot be met. That is the commonest site | Lower that one outgoing quorum on the operator's word, and state the limit. Nodes never do this themselves |
+| `--add-node` with `--in-seconds` | Always move. Nine scripts for the last release wait for a new plan | A scheduled change is still a recut, unless a holder is dead |
+| The founding settings in the first entry | They would replace the votes in `founding.py`. But the manual lets operators edit `alerts.toml` on the nodes after `init` | The votes stay. See [the start read](start-read.md) |
+
+## Wrong guesses
+
+- **The order of a catch-up seemed not to matter.** Spin found a report left on one disk: the heir pulls from a blank survivor,
+  that survivor recovers from the source, the source loses its disk, and the heir pulls from it last. Sources now come first.
+- **"The proposer's vote is on disk first" seemed enough for more registrars.** It relies on a restarted one hearing *all* the others,
+  which a dead node rules out. With more than three, the proposer now checks that each voter's boot is unchanged once all have voted.
+- **Steps seemed harmless on a new site.** If a spare was late and no gateway had called, marking it out gave the chain a second entry.
+  Every new disk then counted as lost, and waited for `apply`. Only a node with a sound disk now takes steps.
+- **An edit's note of who must confirm it outlived those nodes,** so `apply` would have failed for ever after one was replaced.
+- The simulation's first reader skipped the node's check of reads, and at once saw versions go back on a replaced node and a
+  survivor with an old disk. That is the trap that the start read closes.
+
+## Evidence
+
+The models are `moves.pml`, `votes.pml` and `joint.pml`. `python -m verification.simulation --healing` runs the real controller, cells and
+files in virtual time. Seeds 0 to 167 and 1,000 to 1,559 had no violation, with 1,075 moves and 47,953 confirmed reads. Removing the start
+read, the heir's confirmation or the sources each gives a window two values. Runs on real nodes are in [the check](checks/healing.md).
