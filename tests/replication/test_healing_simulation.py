@@ -66,6 +66,7 @@ def test_a_spare_of_another_zone_replaces_nobody():
     async def story(world):
         await world.hosts["n2"].crash()
         await asyncio.sleep(HEALS_S)
+        assert "no spare has taken its cells" in " ".join(world.hosts["n1"].member.warnings())
 
     assert outcome(story, Shape(5, tuple("abcba"), 1, DELAY_S)) == ((), 0)
 

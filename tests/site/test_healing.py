@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tests.admin.editing import decide, proposed, settle
 from tests.admin.test_zones import make, zones_of_cells
 from vicinal.admin.dating import check_plan_begun
+from vicinal.admin.moves import awaited
 from vicinal.core.errors import InputError
 from vicinal.core.quorums import Quorum
 from vicinal.site.auth.endorsements import endorse
@@ -135,6 +136,15 @@ def test_only_at_level_1_must_a_hand_over_wait_for_the_cells_to_end(tmp_path, le
     with pytest.raises(InputError, match="only begins at") if level == 1 else nullcontext():
         check_plan_begun(site, change, now_s=0.0)
     assert bool(change.reassigned) == (level == 1) != bool(change.pool)
+
+
+@pytest.mark.parametrize(
+    ("dead", "named"), [({"n6"}, []), ({"n6", "n1"}, ["n1"]), ({"n6", "n5"}, ["n5", "n6"])]
+)
+def test_apply_names_the_nodes_that_hold_up_a_move(tmp_path, dead, named):
+    site = make(tmp_path, 6)
+    decide(site, 100, retire_nodes=("n6",), add_nodes=addresses(1), absent=frozenset(dead))
+    assert awaited(site.membership, site.membership.needed() - dead) == named
 
 
 def test_a_step_needs_a_write_quorum_of_this_sites_registrars_and_can_change_only_replicas(tmp_path):

@@ -1,6 +1,7 @@
 """Follows the moves of replicas that a change has set off, and tells the operator how they stand."""
 
 import asyncio
+from collections.abc import Collection
 
 from vicinal.admin.client import AdminClient
 from vicinal.admin.differences import some
@@ -8,6 +9,7 @@ from vicinal.admin.exchange import Say, catch_up, fetch
 from vicinal.admin.request import Request
 from vicinal.admin.stragglers import advice_on
 from vicinal.aio import monotonic_s
+from vicinal.core.quorums import Quorum
 from vicinal.replication.reconfiguration.messages import AskAcceptor
 from vicinal.site.membership import Membership
 
@@ -18,14 +20,16 @@ POLL_S = 0.5
 
 async def follow(client: AdminClient, request: Request, answering: list[str], say: Say) -> None:
     site, known, deadline_s = client.site, client.site.newest.number, monotonic_s() + PATIENCE_S
-    while (needed := _needed(site.membership)) and needed.issubset(answering) and monotonic_s() < deadline_s:
+    while site.newest.pool.moving() and not awaited(site.membership, answering):
+        if monotonic_s() > deadline_s:
+            break
         await asyncio.sleep(POLL_S)
         await fetch(client, await client.call_all(AskAcceptor(False), answering), site.path)
     if site.newest.number > known:
         await catch_up(client, say, answering)
     if moving := site.newest.pool.moving():
         say(f"Cells that are still moving: {some(moving)}. The nodes finish that; see `vicinal status`.")
-        if absent := sorted(_needed(site.membership).difference(answering)):
+        if absent := awaited(site.membership, answering):
             say(f"They wait for {' and '.join(absent)} to run.")
     for name in request.leaving():
         if name not in site.gone and name in answering and moving:
@@ -36,7 +40,11 @@ async def follow(client: AdminClient, request: Request, answering: list[str], sa
             say(f"{name} is no longer needed. Revoke its credentials, and do not start it again.")
 
 
-def _needed(membership: Membership) -> set[str]:
-    """The nodes without which the moves cannot end."""
-    pool = membership.pool
-    return set[str]().union(*(membership.target(cell) + pool.sources(cell) for cell in pool.moving()))
+def awaited(membership: Membership, answering: Collection[str]) -> list[str]:
+    """The nodes that do not answer, and without which the moves cannot end."""
+    needed, quorums = set[str](), membership.quorums()
+    for cell in membership.pool.moving():
+        needed.update(membership.target(cell), membership.pool.sources(cell))
+        quorums.append(Quorum.of_majority(membership.replicas[cell]))
+    needed.update(*(quorum.nodes for quorum in quorums if not quorum.is_met_by(answering)))
+    return sorted(needed.difference(answering))

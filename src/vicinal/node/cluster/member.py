@@ -141,7 +141,17 @@ class Member:
         ]
 
     def warnings(self) -> list[str]:
-        return [*self._files.warnings, *self.chain.warnings()]
+        return [*self._files.warnings, *self.chain.warnings(), *self._given_up()]
+
+    def _given_up(self) -> list[str]:
+        membership = self.node.site.membership
+        return [
+            f"{name} has been given up for dead, and "
+            f"{'no spare has taken its cells' if name in membership.holders() else 'holds no cell now'}; "
+            f"start it again, or run `vicinal apply --retire-node {name}`"
+            for name in membership.pool.out
+            if name in membership.nodes
+        ]
 
     def _stalled_moves(self) -> list[str]:
         pool, (silent, _) = self.node.site.newest.pool, self._detector.look(self.node.site.membership)
