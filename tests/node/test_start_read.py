@@ -496,7 +496,7 @@ def test_a_new_site_whose_spare_is_late_still_begins_with_no_command(tmp_path):
         site.report()
         assert site.acting() == dict.fromkeys(("n1", "n2", "n3"), 1)
         await asyncio.sleep(10)
-        assert site.acting().keys() == set(site.nodes["n1"].node.site.registrars) == {"n1", "n2", "n3"}
+        assert len(site.acting()) == 3 and site.nodes["n1"].node.site.newest.pool.out == ("n4",)
 
     starting.play(tmp_path, story, 4, spares=1, replace_after_s=10)
 

@@ -8,6 +8,7 @@ from verification.simulation.changes import healing
 from verification.simulation.changes.healing import CELL, DELAY_S, HEALS_S, is_replaced, play, replicas, until
 from verification.simulation.changes.run import Shape
 from vicinal.admin.request import Request
+from vicinal.node.cluster import failure_detector
 
 CAUGHT_BY = dict(zip(healing.MUTANTS, (4, 5, 6), strict=True))
 
@@ -96,5 +97,37 @@ def test_history_waits_for_a_dead_node_after_a_survivors_restart_until_the_opera
         await world.propose(Request(lost=(dead.name,), absent=frozenset([dead.name])), 0)
         await until(world, lambda: is_replaced(world, dead), "still waiting")
         assert restarted.cells[CELL].has_caught_up() and dead.name in world.operator.gone
+
+    assert outcome(story, healing.ONE_SPARE) == ((), 1)
+
+
+def test_a_replaced_node_that_returns_after_a_second_death_replaces_that_node():
+    async def story(world):
+        first, second, _ = replicas(world)
+        await first.crash()
+        await until(world, lambda: is_replaced(world, first), "not replaced")
+        await second.crash()
+        await asyncio.sleep(HEALS_S)
+        first.boot()
+        await until(world, lambda: is_replaced(world, second), "the second was not replaced")
+
+    assert outcome(story, healing.ONE_SPARE) == ((), 2)
+
+
+def test_once_a_replaced_node_is_abandoned_the_other_three_start_with_one_down(monkeypatch):
+    monkeypatch.setattr(failure_detector, "ABANDONED_S", 10)
+
+    async def story(world):
+        first, second, third = replicas(world)
+        await first.crash()
+        await asyncio.sleep(HEALS_S)
+        for host in second, third:
+            await host.crash()
+        third.boot()
+        await asyncio.sleep(20)
+        assert third.cells[CELL].replica.state.newest_window >= third.member.node.present_window() - 2
+        first.boot()
+        await asyncio.sleep(2 * DELAY_S)
+        assert f"--retire-node {second.name}" in " ".join(first.member.problems())
 
     assert outcome(story, healing.ONE_SPARE) == ((), 1)

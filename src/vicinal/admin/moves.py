@@ -31,6 +31,9 @@ async def follow(client: AdminClient, request: Request, answering: list[str], sa
         say(f"Cells that are still moving: {some(moving)}. The nodes finish that; see `vicinal status`.")
         if absent := awaited(site.membership, answering):
             say(f"They wait for {' and '.join(absent)} to run.")
+        sources = {node for cell in moving for node in site.newest.pool.sources(cell)}
+        for name in sorted(sources.difference(answering)):
+            say(f"{name} may have the only copy of some data. Start it, or give it up with --lost {name}.")
     for name in request.leaving():
         if name not in site.gone and name in answering and moving:
             say(f"Keep {name} running until `vicinal status` no longer lists it.")
@@ -41,10 +44,10 @@ async def follow(client: AdminClient, request: Request, answering: list[str], sa
 
 
 def awaited(membership: Membership, answering: Collection[str]) -> list[str]:
-    """The nodes that do not answer, and without which the moves cannot end."""
+    """The nodes that do not answer, and without which the moves cannot begin."""
     needed, quorums = set[str](), membership.quorums()
     for cell in membership.pool.moving():
-        needed.update(membership.target(cell), membership.pool.sources(cell))
+        needed.update(membership.target(cell))
         quorums.append(Quorum.of_majority(membership.replicas[cell]))
     needed.update(*(quorum.nodes for quorum in quorums if not quorum.is_met_by(answering)))
     return sorted(needed.difference(answering))

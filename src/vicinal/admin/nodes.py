@@ -154,7 +154,9 @@ def differences_of(old: Membership, pool: Pool) -> list[str]:
         for cell in old.replicas
         for pair in zip(old.target(cell), new.target(cell), strict=True)
     )
-    found = differences.of_members("Spares", before.spares, pool.spares) | {
+    found: differences.Found = {
+        "Nodes that become spares": set(pool.spares) - set(before.spares),
+        "Nodes that are no longer spares": set(before.spares) - set(pool.spares),
         "Nodes given a zone": [f"{n} in {z}" for n, z in pool.zones.items() if before.zones.get(n) != z],
         "Replicas that move": [f"{cell} from {a} to {b}" for cell, a, b in seats if a != b],
         "Nodes that nothing waits for any more": old.needed() - new.needed(),

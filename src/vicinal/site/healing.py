@@ -8,6 +8,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, replace
 
 from vicinal.site.membership import Membership
+from vicinal.site.placement import REPLICAS
 from vicinal.site.pool import Move
 
 
@@ -21,6 +22,8 @@ class Observation:
     """Those that have missed several calls."""
     dead: Collection[str] = ()
     """Those that have been silent for long enough to be replaced."""
+    abandoned: Collection[str] = ()
+    """Those that have been dead for so long that they are not expected back."""
     confirmed: bool = False
     """Whether every quorum of registrars is known to hold the newest configuration."""
 
@@ -34,7 +37,17 @@ def next_step(old: Membership, seen: Observation) -> Membership:
     new = _replace_dead(_finish_moves(new, seen), seen)
     for cell in list(new.pool.targets):
         new = _start_move(new, cell, seen)
-    return new.with_registrars(old.registrars, seen.running)
+    return _with_registrars(new, old.registrars, seen)
+
+
+def _with_registrars(old: Membership, before: tuple[str, ...], seen: Observation) -> Membership:
+    """A dead fourth registrar is kept while it may return, since three cannot replace one of themselves.
+
+    After that it is dropped, since the other three could not start with one of them down.
+    """
+    new = old.with_registrars(before, seen.running)
+    hoped_for = all(node in old.nodes and node not in seen.abandoned for node in before)
+    return old if old.pool.spares and hoped_for and len(new.registrars) <= REPLICAS < len(before) else new
 
 
 def _finish_moves(old: Membership, seen: Observation) -> Membership:

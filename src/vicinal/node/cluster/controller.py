@@ -66,11 +66,11 @@ class Controller:
     def _step(self, now_s: float) -> Step | None:
         """What this node would change, if it may decide that."""
         site, name, old = self._site, self._node.name, self._site.membership
-        silent, dead = self._detector.look(old)
+        silence = self._detector.look(old)
         if site.level < 2 or name not in old.registrars or self._node.clock.now_s(monotonic_s()) is None:
             return None
         running = self._detector.running(site.newest.number) | {name: self._caught_up()}
-        new = next_step(old, Observation(running, silent, dead, self._confirmed == site.newest.number))
+        new = next_step(old, Observation(running, *silence, self._confirmed == site.newest.number))
         if new == old or not self._chain.has_settled():
             return None
         first_window = max(site.settings.timing.window_at(now_s) + 1, site.earliest_change(now_s))

@@ -14,6 +14,16 @@ SILENT_S = 5.0
 """A node is asked for its news every two seconds."""
 DEAD_S_MIN = 2 * SILENT_S
 """By then, all the nodes that failed together with it are seen to be silent."""
+ABANDONED_S = 3600.0
+"""A dead node is hoped back for this much longer."""
+
+
+class Silence(NamedTuple):
+    """Each set is part of the one before."""
+
+    silent: set[str]
+    dead: set[str]
+    abandoned: set[str]
 
 
 class _Heard(NamedTuple):
@@ -42,8 +52,8 @@ class FailureDetector:
             if heard.asked_s >= since_s and heard.configuration >= configuration
         }
 
-    def look(self, membership: Membership) -> tuple[set[str], set[str]]:
-        """The silent nodes, and those of them that are dead. Call it every second or so."""
+    def look(self, membership: Membership) -> Silence:
+        """Call it every second or so."""
         now_s, delay_s = monotonic_s(), max(membership.pool.replace_after_s, DEAD_S_MIN)
         self._known_s = {peer: self._known_s.get(peer, now_s) for peer in membership.needed() - {self._name}}
         heard_s = {
@@ -53,7 +63,8 @@ class FailureDetector:
         silent = {peer for peer, at_s in heard_s.items() if now_s - at_s > SILENT_S}
         self._excused_s |= dict.fromkeys(_excused(membership, silent), now_s)
         since_s = {peer: max(heard_s[peer], self._excused_s.get(peer, heard_s[peer])) for peer in silent}
-        return silent, {peer for peer in silent if now_s - since_s[peer] > delay_s}
+        dead = {peer for peer in silent if now_s - since_s[peer] > delay_s}
+        return Silence(silent, dead, {peer for peer in dead if now_s - heard_s[peer] > delay_s + ABANDONED_S})
 
 
 def _excused(membership: Membership, silent: set[str]) -> set[str]:

@@ -18,6 +18,7 @@ from vicinal.node.cluster.failure_detector import FailureDetector
 from vicinal.node.cluster.file_watch import FileWatch
 from vicinal.node.cluster.founding import FoundingVote
 from vicinal.node.cluster.gossip import Gossip
+from vicinal.node.cluster.healing_status import healing_problems, healing_warnings
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.node.cluster.witnesses import Witnesses
 from vicinal.node.messages.cluster import AskEndorsement, AskNews, Grants, Learn, News, Propose, SiteRequest
@@ -131,37 +132,18 @@ class Member:
         )
 
     def problems(self) -> list[str]:
+        stalled = healing_problems(self.node.name, self.node.site.membership, self._detector)
         damage = self.credentials.access.damage.values()
         return [
             *self.gossip.problems(),
             *damage,
             *self._files.problems,
             *self.chain.problems(),
-            *self._stalled_moves(),
+            *stalled,
         ]
 
     def warnings(self) -> list[str]:
-        return [*self._files.warnings, *self.chain.warnings(), *self._given_up()]
-
-    def _given_up(self) -> list[str]:
-        membership = self.node.site.membership
-        return [
-            f"{name} has been given up for dead, and "
-            f"{'no spare has taken its cells' if name in membership.holders() else 'holds no cell now'}; "
-            f"start it again, or run `vicinal apply --retire-node {name}`"
-            for name in membership.pool.out
-            if name in membership.nodes
-        ]
-
-    def _stalled_moves(self) -> list[str]:
-        pool, (silent, _) = self.node.site.newest.pool, self._detector.look(self.node.site.membership)
-        return [
-            f"cell {cell} cannot catch up without {source}, which may have the only copy of some data; start "
-            f"it, or if its disk is gone for good, run `vicinal apply --lost {source}`"
-            for cell, move in pool.moves.items()
-            for source in move.sources
-            if source in silent and move.heir == self.node.name
-        ]
+        return [*self._files.warnings, *self.chain.warnings(), *healing_warnings(self.node.site.membership)]
 
     def _news(self, revision: int, for_operator: bool) -> News:
         site, clock, access, at_s = self.node.site, self.node.clock, self.credentials.access, monotonic_s()
