@@ -205,6 +205,7 @@ class Machine:
             self,
             lambda _, value: member.epochs.note_window(value.window),
             self._ask,
+            SimpleNamespace(tend=lambda *_: asyncio.Event().wait()),
         )
 
 
@@ -225,7 +226,11 @@ def simulated(random):
         return Random(random.random())
 
     stack = ExitStack()
-    parts = {"SqliteStore": SimpleNamespace(open=open_store), "WorkerBuilder": FakeWorker, "Archive": archive}
+    parts = {
+        "SqliteStore": SimpleNamespace(open=open_store),
+        "WorkerBuilder": FakeWorker,
+        "BlockReader": archive,
+    }
     stack.enter_context(patch.multiple(cell_module, keep_history=keep_history, SystemRandom=seeded, **parts))
     stack.enter_context(
         patch.object(inheritance, "CellFiles", lambda machine, cell: CellFiles(machine.data_dir, cell))

@@ -104,6 +104,10 @@ class ChainKeeper:
         """Whether it has made its start read, and counts in another node's."""
         return self._start_read.disk in (Disk.SOUND, Disk.NEW) and not self._waits_for()
 
+    def may_take_steps(self) -> bool:
+        """Not at a site's first start, since a change would make every new disk count as lost."""
+        return self._start_read.disk is Disk.SOUND and self.has_settled()
+
     def _waits_for(self) -> str | None:
         """Says so if its start read, or a change, is unfinished."""
         return self._start_read.problem(self._node.present_window()) or self._undecided()

@@ -71,7 +71,7 @@ class Controller:
             return None
         running = self._detector.running(site.newest.number) | {name: self._caught_up()}
         new = next_step(old, Observation(running, *silence, self._confirmed == site.newest.number))
-        if new == old or not self._chain.has_settled():
+        if new == old or not self._chain.may_take_steps():
             return None
         first_window = max(site.settings.timing.window_at(now_s) + 1, site.earliest_change(now_s))
         return Step(site.newest.number + 1, first_window, now_s, new.changes_since(old), new.pool)
