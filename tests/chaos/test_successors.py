@@ -16,6 +16,8 @@ from vicinal.testing.chaos.history import Fault
         ({"first": False}, True),
         ({"ended_s": 60}, True),
         ({"second_s": 96}, True),
+        ({"ended_s": 62}, True),
+        ({"ended_s": 82}, False),
     ],
     ids=[
         "held throughout",
@@ -23,6 +25,8 @@ from vicinal.testing.chaos.history import Fault
         "no first warning",
         "first ended by the deadline",
         "after the gap's deadline",
+        "first ended long before the second came",
+        "first ended just before the second came",
     ],
 )
 def test_only_while_the_receiver_holds_a_warning_that_ended_in_a_missed_window(facts, late):

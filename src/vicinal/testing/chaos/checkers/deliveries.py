@@ -201,17 +201,19 @@ class _Series:
         """When one of these events must have come for the window.
 
         The nodes cannot know of an ending in a window that they missed, and go on with that warning or alert.
-        If the receiver holds it at the deadline, its successor is due only with that missed window.
+        If the receiver holds it at the deadline, its successor is due only with that missed window, or
+        within a deadline of the ending's arrival if that is sooner.
         """
         times = self.times
         close_s, due_s = times.close_s(window), times.alert_due_s(window)
         endings = (
-            times.timing.window_at(each.end_s) - 1
+            (times.timing.window_at(each.end_s) - 1, each.ended_s + DEADLINE_S)
             for each in told.episodes
             if each.end_s < close_s and due_s < each.ended_s
             if any(event in events and step.got_s <= due_s for event, step in each.steps.items())
         )
-        return max([due_s, *(times.alert_due_s(each) for each in endings if not times.was_live(each))])
+        later_s = (min(times.alert_due_s(each), by_s) for each, by_s in endings if not times.was_live(each))
+        return max([due_s, *later_s])
 
     def check_ends(self, receiver: str, told: Told) -> None:
         """An alert must end once its district has been under for long enough to make up for any gap."""
