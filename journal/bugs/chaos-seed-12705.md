@@ -38,3 +38,16 @@ neighbours were quiet, so the fourth was taken. Alerts due at the webhook rose f
 
 - **Test:** `tests/chaos/test_microphones.py::test_a_few_that_are_loud_together_stand_apart_only_atop_a_cliff`.
 - **Left:** The check still leaves out one microphone only, so it would fail a run in which a real noise lifts just one whole gateway.
+
+### Second reading
+
+Another model judged both records by the old rule and the new. **The change was stricter on the whole, but its cliff was too wide.** It excused
+4,652 microphone windows that the old rule had not, of which the screen calls 17 odd. A cliff must now be 23.2 dB, as the screen asks of an
+uneven patch, which leaves 787.
+
+| Against the old rule's 39,631 demands for an alert, a warning or a verdict | Added | Dropped |
+|---|---|---|
+| A cliff of 11.6 dB | 283 | 17 |
+| A cliff of 23.2 dB | 295 | 16 |
+
+Fifteen of those dropped are the spell above. The other is one final verdict, which the record meets anyway. Neither record gains a violation.

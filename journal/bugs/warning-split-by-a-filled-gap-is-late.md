@@ -11,3 +11,6 @@
   Alertmanager it already went by arrival. Now the successor is due with the missed window that ended its predecessor, and only if the
   receiver holds that one, at the same level, at the usual deadline. It must still come, and be dated rightly. The record passes.
 - **Test:** `tests/chaos/test_successors.py`, which also breaks each condition.
+- **Second reading, by another model:** The new rule moves two deadlines in this record, both of this warning, and none in seed 12705's.
+  It was not quite as strict: the excuse outlasted the predecessor, so a receiver could hold no warning for as long as the gap took to fill. The successor
+  is now also due within 15 s of the ending's arrival. The record still passes.

@@ -63,7 +63,8 @@ def test_a_few_that_are_loud_together_stand_apart_only_atop_a_cliff():
     xy_m, nobody = CITY.xy_m[sensors], np.zeros(len(sensors), bool)
     nearest = np.argsort(np.hypot(*(xy_m - xy_m[0]).T), kind="stable")
     screen = BuddyCheck(xy_m, CITY.gateway[sensors], Kinds()[Kind.NOISE])
-    for skirt, apart in (([50] * 6, True), ([90, 85, 80, 75, 70, 60], False)):
+    skirts = ([50] * 6, True), ([90, 85, 80, 75, 70, 60], False), ([90, 85, 80, 75, 70, 50], False)
+    for skirt, apart in skirts:
         level = np.full(len(sensors), 50, np.float32)
         level[nearest[:13]] = [95, *[97] * 6, *skirt]
         assert Microphones(CITY, TIMING)._apart(level)[0] == apart

@@ -13,6 +13,8 @@ from vicinal.core.timing import Timing
 NEIGHBOURS = 12
 APART_DB = 11.6
 """Just under a third of the margin of noise, which is the least that the screen calls odd."""
+CLIFF_DB = 2 * APART_DB
+"""What the screen needs of an uneven patch. Ordinary streets often have lower cliffs."""
 DOUBTED_S = 60
 
 
@@ -45,7 +47,7 @@ class Microphones:
         A few that are loud together stand apart too, if no neighbour lies between them and the quiet ones.
         """
         ranked = np.sort(np.column_stack([level, level[self._near]]))
-        cliff = ((np.diff(ranked) > APART_DB) & (ranked[:, 1:] <= level[:, None])).any(axis=1)
+        cliff = ((np.diff(ranked) > CLIFF_DB) & (ranked[:, 1:] <= level[:, None])).any(axis=1)
         alone = level > np.median(level[self._near], axis=1) + APART_DB
         return np.asarray((alone | cliff) & (level > np.median(level) + APART_DB))
 
