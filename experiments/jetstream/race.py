@@ -8,12 +8,12 @@ from unittest import mock
 
 import msgspec
 import numpy as np
-from vicinal.chaos.record import Ask, Fault
-from vicinal.chaos.striker import Striker
 from vicinal.live.story import Story
 
 from experiments.jetstream.rig import JetStreamRig, OurRig
 from vicinal.chaos import faults, record, run
+from vicinal.chaos.record import Ask, Fault
+from vicinal.chaos.striker import Striker
 from vicinal.core.report import Outcome
 from vicinal.live.signals import interrupt_on_termination
 

@@ -13,14 +13,14 @@ from pathlib import Path
 
 import msgspec
 import psutil
-from vicinal.chaos.record import load_sent
-from vicinal.chaos.rig import MOST, Rig
 from vicinal.replication.tasks import Background
 from vicinal.site.ports import loopback_addresses
 
 from experiments.jetstream.log import Log
 from experiments.jetstream.replica import REPORTS
 from experiments.jetstream.server import WIRING, Wiring
+from vicinal.chaos.record import load_sent
+from vicinal.chaos.rig import MOST, Rig
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import Outcome
 from vicinal.live.deployment import in_groups

@@ -9,9 +9,8 @@ import sys
 import time
 from pathlib import Path
 
-from vicinal.chaos.rig import Field
-
 from vicinal.chaos import city
+from vicinal.chaos.rig import Field
 from vicinal.core.timing import Timing
 from vicinal.site import ports
 
