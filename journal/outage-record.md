@@ -35,7 +35,7 @@ cell, and its order of repair needs a worker.
 ## Known limits
 
 - Late data overwrites the bounds that the order rested on, so a past outage has no order. The start message keeps the one that was told.
-- Each live block repeats about 20 bytes for each silent gateway, where a reporting one with 50 sensors takes over 200. So a wholly dark cell's
+- Each live block repeats 20 to 35 bytes for each silent gateway, where a reporting one with 50 sensors takes over 200. So a wholly dark cell's
   blocks are over twice their former size. Windows that are filled in have no record.
 - Receivers are not told when an open outage grows. Alertmanager's summary follows it.
 - A verdict that is undecided for another reason counts against any outage in its district.

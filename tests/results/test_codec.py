@@ -84,9 +84,12 @@ def test_settled_and_unknown_blocks_are_small():
     settled = publisher.build(WINDOW, unknown, reports(layout, readings), [])
     publisher.absorb(WINDOW, *unknown, [])
     filled_in = publisher.build(WINDOW - 100, None, [], [])
+    late = reports(layout, readings, window=WINDOW - 100)
     assert sum(map(len, filled_in)) < 1500
-    assert sum(map(len, unknown)) < 1500 + 25 * 100  # A live block also records each silent gateway.
-    assert sum(map(len, settled)) < 5 * 5000
+    assert sum(map(len, publisher.build(WINDOW - 100, filled_in, late, []))) < 5 * 5000
+    record = 25 * 100  # A live block also keeps a record of each silent gateway.
+    assert sum(map(len, unknown)) < 1500 + record
+    assert sum(map(len, settled)) < 5 * 5000 + record
 
 
 def test_damage_and_later_formats_are_refused():
