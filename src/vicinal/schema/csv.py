@@ -16,7 +16,7 @@ FORMULA_STARTS = r"^(\s*[=+\-@]|[\t\r'])"
 
 
 def csv_head(schema: pa.Schema) -> bytes:
-    return codecs.BOM_UTF8 + ",".join(f'"{name}"' for name in schema.names).encode() + b"\n"
+    return codecs.BOM_UTF8 + _head(schema, quoted=True)
 
 
 def as_written(texts: pa.Array) -> pa.Array:
@@ -25,20 +25,28 @@ def as_written(texts: pa.Array) -> pa.Array:
 
 
 def csv_rows(table: pa.Table) -> bytes:
-    for name, rewrite in (("window_start", _stamp), ("window_end", _stamp), ("id", _inert), ("unit", _inert)):
+    """Of a result's coded columns, only these can hold a user's text. Any plain one may, such as a label."""
+    rewrites = {field.name: _inert for field in table.schema if field.type == pa.string()}
+    rewrites |= {"window_start": _stamp, "window_end": _stamp, "id": _inert, "unit": _inert}
+    for name, rewrite in (each for each in rewrites.items() if each[0] in table.schema.names):
         table = table.set_column(table.schema.get_field_index(name), name, _once_each(rewrite, table[name]))
     return _lines(table)
 
 
 def any_csv(batches: pa.RecordBatchReader) -> Iterator[bytes]:
     """Any table, with its header. It is meant for a pipe, and so has no byte order mark."""
-    head = io.StringIO()
-    csv.writer(head, lineterminator="\n").writerow(_inert(pa.array(batches.schema.names)).to_pylist())
-    yield head.getvalue().encode()
+    yield _head(batches.schema, quoted=False)
     for batch in batches:
         yield _lines(
             pa.table([_printable(pa.chunked_array([each])) for each in batch.columns], batch.schema.names)
         )
+
+
+def _head(schema: pa.Schema, quoted: bool) -> bytes:
+    head = io.StringIO()
+    writer = csv.writer(head, lineterminator="\n", quoting=csv.QUOTE_ALL if quoted else csv.QUOTE_MINIMAL)
+    writer.writerow(_inert(pa.array(schema.names)).to_pylist())
+    return head.getvalue().encode()
 
 
 def _printable(column: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
@@ -52,11 +60,11 @@ def _printable(column: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
     return _inert(pa.array([None if each is None else str(each) for each in column.to_pylist()], pa.string()))
 
 
-def _stamp(times: pa.Array) -> pa.Array:
+def _stamp(times: pa.Array, /) -> pa.Array:
     return pc.replace_substring_regex(pc.strftime(times, "%Y-%m-%dT%H:%M:%SZ"), r"\.0+Z$", "Z")
 
 
-def _inert(texts: pa.Array) -> pa.Array:
+def _inert(texts: pa.Array, /) -> pa.Array:
     return pc.replace_substring_regex(texts, FORMULA_STARTS, r"'\1")
 
 
