@@ -40,7 +40,8 @@ def status_of(url):
             return answer.status, ""
     except urllib.error.HTTPError as refusal:
         with refusal:
-            return refusal.status, json.load(refusal)["detail"]
+            print(url, reason := json.load(refusal)["detail"])
+            return refusal.status, reason
     except OSError:
         return 0, ""
 

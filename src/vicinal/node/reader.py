@@ -129,8 +129,7 @@ class ParentUpstream:
 
     def listening(self, drain: Drain) -> None:
         self._drain = drain
-        with suppress(Unavailable):
-            self.connection.tell(reader.Listening())
+        self.connection.tell(reader.Listening())
 
     async def commits(self) -> AsyncIterator[tuple[str, int, int]]:
         queue: asyncio.Queue[tuple[str, int, int]] = asyncio.Queue(HINTS_MAX)
@@ -217,9 +216,14 @@ async def main(
     data = Path(data_dir)
     site = Site.open(site_path, data)
     upstream = ParentUpstream(site, node, data, int(withdrawals))
+
+    async def serve_once_joined() -> None:
+        await upstream.connection.opened.wait()
+        await serve(site, node, data, upstream, page.ROUTES, upstream.access, upstream.listening, host)
+
     await together(
         join_parent(link, upstream.connection),
-        serve(site, node, data, upstream, page.ROUTES, upstream.access, upstream.listening, host),
+        serve_once_joined(),
         follow_plans(site, upstream),
     )
 

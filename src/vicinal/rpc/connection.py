@@ -62,7 +62,7 @@ class RpcConnection(asyncio.Protocol):
         self._background = Background()
         self._transport: asyncio.Transport | None = None
         self.heard_s = monotonic_s()
-        self.closed = asyncio.Event()
+        self.opened, self.closed = asyncio.Event(), asyncio.Event()
 
     async def call(self, message: object, timeout_s: float, cancellable: bool = False) -> Any:
         """Sends a request and returns its answer.
@@ -105,6 +105,7 @@ class RpcConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self.opened.set()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._transport = None
