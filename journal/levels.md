@@ -31,3 +31,5 @@ The nodes cannot tell it from one that is changing nodes, and wait for it as the
 ## Python
 
 The failure of every reader's connection on conda-forge's Python came from a socket option whose name that build lacks.
+On 3.15 the read process also opened its port before it had joined its node, which then was never safe to stop. The pinned NumPy and
+SciPy have no wheels for 3.15, so it has pins of its own.

@@ -222,3 +222,16 @@ def test_an_hour_is_claimed_as_a_sum_so_that_replicas_can_withhold_it_after_a_re
     path = f"/v1/sensors/s9/history?stat=avg&from={START_S}&to={START_S + 3600}"
     assert len(rig.get(path)["results"]) == 360
     rig.get(f"{path}&step=hour", expect=503)
+
+
+def test_whole_spans_from_before_a_clean_stop_are_counted_without_the_gap(rig, monkeypatch):
+    holds = Protocol.holds
+
+    async def until_the_stop(upstream, claim):
+        if claim.end > W + 361:
+            raise Unavailable("n2 is still catching up")
+        return await holds(upstream, claim)
+
+    monkeypatch.setattr(Protocol, "holds", until_the_stop)
+    counts = rig.get(f"/v1/cells/{rig.cell}/spans?from=0&to={START_S + 3610}")
+    assert sum(counts.values()) == 361

@@ -57,5 +57,18 @@ def test_history_and_late_data_survive_a_patch_run_with_one_node_dead(make_tier)
         until(lambda: "or end by" in probe(tier, "n2", across)[1])
         before = f"/v1/history?scope=sensor&id={sensor}&stat=avg&from={first}&to={first + 3}&partial=true"
         until(lambda: len(client.get(before)["results"]) == 3)
+        export = (
+            "export",
+            tier.site.path,
+            "--out",
+            tier.root / "rows.csv",
+            "--id",
+            sensor,
+            "--scope",
+            "sensor",
+        )
+        vicinal(*export, "--to", first + 3)
+        assert (tier.root / "rows.csv").read_text().count("exact") >= 3
+        until(lambda: "periods that end by" in probe(tier, "n2", f"/v1/sensors/{sensor}/rolling")[1])
         tier.start("n1")
         exact_throughout(client, sensor, first, now())

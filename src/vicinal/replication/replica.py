@@ -218,7 +218,7 @@ class Replica:
         than an earlier one, and the states that are served for one range form a chain.
         """
         if any(not self._can_serve(claim) for claim in claims):
-            raise Unavailable(f"{self.config.node} is still catching up")
+            raise Unavailable(self.voting.describe_gap())
         self.peers.check_reachable()
         holds = list(map(self.holds, claims))
         if not self.config.peers or not any(holds):
@@ -352,7 +352,7 @@ class Replica:
 
     async def _check(self, claims: list[Claim]) -> Checked:
         if not any(map(self._can_serve, claims)):
-            raise Unavailable(f"{self.config.node} is still catching up")
+            raise Unavailable(self.voting.describe_gap())
         holds = list(map(self.holds, claims))
         if any(not held and not self._is_past(claim) for held, claim in zip(holds, claims, strict=True)):
             await self.state.changed.wait(CHECK_PATIENCE_S)

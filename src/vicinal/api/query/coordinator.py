@@ -253,7 +253,7 @@ class Coordinator:
     async def counts(self, cell: str, first: int, end: int = FOREVER) -> dict[int, int]:
         """How many of the windows [first, end) each span has. It needs no window before `first` confirmed."""
         whole, stop = -(-first // SPAN), end // SPAN
-        spans = await self.spans(cell, whole) if whole < stop else {}
+        spans = await self.ask(cell, Spans(whole, end_span=stop)) if whole < stop else {}
         counts = {span: count for span, (count, _) in spans.items() if span < stop}
         for low, high in {(first, min(whole * SPAN, end)), (max(stop * SPAN, first), end)}:
             if low < high < FOREVER and (serials := await self.serials(cell, low, high)):

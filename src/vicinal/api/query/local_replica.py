@@ -327,16 +327,16 @@ class LocalReplica:
 
     async def _confirmed_spans(self, request: Spans) -> dict[int, tuple[int, int]]:
         """Spans that are changing are claimed alone, and if need be window by window."""
-        first_span, alone = request.first_span, set[int]()
+        first_span, end_span, alone = request.first_span, request.end_span, set[int]()
         if request.hint:
             await self._require_caught_up()
             return {s: state for s, state in (await self.read(BlockReader.spans)).items() if s >= first_span}
         async for _ in self.attempts():
             before, self._spans = self._spans, await self.read(lambda reader: reader.spans())
-            spans = {span: state for span, state in self._spans.items() if span >= first_span}
+            spans = {span: state for span, state in self._spans.items() if first_span <= span < end_span}
             alone |= {span for span, state in spans.items() if before.get(span, state) != state}
             alone.add(max(spans, default=first_span))
-            edges = sorted({first_span, *alone, *(span + 1 for span in alone), FOREVER // SPAN})
+            edges = sorted({first_span, *alone, *(span + 1 for span in alone), end_span})
             ranges = list(itertools.pairwise(edges))
             digests = (
                 reduce(xor, (spans[span][1] for span in _within(spans, first, end)), 0)

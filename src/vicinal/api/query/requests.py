@@ -7,6 +7,7 @@ from typing import Any, ClassVar
 
 import msgspec
 
+from vicinal.core.timing import FOREVER, SPAN
 from vicinal.results.selection import Selection
 from vicinal.schema.whatif import DistrictIf
 
@@ -98,6 +99,8 @@ class Spans(Request, frozen=True, tag="Spans"):
     answer: ClassVar[Any] = dict[int, tuple[int, int]]
     first_span: int
     hint: bool = False
+    end_span: int = FOREVER // SPAN
+    """Later ones need not be confirmed, and may be left out."""
 
 
 class Heavy(Request, frozen=True, tag="Heavy"):

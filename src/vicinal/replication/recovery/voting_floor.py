@@ -11,6 +11,7 @@ After a clean stop, it may also regain the windows that had closed by then. See 
 import math
 
 from vicinal import aio
+from vicinal.core.timing import time_text
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import KeepsAll, ReplicaConfig
 from vicinal.replication.messages import Heartbeat
@@ -49,6 +50,17 @@ class VotingFloor:
 
     def trusts(self, first: int, end: int) -> bool:
         return first >= self.first or self.trusted.covers(first, end)
+
+    def describe_gap(self) -> str:
+        """Tells a reader who is refused what can be asked instead."""
+        start_s, sides = self._config.timing.start_s, []
+        for first, end in self.trusted.ranges:
+            if first == 0 and end < FOREVER:
+                sides.append(f"end by {time_text(start_s(end))}")
+            elif first > 0 and end == FOREVER:
+                sides.append(f"begin from {time_text(start_s(first))}")
+        advice = f", and can confirm only periods that {' or '.join(sides)}" if sides else ""
+        return f"{self._config.node} is still catching up{advice}"
 
     def regain(self, windows: Windows) -> None:
         self.regained = windows
