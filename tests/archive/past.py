@@ -14,11 +14,14 @@ from vicinal.archive.archive import cells_of
 from vicinal.archive.jobs import CellJobs
 from vicinal.archive.progress import Progress
 from vicinal.core.estimates import Reason
+from vicinal.core.places import Places
 from vicinal.core.timing import FOREVER, SPAN, Timing
 from vicinal.replay.run import Replay
 from vicinal.replication.store import Claim, Value
 from vicinal.results import codec
 from vicinal.site.archive_settings import ArchiveSettings
+from vicinal.site.places import located
+from vicinal.site.plan import Contents
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
 from vicinal.synth.scenarios import build
@@ -28,13 +31,19 @@ SCENARIOS = "radio", "faulty", "substation"
 """Between them: part-filled, estimated, suspect and revised results."""
 
 
+def places_in(city):
+    return located(
+        Places(("p", "q"), *(tuple(each[:2].tolist()) for each in (city.lat, city.lon)), (0, 0)), city
+    )
+
+
 @cache
 def replayed():
     """A city, and each window's newest block under each scenario."""
     blocks = []
     for name in SCENARIOS:
         source, newest = build(name, 6, 4, seed=3), {}
-        for each in Replay(source, Timing()):
+        for each in Replay(source, Timing(), places=places_in(source.city)):
             newest[each.window] = each.block
         blocks += newest.values()
     for block in blocks[::11]:
@@ -72,7 +81,8 @@ def sql(site, query):
 
 class Past(Rig):
     def __init__(self, folder, windows, timing=None, **archive):
-        super().__init__(folder / "site", nodes=3, city=replayed()[0], timing=timing)
+        listed = Contents(replayed()[0], places=places_in(replayed()[0]))
+        super().__init__(folder / "site", nodes=3, city=listed, timing=timing)
         self.store = folder / "store"
         self.site = configure(self.site, **{"url": str(self.store), "hot_days": 0} | archive)
         first = self.site.settings.timing.window_at(MIDNIGHT_S)

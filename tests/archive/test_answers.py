@@ -21,9 +21,10 @@ def subjects():
 def answers(past, steps):
     paths = (
         f"/v1/history?{whose}&{RANGE}&{STATS}&{step}&view={view}&confidence=0.973&likely=true"
-        for whose in subjects()
+        for whose in (*subjects(), "scope=place&id=q")
         for step in steps
         for view in View
+        if view == View.READ or "place" not in whose
     )
     return {path: past.rows(path) for path in paths}
 

@@ -17,14 +17,16 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.entry import Entry
 from vicinal.api.rows import Result, results_of
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Floats
+from vicinal.core.configuration import Name
 from vicinal.core.places import geocentric_m
 from vicinal.places.interpolator import Interpolator
 from vicinal.results.block import SensorRows, View
 from vicinal.results.selection import Selection
 from vicinal.results.table import place_values
 
-CELLS_KEPT, PREPARED_KEPT = 32, 64
+CELLS_KEPT, PREPARED_KEPT = 32, 96
+CELLS_TRIED = 12
 GATHER_S = 0.015
 """Spots are worked out together, since ten cost little more than one."""
 
@@ -46,8 +48,17 @@ class Points:
         """Of one plan's cells, that which has the nearest sensor."""
         if len(cells) == 1:
             return cells[0]
-        tree, home = await self._once(self._catalog.last_name(cells[0]), partial(self._sensors_of, cells))
-        return cells[home.item(tree.query(_positions([spot]))[1][0])]
+        position, name = _positions([spot])[0], self._catalog.last_name(cells[0])
+        low, high = await self._once(name, partial(self._boxes, cells, name))
+        least_m, (best_m, best) = (
+            np.linalg.norm(position - position.clip(low, high), axis=1),
+            (np.inf, cells[0]),
+        )
+        for at in np.argsort(least_m)[:CELLS_TRIED].tolist():
+            if least_m[at] < best_m:
+                tree = await self._once((cells[at], name), partial(self._tree, cells[at], name))
+                best_m, best = min((best_m, best), (tree.query(position)[0], cells[at]))
+        return best
 
     async def results(self, entry: Entry, spot: Spot, selection: Selection) -> list[Result]:
         batches = await self._once(entry.key, partial(self._batches_for, entry))
@@ -71,11 +82,17 @@ class Points:
             future = self._prepared[key] = asyncio.create_task(run())
         return asyncio.shield(future)
 
-    def _sensors_of(self, cells: list[str]) -> tuple[KDTree, Ints]:
-        layouts = [self._catalog.index(cell, self._catalog.last_name(cell)).layout for cell in cells]
-        positions = [geocentric_m(each.city.lat, each.city.lon)[: each.owned] for each in layouts]
-        home = np.arange(len(cells), dtype=np.uint16).repeat([each.owned for each in layouts])
-        return KDTree(np.concatenate(positions), balanced_tree=False), home
+    def _sensors(self, cell: str, name: Name) -> Floats:
+        layout = self._catalog.site.layout(cell, name)
+        return geocentric_m(layout.city.lat[: layout.owned], layout.city.lon[: layout.owned])
+
+    def _boxes(self, cells: list[str], name: Name) -> Floats:
+        """(2, cells, 3): the corners of a box around each cell's sensors."""
+        every = (self._sensors(cell, name) for cell in cells)
+        return np.stack([(each.min(axis=0), each.max(axis=0)) for each in every], axis=1)
+
+    def _tree(self, cell: str, name: Name) -> KDTree:
+        return KDTree(self._sensors(cell, name), balanced_tree=False)
 
     def _batches_for(self, entry: Entry) -> Coalescer[Question, list[Result]]:
         interpolator = self._interpolators(entry.index.layout)

@@ -143,6 +143,11 @@ async def confirmable_part(
             listed = node.site.named(cell, node.catalog.last_name(cell))
             for place, name in subject.homes.get(cell, {}).items():
                 lost[place] = listed.districts_of(name) if subject.scope == "sensor" else {name}
+                if subject.scope == "place":
+                    at = listed.places.index.get(name)
+                    lost[place] = (
+                        set(node.site.cell(cell).districts) if at is None else {listed.places.districts[at]}
+                    )
     kept = (
         (cell, {at: name for at, name in subject.homes[cell].items() if at not in lost}) for cell in floors
     )
