@@ -8,7 +8,7 @@ from verification.simulation.changes import healing
 from verification.simulation.changes.healing import CELL, DELAY_S, HEALS_S, is_replaced, play, replicas, until
 from verification.simulation.changes.run import Shape
 from vicinal.admin.request import Request
-from vicinal.node.cluster import failure_detector
+from vicinal.node.cluster import controller, failure_detector
 
 CAUGHT_BY = dict(zip(healing.MUTANTS, (4, 5, 6), strict=True))
 
@@ -131,3 +131,15 @@ def test_once_a_replaced_node_is_abandoned_the_other_three_start_with_one_down(m
         assert f"--retire-node {second.name}" in " ".join(first.member.problems())
 
     assert outcome(story, healing.ONE_SPARE) == ((), 1)
+
+
+def test_gateways_have_time_to_hear_of_a_planned_move_before_the_next(monkeypatch):
+    monkeypatch.setattr(controller, "NOTICE_WINDOWS", 10)
+
+    async def story(world):
+        await world.propose(Request(retire_nodes=("n1", "n2")), 0)
+        await until(world, lambda: is_replaced(world, world.hosts["n1"]), "not moved", 2 * HEALS_S)
+        first_s, second_s = (each.made_s for each in world.operator.configurations if each.reassigned)
+        assert second_s - first_s >= 10 * world.timing.window_s
+
+    assert outcome(story, healing.NO_SPARE) == ((), 2)

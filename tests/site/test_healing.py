@@ -75,6 +75,7 @@ def test_a_site_moves_to_three_other_nodes_one_replica_at_a_time(tmp_path):
     settle(site)
     assert (site.gone, set(site.registrars)) == ({"n1", "n2", "n3"}, {"n4", "n5", "n6"})
     assert sum("p1-c1" in each.reassigned for each in site.configurations) == 3
+    assert len(set(seats(site, slice(1)).values())) == 1 < len(seats(site, slice(1)))
 
 
 def test_a_retired_node_is_succeeded_by_a_spare_of_its_zone(tmp_path):

@@ -124,7 +124,7 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
     if not request.mute and (number := await confirmation.confirm(client, list(acceptors))):
         say(_start_of_edit(site, site.configurations[number - 1], await ask_news(client, list(acceptors))))
     if site.level >= 2 and (request.leaving() or request.add_nodes or request.zones):
-        await moves.follow(client, request, list(await client.call_all(AskAcceptor(False))), say)
+        await moves.follow(client, request, say)
 
 
 async def _make(

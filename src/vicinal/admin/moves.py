@@ -18,7 +18,9 @@ PATIENCE_S = 45.0
 POLL_S = 0.5
 
 
-async def follow(client: AdminClient, request: Request, answering: list[str], say: Say) -> None:
+async def follow(client: AdminClient, request: Request, say: Say) -> None:
+    asked = sorted(client.site.membership.needed().union(request.leaving()))
+    answering = list(await client.call_all(AskAcceptor(False), asked))
     site, known, deadline_s = client.site, client.site.newest.number, monotonic_s() + PATIENCE_S
     while site.newest.pool.moving() and not awaited(site.membership, answering):
         if monotonic_s() > deadline_s:
@@ -30,7 +32,7 @@ async def follow(client: AdminClient, request: Request, answering: list[str], sa
     if moving := site.newest.pool.moving():
         say(f"Cells that are still moving: {some(moving)}. The nodes finish that; see `vicinal status`.")
         if absent := awaited(site.membership, answering):
-            say(f"They wait for {' and '.join(absent)} to run.")
+            say(f"They wait for {', '.join(absent)} to run.")
         sources = {node for cell in moving for node in site.newest.pool.sources(cell)}
         for name in sorted(sources.difference(answering)):
             say(f"{name} may have the only copy of some data. Start it, or give it up with --lost {name}.")

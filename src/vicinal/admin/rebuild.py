@@ -89,7 +89,7 @@ async def _rebuild(client: AdminClient, loss: Loss, say: Say) -> None:
         for name in added:
             say(f"Make the files of node {name} with: vicinal bundle SITE --node {name} --out DIR")
     if not loss.dry_run:
-        await moves.follow(client, Request(), list(await client.call_all(AskAcceptor(False))), say)
+        await moves.follow(client, Request(), say)
         say(f"Never start {' or '.join(loss.nodes)} again.")
 
 

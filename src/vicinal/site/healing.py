@@ -26,6 +26,8 @@ class Observation:
     """Those that have been dead for so long that they are not expected back."""
     confirmed: bool = False
     """Whether every quorum of registrars is known to hold the newest configuration."""
+    just_moved: Collection[str] = ()
+    """The cells whose gateways may have yet to hear of the last move."""
 
     def have_caught_up(self, nodes: Collection[str], cell: str) -> bool:
         return all(cell in self.running.get(node, ()) for node in nodes)
@@ -86,7 +88,7 @@ def _start_move(old: Membership, cell: str, seen: Observation) -> Membership:
         if (unfinished and leaver not in unfinished.heirs) or not seen.running.keys() >= {heir, *survivors}:
             continue
         complete = seen.have_caught_up(survivors, cell)
-        if not complete and leaver not in seen.silent:
+        if leaver not in seen.silent and (not complete or cell in seen.just_moved):
             continue
         second = next((node for node in survivors if old.pool.is_heir(node, cell)), "")
         move = Move(heir, (*old.pool.sources(cell), leaver), second).without([heir])

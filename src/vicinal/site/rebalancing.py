@@ -63,13 +63,16 @@ def _levelling_move(
 
 def _reseated(old: Membership, cell: str, node: str, preferred: Collection[str]) -> Membership:
     target = old.target(cell)
-    incumbent = old.replicas[cell][target.index(node)]
+    incumbent = old.replicas[cell][rank := target.index(node)]
     taken = {*target, *(each for each in old.replicas[cell] if each != incumbent)}
     if not (free := [each for each in _takers(old) if each not in taken]):
         raise InputError(f"no node can take the place of {node} in cell {cell}; add one with --add-node")
-    alike = (each for each in old.replicas if (each in old.live) == (cell in old.live))
-    seats = Counter(seated for each in alike for seated in old.target(each))
-    heir = min(free, key=lambda n: (_crowds_a_zone(old, target, node, n), n not in preferred, seats[n]))
+    alike = [old.target(each) for each in old.replicas if (each in old.live) == (cell in old.live)]
+    seats = Counter(seated for nodes in alike for seated in nodes)
+    of_rank = Counter(nodes[rank] for nodes in alike if len(nodes) > rank)
+    heir = min(
+        free, key=lambda n: (_crowds_a_zone(old, target, node, n), n not in preferred, seats[n], of_rank[n])
+    )
     return old.with_targets({cell: substituted(target, node, heir)})
 
 

@@ -28,6 +28,8 @@ log = logging.getLogger(__name__)
 LOOK_S = 1.0
 TURN_S = 2.0
 """Each registrar leaves a step to those before it for this long."""
+NOTICE_WINDOWS = 2
+"""Between planned moves of one cell, so that its gateways hear of each. They call once a window."""
 
 
 class Controller:
@@ -70,11 +72,19 @@ class Controller:
         if site.level < 2 or name not in old.registrars or self._node.clock.now_s(monotonic_s()) is None:
             return None
         running = self._detector.running(site.newest.number) | {name: self._caught_up()}
-        new = next_step(old, Observation(running, *silence, self._confirmed == site.newest.number))
+        confirmed = self._confirmed == site.newest.number
+        new = next_step(old, Observation(running, *silence, confirmed, self._just_moved(now_s)))
         if new == old or not self._chain.may_take_steps():
             return None
         first_window = max(site.settings.timing.window_at(now_s) + 1, site.earliest_change(now_s))
         return Step(site.newest.number + 1, first_window, now_s, new.changes_since(old), new.pool)
+
+    def _just_moved(self, now_s: float) -> list[str]:
+        site = self._site
+        epochs = ((cell, site.configurations[site.epochs.numbers[cell] - 1]) for cell in site.epochs.moved)
+        return [
+            cell for cell, each in epochs if abs(now_s - each.made_s) < NOTICE_WINDOWS * site.timing.window_s
+        ]
 
     def _turn(self) -> int:
         registrars, running = self._site.registrars, self._detector.running()
