@@ -18,7 +18,11 @@ from vicinal.site.alerts_file import AlertSettings
 from vicinal.site.provisioning.create import create_site
 
 START_S = 1_800_000_000
-SETTINGS = AlertSettings(webhooks=("http://hook.invalid/",), alertmanagers=("http://manager.invalid/",))
+SETTINGS = AlertSettings(
+    webhooks=("http://hook.invalid/",),
+    alertmanagers=("http://manager.invalid/",),
+    outage_webhooks=("http://crews.invalid/",),
+)
 
 
 class Nodes:

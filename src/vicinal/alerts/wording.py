@@ -11,6 +11,7 @@ from vicinal.alerts.state import (
     Event,
     Known,
     Level,
+    StoppageAlert,
     Terms,
     Verdict,
     public_rule,
@@ -45,9 +46,7 @@ def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool, plac
         it = f"The {name} of the rule {public_rule(alert.rule)} in district {district}"
         return f"{it} {_fate(alert)}. This is not an all-clear."
     if terms is None:
-        if event == Event.CLEARED:
-            return f"District {district} can be seen again."
-        return f"District {district} is dark: its readings are missing, so a hazard may go unseen."
+        return _darkness(alert, district)
     what = f"{subject(terms)} in district {district}"
     what, (past, short), threshold = what[0].upper() + what[1:], _sides(terms), _threshold(terms, place)
     if event == Event.NOTICE_ENDED:
@@ -74,6 +73,14 @@ def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool, plac
     if verdict == Verdict.UNDER:
         return f"{what} {was} {threshold} and is now {short} it. The {name} stays open until that has lasted."
     return f"{what} {was} {threshold} and may still be."
+
+
+def _darkness(alert: Alert, district: str) -> str:
+    if alert.is_open:
+        return f"District {district} is dark: its readings are missing, so a hazard may go unseen."
+    if isinstance(alert, StoppageAlert):  # Its gateways may still be silent.
+        return f"District {district} has results again. Its other alerts stand."
+    return f"District {district} can be seen again."
 
 
 def _fate(alert: Alert) -> str:

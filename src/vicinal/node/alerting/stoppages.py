@@ -107,7 +107,8 @@ class StoppageWatch:
             site, deliveries = self._site, DeliveryLog(self._data_dir, self._now_s)
             views = Views(site.settings.timing, map_url(site, settings, self._name), site)
             shared = settings.sender, site.id, views, deliveries, self._detector.merge
-            self._senders = settings, [StoppageSender(each, *shared) for each in receivers_of(settings)]
+            receivers = (each for each in receivers_of(settings) if not each.for_outages)
+            self._senders = settings, [StoppageSender(each, *shared) for each in receivers]
         return self._senders[1]
 
     def _digest(self) -> bytes:
