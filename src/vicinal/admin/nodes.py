@@ -48,7 +48,7 @@ def chosen_nodes(site: Site, request: Request) -> list[Node]:
     retired = [site.node(name) for name in retire]
     nodes = [node for node in dict.fromkeys([*site.placed_on(), *added]) if node not in retired]
     if retired and len(nodes) < REPLICAS:
-        raise InputError(f"that would leave {len(nodes)} nodes, and a cell needs {REPLICAS}; add others too")
+        raise InputError(f"that would leave {len(nodes)} nodes, and a cell needs {REPLICAS}; add others too, with --add-node")
     return nodes
 
 
