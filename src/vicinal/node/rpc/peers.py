@@ -1,6 +1,7 @@
 """This node's connections to the others, over mutual TLS."""
 
 import asyncio
+import math
 import socket
 from collections.abc import Callable
 from typing import Any
@@ -16,6 +17,7 @@ from vicinal.node.messages.restarts import RestartReply, RestartRequest
 from vicinal.node.messages.worker import Fit
 from vicinal.replication.messages import Message, Reply, Request, Share
 from vicinal.rpc.connection import RpcConnection
+from vicinal.rpc.sockets import open_socket
 from vicinal.site.auth import tls
 from vicinal.site.auth.tokens import Access
 from vicinal.site.settings import Node
@@ -23,7 +25,7 @@ from vicinal.site.site import Site
 
 CONNECT_S = 3.0
 REDIAL_S = 0.1
-DIAL_HEDGE_S = 0.2
+DIAL_HEDGE_S, HANDSHAKE_HEDGE_S = 0.2, 1.5
 UNACKNOWLEDGED_S = 5.0
 """Then the kernel ends the connection, even if every caller has given up before its timeout."""
 QUIET_S = 2.0
@@ -172,16 +174,24 @@ class Mesh:
             connection.close()
 
     async def _connect(self, peer: str, node: Node) -> tuple[asyncio.Transport, RpcConnection]:
-        """A node that gateways crowd drops most first packets, and TCP would try again only after seconds."""
+        """A node that gateways crowd drops most first packets, and TCP would try again only after seconds.
+
+        One that has accepted a connection is merely slow, and more handshakes would make it slower still.
+        """
         made: list[tuple[asyncio.Transport, RpcConnection]] = []
+        accepted_s = -math.inf
 
         async def attempt() -> OSError | None:
+            nonlocal accepted_s
+            if monotonic_s() < accepted_s + HANDSHAKE_HEDGE_S:
+                await asyncio.Event().wait()  # Ending would start the next attempt at once.
             try:
+                plain = await open_socket(node.host, node.link_port)
+                accepted_s = monotonic_s()
                 made.append(
                     await asyncio.get_running_loop().create_connection(
                         lambda: RpcConnection(peer, _REPLIES),
-                        node.host,
-                        node.link_port,
+                        sock=plain,
                         ssl=self._context,
                         server_hostname=peer,
                     )
