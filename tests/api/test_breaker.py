@@ -9,7 +9,7 @@ from verification.simulation.loop import VirtualLoop
 from vicinal.aio import monotonic_s
 from vicinal.api.http.admission import Limits
 from vicinal.api.query import breaker, coordinator, remote
-from vicinal.core.errors import Unavailable
+from vicinal.core.errors import AskerBehind, Unavailable
 
 
 class Node:
@@ -58,6 +58,17 @@ def test_a_crowd_on_lost_cells_leaves_room_for_the_readers_of_another(run, lost)
     crowd = [node.read(lost[at % len(lost)], at / 4000) for at in range(8000)]
     sound = [node.read("sound", at / 10) for at in range(40)]
     assert all(answered for answered, _ in run(*sound, *crowd)[:40])
+
+
+@pytest.mark.parametrize(("behind_s", "answered"), [(0.3, True), (60, False)])
+def test_a_read_waits_a_moment_for_this_node_to_learn_of_a_move(run, monkeypatch, behind_s, answered):
+    async def ask(*_):
+        if monotonic_s() < first_s.setdefault("ask", monotonic_s()) + behind_s:
+            raise Unavailable(f"no majority: n1 {AskerBehind.TEXT} 2")
+
+    first_s = {}
+    monkeypatch.setattr(remote, "ask", ask)
+    assert run(Node().read("a"))[0][0] == answered
 
 
 def test_once_a_read_has_timed_out_the_next_are_refused_quickly_until_the_cell_is_back(run):

@@ -48,7 +48,9 @@ def chosen_nodes(site: Site, request: Request) -> list[Node]:
     retired = [site.node(name) for name in retire]
     nodes = [node for node in dict.fromkeys([*site.placed_on(), *added]) if node not in retired]
     if retired and len(nodes) < REPLICAS:
-        raise InputError(f"that would leave {len(nodes)} nodes, and a cell needs {REPLICAS}; add others too, with --add-node")
+        raise InputError(
+            f"that would leave {len(nodes)} nodes, and a cell needs {REPLICAS}; add others too (--add-node)"
+        )
     return nodes
 
 

@@ -27,6 +27,10 @@ def display(survey: Survey) -> Iterator[RenderableType]:
     )
     if survey.under_replicated:
         yield Text(f"Cells with under three working replicas: {survey.under_replicated:,}", "bold")
+    if sum(node.status is None for node in survey.nodes) > 1 and not all(c.majority for c in survey.cells):
+        yield Text(
+            "Start the nodes that are down. If two of a cell's are gone for good, see `vicinal rebuild`."
+        )
     if survey.moving:
         yield Text(f"Cells with a replica that is moving: {len(survey.moving):,}", "bold")
     silent = f"{len(survey.silent_gateways):,}"

@@ -19,3 +19,9 @@ class Damaged(VicinalError):
 
 class TooNew(InputError):
     """A later release made it, and this one cannot work with it."""
+
+
+class AskerBehind(Unavailable):
+    """The asker lacks an edit that a peer uses. Only a refusal's text passes between processes."""
+
+    TEXT = "answers once the asker has fetched edit"

@@ -33,7 +33,7 @@ from vicinal.api.query.requests import (
     Spans,
     Stored,
 )
-from vicinal.core.errors import Unavailable
+from vicinal.core.errors import AskerBehind, Unavailable
 from vicinal.core.timing import DAY_S, NOTICE_S
 from vicinal.replication.store import FOREVER, SPAN, Claim
 from vicinal.schema.errors import NotFound
@@ -47,6 +47,7 @@ FOLLOW_S = 5.0
 QUIET_S = 0.5
 FLOOR_S = 0.25
 """How long an answer that all of a cell can be confirmed stands. A mistake costs only a refusal or a wait."""
+BEHIND_S = 1.0
 WINDOW_GATHER_S = 0.005
 TIME_S = 0.5
 """How long the agreed time is taken to run with this process's, while a plan is still to begin."""
@@ -305,9 +306,7 @@ class Coordinator:
         async def put(source: str) -> tuple[str, float, Any]:
             asked_s = time.monotonic()
             try:
-                if source == self._name:
-                    return source, asked_s, await self._replicas(cell).answer(request)
-                return source, asked_s, await remote.ask(self._upstream, source, cell, request)
+                return source, asked_s, await self._ask_one(source, cell, request)
             except Unavailable as refusal:
                 refusals.append(refusal)
                 raise
@@ -330,6 +329,21 @@ class Coordinator:
                 self._first_choice[cell] = (source, time.monotonic())
         self.borrowed += source != self._name
         return answer
+
+    async def _ask_one(self, source: str, cell: str, request: AnyRequest) -> Any:
+        """Nodes learn of a move moments apart, so one that is told that it is behind asks again."""
+        until_s = monotonic_s() + BEHIND_S
+        while True:
+            try:
+                if source != self._name:
+                    return await remote.ask(self._upstream, source, cell, request)
+                if source not in self._catalog.site.cell(cell).replicas:
+                    raise Unavailable(f"{source} no longer holds cell {cell}")
+                return await self._replicas(cell).answer(request)
+            except Unavailable as refusal:
+                if AskerBehind.TEXT not in str(refusal) or monotonic_s() > until_s:
+                    raise
+            await asyncio.sleep(BEHIND_S / 20)
 
     def close(self) -> None:
         self._statuses.close()

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from vicinal.aio import Signal, monotonic_s
-from vicinal.core.errors import Unavailable
+from vicinal.core.errors import AskerBehind, Unavailable
 from vicinal.replication.reconfiguration.protocol import RETRY_S
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
@@ -65,4 +65,4 @@ class EpochCheck:
 
     def _check_holds(self, number: int) -> None:
         if number < self.edit_in_use:
-            raise Unavailable(f"{self._name} answers once the asker has fetched edit {self.edit_in_use}")
+            raise AskerBehind(f"{self._name} {AskerBehind.TEXT} {self.edit_in_use}")
