@@ -1,0 +1,27 @@
+# Chaos on sites with zones and spares
+
+Every run, on three cores of a shared machine. All have `--gateways 24 --window 5 --reads 20 --nodes 6 --cells 2`, three zones and
+three spares. "Healing" is `--fault replace --fault zone --fault replaced-returns --fault zone`. Each replacement is followed by a second
+fault, which is counted too.
+
+| Run | Commit | Faults and seed | Minutes | Faults | Replacements | Verdict |
+|---|---|---|---|---|---|---|
+| 1 | Before a00a017a | Healing, 1 | 4.5 | 11 | 4 | **Fail:** the harness |
+| 2 | a00a017a | Healing, 1 | 20 | 42 | 14 | **Fail:** two bugs, and overload |
+| 3 | Never landed | All, 2 | 6 of 24 | 11 | 3 | Stopped, with no verdict |
+| 4 | Before f6285c87 | Only zones paused for 30 s, by a patched fault; 3 | 4 | 5 | 0 | Pass, but slow to recover |
+
+## What they found
+
+**Run 1.** Three gateways were unheard while two nodes were isolated. Each party of a run has proxies of its own, and a receipt had given them
+the isolated node's. Gateways now keep their own. A second model checked that this is at least as strict.
+
+**Run 2: reads at a move.** Nodes learn of a move moments apart. In 6 of 14 replacements, a read in that moment was refused, after 0.02 to 3 s. It
+now asks again for up to a second. Retrying in the mesh would have covered every call, but a replaced node's vote would then pass under the new epoch.
+
+**Run 2: overload.** Run 3 was started on the same cores by mistake, from a commit with an error, and stopped. Windows in run 2 then took up to 22 s.
+A zone that was paused for 30 s meanwhile stayed cut off for up to 160 s, which was longer than load alone explained.
+
+**Run 4** repeated that pause on quiet cores, and recovery took 12 to 19 s, against 3 s after a pause of 10 s. A profile showed the resumed node in
+TLS handshakes, with about 500 files open. Each peer had opened a new connection every 0.2 s, a hedge that is meant for dropped packets. It now waits once
+a connection has been accepted.
