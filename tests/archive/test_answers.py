@@ -1,10 +1,12 @@
 """The API and SQL give the same results, whether blocks are on the disk, evicted or expired."""
 
+import msgspec
 import pytest
 
 from tests.archive.past import MIDNIGHT_S, Past, replayed, sql, value_at, vicinal
-from vicinal.core.timing import SPAN, Timing, time_text
-from vicinal.replication.store import Value
+from vicinal.archive.progress import Progress
+from vicinal.core.timing import FOREVER, SPAN, Timing, time_text
+from vicinal.replication.store import MORE_TO_LOAD, Value
 from vicinal.results.block import View
 
 RANGE = f"from={MIDNIGHT_S - 86400}&to={MIDNIGHT_S + 40 * 86400}"
@@ -118,6 +120,8 @@ def test_a_revision_of_an_evicted_span_is_served_at_once_and_is_in_sql_only_once
 
 def test_sql_says_how_far_it_reaches_joins_sensors_and_names_mistakes(tmp_path):
     with Past(tmp_path, SPAN) as past:
+        assert "check the url" in vicinal("sql", past.site.path, "FROM hours").stderr
+        past.jobs().publish(Progress([], [(0, FOREVER)]))
         empty = vicinal("sql", past.site.path, "SELECT id FROM hours")
         assert (empty.stdout, "not yet complete" in empty.stderr) == ("id\n", True)
         past.upload()
@@ -133,3 +137,15 @@ def test_sql_says_how_far_it_reaches_joins_sensors_and_names_mistakes(tmp_path):
         assert sql(past.site, joined) == [{"n": str(len(replayed()[0]))}]
         wrong = vicinal("sql", past.site.path, "SELECT nothing FROM windows")
         assert (wrong.returncode, wrong.stdout, "Traceback" in wrong.stderr) == (2, "", False)
+
+
+def test_a_span_in_which_a_load_was_stopped_keeps_its_windows(tmp_path):
+    with Past(tmp_path, 5) as past:
+        expired = []
+        for window, used in enumerate([MORE_TO_LOAD * 2, b"the last"], past.windows.stop):
+            past.run(
+                past.commit(past.cell, [msgspec.structs.replace(value_at(window), used=used)], past.names)
+            )
+            ((span, pointer),) = past.upload().items()
+            expired.append(past.jobs().stub(span, pointer, False, expired=True).pointer.expired)
+        assert expired == [False, True]

@@ -218,6 +218,10 @@ def never_catches_up(record):
     record.faults[0] = replace(record.faults[0], stuck="n1 has not caught up")
 
 
+def misreads_evicted_history(record):
+    record.faults[0] = replace(record.faults[0], misread="n1 gave 200 and another answer")
+
+
 def keeps_a_revision_from_the_feed(record):
     record.answers.remove(record.find(Ask.FEED, WINDOW)[1])
 
@@ -669,6 +673,7 @@ SPOILERS = {
     Promise.FILLED: [leaves_a_gap, never_lists_the_oldest_alerts],
     Promise.RESUMES: [resumes_late],
     Promise.RECOVERS: [never_catches_up],
+    Promise.EVICTED: [misreads_evicted_history],
     Promise.FEED: [keeps_a_revision_from_the_feed, feeds_versions_backwards],
     Promise.ALERTS: [
         reopens_an_alert,

@@ -6,7 +6,7 @@ import sys
 from collections import Counter
 from functools import partial
 
-from verification.simulation import clock_mutants, clocks, mutants, schedule, token_mutants
+from verification.simulation import clock_mutants, clocks, eviction, mutants, schedule, token_mutants
 from verification.simulation.changes import healing, rebuilds
 from verification.simulation.changes import mutants as changes_mutants
 from verification.simulation.changes import run as changes
@@ -17,6 +17,7 @@ SUITES = {
     "healing": (healing.run, healing.MUTANTS),
     "rebuilds": (rebuilds.run, rebuilds.MUTANTS),
     "stops": (partial(schedule.run, only="patch_run"), token_mutants.TOKEN_MUTANTS),
+    "eviction": (eviction.run, eviction.MUTANTS),
     "clocks": (clocks.run, clock_mutants.MUTANTS),
 }
 
@@ -60,6 +61,7 @@ def main():
         ("healing", "replace dead nodes, and move replicas"),
         ("rebuilds", "lose two replicas, and rebuild from the third"),
         ("stops", "stop replicas cleanly, and swap their disks"),
+        ("eviction", "archive and evict history, on a store that fails"),
         ("clocks", "set all clocks wrong"),
     ):
         parser.add_argument(f"--{suite}", dest="suite", action="store_const", const=suite, help=text)

@@ -16,10 +16,15 @@ class Platter:
     votes: dict = field(default_factory=dict)
     values: dict = field(default_factory=dict)
     token: object = None
+    stubs: dict = field(default_factory=dict)
+    evicted: set = field(default_factory=set)
+    """The windows among `values` of which the disk has only a stub."""
 
     def copy(self):
         reports = {window: dict(held) for window, held in self.reports.items()}
-        return Platter(reports, dict(self.votes), dict(self.values), self.token)
+        return Platter(
+            reports, dict(self.votes), dict(self.values), self.token, dict(self.stubs), set(self.evicted)
+        )
 
     def holds(self, report):
         value = self.values.get(report.window)
@@ -41,8 +46,7 @@ class FakeStore:
 
     @property
     def pointers(self):
-        """It evicts nothing. `eviction.EvictingStore` does."""
-        return {}
+        return {span: stub.pointer for span, stub in self.platter.stubs.items()}
 
     async def add_reports(self, reports):
         def change():

@@ -31,7 +31,7 @@ class Verdict:
     reads: int
 
 
-class _Bugs(logging.Handler):
+class Bugs(logging.Handler):
     def __init__(self, judge):
         super().__init__(logging.ERROR)
         self._judge = judge
@@ -44,7 +44,7 @@ def run(seed, only=None):
     """`only` names a method of `Faults` to run in place of a storm, which seldom brings those about."""
     loop, log = VirtualLoop(), logging.getLogger("vicinal")
     world = World(seed)
-    faults, bugs, judge = Faults(world), _Bugs(world.judge), world.judge
+    faults, bugs, judge = Faults(world), Bugs(world.judge), world.judge
     log.addHandler(bugs)
     try:
         loop.run_until_complete(_play(world, faults, seed % SINGLE_EVERY == 0 and not only, only))
@@ -75,7 +75,7 @@ async def _play(world, faults, single, only):
     else:
         world.tasks.spawn(clients.rival(world, end_s, world.random.choice([0.5, 4])))
         await getattr(faults, only or "storm")(end_s)
-    await _settle(world, TIMING.window_at(EPOCH_S + end_s) + 2)
+    await settle(world, TIMING.window_at(EPOCH_S + end_s) + 2)
     while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
         for task in tasks:
             task.cancel()
@@ -100,7 +100,7 @@ async def _count_copies(world):
             world.judge.copies([host.platter for host in world.hosts.values()])
 
 
-async def _settle(world, end):
+async def settle(world, end):
     """Stops as soon as all is well, and otherwise keeps the last complaint."""
     judge, give_up_s = world.judge, monotonic_s() + SETTLE_S
     await asyncio.sleep(5)

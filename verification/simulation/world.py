@@ -42,7 +42,7 @@ class Host:
     def boot(self):
         world = self.world
         self.tasks = Background()
-        self.store = FakeStore(
+        self.store = self.make_store(
             self.platter,
             lambda: self.thaw_s() + world.random.expovariate(1 / self.sync_s),
             world.on_commit,
@@ -54,6 +54,9 @@ class Host:
         services = NodeServices(intake=world.intake, marks=DiskMarks(**world.marks, token=self.platter.token))
         replica = Replica(config, services, self.store, self, self, self.clock, Random(world.random.random()))
         self.tasks.spawn(self._run(replica))
+
+    def make_store(self, *arguments):
+        return FakeStore(*arguments)
 
     def make_clock(self, timeline=None):
         return AgreedClock(

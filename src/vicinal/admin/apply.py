@@ -28,6 +28,7 @@ from vicinal.admin.exchange import (
 )
 from vicinal.admin.request import Request
 from vicinal.admin.stragglers import advice_on
+from vicinal.core import levels
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Unavailable
 from vicinal.core.quorums import Quorum
@@ -193,6 +194,9 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
         wanted = msgspec.structs.replace(in_force, mutes=request.mute(site, in_force.mutes))
     else:
         wanted = wanted_settings(site.path, site.settings, in_force)
+        if site.settings.archive:
+            levels.require(site.level, 2, "the archive")
+            wanted = msgspec.structs.replace(wanted, archive=site.settings.archive)
     change = replace(
         work_out_in_time(site, request, in_force, wanted, now_s or time.time()), founding=founding
     )

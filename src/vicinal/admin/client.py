@@ -12,6 +12,7 @@ import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.cluster import AskNews, Grants, News, Release, SiteReply, SiteRequest
+from vicinal.node.messages.loading import Load, Loaded
 from vicinal.node.messages.restarts import RestartReply, RestartRequest
 from vicinal.replication.acceptance import AskTime, TimeView
 from vicinal.replication.messages import Done
@@ -29,9 +30,11 @@ CONNECT_S = 3.0
 PATIENT_CONNECT_S = 10.0
 """For a command that needs every node. After a stall, one must first get through all who called meanwhile."""
 ASK_S = 5.0
-_REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteReply | TimeView | RestartReply | Done)
+_REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(
+    SiteReply | TimeView | RestartReply | Loaded | Done
+)
 
-Order = SiteRequest | Release | AskTime | RestartRequest
+Order = SiteRequest | Release | AskTime | RestartRequest | Load
 
 
 class AdminClient:

@@ -22,6 +22,7 @@ from vicinal.alerts.lifecycle import Evidence
 from vicinal.alerts.loader import Loader
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS, SETTLE_S
 from vicinal.alerts.state import (
+    LOADED,
     Alert,
     Event,
     Gap,
@@ -104,7 +105,8 @@ class Evaluator:
 
     def note(self, summary: Summary, layout: Layout | None = None) -> None:
         """Takes committed summaries in any order. Pass the `layout` of one that has another."""
-        self._note(summary, layout or self._layout, summary.window < self._newest)
+        if summary.alerts != LOADED:
+            self._note(summary, layout or self._layout, summary.window < self._newest)
 
     def _note(self, summary: Summary, layout: Layout, behind: bool) -> None:
         window = summary.window

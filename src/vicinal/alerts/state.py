@@ -28,6 +28,8 @@ Key = tuple[str, str]
 """A rule's name and a district's id."""
 Gap = tuple[int, int]
 """The windows [first, end)."""
+LOADED = b"loaded"
+"""In place of the state, in a block that `vicinal load` made. Alerts take its window for a missing one."""
 
 
 class Verdict(IntEnum):
@@ -432,7 +434,7 @@ def encode(state: State) -> bytes:
 
 def decode(data: bytes) -> State | None:
     """Decodes a block's alert state. None if it was published without alerts."""
-    if not data:
+    if not data or data == LOADED:
         return None
     if not 1 <= data[0] <= FORMAT:
         raise Damaged(f"the alert state has format {data[0]}, which needs a later release")

@@ -12,7 +12,7 @@ from vicinal.archive.copies import Copies
 from vicinal.archive.encoding import Upload
 from vicinal.archive.manifest import HOURS_MANIFEST, MANIFEST, Generation, parse_object
 from vicinal.archive.span import ArchivedSpan, check_sha256
-from vicinal.archive.store import ObjectStore, open_stores
+from vicinal.archive.store import PATIENT, ObjectStore, Patience, open_stores
 from vicinal.archive.tables import layouts
 from vicinal.archive.tables.blocks import Fingerprint
 from vicinal.core.errors import Damaged, InputError, Unavailable
@@ -40,10 +40,10 @@ class Archive:
         self._index_of = lru_cache(LAYOUTS_KEPT)(self._read_layout)
 
     @classmethod
-    def of(cls, site: Site) -> "Archive":
-        if site.settings.archive is None:
+    def of(cls, site: Site, patience: Patience = PATIENT) -> "Archive":
+        if site.archive is None:
             raise Unavailable(f"{site.path / paths.SETTINGS} has no [archive] table; give it one, with a url")
-        return cls(site.id, site.settings.timing, Copies(open_stores(site.settings.archive, site.path)))
+        return cls(site.id, site.settings.timing, Copies(open_stores(site.archive, site.path, patience)))
 
     def claim(self) -> None:
         """Call it before writing or deleting, since all sites name their cells alike."""

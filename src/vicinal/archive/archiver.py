@@ -63,7 +63,10 @@ class Jobs(Protocol):
         """
 
     async def stub(self, span: int, pointer: Pointer | None, summaries: bool, expired: bool) -> Stub:
-        """Checks every object of that generation, or of the newest, and mends one from its other copy."""
+        """Checks every object of that generation, or of the newest, and mends one from its other copy.
+
+        A span does not expire while a load that was stopped has yet to fill it.
+        """
 
     async def is_safe(self) -> bool:
         """Whether the stores may hold the only copies."""
@@ -97,6 +100,8 @@ class Archiver:
         self._untidy: dict[int, float] = {}
         """Spans that may have superseded objects, and when to see to them."""
         self._wanted: dict[int, None] = {}
+        self._half_loaded: set[str] = set()
+        """Generations that are due to expire, and may not."""
         self._suspects: set[int] = set()
         self._asked = Signal()
         self._scrubbed: tuple[int, float] | None = None
@@ -243,7 +248,8 @@ class Archiver:
         pointer, end, horizons = self._state.store.pointers[span], (span + 1) * SPAN, self._horizons
         if pointer.expired or span in self._unchanged or end <= horizons.hours:
             return False
-        due = end <= horizons.windows or pointer.summaries != (end > horizons.summaries)
+        expires = end <= horizons.windows and pointer.generation not in self._half_loaded
+        due = expires or pointer.summaries != (end > horizons.summaries)
         return due and not self._is_open(span)
 
     def _is_open(self, span: int) -> bool:
@@ -304,6 +310,8 @@ class Archiver:
     async def _replace_by_stub(self, span: int, pointer: Pointer) -> None:
         end, horizons = (span + 1) * SPAN, self._horizons
         stub = await self._jobs.stub(span, pointer, end > horizons.summaries, end <= horizons.windows)
+        if end <= horizons.windows and not stub.pointer.expired:
+            self._half_loaded.add(pointer.generation)
         await self._replica.scheduler.give_way()
         if not self._is_open(span):
             await self._state.read(self._state.store.evict(stub))

@@ -13,12 +13,12 @@ from vicinal.archive.manifest import Generation
 from vicinal.archive.progress import CellProgress, Interval, Progress
 from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.tables.blocks import Fingerprint
+from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
 from vicinal.core.timing import SPAN
 from vicinal.replication.store import Claim, Pointer, Stub, Value, digest_of
 from vicinal.results.index import Index
-from vicinal.site.archive_settings import ArchiveSettings
 from vicinal.storage.database import FileDamaged
 from vicinal.storage.reader import BlockReader
 
@@ -73,7 +73,7 @@ class CellJobs:
         if not found:
             raise Damaged(f"{self._folder(span)} has no manifest")
         self.archive.mend(opened := found[0])
-        if expired:
+        if expired and opened.has_windows and not opened.is_half_loaded():
             opened = self.archive.without_windows(opened)
         kept = opened.summaries(span * SPAN, (span + 1) * SPAN) if summaries and opened.has_windows else {}
         return Stub(span, opened.manifest.serials, _pointer_to(opened, bool(kept)), kept)

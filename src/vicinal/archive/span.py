@@ -17,7 +17,7 @@ from vicinal.archive.tables.series import SensorSeries
 from vicinal.archive.tables.windows import Columns
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import Damaged
-from vicinal.replication.store import Value
+from vicinal.replication.store import MORE_TO_LOAD, SPAN, Value
 from vicinal.results.block import SENSOR_COLUMNS, View
 from vicinal.results.codec import decode_overlay
 from vicinal.results.index import Index
@@ -107,6 +107,12 @@ class ArchivedSpan:
 
     def summaries(self, first: int, end: int) -> dict[int, bytes]:
         return {w: blocks.compressed(row[0]) for w, row in self._bytes(manifest.SUMMARIES, first, end)}
+
+    def is_half_loaded(self) -> bool:
+        """Whether a load was stopped in the middle of the span."""
+        last = self.manifest.parts[-1].windows[-1]
+        rows = self._bytes(manifest.BLOCKS, last, last + 1) if (last + 1) % SPAN else ()
+        return any(used.startswith(MORE_TO_LOAD) for _, (used, _) in rows)
 
     def values(self, first: int = 0) -> Iterator[list[Value]]:
         """The blocks as a replica had them, in batches, from the batch that has this window."""

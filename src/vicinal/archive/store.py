@@ -7,18 +7,27 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import cached_property
 from pathlib import Path
+from typing import NamedTuple
 
 import psutil
 import pyarrow.fs
 
+from vicinal.core.archive_settings import S3, ArchiveSettings
 from vicinal.core.errors import Damaged, Unavailable
-from vicinal.site.archive_settings import S3, ArchiveSettings
 from vicinal.site.files import make_folder, write_atomic
 from vicinal.site.paths import ARCHIVE_KEYS
 
-CONNECT_S, SILENCE_S, ATTEMPTS = 2.0, 3.0, 2
 REST_S = 1.0
 """After a failure, calls fail at once for this long, so that those in a queue do not each wait in turn."""
+
+
+class Patience(NamedTuple):
+    silence_s: float
+    attempts: int
+
+
+PATIENT, HASTY = Patience(8.0, 3), Patience(2.0, 1)
+"""A node's reads are hasty, since each of three replicas is tried in turn."""
 
 
 class Missing(Damaged):
@@ -49,7 +58,8 @@ class ObjectStore:
         """Up to `size` bytes from `start`, by default all."""
         with self._explained(name) as path, self._files.open_input_file(path) as file:
             start = min(start, file.size())
-            return bytes(file.read_at(min(file.size() - start, file.size() if size is None else size), start))
+            data: bytes = file.read_at(min(file.size() - start, file.size() if size is None else size), start)
+            return data
 
     def list(self, folder: str) -> dict[str, float]:
         """The objects and folders directly in a folder, each with the time of its last change."""
@@ -87,9 +97,10 @@ class Folder(ObjectStore):
         return pyarrow.fs.LocalFileSystem()
 
     def is_on_own_disk(self, data_dir: Path) -> bool:
-        """So is a mount point with nothing mounted on it."""
+        """So is a folder in memory, and a mount point with nothing mounted on it."""
+        in_memory = [each for each in psutil.disk_partitions(all=True) if each.fstype in ("tmpfs", "ramfs")]
         own = set()
-        for path in (str(data_dir), "/", *(each.mountpoint for each in psutil.disk_partitions())):
+        for path in (str(data_dir), "/", *(each.mountpoint for each in psutil.disk_partitions() + in_memory)):
             with suppress(OSError):
                 own.add(Path(path).stat().st_dev)
         with self._explained("") as root:
@@ -102,11 +113,13 @@ class Folder(ObjectStore):
 
 
 class Bucket(ObjectStore):
-    def __init__(self, url: str, endpoint: str, region: str, keys: Path, profile: str) -> None:
+    def __init__(
+        self, url: str, endpoint: str, region: str, keys: Path, profile: str, patience: Patience = PATIENT
+    ) -> None:
         super().__init__(url, url.removeprefix(S3).rstrip("/"))
         self._region = region or os.getenv("AWS_REGION") or os.getenv("AWS_DEFAULT_REGION") or "us-east-1"
         self._endpoint = endpoint or os.getenv("AWS_ENDPOINT_URL") or f"s3.{self._region}.amazonaws.com"
-        self._keys, self._profile = keys, profile
+        self._keys, self._profile, self._patience = keys, profile, patience
 
     @cached_property
     def _files(self) -> pyarrow.fs.FileSystem:
@@ -116,9 +129,9 @@ class Bucket(ObjectStore):
             **self._credentials(),
             region=self._region,
             endpoint_override=self._endpoint.rstrip("/"),
-            connect_timeout=CONNECT_S,
-            request_timeout=SILENCE_S,
-            retry_strategy=pyarrow.fs.AwsStandardS3RetryStrategy(ATTEMPTS),
+            connect_timeout=self._patience.silence_s,
+            request_timeout=self._patience.silence_s,
+            retry_strategy=pyarrow.fs.AwsStandardS3RetryStrategy(self._patience.attempts),
             background_writes=False,
         )
 
@@ -141,12 +154,12 @@ class Bucket(ObjectStore):
         return {"access_key": key, "secret_key": secret, "session_token": token}
 
 
-def open_stores(settings: ArchiveSettings, site_path: Path) -> list[ObjectStore]:
+def open_stores(settings: ArchiveSettings, site_path: Path, patience: Patience) -> list[ObjectStore]:
     """The store at `url`, and then the mirror. Nothing is contacted yet."""
 
     def store(url: str, endpoint: str, region: str, profile: str) -> ObjectStore:
         if url.startswith(S3):
-            return Bucket(url, endpoint, region, site_path / ARCHIVE_KEYS, profile)
+            return Bucket(url, endpoint, region, site_path / ARCHIVE_KEYS, profile, patience)
         return Folder(site_path / Path(url.removeprefix("file://")).expanduser())
 
     stores = [store(settings.url, settings.endpoint, settings.region, "default")]

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from vicinal.core import levels
+from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
@@ -83,6 +84,8 @@ class SharedSettings(msgspec.Struct, frozen=True):
     retention_days: int | None = None
     simulated: bool = False
     mutes: tuple[Mute, ...] = ()
+    archive: ArchiveSettings | msgspec.UnsetType = msgspec.UNSET
+    """Only `apply` sets it, from level 2. Until then it is not encoded, and each node goes by its file."""
 
 
 @dataclass(frozen=True, eq=False)

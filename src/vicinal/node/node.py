@@ -33,10 +33,12 @@ from vicinal.node.ingest.intake import CellIntake
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.leftovers import erase_leftovers
+from vicinal.node.loading import load
 from vicinal.node.losses import LossRecords
 from vicinal.node.messages import reader
 from vicinal.node.messages.alerts import AlertRequest
 from vicinal.node.messages.cluster import SiteRequest
+from vicinal.node.messages.loading import Load, Loaded
 from vicinal.node.messages.restarts import RestartRequest
 from vicinal.node.reads import ReadProcess
 from vicinal.node.restarts.safety import StopSafety
@@ -111,7 +113,13 @@ class Node:
             background,
         )
         self._link = Link(
-            access, self._ingest, member, self._from_peer, self._from_peer_at_once, self._timekeeper
+            access,
+            self._ingest,
+            member,
+            self._from_peer,
+            self._from_peer_at_once,
+            self._timekeeper,
+            self._load,
         )
         self._stop_safety = StopSafety(site, name, mesh, self._cells, self._lack)
         self._reads: ReadProcess = ReadProcess(
@@ -221,6 +229,11 @@ class Node:
         if isinstance(request, Check):
             self._member.check_read(routed.plan)
         return await self._holdings.handle(routed.cell, cast(CellRequest, request))
+
+    async def _load(self, request: Load) -> Loaded:
+        if request.cell not in self._cells:
+            raise Unavailable(f"{self._name} does not hold cell {request.cell}")
+        return await load(self._context, self._cells[request.cell].awake(), request)
 
     def _committed(self, cell: str, value: Value) -> None:
         self._member.epochs.note_window(value.window)

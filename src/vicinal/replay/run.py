@@ -6,9 +6,11 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from vicinal.core.city import City
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.layout import Layout
 from vicinal.core.places import NO_PLACES, Places
+from vicinal.core.process import core_count
 from vicinal.core.rules import DEFAULT_RULES, Rule, for_each_place
 from vicinal.core.timing import Timing
 from vicinal.publisher.publisher import Publisher
@@ -17,6 +19,9 @@ from vicinal.replay.gateways import sent_reports
 from vicinal.results import codec
 from vicinal.results.block import Block
 from vicinal.site.cells import CELL_SENSORS, cut_cells, layout_of
+
+WORKERS_MAX = 4
+WORKER_GATEWAYS = 100
 
 Reports = list[tuple[int, bytes]]
 """Each is a gateway of the source's city, and its encoded report."""
@@ -34,6 +39,12 @@ class Publication(NamedTuple):
     """The block that this revises, or None in a first version."""
     frame: Frame | None
     """The truth, which comes with first versions only."""
+
+
+def usual_workers(city: City) -> int:
+    """How many processes are worth starting for a city's gateways."""
+    cores = core_count()
+    return min(WORKERS_MAX, cores if cores > 1 else 0, len(city.gateway_ids) // WORKER_GATEWAYS)
 
 
 class Replay:
@@ -96,6 +107,10 @@ class Replay:
             yield from self._revise_until(frame.window)
             yield from self._publish(frame, on_time)
         yield from self._revise_until(math.inf)
+
+    def awaits(self, window: int) -> bool:
+        """Whether late reports may yet revise the window."""
+        return window in self._awaited
 
     def _publish(self, frame: Frame, reports: Reports) -> Iterator[Publication]:
         kept = []

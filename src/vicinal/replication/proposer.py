@@ -96,7 +96,10 @@ class Proposer:
         ids = (previous.used if previous else b"") + b"".join(report.id for report in reports)
         if last < floor or (last and not previous):
             summary, detail = self._services.raise_versions(summary, detail, serial - 1)
-        value = Value(window, serial, ids, summary, detail)
+        await self.propose(Value(window, serial, ids, summary, detail), due)
+
+    async def propose(self, value: Value, due: int | None = None) -> None:
+        """Returns once its serial is decided, for it or for a rival. It must follow the committed value."""
         for attempt in range(TRIES):
             nack = await self._try(value, due)
             if nack is None:

@@ -12,6 +12,8 @@ from vicinal.core.timing import FOREVER as FOREVER
 from vicinal.core.timing import SPAN as SPAN
 
 ID_BYTES = 8
+MORE_TO_LOAD = b"more"
+"""Begins the `used` of a loaded block, unless its window is the last of the recording."""
 
 Ballot = tuple[int, str]
 """A round, and the proposer's boot id."""

@@ -55,7 +55,12 @@ def _printable(column: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
         return _once_each(_stamp, column)
     if pa.types.is_string(kind):
         return _once_each(_inert, column)
-    if pa.types.is_decimal(kind) or (pa.types.is_primitive(kind) and not pa.types.is_interval(kind)):
+    if pa.types.is_interval(kind):
+        spans = column.to_pylist()
+        return pa.array(
+            [s and f"P{s.months}M{s.days}DT{s.nanoseconds / 1e9:.15g}S" for s in spans], pa.string()
+        )
+    if pa.types.is_decimal(kind) or pa.types.is_primitive(kind):
         return column
     return _inert(pa.array([None if each is None else str(each) for each in column.to_pylist()], pa.string()))
 

@@ -11,11 +11,11 @@ from pathlib import Path
 
 import msgspec
 
+from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSettings, Ranges
 from vicinal.core.timing import Timing
 from vicinal.site import paths
-from vicinal.site.archive_settings import ArchiveSettings
 from vicinal.site.files import check_format, write_atomic
 
 FORMAT = 1

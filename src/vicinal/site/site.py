@@ -4,6 +4,7 @@ from pathlib import Path
 
 import msgspec
 
+from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.configuration import CellConfiguration, Name, SharedSettings
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS
@@ -109,6 +110,12 @@ class Site(Chain):
     def layout(self, cell_id: str, name: Name | None) -> Layout:
         """The order of the rows in a block of this cell, given the block's `Summary.configuration`."""
         return self.of_cell(cell_id, name).layout
+
+    @property
+    def archive(self) -> ArchiveSettings | None:
+        """As `apply` has sent it, or else as in `site.toml`."""
+        signed = self.newest.signed_settings
+        return (signed and signed.archive) or self.settings.archive
 
     def _settings_in_files(self) -> SharedSettings:
         made_with = SharedSettings(self.configurations[0].kinds or DEFAULT_KINDS)

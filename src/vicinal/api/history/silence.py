@@ -3,6 +3,7 @@
 from vicinal.api.query.catalog import Catalog
 from vicinal.replication.store import SPAN
 from vicinal.results.codec import decode_summary
+from vicinal.storage.reader import BlockReader
 
 _last: dict[str, tuple[int, dict[str, int]]] = {}
 """For each cell, the newest window at the last call and what was found then."""
@@ -21,12 +22,20 @@ def silent_since(catalog: Catalog, node: str, cell: str) -> dict[str, int]:
     return since
 
 
+def _unbroken_from(reader: BlockReader, span: int) -> int:
+    """The first span of the run, up to this one, whose summaries are on the disk."""
+    spans, evicted = reader.spans(), reader.evicted()
+    while span - 1 in spans and (span - 1 not in evicted or evicted[span - 1].pointer.summaries):
+        span -= 1
+    return span
+
+
 def _within(catalog: Catalog, cell: str) -> dict[str, int]:
     """Further back than a span, it looks at one window a span, and at the rest where a silence began."""
     reader = catalog.blocks(cell)
     if (extent := reader.extent()) is None:
         return {}
-    oldest, newest = extent
+    oldest, newest = max(extent[0], _unbroken_from(reader, extent[1] // SPAN) * SPAN), extent[1]
     seen, before = _last.get(cell, (-1, {}))
 
     def silent_in(window: int) -> set[str] | None:

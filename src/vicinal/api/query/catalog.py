@@ -2,11 +2,12 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from pathlib import Path
 
 from vicinal.archive.archive import Archive
 from vicinal.archive.reader import ArchiveReader
+from vicinal.archive.store import HASTY, Patience
 from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
 from vicinal.core.kinds import Kinds
@@ -43,9 +44,12 @@ class LocatingReader(ArchiveReader):
 
 
 class Catalog:
-    def __init__(self, site: Site, data_dir: Path, reads_archive: bool = False) -> None:
+    def __init__(
+        self, site: Site, data_dir: Path, reads_archive: bool = False, patience: Patience = HASTY
+    ) -> None:
         """Unless it `reads_archive`, what is evicted raises `NotOnDisk`, and no store is awaited."""
         self._reads_archive = reads_archive
+        self._archive_of = lru_cache(1)(lambda _: Archive.of(site, patience))
         self.site = site
         self.data_dir = data_dir
         self._readers: dict[str, ArchiveReader] = {}
@@ -56,11 +60,11 @@ class Catalog:
     def kinds(self) -> Kinds:
         return self.site.shared.kinds
 
-    @cached_property
+    @property
     def archive(self) -> Archive:
         if not self._reads_archive:
             raise NotOnDisk("this history is only in the archive")
-        return Archive.of(self.site)
+        return self._archive_of(self.site.archive)
 
     def blocks(self, cell: str) -> ArchiveReader:
         """A cell's reader, which only one thread may use."""

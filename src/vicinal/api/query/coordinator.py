@@ -431,14 +431,9 @@ class Coordinator:
 
     def _fetching(self, window: int | None, newest: int) -> type[Fetch]:
         site = self._catalog.site
-        if (
-            window is None
-            or site.level < 2
-            or not site.settings.archive
-            or site.settings.archive.hot_days is None
-        ):
+        if window is None or site.level < 2 or not site.archive or site.archive.hot_days is None:
             return Fetch
-        hot = site.settings.archive.hot_days * DAY_S / site.settings.timing.window_s
+        hot = site.archive.hot_days * DAY_S / site.settings.timing.window_s
         return FetchEvicted if not newest or (window // SPAN + 1) * SPAN <= newest - hot else Fetch
 
     async def _follow(self, cell: str) -> None:

@@ -109,7 +109,9 @@ class LocalReplica:
             if self._repair is None or self._repair.done():
                 window = damage.window if isinstance(damage, DamagedWindow) else self._newest[0]
                 self._repair = asyncio.create_task(self._ask_repair(window))
-            raise Unavailable(f"this node's copy is damaged, and is being repaired: {damage}") from damage
+            raise Unavailable(
+                f"what is stored is damaged, and is repaired if a sound copy exists: {damage}"
+            ) from damage
 
     async def _ask_repair(self, window: int) -> None:
         with contextlib.suppress(Unavailable):

@@ -33,7 +33,10 @@ class Contents:
                     self.cells[other] = first, min(end, self.cells.get(other, (0, FOREVER))[1])
 
     def spans(self) -> list[CellSpan]:
-        """Oldest first."""
+        """Oldest first. Nodes note their progress as they start, so a store with none is the wrong one."""
+        if not any(self._found.values()):
+            url = self.archive.copies.stores[0].url
+            raise InputError(f"no node has written to {url}; check the url, and see `vicinal status`")
         listed = ((cell, each) for cell, found in self._found.items() if found for each in found.spans)
         return sorted(CellSpan(span, cell) for cell, interval in listed for span in range(*interval))
 

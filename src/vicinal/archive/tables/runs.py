@@ -13,7 +13,7 @@ from vicinal.results.block import DistrictRows, SensorRows, View
 from vicinal.results.codec import PackedDistricts, PackedSensors
 from vicinal.results.index import Index
 
-SLICE_VALUES = 1_000_000
+SLICE_VALUES = 600_000
 """Rows times windows that are unpacked at once."""
 
 

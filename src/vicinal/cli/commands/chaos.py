@@ -20,6 +20,9 @@ def command(
     cells: Annotated[int, typer.Option(min=1, help="About how many cells to cut the city into.")] = 1,
     zones: Annotated[bool, typer.Option("--zones", help="Put the nodes in three zones.")] = False,
     spares: Annotated[int, typer.Option(min=0, max=6, help="More nodes, which replace those that die.")] = 0,
+    archive: Annotated[
+        bool, typer.Option("--archive", help="Evict history to MinIO, and fail that too.")
+    ] = False,
     recuts: Annotated[
         bool, typer.Option("--recuts", help="Every fourth step adds or retires nodes, or recuts the city.")
     ] = False,
@@ -67,6 +70,7 @@ def command(
         old,
         zones,
         spares,
+        archive,
     )
     with tempfile.TemporaryDirectory(prefix="vicinal-chaos-") as scratch:
         verdict = run(trial, (keep or Path(scratch)).absolute(), lambda line: print(line, file=sys.stderr))

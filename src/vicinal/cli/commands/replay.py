@@ -16,8 +16,6 @@ ALERTS_HELP = "Where to write each rule's level in each district and window. DIR
 REPAIRS_HELP = "Where to write the order in which to repair the gateways that are silent at --repairs-at."
 LIKELY_HELP = "Add likely_lo and likely_hi: the range if nothing unseen is happening."
 PLACES_HELP = "Where to write each place's average of each kind, in each window."
-WORKERS_MAX = 4
-WORKER_GATEWAYS = 100
 
 
 def command(
@@ -37,7 +35,6 @@ def command(
     """Run a recording through the gateway and central logic, and write every version of every result."""
 
     from vicinal.core.places import NO_PLACES
-    from vicinal.core.process import core_count
     from vicinal.core.rules import check_districts, check_places
     from vicinal.core.spread import check_confidence
     from vicinal.core.timing import Timing
@@ -48,7 +45,7 @@ def command(
     from vicinal.replay.density import check_density
     from vicinal.replay.output import result_tables, writing_places
     from vicinal.replay.repairs import RepairsWriter
-    from vicinal.replay.run import Publication, Replay
+    from vicinal.replay.run import Publication, Replay, usual_workers
     from vicinal.results.parquet import write_results
     from vicinal.site import alerts_file
     from vicinal.site.cells import CELL_SENSORS
@@ -69,14 +66,12 @@ def command(
     check_places(rules, listed)
     order = RepairsWriter(repairs, repairs_at, recording, timing) if repairs or repairs_at else None
 
-    cores = core_count()
-    workers = min(WORKERS_MAX, cores if cores > 1 else 0, len(recording.city.gateway_ids) // WORKER_GATEWAYS)
     replay = Replay(
         recording,
         timing,
         cell_sensors=cell_sensors or CELL_SENSORS,
         rules=rules,
-        workers=workers,
+        workers=usual_workers(recording.city),
         places=listed,
     )
     windows = window_range(recording, timing)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.alerts.state import decode
+from vicinal.alerts.state import LOADED, decode
 from vicinal.alerts.tenure import since_by_district, tenures_by_cell
 from vicinal.core.errors import VicinalError
 from vicinal.core.layout import Layout
@@ -23,7 +23,8 @@ from vicinal.storage.reader import BlockReader
 def _readable(reader: BlockReader, first: int, end: int) -> Iterator[Summary]:
     """Goes round damage, which the replica's own checks repair."""
     try:
-        yield from [decode_summary(summary) for _, _, summary in reader.summaries(first, end)]
+        summaries = [decode_summary(summary) for _, _, summary in reader.summaries(first, end)]
+        yield from (each for each in summaries if each.alerts != LOADED)
     except VicinalError:
         for window in range(first, end) if end - first > 1 else ():
             yield from _readable(reader, window, window + 1)
@@ -66,7 +67,11 @@ class LocalHistory:
         summary = decode_summary(data)
         window, edition = summary.window, (int(summary.districts.version.sum()), data)
         with suppress(VicinalError):
-            if cell in self._readers and not self._readers[cell].serials(window, window + 1):
+            if (
+                summary.alerts != LOADED
+                and cell in self._readers
+                and not self._readers[cell].serials(window, window + 1)
+            ):
                 if (state := decode(summary.alerts)) and state.records:
                     self._issuing.add(window)
                 if self._keeps(window):

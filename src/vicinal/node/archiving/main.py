@@ -8,6 +8,7 @@ from pathlib import Path
 from vicinal.api.query.catalog import Catalog
 from vicinal.archive.archive import cells_of
 from vicinal.archive.jobs import CellJobs
+from vicinal.archive.store import PATIENT
 from vicinal.core.process import start_logging
 from vicinal.rpc.child import run_child
 from vicinal.rpc.jobs import serve_jobs
@@ -17,14 +18,14 @@ from vicinal.site.site import Site
 async def main(link: socket.socket, site_path: str, node: str, data_dir: str) -> None:
     start_logging(f"{node} archiver")
     site = Site.open(site_path, Path(data_dir))
-    catalog = Catalog(site, Path(data_dir), reads_archive=True)
+    catalog = Catalog(site, Path(data_dir), reads_archive=True, patience=PATIENT)
 
     def work(cell: str, job: str, *arguments: object) -> object:
-        assert site.settings.archive
+        assert site.archive
         site.extend(site.unread())
         blocks, index_of = catalog.blocks(cell), partial(catalog.index, cell)
         jobs = CellJobs(
-            catalog.archive, site.settings.archive, catalog.data_dir, cell, blocks, index_of, cells_of(site)
+            catalog.archive, site.archive, catalog.data_dir, cell, blocks, index_of, cells_of(site)
         )
         with closing(blocks):  # An open file would keep its space once it is evicted.
             return getattr(jobs, job)(*arguments)

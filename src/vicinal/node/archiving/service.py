@@ -8,9 +8,10 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from vicinal.aio import monotonic_s
+from vicinal.aio import monotonic_s, together, until_tick_s
 from vicinal.archive.archiver import Archiver, Horizons
 from vicinal.core import levels
+from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.rules import SPAN_S_MAX
 from vicinal.core.timing import DAY_S, SPAN
@@ -21,7 +22,6 @@ from vicinal.replication.replica import Replica
 from vicinal.replication.store import Claim, Value
 from vicinal.rpc.jobs import JobProcess
 from vicinal.site import paths
-from vicinal.site.archive_settings import ArchiveSettings
 from vicinal.storage import space
 from vicinal.storage.store import SqliteStore
 
@@ -30,17 +30,27 @@ LEVEL = 2
 NICENESS = 19
 IDLE_S = 30.0
 """After this long without a job, the child ends and gives its memory back."""
-LOOK_S = 1.0
-_THRIFTY = {"ARROW_DEFAULT_MEMORY_POOL": "system", "MALLOC_ARENA_MAX": "1"}
+LOOK_S = 3.0
+_THRIFTY = {
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
+    "MALLOC_ARENA_MAX": "1",
+    "MALLOC_MMAP_THRESHOLD_": "2097152",
+}
+"""So that the large arrays of one step go back to the system before the next."""
 
 Call = Callable[..., Coroutine[Any, Any, Any]]
+
+
+def archiver_process(site_path: Path, node: str, data_dir: Path) -> JobProcess:
+    return JobProcess(
+        "vicinal.node.archiving.main", [str(site_path), node, str(data_dir)], NICENESS, _THRIFTY
+    )
 
 
 class Archiving:
     def __init__(self, node: NodeContext, retention: Retention) -> None:
         self._node, self._site, self._retention = node, node.site, retention
-        arguments = [str(node.site.path), node.name, str(node.data_dir)]
-        self._child = JobProcess("vicinal.node.archiving.main", arguments, NICENESS, _THRIFTY)
+        self._child = archiver_process(node.site.path, node.name, node.data_dir)
         self._turn = asyncio.Lock()
         self._used_s = 0.0
         self._stores: dict[str, SqliteStore] = {}
@@ -60,17 +70,27 @@ class Archiving:
         self, store: SqliteStore, replica: Replica, confirm: Callable[[list[Claim]], Awaitable[list[bool]]]
     ) -> None:
         """Runs for as long as one boot of a replica."""
-        cell, settings = replica.config.cell, self._site.settings.archive
+        cell, site = replica.config.cell, self._site
+        jobs = _RemoteJobs(partial(self._call, cell), self._node.data_dir)
+
+        async def until_changed(settings: ArchiveSettings | None, level: int) -> None:
+            while (site.archive, site.level) == (settings, level):
+                await asyncio.sleep(until_tick_s(LOOK_S))
+
         self._stores[cell] = store
         try:
             self._note_expired(store)
-            while settings is None or self._site.level < LEVEL:
-                await asyncio.sleep(LOOK_S if settings else DAY_S)
-            jobs = _RemoteJobs(partial(self._call, cell), self._node.data_dir)
-            horizons = partial(self._horizons, settings, store, replica)
-            self._archivers[cell] = archiver = Archiver(replica, confirm, jobs, horizons, settings.quiet_s)
-            store.bring_back = archiver.want
-            await archiver.run()
+            while True:
+                loops = [until_changed(settings := site.archive, site.level)]
+                if settings and site.level >= LEVEL:
+                    horizons = partial(self._horizons, settings, store, replica)
+                    self._archivers[cell] = archiver = Archiver(
+                        replica, confirm, jobs, horizons, settings.quiet_s
+                    )
+                    store.bring_back = archiver.want
+                    loops.append(archiver.run())
+                await together(*loops)
+                self._archivers.pop(cell, None)
         finally:
             del self._stores[cell]
             self._archivers.pop(cell, None)
@@ -91,13 +111,13 @@ class Archiving:
             found.append(
                 f"nothing is archived or evicted, and the disk has {free_gib:,.0f} GiB free: {failure}"
             )
-        if not self._site.settings.archive and any(store.pointers for store in self._stores.values()):
+        if not self._site.archive and any(store.pointers for store in self._stores.values()):
             found.append(f"history has been evicted, and {paths.SETTINGS} has no [archive] to read it from")
         return found
 
     def warnings(self) -> list[str]:
         try:
-            if self._site.settings.archive:
+            if self._site.archive:
                 levels.require(self._site.level, LEVEL, "the archive")
         except InputError as refusal:
             return [str(refusal)]

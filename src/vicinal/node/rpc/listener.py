@@ -21,6 +21,7 @@ from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.http import Inlet
 from vicinal.node.ingest.server import GatewayServer
 from vicinal.node.messages.cluster import AskNews, Grants, Learn, Propose, Release, SiteRequest, Stranger
+from vicinal.node.messages.loading import Load
 from vicinal.node.messages.restarts import RestartRequest
 from vicinal.node.rpc.peers import REQUESTS, SITE, ToCell
 from vicinal.node.timekeeper import Timekeeper
@@ -39,7 +40,7 @@ CONNECTIONS_MAX = 4
 """From one node: its replicas' and its read process's, and one of each that it may have given up."""
 STRANGER_BYTES_MAX = 32 << 20
 """Room for the credentials of 200,000 gateways."""
-_Order = SiteRequest | Release | AskTime | RestartRequest
+_Order = Load | SiteRequest | Release | AskTime | RestartRequest
 _ORDERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(_Order)
 
 
@@ -75,7 +76,9 @@ class Link:
         on_peer_request: Handler,
         at_once: Callable[[ToCell], object] = lambda _: None,
         timekeeper: Timekeeper | None = None,
+        on_load: Handler | None = None,
     ) -> None:
+        self._on_load = on_load
         self._timekeeper = timekeeper
         self._at_once = at_once
         self._access = access
@@ -118,6 +121,8 @@ class Link:
             return await self._on_peer_request(ToCell(SITE, request, 0))
         if isinstance(request, AskTime):
             return self._timekeeper and await self._timekeeper.answer(request)
+        if isinstance(request, Load):
+            return self._on_load and await self._on_load(request)
         if isinstance(request, Release):
             return self._ingest.orders.order_release(request)
         return await self._member.handle(request)

@@ -61,9 +61,11 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     """Whether it is a clean stop of a node that was safe to stop."""
     others_serve: bool = False
     """Whether all but its `nodes` must answer every read, once they have had a moment to notice it."""
+    misread: str = ""
+    """Reads of evicted history that were neither right nor refused."""
 
     def __repr__(self) -> str:
-        details = "; ".join(filter(None, (" ".join(self.nodes), self.note, self.stuck)))
+        details = "; ".join(filter(None, (" ".join(self.nodes), self.note, self.stuck, self.misread)))
         return f"{self.kind} from {self.start_s:.1f} to {self.end_s:.1f} ({details})"
 
     def delays(self, gateway: str) -> bool:

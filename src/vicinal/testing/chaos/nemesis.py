@@ -9,6 +9,7 @@ from typing import Any
 from vicinal.live.schedule import sleep_until
 from vicinal.testing.chaos.cluster import Cluster
 from vicinal.testing.chaos.history import Fault
+from vicinal.testing.minio import Minio
 
 CLOCK_ERRORS_S = (3, 7, 25, 3600, 86_400, 40 * 86_400)
 
@@ -16,11 +17,14 @@ CLOCK_ERRORS_S = (3, 7, 25, 3600, 86_400, 40 * 86_400)
 class Nemesis:
     """Holds what the present fault is to be like."""
 
-    def __init__(self, cluster: Cluster, seed: int) -> None:
+    def __init__(self, cluster: Cluster, seed: int, store: Minio | None = None) -> None:
         self.cluster, self.random = cluster, random.Random(seed)
         self.window_s = cluster.story.timing.window_s
         self.copies: dict[str, Path] = {}
         """An old disk of each node."""
+        self.first_copies: dict[str, Path] = {}
+        """Each node's disk from before the run."""
+        self.store = store
         self.backups: list[Path] = []
         self.kind, self.node, self.length_s = "", "", 0.0
 

@@ -2,9 +2,11 @@
 
 import itertools
 import random
+import shutil
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,14 +16,16 @@ from vicinal.core import levels
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import Timing
 from vicinal.live.harness import PoolOptions
+from vicinal.site import paths
 from vicinal.synth.city import SENSORS_PER_GATEWAY
 from vicinal.testing.chaos import city
 from vicinal.testing.chaos.checkers.checker import judge
 from vicinal.testing.chaos.checkers.verdict import Verdict
 from vicinal.testing.chaos.cluster import NODE_COMMAND, Cluster
-from vicinal.testing.chaos.faults import catalog, healing
+from vicinal.testing.chaos.faults import archive, catalog, healing
 from vicinal.testing.chaos.history import FAULTS, Fault, add_fault
 from vicinal.testing.chaos.nemesis import Nemesis
+from vicinal.testing.minio import Minio
 
 RECOVERY_S = 90.0
 LATE_START_S = 15.0
@@ -47,6 +51,8 @@ SLOW_KINDS = {
 }
 """How many more windows these need, for their end to be judged,"""
 FIXED_S = {
+    "store-slow": 30,
+    "kill-in-eviction": 60,
     "slow-disks": catalog.SLOW_DISKS_S,
     "clocks-leap": 50,
     "blackout-in-edit": 35,
@@ -83,6 +89,8 @@ class Trial:
     """Whether the nodes are dealt to three zones. The fault `zone` implies it."""
     spares: int = 0
     """Beside the `nodes`. A fault that replaces a node implies one for each zone."""
+    archive: bool = False
+    """Whether the nodes evict their history to an S3 store. A fault of the store implies it."""
 
     def __post_init__(self) -> None:
         if bool(self.old_release) != ("upgrade" in self.kinds):
@@ -93,8 +101,14 @@ class Trial:
             self.recuts or self.old_release or set(self.kinds) & set(RECUTS)
         ):
             raise InputError("zones and spares do not go with recuts or upgrades; make two runs")
+        if self.has_store and not shutil.which("minio"):
+            raise InputError("the faults of the archive need the S3 server `minio` on the PATH")
         if self.has_zones and self.spares % len(healing.ZONES):
             raise InputError("give each of the three zones equally many spares")
+
+    @property
+    def has_store(self) -> bool:
+        return self.archive or not set(self.kinds).isdisjoint(catalog.STORE_KINDS)
 
     @property
     def has_zones(self) -> bool:
@@ -123,17 +137,21 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
         trial.seed,
         timing,
         trial.nodes + trial.spare_count,
-        trial.history,
+        max(trial.history or 0, archive.HISTORY) if trial.has_store else trial.history,
         trial.gateways * SENSORS_PER_GATEWAY // trial.cells + 1 if trial.cells > 1 else None,
         level=levels.SPOKEN[0] if trial.old_release else levels.NEWEST,
         **trial.pool(),
     )
-    with Cluster(folder, trial.node_command, trial.old_release) as cluster:
+    store = Minio(folder / paths.DATA / "store" / "minio") if trial.has_store else None
+    if store:
+        archive.configure(folder, store)
+    with store or nullcontext(), Cluster(folder, trial.node_command, trial.old_release) as cluster:
         say(f"Warming up. Faults begin in {cluster.story.start_s + trial.window_s - time.time():.0f} s.")
-        nemesis = Nemesis(cluster, trial.seed)
+        nemesis = Nemesis(cluster, trial.seed, store)
         cluster.reserve_ports(cluster.gateways)
         cluster.warm(cluster.nodes)
         nemesis.copies = {node: cluster.copy_disk(node) for node in cluster.nodes}
+        nemesis.first_copies = {node: cluster.copy_disk(node) for node in cluster.nodes if store}
         cluster.start_sensors(cluster.gateways)
         cluster.start_nodes(cluster.nodes)
         cluster.start_readers(trial.reads)
@@ -156,6 +174,7 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
 def _kinds(trial: Trial) -> Iterator[str]:
     chance, recuts = random.Random(trial.seed), itertools.cycle(RECUTS)
     deck = [*catalog.DECK, *["zone"] * 3 * trial.has_zones, *REPLACEMENTS * 2 * bool(trial.spares)]
+    deck += catalog.STORE_KINDS * 2 * trial.has_store
     decks = (trial.kinds or chance.sample(deck, len(deck)) for _ in itertools.count())
     for number, kind in enumerate(itertools.chain.from_iterable(decks)):
         if trial.recuts and number % FAULTS_BETWEEN_RECUTS == 0:

@@ -101,6 +101,8 @@ class Times:
             kind.faults += 1
             if fault.recovered_s is not None:
                 kind.recovery_max_s = _worse(kind.recovery_max_s, fault.recovered_s - fault.end_s)
+            if fault.misread:
+                findings.broke(Promise.EVICTED, str(fault))
             if fault.stuck:
                 findings.broke(Promise.RECOVERS, str(fault))
             if not fault.majority:

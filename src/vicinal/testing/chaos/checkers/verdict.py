@@ -36,6 +36,7 @@ class Promise(StrEnum):
     BOUNDS = "bounds hold the truth at their confidence, minus 2 points"
     HEARD = "at most 0.1% of sensors that reported on time are estimated"
     FIRST = "the first version of a revised result is kept"
+    EVICTED = "evicted history reads as it did, or is refused"
     CLOSED = "no window is published before it closes"
     SECOND_NODE = "a planned restart fails no read for a client that tries a second node"
     TOLD_ONCE = "a planned restart repeats no message to a webhook"

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from vicinal.testing.chaos import fault_shim
 from vicinal.testing.chaos.cluster import SIDES, between
-from vicinal.testing.chaos.faults import clocks, healing, helpers, load, operations, rolls
+from vicinal.testing.chaos.faults import archive, clocks, healing, helpers, load, operations, rolls
 from vicinal.testing.chaos.faults.clocks import (
     boot_with_wrong_clock,
     fast_clock_one_down,
@@ -252,12 +252,20 @@ _OTHERS = (
 _CHANGES = (operations.add_nodes, operations.retire_node, operations.recut, operations.kill_in_change)
 _ROLLS = (rolls.roll, rolls.reimage, rolls.upgrade)
 _HEALING = (healing.zone, healing.replace_, healing.replaced_returns)
+_ARCHIVE = (
+    archive.store_down,
+    archive.store_slow,
+    archive.store_loses,
+    archive.store_spoils,
+    archive.kill_in_eviction,
+)
 STRIKES: dict[str, Strike] = {
     strike.__name__.strip("_").replace("_", "-"): strike
-    for strike in _COMMON + _OTHERS + _CHANGES + _ROLLS + _HEALING
+    for strike in _COMMON + _OTHERS + _CHANGES + _ROLLS + _HEALING + _ARCHIVE
 }
+STORE_KINDS = [kind for kind in STRIKES if STRIKES[kind] in _ARCHIVE]
 DECK = (
-    [kind for kind in STRIKES if STRIKES[kind] not in _CHANGES + _ROLLS + _HEALING]
+    [kind for kind in STRIKES if STRIKES[kind] not in _CHANGES + _ROLLS + _HEALING + _ARCHIVE]
     + ["kill", "pause"] * 2
     + ["one-way", "damage"]
 )

@@ -3,12 +3,10 @@
 import math
 from pathlib import PurePath
 from urllib.parse import urlsplit
-from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.site.paths import ARCHIVE_KEYS
 
 S3 = "s3://"
 
@@ -46,8 +44,17 @@ class ArchiveSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, o
             self.hot_days is not None and self.hot_days < self.window_days < math.inf
         ):
             raise InputError("window_days must be more than hot_days, which must be set too")
+        if self.time_zone:
+            self._check_time_zone()
+
+    def _check_time_zone(self) -> None:
+        from zoneinfo import (  # Gateways import this module, and need no zones.
+            ZoneInfo,
+            ZoneInfoNotFoundError,
+        )
+
         try:
-            ZoneInfo(self.time_zone or "UTC")
+            ZoneInfo(self.time_zone)
         except (ZoneInfoNotFoundError, ValueError, OSError):
             raise InputError(
                 f"time_zone must be a name like Asia/Kathmandu, not {self.time_zone!r}"
@@ -64,7 +71,7 @@ class ArchiveSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, o
 def _check_url(url: str) -> None:
     if url.startswith(S3):
         if "@" in url or "?" in url:
-            raise InputError(f"an archive's URL is just s3://BUCKET/PREFIX; keys go in {ARCHIVE_KEYS}")
+            raise InputError("an archive's URL is just s3://BUCKET/PREFIX; keys go in archive.keys")
         if not url.removeprefix(S3).partition("/")[0]:
             raise InputError(f"{url!r} names no bucket; write s3://BUCKET/PREFIX")
     elif "://" in url and not url.startswith("file:///"):

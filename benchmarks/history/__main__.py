@@ -1,0 +1,199 @@
+"""python -m benchmarks.history hour|day|years|replace SCENARIO FOLDER [--gateways 800]
+
+FOLDER keeps the replayed hour between runs. `day` needs `minio`, and 3 GB for 800 gateways.
+"""
+
+import argparse
+import asyncio
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import zlib
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from benchmarks.history.stage import CELL, Hour, read, running, size, span_ago, timed, until, with_archive
+from vicinal.api.query.catalog import Catalog
+from vicinal.api.rollups import cache
+from vicinal.archive import manifest
+from vicinal.archive.tables import tallies
+from vicinal.core.timing import SPAN
+from vicinal.node.archiving.service import archiver_process
+from vicinal.replication.store import Claim, Pointer, Stub, digest_of
+from vicinal.storage.disk import Disk
+from vicinal.storage.files import CellFiles
+from vicinal.storage.reader import BlockReader
+from vicinal.testing.minio import Minio
+
+YEAR, LATENESS, HOT = 365 * 24, 35 * 24, 2 * 24
+"""In hours."""
+
+
+def hour(source: Hour, folder: Path) -> None:
+    """What archiving one hour costs and leaves, and what those sizes come to over five years."""
+    span, sensors = span_ago(2), len(source.city)
+    site = source.site(folder, 1, range(span, span + 1))
+    data = site.data_dir("n1")
+    claim = Claim(CELL, span * SPAN, (span + 1) * SPAN, BlockReader(data, CELL).spans()[span][1])
+
+    async def archive() -> Stub:
+        child = archiver_process(site.path, "n1", data)
+        for title in ("uploading", "a peer's check"):
+            began_s, pointer = time.monotonic(), await child.call(CELL, "upload", claim)
+            print(f"{title}: {time.monotonic() - began_s:.1f} s")
+        stub = await child.call(CELL, "stub", span, pointer, True, False)
+        (process,) = (each for each in psutil.Process().children() if "n1" in each.cmdline())
+        print(
+            *(line for line in Path(f"/proc/{process.pid}/status").read_text().splitlines() if "HWM" in line)
+        )
+        await child.stop()
+        return stub
+
+    for zone in ("", "UTC"):
+        site = with_archive(site, url=str(store := folder / f"store{zone}"), time_zone=zone)
+        stub, whole = asyncio.run(archive()), size(store / "spans")
+        windows = sum(size(store, f"*.{name}") for name in manifest.WINDOW_FILES)
+        for path in sorted(store.glob("spans/*/*/*")):
+            print(f"  {path.name.partition('.')[2]:18} {path.stat().st_size / sensors / SPAN:.3f}")
+        years_tb = (LATENESS * windows + 5 * YEAR * (whole - windows)) / 1e12
+        print(f"time_zone = {zone!r}: {whole / sensors / SPAN:.2f} bytes each; five years {years_tb:.3f} TB")
+    for table in ("district", "sensor", cache.SERIES):
+        cache.build(Catalog(site, data), CELL, table, span)
+    parts = {
+        "hot blocks": (HOT + 2) * size(data / "cells", f"{span}.db"),
+        "their cache": (HOT + 2) * size(data / cache.FOLDER, "se*"),
+        "summaries": (LATENESS + 24) * sum(map(len, stub.summaries.values())),
+        "districts' hours": 5 * YEAR * size(data / cache.FOLDER, "district-*"),
+    }
+    listed = ", ".join(f"{name} {each / 1e9:.1f}" for name, each in parts.items())
+    print(f"a node after five years, with hot_days = 2: {sum(parts.values()) / 1e9:.1f} GB ({listed})")
+
+
+def day(source: Hour, folder: Path) -> None:
+    """A day of that hour on a real node: without an archive, and then evicted to S3."""
+    spans = range(span_ago(24 * 40), span_ago(24 * 39))
+    site, sensors = source.site(folder, 1, spans), iter(source.city.sensor_ids[::101])
+    period = f"from={spans.start * 3600}&to={spans.stop * 3600}"
+    data = site.data_dir("n1")
+
+    def days():
+        return (partial(read, site, f"/v1/sensors/{next(sensors)}/history?{period}") for _ in range(6))
+
+    def ranking(view: str) -> int:
+        query = f"SELECT id, avg(mean) FROM {view} WHERE scope = 'sensor' AND kind = 'pm25' AND stat = 'avg'"
+        command = [sys.executable, "-m", "vicinal", "sql", site.path, f"{query} GROUP BY id ORDER BY 2 DESC"]
+        return subprocess.run(command, check=True, capture_output=True).stdout.count(b"\n") - 1
+
+    with running(site, "n1"):
+        until(lambda: len(list(data.rglob(f"{cache.SERIES}-*"))) >= len(spans))
+        timed("a sensor's day, no archive", days())
+    with Minio(folder / "minio") as minio:
+        minio.write_keys(site.path)
+        settings = {"url": minio.url, "endpoint": minio.endpoint, "durable": True, "hot_days": 2}
+        with running(site := with_archive(site, **settings, quiet_s=0), "n1"):
+            until(lambda: set(CellFiles(data, CELL).history_spans()).isdisjoint(spans))
+        with running(site := with_archive(site, **settings), "n1"):
+            until(lambda: read(site, "/readyz"))
+            timed("a sensor's day, evicted", days())
+            timed("ranking a day from hours", [partial(ranking, "hours")] * 4)
+            timed("ranking a day from windows", [partial(ranking, "windows")] * 2)
+
+
+def _evicted_site(source: Hour, folder: Path, nodes: int, hours: int):
+    """A site with real stubs. Its store has only tallies, cut short after the first rows."""
+    spans = range(span_ago(LATENESS + 48 + hours), span_ago(LATENESS + 48))
+    site = with_archive(
+        source.site(folder, nodes, range(spans.stop, spans.stop + 1)), url=str(folder / "store"), hot_days=2
+    )
+    data, files = site.data_dir("n1"), {}
+    for scope in ("district", "sensor"):
+        cache.build(Catalog(site, data), CELL, scope, spans.stop)
+        whole = next(data.rglob(f"{scope}-*")).read_bytes()
+        end = tallies._PREFIX.size + tallies._PREFIX.unpack_from(whole)[1]
+        header = tallies._HEADERS.decode(whole[tallies._PREFIX.size : end])
+        files[scope] = (
+            header,
+            whole[end : end + tallies._RANGE.unpack_from(header.parts[0].chunks["read"])[1]],
+        )
+    with closing(Disk(CellFiles(data, CELL))) as disk:
+        for at in range(0, hours, 500):
+            disk.put_stubs([_forged(site, folder / "store", span, files) for span in spans[at : at + 500]])
+    for node in site.settings.nodes[1:]:
+        shutil.copy(CellFiles(data, CELL).stubs.path, CellFiles(site.data_dir(node.name), CELL).stubs.path)
+    return site, spans
+
+
+def _forged(site, store: Path, span: int, files) -> Stub:
+    halves = [range(span * SPAN + at, span * SPAN + at + SPAN // 2) for at in (0, SPAN // 2)]
+    pieces = [tallies.Piece(each[0], each[-1], digest_of((window, 1) for window in each)) for each in halves]
+    generation = manifest.Generation(SPAN, pieces[0].digest ^ pieces[1].digest, "0" * 12)
+    (own := store / manifest.span_folder(CELL, span, site.settings.timing)).mkdir(parents=True)
+    for scope, (header, body) in files.items():
+        label, part = tallies.label_of(site.id, CELL, scope, generation.digest), header.parts[0]
+        head = msgspec.msgpack.encode((label, header.terms, [msgspec.structs.replace(part, pieces=pieces)]))
+        prefix = tallies._PREFIX.pack(tallies._MAGIC, len(head), zlib.crc32(head))
+        (own / f"{generation}.{manifest.tallies_file(scope)}").write_bytes(prefix + head + body)
+    pointer = Pointer(str(generation), generation.digest, expired=True)
+    return Stub(span, dict.fromkeys([*halves[0], *halves[1]], 1), pointer)
+
+
+def years(source: Hour, folder: Path) -> None:
+    """Five years of hours in a folder, read by a node that has cached none of them."""
+    site, spans = _evicted_site(source, folder, 1, 5 * YEAR)
+    shutil.rmtree(site.data_dir("n1") / cache.FOLDER)
+    (site.data_dir("n1") / cache.FOLDER).touch()  # So that it can cache nothing.
+    starts_s = [span * 3600 for span in spans[: 720 * 6 : 720]]
+    district, whole = source.city.district_ids[0], f"from={spans.start * 3600}&to={spans.stop * 3600}"
+    with running(site, "n1"):
+        until(lambda: read(site, "/readyz"))
+        months = (
+            f"/v1/districts/{district}/history?step=hour&from={s}&to={s + 720 * 3600}" for s in starts_s
+        )
+        timed("a district's month by hour", (partial(read, site, path) for path in months))
+        paths = (f"/v1/sensors/{name}/history?step=day&{whole}" for name in source.city.sensor_ids[:3])
+        timed("a sensor's five years by day", (partial(read, site, path) for path in paths))
+
+
+def replace(source: Hour, folder: Path) -> None:
+    """An empty node catches up with a year of stubs and six hot hours, and reads a month at once."""
+    site, spans = _evicted_site(source, folder, 3, YEAR)
+    shutil.rmtree(site.data_dir("n3"))
+    for node in ("n1", "n2"):
+        with closing(Disk(CellFiles(site.data_dir(node), CELL))) as disk:
+            for span in range(spans.stop + 1, spans.stop + 6):
+                disk.commit(source.at(span))
+    new = BlockReader(site.data_dir("n3"), CELL)
+    with running(site, "n1", "n2", "n3"):
+        began_s = time.monotonic()
+        until(lambda: new.spans().get(spans.stop, [0])[0] == SPAN)
+        hot_s, copied = time.monotonic() - began_s, size(site.data_dir("n1") / "cells" / CELL / "history")
+        until(lambda: len(new.evicted()) == YEAR and read(site, "/readyz", "n3"))
+        print(f"{copied / 1e6:.0f} MB after {hot_s:.0f} s; ready after {time.monotonic() - began_s:.0f} s")
+        month = f"step=hour&from={(spans.stop - 720) * 3600}&to={spans.stop * 3600}"
+        paths = (f"/v1/districts/{name}/history?{month}" for name in source.city.district_ids[:6])
+        timed(
+            "a district's month by hour, on the new node", (partial(read, site, each, "n3") for each in paths)
+        )
+
+
+def main() -> None:
+    measures = {each.__name__: each for each in (hour, day, years, replace)}
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("measure", choices=measures)
+    parser.add_argument("scenario")
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--gateways", type=int, default=800)
+    options = parser.parse_args()
+    source = Hour(options.scenario, options.gateways, options.folder)
+    with tempfile.TemporaryDirectory(dir=options.folder) as scratch:
+        measures[options.measure](source, Path(scratch).absolute())
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,94 @@
+"""Sends blocks of the past to their cells' replicas."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from typing import cast
+
+from vicinal.admin.client import AdminClient
+from vicinal.aio import monotonic_s
+from vicinal.archive.archive import cells_of
+from vicinal.archive.progress import Interval, joined
+from vicinal.core.errors import Unavailable
+from vicinal.core.timing import Timing, time_text
+from vicinal.node.messages.loading import Load, Loaded, Outcome
+from vicinal.replication.store import Value
+
+BATCH_BYTES, BATCH_BLOCKS = 1 << 20, 64
+ANSWER_S, PATIENCE_S, RETRY_S = 30.0, 120.0, 0.5
+_SENTENCES = {
+    Outcome.LOADED: "Loaded {}.",
+    Outcome.PUBLISHED: "Left out {}, which have results already.",
+    Outcome.DELETED: "Left out {}, since that period is deleted.",
+    Outcome.TOO_NEW: "Left out {}, which the site has not reached yet.",
+}
+
+
+class Sender:
+    def __init__(self, client: AdminClient) -> None:
+        self._client = client
+        self._turns = defaultdict[str, int](int)
+
+    async def are_published(self, windows: range) -> bool:
+        """Whether every cell has all its part of them."""
+        for cell, (first, end) in cells_of(self._client.site).items():
+            own = range(max(first, windows.start), min(end, windows.stop))
+            if own and (await self._ask(Load(cell, [], (own.start, own.stop)))).published < len(own):
+                return False
+        return True
+
+    async def send(self, blocks: Iterable[tuple[str, Value]], note: Callable[[Value, Outcome], None]) -> None:
+        """It builds the next batch while one is committed."""
+
+        async def deliver(cell: str, values: list[Value]) -> None:
+            for value, outcome in zip(values, (await self._ask(Load(cell, values))).outcomes, strict=True):
+                note(value, outcome)
+
+        remaining = iter(blocks)
+        batch = await asyncio.to_thread(_next_batch, remaining)
+        while batch:
+            delivering = asyncio.gather(*map(deliver, batch, batch.values()))
+            batch, _ = await asyncio.gather(asyncio.to_thread(_next_batch, remaining), delivering)
+
+    async def _ask(self, request: Load) -> Loaded:
+        """The last replica goes first, since the first publishes."""
+        until_s, replicas = monotonic_s() + PATIENCE_S, self._client.site.cell(request.cell).replicas
+        while True:
+            try:
+                node = replicas[~self._turns[request.cell] % len(replicas)]
+                return cast(Loaded, await self._client.call(node, request, ANSWER_S))
+            except Unavailable as refusal:
+                if monotonic_s() > until_s:
+                    raise Unavailable(f"cell {request.cell} takes no history now: {refusal}") from None
+                self._turns[request.cell] += 1
+                await asyncio.sleep(RETRY_S)
+
+
+def _next_batch(blocks: Iterator[tuple[str, Value]]) -> dict[str, list[Value]]:
+    batch, size = defaultdict(list), 0
+    for count, (cell, value) in enumerate(blocks, 1):
+        batch[cell].append(value)
+        size += len(value.summary) + len(value.detail)
+        if size >= BATCH_BYTES or count == BATCH_BLOCKS:
+            break
+    return batch
+
+
+class Ledger:
+    """What became of a recording's windows. One whose cells fared differently counts under each outcome."""
+
+    def __init__(self, timing: Timing) -> None:
+        self._timing = timing
+        self._windows: dict[Outcome, list[Interval]] = {outcome: [] for outcome in Outcome}
+
+    def note(self, outcome: Outcome, windows: range) -> None:
+        self._windows[outcome] = joined([*self._windows[outcome], (windows.start, windows.stop)])
+
+    def lines(self) -> Iterator[str]:
+        if not self._windows[Outcome.LOADED]:
+            yield "Loaded no window."
+        for outcome, runs in self._windows.items():
+            if runs:
+                start, end = (time_text(self._timing.start_s(each)) for each in (runs[0][0], runs[-1][1]))
+                count = sum(stop - first for first, stop in runs)
+                yield _SENTENCES[outcome].format(f"{count:,} windows between {start} and {end}")

@@ -1,0 +1,73 @@
+"""`vicinal load`"""
+
+import asyncio
+import os
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from vicinal.cli.progress import progress_bars
+
+NICENESS = 10
+"""It may share its machine with a node."""
+
+
+def command(
+    site: Annotated[
+        Path, typer.Argument(metavar="SITE", help="The site's folder. Its nodes must be running.")
+    ],
+    folder: Annotated[
+        Path, typer.Argument(metavar="DIR", help="A recording, as `vicinal import` writes one.")
+    ],
+) -> None:
+    """Put a recording's past into a running site, with its gaps estimated and no alerts.
+
+    It fills only windows that have no results yet, so it can be stopped and run again.
+    """
+    os.nice(NICENESS)
+    asyncio.run(_load(site, folder))
+
+
+async def _load(site_path: Path, folder: Path) -> None:
+    from vicinal.admin.client import connected
+    from vicinal.admin.exchange import catch_up
+    from vicinal.admin.loading import Ledger, Sender
+    from vicinal.core import levels
+    from vicinal.node.messages.loading import LEVEL, Outcome
+    from vicinal.recording.folder import Recording
+    from vicinal.recording.source import window_range
+    from vicinal.replay.past import Past
+    from vicinal.replication.store import Value
+    from vicinal.site.site import Site
+
+    site, recording = Site.open(site_path), Recording.open(folder)
+    timing = site.settings.timing
+    windows, ledger = window_range(recording, timing), Ledger(timing)
+    closed = windows[: max(timing.window_at(time.time()) - windows.start, 0)]
+    async with connected(site) as client:
+        await catch_up(client, print)
+        levels.require(site.level, LEVEL, "`vicinal load`")
+        past, sender = Past(site, recording, closed), Sender(client)
+        unlisted = past.unlisted()
+        with progress_bars() as progress:
+            task = progress.add_task("Loading", total=len(closed))
+
+            def note(value: Value, outcome: Outcome) -> None:
+                if value.serial == 1:
+                    ledger.note(outcome, range(value.window, value.window + 1))
+                    progress.update(task, completed=value.window - closed.start)
+
+            # Late data would be sent as revisions, which a killed run may still owe.
+            if not any(outage.late for outage in recording.outages) and await sender.are_published(closed):
+                ledger.note(Outcome.PUBLISHED, closed)
+            else:
+                await sender.send(past, note)
+    ledger.note(Outcome.TOO_NEW, windows[len(closed) :])
+    for line in (*ledger.lines(), *recording.notices()):
+        print(line)
+    if unlisted:
+        print(
+            f"Left out {len(unlisted):,} sensors that the site lacked at the time, such as {unlisted[0]!r}."
+        )

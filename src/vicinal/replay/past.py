@@ -1,0 +1,149 @@
+"""Replays a recording as a site's own past: with the site's sensors, cells and settings of that time."""
+
+import hashlib
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+
+import msgspec
+import numpy as np
+
+from vicinal.alerts.state import LOADED
+from vicinal.core.arrays import Ints
+from vicinal.core.city import City
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import Kinds
+from vicinal.core.timing import Timing
+from vicinal.recording.folder import Recording
+from vicinal.recording.periods import Outage, Phase
+from vicinal.recording.source import Frame
+from vicinal.replay.run import Replay, usual_workers
+from vicinal.replication.store import ID_BYTES, MORE_TO_LOAD, Value
+from vicinal.results import codec
+from vicinal.site.plan import Configuration
+from vicinal.site.site import Site
+
+
+@dataclass(frozen=True)
+class _Excerpt:
+    """Some windows of a recording, as a `Source` whose city is a site's. Sensors match by id and kind."""
+
+    recording: Recording
+    city: City
+    kinds: Kinds
+    start_s: int
+    end_s: int
+
+    @property
+    def phases(self) -> list[Phase]:
+        return []
+
+    @property
+    def outages(self) -> list[Outage]:
+        """A gateway's outage goes with its sensors, if the site gives them to other gateways."""
+        theirs, ours, outages = self.recording.city, self.city, []
+        for outage in self.recording.outages:
+            names = {outage.id} if outage.target == "sensor" else _sensors_of(theirs, outage.id)
+            if outage.target == "gateway" and names == _sensors_of(ours, outage.id):
+                outages.append(outage)
+            else:
+                outages += (
+                    outage._replace(target="sensor", id=name)
+                    for name in sorted(names)
+                    if name in ours.sensor_index
+                )
+        return outages
+
+    def places(self) -> Ints:
+        """Where the recording has each of the site's sensors, or -1."""
+        theirs = {key: at for at, key in enumerate(_keys(self.recording.city, self.recording.kinds))}
+        return np.array([theirs.get(key, -1) for key in _keys(self.city, self.kinds)])
+
+    def windows(self, timing: Timing) -> Iterator[Frame]:
+        places, listed = self.places(), self.recording.kinds
+        lacking, nothing = (places < 0)[:, None], np.float32(np.nan)
+        specs = (
+            msgspec.structs.replace(self.kinds.by_name.get(each.name, each), code=each.code)
+            for each in listed
+        )
+        for window, truth, dropped, sent in self.recording.windows(timing, Kinds(tuple(specs))):
+            if timing.start_s(window) >= self.end_s:
+                return
+            if timing.start_s(window) >= self.start_s:
+                sent = None if sent is None else np.where(lacking, nothing, sent[places])
+                yield Frame(window, np.where(lacking, nothing, truth[places]), dropped[places], sent)
+
+
+def _keys(city: City, kinds: Kinds) -> list[tuple[str, str]]:
+    return [(name, kinds[code].name) for name, code in zip(city.sensor_ids, city.kind.tolist(), strict=True)]
+
+
+def _sensors_of(city: City, gateway: str) -> set[str]:
+    return (
+        set(city.names(city.members[city.gateway_index[gateway]])) if gateway in city.gateway_index else set()
+    )
+
+
+class Past:
+    """Yields each cell's blocks of these windows, in the order in which to commit them."""
+
+    def __init__(self, site: Site, recording: Recording, windows: range) -> None:
+        self._site, self._recording, self._windows = site, recording, windows
+        timing, self._excerpts = site.settings.timing, list[tuple[Configuration, _Excerpt]]()
+        firsts = sorted(
+            {
+                windows.start,
+                *(each.first_window for each in site.configurations if each.first_window in windows),
+            }
+        )
+        for first, end in itertools.pairwise([*firsts, windows.stop]) if windows else ():
+            due = site.due(first)
+            kinds = site.shared_settings(due).kinds
+            self._excerpts.append(
+                (due, _Excerpt(recording, due.city, kinds, timing.start_s(first), timing.start_s(end)))
+            )
+
+    def unlisted(self) -> list[str]:
+        """The recording's sensors that the site did not have at some time. Raises if the two do not fit."""
+        keys, missed, shared = set(_keys(self._recording.city, self._recording.kinds)), set[str](), False
+        for _, excerpt in self._excerpts:
+            ours = set(_keys(excerpt.city, excerpt.kinds))
+            missed, shared = missed | {name for name, _ in keys - ours}, shared or not keys.isdisjoint(ours)
+            for kind in {kind for _, kind in keys & ours}:
+                given, wanted = self._recording.kinds.named(kind).unit, excerpt.kinds.named(kind).unit
+                if given != wanted:
+                    raise InputError(
+                        f"the recording has {kind} in {given}, and the site in {wanted}; convert it"
+                    )
+        if self._excerpts and not shared:
+            raise InputError(
+                f"at the recording's time the site had none of its sensors, such as {min(missed)!r}; "
+                "their ids and kinds must be the site's"
+            )
+        return sorted(missed)
+
+    def __iter__(self) -> Iterator[tuple[str, Value]]:
+        for configuration, excerpt in self._excerpts:
+            yield from self._replayed(configuration, excerpt)
+
+    def _replayed(self, configuration: Configuration, excerpt: _Excerpt) -> Iterator[tuple[str, Value]]:
+        cells = [cell.id for cell in configuration.cells]
+        own = [self._site.of_cell(cell, configuration.name) for cell in cells]
+        layouts, workers = [each.layout for each in own], usual_workers(excerpt.city)
+        replay = Replay(excerpt, self._site.settings.timing, layouts=layouts, rules=(), workers=workers)
+        for publisher, each in zip(replay.publishers, own, strict=True):
+            publisher.configuration = each
+        chains: dict[tuple[int, int], bytes] = {}
+        for publication in replay:
+            block, key = publication.block, (publication.cell, publication.window)
+            summary, detail = codec.encode(
+                replace(block, summary=replace(block.summary, alerts=LOADED, outages=b""))
+            )
+            mark = MORE_TO_LOAD * (publication.window + 1 in self._windows)
+            used = chains.pop(key, b"") + (mark + hashlib.blake2b(summary + detail).digest())[:ID_BYTES]
+            if replay.awaits(publication.window):
+                chains[key] = used
+            yield (
+                cells[publication.cell],
+                Value(publication.window, len(used) // ID_BYTES, used, summary, detail),
+            )
