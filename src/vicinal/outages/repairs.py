@@ -15,6 +15,7 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.core.channels import is_leq
 from vicinal.core.estimates import Reason
 from vicinal.core.layout import Layout
+from vicinal.core.rules import AT
 from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
 from vicinal.estimator.plume.room import strength
 from vicinal.outages.narrowing import Narrowing, SilentSensors
@@ -143,12 +144,12 @@ def _offsets(layout: Layout, block: Block) -> Floats:
 
 
 def _undecided(layout: Layout, block: Block, offsets: Floats) -> Iterator[_Undecided]:
-    """A rule's rolling bound is taken to narrow in step with the window's."""
+    """A rule's rolling bound is taken to narrow in step with the window's. That of a place would not."""
     if (state := decode(block.summary.alerts)) is None or state.index is None:
         return
     totals = {key: total for total, key in enumerate(row_keys(layout))}
     for (terms, district), judged in zip(state.index.keys(state.rules), state.judged, strict=True):
-        if judged["verdict"] != Verdict.UNDECIDED:
+        if judged["verdict"] != Verdict.UNDECIDED or AT in terms.name:
             continue
         key, total, side = (
             (terms.name, district),

@@ -39,7 +39,8 @@ def suppose(catalog: Catalog, cell: str, request: Suppose, model: bytes, window:
         raise Unavailable(f"cell {cell} has published too little to say")
     block = decode(value.summary, value.detail)
     configuration = catalog.site.of_cell(cell, block.summary.configuration)
-    layout, rules = configuration.layout, configuration.settings.rules
+    layout = configuration.layout
+    rules = [rule for rule in configuration.settings.rules if rule.districts or not rule.places]
     publisher = Publisher(layout, ())
     publisher.configuration = configuration
     publisher.restore(model)
