@@ -31,6 +31,9 @@ cell, and its order of repair needs a worker.
   gateway that heard nothing was therefore announced as unreachable. The hold is 40 s, and a test ties it to the gateway's constants.
 - **Dropping every short spell.** The property test found that an outage which had been told could vanish, if a builder restarted just before its
   end. A spell that begins with its page is now kept.
+- **The live test,** which failed once in ten runs on busy cores. It killed its gateways just after the site's start, when one cell had yet to hear one
+  of them. So the outage was told 22 s after the kill, and the test revived the other before its silence counted. The test now waits until all report, and until
+  both silences count. Its assertions and limits are the same.
 
 ## Known limits
 

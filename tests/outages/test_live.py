@@ -1,6 +1,7 @@
 """Real gateways die across two cells, and so does the node that was telling of it."""
 
 import asyncio
+from datetime import datetime, timedelta
 
 import pytest
 from msgspec.structs import replace
@@ -10,11 +11,12 @@ from vicinal.client import Client
 from vicinal.core.timing import Timing
 from vicinal.live.harness import LiveCity, prepare
 from vicinal.outages.adjacency import Adjacency
+from vicinal.outages.record import HOLD_S
 
 
 @pytest.mark.live
 def test_an_outage_is_told_once_and_kept_although_a_node_dies(tmp_path):
-    async def story(hook, live):
+    async def story(hook, live, client):
         await asyncio.to_thread(live.start_all)
         city, (west, east) = live.site.plans[0].city, (set(cell.gateways) for cell in live.cells[:2])
         around = {name: Adjacency(city).describe(city.gateway_index[name]).neighbours for name in west}
@@ -31,16 +33,27 @@ def test_an_outage_is_told_once_and_kept_although_a_node_dies(tmp_path):
                 told()[0][1] in path.read_text() for path in live.node_data(node).glob("webhook-*.json")
             )
 
+        def all_report():
+            return all(each is False for each in client.gateways()["silent"].to_pylist())
+
+        def both_count():
+            answer = client.outages()
+            since = datetime.fromisoformat(answer["as_of"]) - timedelta(seconds=HOLD_S)
+            out = (each for outage in answer["open"] for each in outage["gateways"])
+            return {each["id"] for each in out if datetime.fromisoformat(each["start"]) <= since} >= {*dead}
+
+        # An outage is told once its first silence counts, and at a site's start that may predate the kill.
+        await until(lambda: asyncio.to_thread(all_report), 120)
         live.kill_gateways(dead)
         await until(told, 120)
+        await until(lambda: asyncio.to_thread(both_count), 60)
         await until(lambda: has_receipt("n2"), 60)
         live.kill_node("n1")
         live.restart_gateways(dead)
         await until(lambda: len(told()) > 1, 150)
         name = told()[0][1]
         assert told() == [("outage_started", name), ("outage_ended", name)]
-        with Client(live.site.reader_urls()[2], timeout_s=60) as client:
-            await until(lambda: client.outage(name)["state"] == "ended")
+        await until(lambda: client.outage(name)["state"] == "ended")
 
     async def run():
         hook = Hook()
@@ -51,7 +64,7 @@ def test_an_outage_is_told_once_and_kept_although_a_node_dies(tmp_path):
             )
             replace(planned, dark=(), late=()).save(tmp_path)  # Its own outage would outlast this test's.
             (tmp_path / "alerts.toml").write_text(f'outage_webhooks = ["{hook.url}"]')
-            with LiveCity(tmp_path) as live:
-                await story(hook, live)
+            with LiveCity(tmp_path) as live, Client(live.site.reader_urls()[2], timeout_s=60) as client:
+                await story(hook, live, client)
 
     asyncio.run(run())

@@ -30,7 +30,7 @@ export function showAnswer(city, stale) {
   const sure = clear && !old, calm = !sure ? "No alerts known" : groups.length ? "All clear" : "No rule watches this city";
   const near = [...byDistrict.values()].filter((lines) => lines[0].stage === "under" && lines.some(isNear)).length;
   const { partial = [], unknown = [] } = Object.groupBy(city.estimated(state.kind), (row) => row.status);
-  const [largest] = city.outages.open;
+  const largest = city.outages.open.find(({ gateways }) => gateways.some(({ end }) => !end));
   const doubts = [
     near && `${plural(near, "district")} near a threshold`,
     partial.length && `${plural(partial.length, "district")} estimated, with ${partial.length > 1 ? "as little as " : ""}${percent(partial[0].observed)} heard`,
