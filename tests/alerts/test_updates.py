@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace as edit
+from scipy.spatial import KDTree
 
 from tests.alerts.fleet import HAZE, Fleet, verdicts
 from vicinal.core.rules import DEFAULT_RULES
@@ -150,3 +151,16 @@ def test_a_broken_gateway_holds_back_no_alert_for_smoke_over_several_at_once():
     level = roll_out(fleet, [23], 12, 3000)
     fleet.run(6, np.where(fleet.gateway[:, None] < 8, 400, level))
     assert fleet.story() == ["warned", "opened"]
+
+
+@pytest.mark.parametrize(("reached", "doubted"), [(4, False), (3, True)])
+def test_a_source_as_small_as_one_gateway_is_vouched_for_by_the_few_other_sensors_it_reaches(
+    reached, doubted
+):
+    """They are under a tenth of those within reach."""
+    fleet = Fleet(SMOKE, gateways=16, each=16)
+    fleet.run(5, 12)
+    own, xy_m = fleet.gateway == 6, fleet.layout.city.xy_m
+    distance_m = KDTree(xy_m[own]).query(xy_m)[0]
+    fleet.run(1, np.where(distance_m <= np.sort(distance_m[~own])[reached - 1], 400, 12))
+    assert (Doubt.REWIRED in fleet.publisher.screen.memory.doubt) == doubted

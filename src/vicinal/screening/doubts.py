@@ -105,7 +105,8 @@ class Doubts:
                 instead[members] = np.nan
             elif not doubted[gateway[members[0]]]:
                 moved = self._skirt(members, leap, whole)
-                if moved.sum() > len(moved) // 10:
+                # The skirt of a small source is only a few of those within reach, but they are the nearest.
+                if moved.sum() > len(moved) // 10 or moved[:WITNESSES].sum() >= QUORUM:
                     continue
                 if len(moved) >= 2 or under_way:
                     instead[members] = last[members]
@@ -121,7 +122,7 @@ class Doubts:
         return KDTree(self._xy_m)
 
     def _skirt(self, members: Ints, leap: Floats, whole: Bools) -> Bools:
-        """For each of the other sensors near a gateway's, whether it moved with them.
+        """For each of the other sensors near a gateway's, the nearest first, whether it moved with them.
 
         Empty if too few of their gateways are heard, as in a backlog: the skirt may lie among the rest.
         """
@@ -132,6 +133,7 @@ class Doubts:
         near = near[~whole[self._gateway[near]]]
         heard = self._count(np.isfinite(leap))[self._gateway[near]] > 0
         near = near[np.isfinite(leap[near]) & (heard.sum() >= HEARD_SHARE * len(near))]
+        near = near[np.argsort(KDTree(xy_m).query(self._xy_m[near])[0], kind="stable")]
         return np.asarray(leap[near] / np.nanmedian(leap[members]) > STILL)
 
     def _beside_peers(self, values: Floats, instead: Floats, odd: Bools) -> Floats:
