@@ -1,4 +1,4 @@
-"""python -m benchmarks.history hour|day|years|replace SCENARIO FOLDER [--gateways 800]
+"""python -m benchmarks.history hour|day|years|replace|wait SCENARIO FOLDER [--gateways 800]
 
 FOLDER keeps the replayed hour between runs. `day` needs `minio`, and 3 GB for 800 gateways.
 """
@@ -182,8 +182,30 @@ def replace(source: Hour, folder: Path) -> None:
         )
 
 
+def wait(source: Hour, folder: Path) -> None:
+    """`vicinal bench`, alone and then beside an archiver that uploads the hour again and again."""
+    span, gateways = span_ago(2), str(len(source.city.gateway_ids))
+    site = with_archive(source.site(folder, 1, range(span, span + 1)), url=str(folder / "store"))
+    data, options = site.data_dir("n1"), ["--gateways", gateways, "--minutes", "2", "--history", "12"]
+    claim = Claim(CELL, span * SPAN, (span + 1) * SPAN, BlockReader(data, CELL).spans()[span][1])
+
+    async def bench(archiving: bool) -> None:
+        command = [sys.executable, "-m", "vicinal", "bench", *options, "--light", "--json"]
+        done = asyncio.create_task(asyncio.to_thread(subprocess.run, command, stdout=subprocess.PIPE))
+        child = archiver_process(site.path, "n1", data)
+        while archiving and not done.done():
+            await child.call(CELL, "upload", claim)
+            shutil.rmtree(folder / "store")
+        await child.stop()
+        found = msgspec.json.decode((await done).stdout)
+        print(f"{archiving = }: median wait {found['wait_p50_s']} s, worst {found['wait_max_s']} s")
+
+    for archiving in (False, True):
+        asyncio.run(bench(archiving))
+
+
 def main() -> None:
-    measures = {each.__name__: each for each in (hour, day, years, replace)}
+    measures = {each.__name__: each for each in (hour, day, years, replace, wait)}
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("measure", choices=measures)
     parser.add_argument("scenario")

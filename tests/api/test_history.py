@@ -13,9 +13,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.api.rig import DARK, ODD_IDS, PERIOD, START_S, Protocol, Rig, W, until
-from vicinal.api.history import pages
+from vicinal.api.history import pages, scan, series
 from vicinal.api.query.catalog import Catalog
-from vicinal.api.query.requests import Tallies
+from vicinal.api.query.requests import Series, Tallies
 from vicinal.api.rollups import builder, loader
 from vicinal.api.rollups import cache as hourly
 from vicinal.api.rollups.periods import days_from
@@ -146,6 +146,28 @@ def test_the_cache_spares_the_blocks_and_damage_to_it_changes_no_answer(hours, t
         file.write_bytes(damaged)
         assert loader.load(catalog, hours.cell, question, pieces) == computed
     assert not file.exists()
+
+
+def test_the_cache_by_sensor_spares_the_blocks_and_damage_to_it_changes_no_answer(
+    hours, tmp_path, monkeypatch
+):
+    catalog, windows = (
+        Catalog(hours.site, hours.site.data_dir("n3")),
+        list(range(W + SPAN + 9, W + SPAN + 99)),
+    )
+    catalog.blocks(hours.cell)
+    catalog.data_dir = tmp_path
+    question = Series(0, 0, "sensor", ("s20", "s8"), Selection(stats=("avg", "leq"), likely=True))
+    computed = series.load(catalog, hours.cell, question, windows)
+    hourly.build(catalog, hours.cell, hourly.SERIES, windows[0] // SPAN)
+    with monkeypatch.context() as patch:
+        patch.setattr(scan, "PackedSensors", None)
+        assert series.load(catalog, hours.cell, question, windows) == computed != {}
+    (file,) = (tmp_path / "hourly").glob("*/*")
+    whole = file.read_bytes()
+    for at in range(0, len(whole), len(whole) // 40):
+        file.write_bytes(whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :])
+        assert series.load(catalog, hours.cell, question, windows) == computed
 
 
 def test_a_damaged_cache_is_built_again(tmp_path, monkeypatch):

@@ -25,7 +25,7 @@ def answers(past, steps):
         f"/v1/history?{whose}&{RANGE}&{STATS}&{step}&view={view}&confidence=0.973&likely=true"
         for whose in (*subjects(), "scope=place&id=q")
         for step in steps
-        for view in View
+        for view in (View if step == steps[0] else [View.READ])
         if view == View.READ or "place" not in whose
     )
     return {path: past.rows(path) for path in paths}

@@ -387,6 +387,9 @@ class Archiver:
             await self._jobs.stub(span, pointer, False, False)
         except Damaged:
             with suppress(Damaged):
+                if span in self._unchanged:  # Its blocks may all have been brought back.
+                    await self._upload(span)
+            with suppress(Damaged):
                 await self._state.adopt_stubs([await self._jobs.stub(span, None, False, False)])
             if self._state.store.pointers.get(span) == pointer:
                 raise
