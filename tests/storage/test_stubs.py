@@ -8,7 +8,9 @@ import pytest
 from tests.storage.contract import BASE, value_of
 from vicinal.replication.store import FOREVER, SPAN, NotOnDisk, Pointer, Stub, digest_of
 from vicinal.replication.timeline import Retraction
+from vicinal.storage.datadir import claim
 from vicinal.storage.files import CellFiles
+from vicinal.storage.maintenance.labelling import label_files
 from vicinal.storage.maintenance.retraction import retract
 from vicinal.storage.reader import BlockReader
 from vicinal.storage.store import SqliteStore
@@ -92,3 +94,9 @@ def test_retractions_and_retention_reach_evicted_windows(evicted):
     assert in_store(evicted, lambda store: store.prune(BASE + SPAN - 1)) == {BASE: 1}
     assert in_store(evicted, lambda store: store.prune(BASE + SPAN)) == {}
     assert not files.summaries(OLD).exists()
+
+
+def test_stubs_outlast_the_labelling_of_a_folder_that_had_no_stamp(evicted):
+    with claim(evicted, "site", "n1"):
+        label_files(evicted)
+    assert in_store(evicted, lambda store: store.scrub(0, FOREVER)) == SERIALS

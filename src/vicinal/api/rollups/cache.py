@@ -127,7 +127,7 @@ class Cache:
             with path.open("rb", buffering=0) as file:
                 size_max = os.fstat(file.fileno()).st_size
                 return use(lambda start, size: os.pread(file.fileno(), min(size, size_max), start))
-        except FileNotFoundError:
+        except (FileNotFoundError, NotADirectoryError):
             return None
         except (OSError, Damaged, struct.error, msgspec.DecodeError) as error:
             log.warning("building %s again: %s", path, error)

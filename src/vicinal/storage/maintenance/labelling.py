@@ -23,7 +23,7 @@ def label_files(data_dir: Path) -> None:
     try:
         for folder in (data_dir / CELLS).glob("*/"):
             files = CellFiles(data_dir, folder.name)
-            for file in (files.hot, files.index, *map(files.history, files.history_spans())):
+            for file in (files.hot, files.index, files.stubs, *map(files.history, files.history_spans())):
                 if file.path.exists():
                     _label(file, folder)
         write_stamp(data_dir, msgspec.structs.replace(stamp, labelled=True))
