@@ -35,6 +35,8 @@ On fresh seeds (7000 to 7035) the order reached 93% of the best: 98% with 100 ga
 at 87%. The likely cause is that the block does not say which part of a bound is there for a front. The best by trial is itself greedy,
 and sees the readings that it is scored on.
 
+A second set (9000 to 9035) gave 94%, and 95% with 800 gateways. There plumes were the weakest, at 84%, and the worst run reached 40%.
+
 ## What if
 
 A block has no covariance for live gateways, so the same shortcut cannot say what their failure would cost. What-if runs the real
