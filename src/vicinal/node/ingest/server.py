@@ -331,7 +331,7 @@ class GatewayServer:
         except OSError:
             hello = b""
         self._forget(stream)
-        if not hello:
+        if not hello or has_left(stream.socket):
             stream.abort()
         elif PEER_MARK.encode() in hello:
             self._on_peer(stream.socket)
