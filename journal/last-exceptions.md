@@ -37,6 +37,30 @@ the last two windows' blocks. Three causes were fixed:
 The last was the likeliest in practice: one builder that had been away for two windows undid a told all-clear. Without the inherited gaps,
 an alert from before a recut was never listed again. The schedules cannot show that gain, as their builders have no disk on which to look into a gap.
 
-**This is not closed.** The plain schedules fail as often as before, on other seeds. With little lacking, one of 80 fails on 10 s windows too.
+**That did not close it.** The plain schedules fail as often as before, on other seeds. With little lacking, one of 80 fails on 10 s windows too.
 In those that were traced, several builders in a row go on without a decided block. No rule of merging [can be right there](alerts-state.md#what-cannot-be-had),
-and waiting for that block would hold up all-clears for as long as a node is down. Seeds 20 and 40 are expected failures.
+and waiting for that block would hold up all-clears for as long as a node is down.
+
+### Closing it
+
+Tracing the failures showed builders that lacked a block for 5 to 20 windows. No wait is needed to rule that out. A reader is shown a block
+only once a majority has it, and a proposer needs a majority too. So a proposer that lacks a recent window now asks one peer for it
+(`Proposer.learn_before`), and has every block that was shown. In calm times that costs one look at the local serials. Before, only repair in the
+background fetched those, which is usually quick but promises nothing.
+
+The schedules on long windows now give a builder what its own cell can confirm, and `tests/replication/test_recovery.py` shows that real
+replicas do. They still hide anything of an earlier cell, and any block that is decided but not confirmed. Those on 10 s windows are as harsh as before.
+
+| Change, each on top of the last | Seeds that failed, on 120 s windows |
+|---|---|
+| None | 7 of 0 to 59 |
+| A builder asks a majority | 7 of 0 to 99. I had guessed that this would be enough |
+| A new cell's first checkpoint needs every window since the old cells' last. Of two endings of one alert, the later is listed | 2 of 0 to 99 |
+| A gap in the districts of only one earlier cell begins an epoch too, so no id is used again | 3 of 0 to 259 |
+| With no checkpoint of the old cells, it needs their last 30 windows. The merge takes the later ending too, and a district whose checkpoint cannot be read lists no ending | None of 260 to 359, which were fresh |
+
+The extra call changed the random draws of `test_the_windows_of_a_stall_are_built_in_order`, which then failed. It had passed by luck: without the
+call, 6 of its first 25 seeds fail. A window waited only 1 s for the turn of the one before it. With 1.5 s, one of 22 fails, and with 2 s none. The test is unchanged.
+
+The price is that a gap just before a recut holds up all-clears until it is filled, for at most 30 windows. Old cells that stay out of reach
+for longer are the limit above.

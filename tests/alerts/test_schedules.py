@@ -30,7 +30,9 @@ SEEDS = int(os.environ.get("ALERT_SCHEDULES", "40"))
 
 
 class Schedule:
-    def __init__(self, path, seed, timing=None):
+    def __init__(self, path, seed, timing=None, asks_majority=False):
+        """A builder that `asks_majority`, as a real one does, has all that its own cell can confirm."""
+        self.asks_majority = asks_majority
         self.rng = rng = random.Random(seed)
         site, cells = make_site(
             path, DISTRICTS, RULES, start=180_000_000, sensors_max=rng.choice([12, 24, 48]), timing=timing
@@ -79,7 +81,8 @@ class Schedule:
         begins, districts = self.site.span(name)[0], set(self.site.cell(name).districts)
         for cell, at in rng.sample(list(self.decided), len(self.decided)):
             ours = cell == name or (at < begins and districts.intersection(self.site.cell(cell).districts))
-            if ours and (cell, at) not in noted and cell not in cut_off:
+            fetched = self.asks_majority and cell == name and at in self.cells[cell].summaries
+            if ours and (cell, at) not in noted and (cell not in cut_off or fetched):
                 noted.add((cell, at))
                 evaluator.note(self.decided[cell, at], None if cell == name else self.cells[cell].layout)
         heat = {"mean": rng.choice([25, 40]), "only": rng.choice([None, None, *DISTRICTS])}
@@ -133,14 +136,9 @@ def ids_in(summaries):
     return {each.id for each in (*alerts, *(link.record for state in states for link in state.records))}
 
 
-OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="several builders in a row went on without a decided block"
-)
-
-
-@pytest.mark.parametrize("seed", [32, 38, 47, pytest.param(20, marks=OPEN), pytest.param(40, marks=OPEN)])
+@pytest.mark.parametrize("seed", [20, 22, 26, 32, 38, 40, 47, 60, 124, 193])
 def test_on_long_windows_no_alert_leaves_the_list_and_no_ending_changes(tmp_path, seed):
-    schedule, findings = Schedule(tmp_path, seed, Timing(120, 12)), Findings()
+    schedule, findings = Schedule(tmp_path, seed, Timing(120, 12), asks_majority=True), Findings()
     asyncio.run(schedule.run())
     alerts_tell_one_story(schedule.answers, findings)
     assert not findings.examples and findings.evidence["alerts"] >= 5

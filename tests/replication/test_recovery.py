@@ -12,6 +12,9 @@ from verification.simulation.disk import Platter
 from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import NAMES, TIMING, Host, World, true_s
 from vicinal.aio import monotonic_s
+from vicinal.core.errors import Unavailable
+from vicinal.replication.proposer import Proposer
+from vicinal.replication.recovery.anti_entropy import AntiEntropy
 from vicinal.replication.store import FOREVER, Claim, StoredReport, digest_of
 from vicinal.replication.timeline import Retraction
 
@@ -539,5 +542,37 @@ def test_a_restarted_replica_of_a_handed_over_cell_is_trusted_from_its_end_while
         restarted.boot()
         await asyncio.sleep(20)
         assert restarted.replica.voting.first == end == running.replica.peers.trusted().unbroken_from
+
+    play(story)
+
+
+def test_no_live_block_is_built_without_a_recent_one_that_a_majority_has(monkeypatch):
+    """Repair in the background may be slow, and here never comes."""
+
+    async def never(*_, **__):
+        raise Unavailable("too slow")
+
+    async def only_live(proposer, window, arrived=(), stands=None, advance=Proposer.advance):
+        await (advance(proposer, window, arrived, stands) if stands else never())
+
+    async def story(world, a, b, c):
+        monkeypatch.setattr(AntiEntropy, "_pull", never)
+        monkeypatch.setattr(Proposer, "advance", only_live)
+        world.cut.update(links := [(a.name, c.name), (b.name, c.name)])
+        await asyncio.sleep(30)
+        shown = a.platter.values.keys() & b.platter.values.keys()
+        assert shown - c.platter.values.keys()
+        lacked, build = [], c.build
+
+        async def watched(window, previous, reports):
+            if window > max(shown):
+                lacked.append(shown - c.platter.values.keys())
+            return await build(window, previous, reports)
+
+        world.cut.subtract(links)
+        b.build, c.build = never, watched
+        a.crash()
+        await asyncio.sleep(20)
+        assert lacked and not any(lacked)
 
     play(story)

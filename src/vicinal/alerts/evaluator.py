@@ -230,8 +230,10 @@ class Evaluator:
         longest = sorted(gaps, key=lambda gap: (gap[1] - gap[0], gap))[-GAPS_MAX:] if self._gaps else ()
         if not first:  # A site's first builders should agree, and nothing ends before its first checkpoint.
             epoch = window - window % max(self._life, self._settle)
-        elif window - first >= self._life:
-            epoch = window
+        elif window - first >= self._life or (
+            not self._proposed and self._recent.lacks_all(window, self._life)
+        ):
+            epoch = window  # After a recut, the gap may be in the districts of only one earlier cell.
         return epoch, tuple(longest)
 
     def _advanced(
@@ -290,18 +292,23 @@ class Evaluator:
     def _missed(self, window: int) -> bool:
         """Whether a block for it would be no checkpoint.
 
-        A new cell waits longer if it has inherited nothing of some district. A lack of only the last
-        windows of an earlier cell is a gap like any other.
+        A new cell's first waits longer, for every window since the earlier cells' last. Their replicas are
+        others, so they may have shown readers what none of ours has.
 
         Where endings are shown at once, one that this builder lacks may have been told. So it goes on without
         a window only after two more, which leaves that one at least a whole window in which to arrive.
         """
         begins = self._history.first_window if self._history else 0
-        inheriting = 0 < begins < window < begins + LOOK_BACK_WINDOWS
+        inheriting = 0 < begins <= window < begins + LOOK_BACK_WINDOWS
         lacks = self._recent.lacks
         founding = not begins and self._merger.checkpoint < 0
         needed = self._settle if self._holds_endings or founding else 2
-        return lacks(window, needed) or (inheriting and self._recent.lacks_all(begins, LOOK_BACK_WINDOWS))
+        if inheriting and (
+            self._recent.lacks_all(begins, LOOK_BACK_WINDOWS)
+            or self._recent.lacks_since(window, LOOK_BACK_WINDOWS, self._merger.inherited_from)
+        ):
+            return True
+        return lacks(window, needed)
 
     def _salt(self, district: str) -> str:
         return f"{history.site_id} {history.since.get(district)}" if (history := self._history) else ""

@@ -84,6 +84,8 @@ def _followed(ours: Track | None, later: Track, our_epoch: int, epoch: int) -> T
     """Continues our track with a later one. Of two tellings of one step, the earlier stands."""
     if ours is None:
         return later
+    if later.closings == ours.closings and later.closed_at != ours.closed_at:  # Two blocks ended one alert.
+        later = replace(later, closed_at=_latest(ours.closed_at, later.closed_at))
     if later.closings < ours.closings:
         ended, began = ours.closed_at or -1, later.alert.steps[0].window if later.alert else -1
         if began > ours.last_ending and min(our_epoch, ours.last_ending) < epoch <= began:  # Its id is new.
@@ -130,6 +132,12 @@ class Merger:
     @property
     def checkpoint(self) -> int:
         return checkpoint_of(self.chain)
+
+    @property
+    def inherited_from(self) -> dict[str, int]:
+        """Until the cell has a checkpoint, the oldest window that may still count for each district."""
+        oldest = {name: chain[0] for name, chain in self._inherited.items() if chain}
+        return {name: state.window if _needs_no_earlier(state) else 0 for name, state in oldest.items()}
 
     @property
     def gaps(self) -> tuple[Gap, ...]:
@@ -196,6 +204,11 @@ class Merger:
             else:
                 self._furthest[key] = track
         return since_checkpoint([*(each for each in chain if each.window != state.window), state])
+
+
+def _needs_no_earlier(state: State) -> bool:
+    """Whether it is a checkpoint, or a site's first block, whose gap is all earlier time."""
+    return state.is_checkpoint or (0, state.window) in state.gaps
 
 
 def _recovered(ours: Track, furthest: Track) -> Track:

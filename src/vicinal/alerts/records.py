@@ -67,6 +67,12 @@ class RecordReader:
             for window, starts in walks.items()
             if window >= first and (kept := {walk for walk in starts if wanted(*walk[0])})
         }
+        # Without its checkpoint, a track may lead to an ending that the checkpoint has replaced.
+        unsure = {
+            walk for starts in walks.values() for walk in starts if walk[1] and walk[0][1] in status.doubtful
+        }
+        page.unread |= {district for (_, district), _ in unsure}
+        walks = {window: starts - unsure for window, starts in walks.items() if starts - unsure}
         count, failed = 0, set[tuple[str, int]]()
         while walks and count < limit:
             window = max(walks)
@@ -84,9 +90,9 @@ class RecordReader:
                     count += end is None or window < end
             page.following = window if walks else None
         low, high = page.following or first, math.inf if end is None else end
-        links = [
-            link for link in {link.record.id: link for link in found}.values() if low <= link.window < high
-        ]
+        # A block that turned up behind a checkpoint may end an alert again. The later has the higher version.
+        newest = {link.record.id: link for link in sorted(found, key=lambda link: link.window)}
+        links = [link for link in newest.values() if low <= link.window < high]
         page.links = sorted(links, key=lambda link: (-link.window, link.record.id))
         return page
 

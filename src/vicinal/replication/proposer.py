@@ -10,9 +10,23 @@ from vicinal.core.errors import Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import Builder, NodeServices, ReplicaConfig
-from vicinal.replication.messages import Accept, Commit, Decided, Done, Nack, Prepare, Promise, Reply
+from vicinal.replication.messages import (
+    Accept,
+    AskSerials,
+    AskValues,
+    Commit,
+    Decided,
+    Done,
+    Nack,
+    Numbers,
+    Prepare,
+    Promise,
+    Reply,
+    Values,
+)
 from vicinal.replication.peers import Peers
 from vicinal.replication.permissions import VOTE, ReplicaPermissions
+from vicinal.replication.recovery.anti_entropy import RECENT_WINDOWS
 from vicinal.replication.store import Ballot, StoredReport, Value
 
 TRIES = 6
@@ -60,6 +74,28 @@ class Proposer:
             self._prepared = {key: each for key, each in self._prepared.items() if abs(key[0] - window) < 2}
             ballot = self._ballot(*slot)
             self._prepared[slot] = ballot, self._background.spawn(self._majority(Prepare(*slot, ballot)))
+
+    async def learn_before(self, window: int) -> None:
+        """Fetches the recent blocks that this replica lacks altogether, as far as a majority has them.
+
+        Readers are shown a block once any majority has it. Alerts carry over from block to block, so one that
+        is built without it could undo what they were told.
+        """
+        state, peers = self._state, self._peers
+        first = max(window - RECENT_WINDOWS, self._config.first_window, self._services.retention.first_kept())
+        lacking = set(range(first, window)).difference(await state.read(state.store.serials(first, window)))
+        if not (lacking and self._config.peers):
+            return
+        theirs = await peers.ask_any(AskSerials(first, window))
+        assert isinstance(theirs, Numbers)
+        wanted = [
+            each for each in sorted(lacking) if theirs.by_window.get(each, 0) > state.void_serials(each)
+        ]
+        while wanted:
+            page = await peers.ask_any(AskValues(wanted))
+            assert isinstance(page, Values)
+            await state.commit(page.values)
+            del wanted[: len(page.values)]
 
     async def advance(
         self,

@@ -176,10 +176,15 @@ class Recent:
         lacking = self._lacking(end, count).sum(axis=0)
         return bool(((lacking > 0) & (lacking == np.minimum(count, end - self._since))).any())
 
-    def _lacking(self, end: int, count: int) -> Bools:
+    def lacks_since(self, end: int, count: int, firsts: Mapping[str, int]) -> bool:
+        """As `lacks`, but only of these districts, and from each one's window on."""
+        since = np.array([firsts.get(name, end) for name in self.judge.sampler.districts])
+        return bool(self._lacking(end, count, since).any())
+
+    def _lacking(self, end: int, count: int, since: Ints | int = 0) -> Bools:
         """(windows, districts), newest first."""
         slots, noted = self._back(end, count)
-        owed = np.arange(end - 1, end - 1 - count, -1)[:, None] >= self._since
+        owed = np.arange(end - 1, end - 1 - count, -1)[:, None] >= np.maximum(self._since, since)
         return np.asarray(owed & ~(noted[:, None] & self._held[slots]))
 
     def visibility(self, window: int, sample: Sample) -> Visibility:

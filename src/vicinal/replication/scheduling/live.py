@@ -25,7 +25,7 @@ TAKE_OVER_S = 12.0
 """After a close. Past this, nobody waits for a peer's turn."""
 IN_ORDER_S = 2.0
 """A window waits this long for those before it, so that replicas do not both open one alert."""
-TURN_S = 1.0
+TURN_S = 2.0
 """It waits on while they are decided this close together, as after a stall, until `TAKE_OVER_S`."""
 HURRY_S = 7.0, 11.0
 """After a close. While a block is this late, the node takes no reports, which would starve its worker."""
@@ -160,6 +160,7 @@ class LiveScheduler:
                 await self._follow_earlier(window, in_order_s)
                 if not ahead:
                     self._proposer.prepare(window)
+                await self._proposer.learn_before(window)
                 await self._gatherer.gather(window, draft)
                 await self._follow_earlier(window, monotonic_s() + RETRY_S)  # They may have gathered as long.
                 rank, ahead = len(ahead), self._ahead(window)
