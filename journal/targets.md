@@ -8,7 +8,7 @@ a miss is on record. The methods are in the manual of each release: `git show 08
 
 | | Result | Target |
 |---|---|---|
-| Expected failures for lost data, wrong answers or security | None of the listed ones. [Rarer wrong answers](../docs/guarantees.md#known-exceptions) remain, with no test | None |
+| Expected failures for lost data, wrong answers or security | None. The rarer ones are [fixed, or limits with tests](last-exceptions.md) | None |
 | Campaign runs whose bounds hold over all estimates | 330 of 330, from 0.5 to 0.99 | Every run |
 | For each kind and scope | 324 of 330, where 0.3.2 had 325 on other seeds | |
 | `vicinal chaos --gateways 800` on fresh seeds | 2 of 5 passed, and neither of the two on the last source | Two: **missed** |
