@@ -506,5 +506,6 @@ narrower runs, some of which failed, are in [checks/](checks).
 | 12704 | `c25f1c3` | `--cells 3` | 23 | 5.0 s | 29.6 s | Failed: [a warning that a filled gap split was late](bugs/warning-split-by-a-filled-gap-is-late.md). The check was wrong |
 | 12705 | `c25f1c3` | | 25 | 6.6 s | 7.2 s | Failed: [`apply` succeeded before an edit was decided, and a spell got no correction](bugs/chaos-seed-12705.md). The first is fixed, and in the second the check was wrong |
 | 12801 | `463f9b2` | | 27 | 5.7 s | 7.1 s | Failed: [a real noise was taken for a bad update](bugs/loud-spot-taken-for-a-bad-update.md), and got no alert. The screen is fixed. Not run again |
+| 12802 | `463f9b2` | `--cells 3` | 25 | 5.2 s | 8.7 s | Passed |
 
-That is 154 faults. No run lost an acknowledged report, sent a version back or missed a window's deadline.
+That is 179 faults. No run lost an acknowledged report, sent a version back or missed a window's deadline.
