@@ -196,7 +196,7 @@ async def _keep_running(job: Callable[[ReadNode], Awaitable[None]], node: ReadNo
 
 async def _pass_on_commits(node: ReadNode) -> None:
     async for cell, window, serial in node.upstream.commits():
-        if node.catalog.knows(cell):
+        if node.catalog.knows(cell) and node.name in node.site.cell(cell).replicas:
             node.replica(cell).note_commit(window, serial)
             node.reads.note_commit(cell, window, serial)
 
