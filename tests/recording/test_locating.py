@@ -75,7 +75,9 @@ def test_a_district_that_the_list_names_stands(tmp_path):
     assert districts_of(listed(tmp_path, text)) == ["harbour", "east"]
 
 
-@pytest.mark.parametrize("cell", ["PM2.5;Temperature", '"pm25, temperature"', "pm25 | temperature;"])
+@pytest.mark.parametrize(
+    "cell", ["PM2.5;Temperature", '"pm25, temperature"', "pm25 | temperature;", '"PM2,5, temperature"']
+)
 def test_a_row_may_name_several_kinds(tmp_path, cell):
     city = listed(tmp_path, f"sensor_id,gateway_id,kind,lat,lon\na,g,{cell},0.01,1.01\n")
     assert list(city.sensor_ids) == ["a", "a"]

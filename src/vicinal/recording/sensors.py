@@ -34,9 +34,9 @@ from vicinal.recording.tables.times import parse_lone_time_s
 
 ID_BYTES_MAX = 200
 
-_KIND_SPELLINGS = {"pm2.5": "pm25", "pm2_5": "pm25", "o3": "ozone"}
+_KIND_SPELLINGS = {"pm2.5": "pm25", "pm2,5": "pm25", "pm2_5": "pm25", "o3": "ozone"}
 _KIND = COLUMNS.index("kind")
-_KIND_SEPARATOR = re.compile(r"[;,|+/\n]")
+_KIND_SEPARATOR = re.compile(r"[;|+/\n]|,(?!\d)")
 _ROUNDED = re.compile(r"\d([.,]\d+)?E\+\d\d")
 _FORMULA_ERROR = re.compile(r"#(N/A|NV|REF!|VALUE!|NAME\?|DIV/0!|NULL!|NUM!|SPILL!)")
 _NO_VALUE = {"NA", "N/A", "n/a", "NULL", "null", "<Null>", "None", "NaN", "nan"}
