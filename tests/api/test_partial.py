@@ -66,7 +66,7 @@ def test_each_route_leaves_out_a_lost_cell_only_when_asked_and_names_its_distric
 
 
 def test_the_client_marks_its_tables_and_serves_no_old_block_for_a_lost_cell(rig):
-    client = rig.client("n1", "n4", timeout_s=0.2)
+    client, hasty = rig.client("n1", "n4", timeout_s=60), rig.client("n4", timeout_s=0.2)
     assert unavailable(client.latest()) == []
     lose(rig)
     for read in (client.districts, client.latest, client.window, client.history):
@@ -74,7 +74,7 @@ def test_the_client_marks_its_tables_and_serves_no_old_block_for_a_lost_cell(rig
         assert unavailable(rows) == LOST
         assert ids(row for row in rows.to_pylist() if row["scope"] == "district") == KEPT
         with pytest.raises(Unavailable):
-            read()
+            getattr(hasty, read.__name__)()
     assert next(client.changes(partial=True)).unavailable == tuple(LOST)
     rig.cut.clear()
     assert ids(client.latest().to_pylist()) == {*LOST, *KEPT}

@@ -23,9 +23,7 @@ def test_a_peer_that_accepts_connections_but_is_paused_is_not_flooded_with_hands
         paused = await asyncio.get_running_loop().create_server(accept, "127.0.0.1", 0)
         async with paused, Background() as background:
             mesh = Mesh(site, "n1", Access(site.path), background)
-            mesh.callers["n2"] = replace(
-                site.node("n2"), host="localhost", link_port=paused.sockets[0].getsockname()[1]
-            )
+            mesh.callers["n2"] = replace(site.node("n2"), link_port=paused.sockets[0].getsockname()[1])
             with pytest.raises(Unavailable, match="timed out"):
                 await mesh.call("n2", SITE, AskAcceptor(False), 60)
 
