@@ -1,0 +1,37 @@
+# Years with nobody watching
+
+**Question.** What expires, overflows or grows without limit? `benchmarks/endurance` has both runs. They shared three busy cores.
+
+## Five years of daily changes
+
+Three live nodes took up 1,825 mutes, 261 new sensor lists and 61 rotations, dated through five years.
+
+| Found | Before | Now |
+|---|---|---|
+| Every configuration kept its own copy of the rules, kinds and nodes | 8.7 KB each in every process. The main one grew by 7 MiB a year | 1.5 KB, by `tracemalloc` |
+| Working out gateways' schedules, on the ingest loop after each change | Quadratic in the chain: 0.1 s | Linear |
+
+Open files stayed between 143 and 152. Threads rose from 17 to 31, and Python's pools limit them. The chain took 11 MiB on disk. Afterwards a
+mute took 1.7 s, a restart 3.1 s, and a start on an empty disk with the first day's bundle 37 s. Those figures are from before the two fixes.
+
+## A live hour
+
+Windows of 2 s make it five hours' worth, with 16 gateways, alerts that keep opening and clearing, and 10 reads a second. One node, in MiB:
+
+| Minute | Main | Worker | Read process | Its two children | Open files | Threads |
+|---|---|---|---|---|---|---|
+| 10 | 78 | 64 | 122 | 131 | 214 | 22 |
+| 20 | 82 | 64 | 166 | 163 | 220 | 22 |
+| 30 | 88 | 64 | 194 | 200 | 360 | 22 |
+| 40 | 90 | 64 | 199 | 237 | 444 | 22 |
+| 50 | 94 | 64 | 206 | 276 | 397 | 22 |
+| 60 | 95 | 64 | 208 | 312 | 334 | 22 |
+
+**It is not flat within the hour.** The children were still filling their caches of 128 MiB each. With the four caches of bytes cut to 2 MiB, the
+read process had 89 MiB after 22 minutes, and its children 130. `tracemalloc` put most of the main process's growth in the last day's alert
+records, whose number is limited. The jumps in open files are readers' connections, opened while other work starved the cores.
+
+## By reading
+
+Certificates end in the year 9999. Call numbers have 64 bits. A retraction is refused before versions would pass 32 bits. The timeline and
+the periods to resend have fixed lengths. The log of deliveries is never pruned, since it is the record of what residents were told.
