@@ -25,8 +25,19 @@
 | By reading: a site with silent gateways could not be rolled | A restarted replica never learns which gateways report | Only one of the two peers must know, and for 30 s at most |
 | By reading: webhook messages would be repeated | Peers ask for a sender's receipts only after their turn | A stopping node sends its receipts |
 
-A window still takes 3.5 s if a gateway falls silent just as its node restarts, in a cell so small that one gateway stands out.
-The nodes cannot tell it from one that is changing nodes, and wait for it as they do after a crash.
+The rolling test also failed once with its three cores shared with two other sites. Heavy reads timed out on every node, before the first
+stop too. It passed on two cores.
+
+## The benchmark
+
+Seeds 0, 1 and 2 at commit f6285c8, with 400 gateways on six nodes, and ten cores for each run. Two targets were missed.
+
+- **No window over 3 s.** The slowest took 4.7 s in each run, and 1.8 to 3.6 s with no restart. The likely cause is a gateway that falls
+  silent just as its node restarts. The nodes cannot tell it from one that is changing nodes, and wait 3.5 s for it, as after a crash.
+- **No message repeated.** Seeds 0 and 2 repeated 3 and 8 messages. The six that were printed came 4.0 s after a close, and some told of
+  windows a minute or two old. One guess is that a stop left a window's messages to a peer, whose turn came as the node returned. So a stop
+  now first gives them 1.5 s. That would not explain old messages, which point to receipts lost in the roll onto empty disks. Three nodes
+  with 60 gateways repeated nothing in 18 restarts without the change, or in 15 with it. **The cause is not confirmed.**
 
 ## Python
 
