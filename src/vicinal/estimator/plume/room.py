@@ -5,6 +5,7 @@ It is sized so that a run keeps its coverage through one such event, at the wors
 A *source* adds S·exp(−r²/2σ²) at a distance r. With n sensors in 2πσ², it adds over L to n·ln(S/L) of them.
 A share α of the N silent ones may miss, so a sensor needs L = S·exp(−αN/n): less in a larger outage. It also
 needs less near a live sensor, which would see a source beside it. A district has room for most of the source.
+In a hole of middling size, `plume.footprint` finds L from the sensors' real places instead.
 
 Where n is only a few, such averages mislead. A source may stand on one sensor, which may be most of the run,
 or touch a clump of them. So the misses that the run can afford are counted, and a sensor gets what a source
@@ -25,6 +26,7 @@ from vicinal.estimator.covariance.geometry import Geometry, shallow_tree
 from vicinal.estimator.covariance.transforms import NEPERS_PER_DB
 from vicinal.estimator.kriging.neighbourhoods import nearest
 from vicinal.estimator.members import Members
+from vicinal.estimator.plume import footprint
 
 MISSES = (1 - np.array(CONFIDENCES)[:, None]).clip(0, 0.2)
 """(KNOTS, 1): α. At low confidences, calm weather needs the rest."""
@@ -40,6 +42,11 @@ HIDDEN = {"root": 100.0, "linear": 14.0}
 """A source can hide if it is at least this many times what it adds to the nearest live sensor."""
 SHOWN, ALARM = 2.5, 0.1
 """The same for sound, which stays in its street, and once the rim points to this share of a `source`."""
+TRACED_MIN, TRACED_MAX, TRACED_KNOTS = 60, 4000, 4
+"""The footprint serves for so many silent sensors, and up to 0.95. Otherwise too few may miss for its sources
+to be near enough to the worst place, or so many that there is next to no room."""
+TRACED_SLACK, TRACED_ALARM = 1.1, 0.2
+"""Its alarm grows as the square of the rim, which in calm weather often points to a little."""
 DISTRICT_SHARE = 0.7
 """Of the source. `plume.margin` has the rest, except for sound."""
 RISE_S = 120
@@ -162,7 +169,7 @@ def _source(members: Members, exposure: Exposure, district: Ints) -> tuple[Float
     width_m, peak = spec.source_width_m, strength(spec)
     # The source lies as deep as it must to hide, or else as deep as it can.
     alarm = 1 if spec.has_leq else (exposure.rim / (ALARM * spec.source)).clip(exposure.lone, 1)
-    hides_m = width_m * np.sqrt(2 * (alarm * np.log(SHOWN) + (1 - alarm) * np.log(HIDDEN[spec.transform])))
+    hides_m = width_m * _hiding_depth(spec, alarm)
     at_m = np.minimum(np.maximum(exposure.depth_m, hides_m), exposure.deepest_m)
     fading = (hides_m**2 - at_m**2).clip(0) + (at_m - exposure.depth_m) ** 2
     # Live sensors pass some of it on, unless they are far off, few or set aside.
@@ -173,6 +180,12 @@ def _source(members: Members, exposure: Exposure, district: Ints) -> tuple[Float
     # Where sensors are not close, a source may stand on one. And a suspect is published as it read.
     spared = np.where(exposure.spaced, MISSES * np.count_nonzero(exposure.dark_s) - 1, MISSES * len(district))
     of_sensors = np.minimum(most, peak * np.exp(-spared.clip(0) / touched))
+    if TRACED_MIN <= np.count_nonzero(exposure.dark_s) <= TRACED_MAX and not exposure.spaced.all():
+        traced = (TRACED_SLACK * (_traced(spec, exposure) - followed)).clip(
+            0, (exposure.dark_s / RISE_S).clip(0, 1)
+        )
+        np.copyto(of_sensors[:TRACED_KNOTS], peak * traced, where=~exposure.spaced)
+        of_sensors = np.maximum.accumulate(of_sensors)
     if len(lone):
         shares, clump = _clumps(exposure.xy_m / width_m, lone)
         of_sensors[:, lone] = LONE_SLACK * np.minimum(most[lone], peak * shares)
@@ -191,6 +204,19 @@ def _source(members: Members, exposure: Exposure, district: Ints) -> tuple[Float
     # Suspects are published as they read, and take their share of the district's bound with them.
     added *= sizes / (sizes - np.bincount(district, few & exposure.reached)).clip(1)
     return of_sensors, np.log1p(added / sizes) / NEPERS_PER_DB if members.is_leq else added
+
+
+def _hiding_depth(spec: KindSpec, alarm: Floats | float) -> Floats:
+    """In units of σ."""
+    return np.asarray(np.sqrt(2 * (alarm * np.log(SHOWN) + (1 - alarm) * np.log(HIDDEN[spec.transform]))))
+
+
+def _traced(spec: KindSpec, exposure: Exposure) -> Floats:
+    """(TRACED_KNOTS, targets): shares of S."""
+    alarm = 1 if spec.has_leq else (exposure.rim / (TRACED_ALARM * spec.source)).clip(exposure.lone, 1) ** 2
+    spared = (MISSES[:TRACED_KNOTS, 0] * np.count_nonzero(exposure.dark_s)).astype(int)
+    xy, depth = exposure.xy_m / spec.source_width_m, exposure.depth_m / spec.source_width_m
+    return footprint.shares(xy, depth, _hiding_depth(spec, alarm), spared)
 
 
 def _clumps(xy: Floats, lone: Ints) -> tuple[Floats, Floats]:
