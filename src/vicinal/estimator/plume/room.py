@@ -69,6 +69,11 @@ class Exposure:
     """The greatest depth around it."""
     outside_m: Floats
     """How far it lies beyond the live sensors' hull."""
+    fringe_m: Floats
+    """The same, but in a small hole from the live clusters' middles.
+
+    A front has passed those before it is believed, and the few silent sensors beside are much of the run.
+    """
     touched: Floats
     """n"""
     rim: Floats
@@ -79,6 +84,8 @@ class Exposure:
     """Whether they do, or the network is at least not `is_close`, or is small and has a suspect there."""
     reached: Bools
     """Whether it is a suspect that a source on a silent sensor would reach, unless sensors stand close."""
+    may_hide: bool
+    """False if a source is wider than the whole network, and so is seen by every live sensor."""
 
     @classmethod
     def of(
@@ -118,7 +125,9 @@ class Exposure:
         toward = np.array([DIRECTIONS.real, DIRECTIONS.imag], np.float32) * geometry.spacing_m
         hull = (geometry.clusters.xy[~dark] @ toward).max(axis=0, initial=-1e6)
         # A cluster reaches beyond its middle. But the first lone sensors that a front meets pass for faulty.
-        hull += unit_m / 2 if geometry.clustered else -unit_m
+        edge_m = unit_m / 2 if geometry.clustered else -unit_m
+        outside_m = (geometry.sites.xy[targets] @ toward - (hull + edge_m)).max(axis=1)
+        small = np.count_nonzero(dark_s) < TRACED_MIN
         touched = 2 * np.pi * width_m**2 * geometry.cluster_size[home] / unit_m**2
         spaced = (touched < FEW) | (not close) | beside
         dark_s = np.where(spaced, dark_s[targets], since_s[home])
@@ -128,12 +137,14 @@ class Exposure:
             geometry.sites.xy[targets] * geometry.spacing_m,
             depth * unit_m,
             deepest[geometry.beside].max(axis=1)[home] * unit_m,
-            (geometry.sites.xy[targets] @ toward - hull).max(axis=1).clip(0),
+            outside_m.clip(0),
+            (outside_m + small * dark[home] * max(edge_m, 0)).clip(0),
             touched,
             shown[geometry.beside].max(axis=1)[home],
             touched < FEW,
             spaced,
             reached,
+            geometry.span * geometry.spacing_m >= width_m,
         )
 
 
@@ -155,10 +166,11 @@ def room(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, 
     """(2, KNOTS, targets) and (2, KNOTS, districts), in real units. `district` numbers them from zero."""
     spec = members.spec
     of_sensors, of_districts = (np.zeros((2, len(MISSES), n)) for n in (len(district), district.max() + 1))
-    of_sensors[1], of_districts[1] = _source(members, exposure, district)
-    if has_fronts(spec) and exposure.outside_m.any():
-        of_sensors = np.maximum(of_sensors, _front(exposure, exposure.dark_s, spec.source))
-        step = _front(exposure, exposure.overdue_s, spec.source)
+    if exposure.may_hide:
+        of_sensors[1], of_districts[1] = _source(members, exposure, district)
+    if has_fronts(spec) and exposure.fringe_m.any():
+        of_sensors = np.maximum(of_sensors, _front(exposure, exposure.fringe_m, exposure.dark_s, spec.source))
+        step = _front(exposure, exposure.outside_m, exposure.overdue_s, spec.source)
         of_districts = np.maximum(of_districts, [np.bincount(district, each) for each in step])
     return of_sensors, of_districts
 
@@ -234,9 +246,9 @@ def _clumps(xy: Floats, lone: Ints) -> tuple[Floats, Floats]:
     return np.maximum.accumulate(shares[:, lone]), np.exp(-0.5 * away**2).sum(axis=1)
 
 
-def _front(exposure: Exposure, dark_s: Floats, source: float) -> Floats:
+def _front(exposure: Exposure, outside_m: Floats, dark_s: Floats, source: float) -> Floats:
     """(KNOTS, targets), on either side."""
-    ahead_s = np.minimum(exposure.outside_m / FRONT_M_S, dark_s)
+    ahead_s = np.minimum(outside_m / FRONT_M_S, dark_s)
     misses = LONE_MISSES[:, None] if exposure.lone.any() else MISSES
     needed = (2 - 2 * misses * dark_s.sum() / max(ahead_s.sum(), 1)).clip(0, 1)
     return np.asarray(FRONT * source * needed * (ahead_s * FRONT_M_S / FRONT_WIDTH_M).clip(0, 1))

@@ -15,7 +15,7 @@ from vicinal.estimator.history import SPAN_MAX, History
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
 from vicinal.estimator.plume.margin import RIM, Margin, PlumeRisk, has_rims
-from vicinal.estimator.plume.room import Exposure, strength
+from vicinal.estimator.plume.room import FRONT_WIDTH_M, Exposure, has_fronts, strength
 from vicinal.estimator.plume.smoke import Smoke
 
 SLOW, PAUSE_MAX_S = 1.5, 300
@@ -29,9 +29,10 @@ class UnseenEvents:
     def __init__(self, members: Members, geometry: Geometry, history: History, window_s: int) -> None:
         self._members, self._geometry, self._window_s = members, geometry, window_s
         spec = members.spec
-        # A source that is wider than the whole network is seen by every live sensor.
-        self._has_room = strength(spec) > 0 and geometry.span * geometry.spacing_m >= spec.source_width_m
-        has_plumes = self._has_room and spec.source and has_rims(geometry)
+        span_m = geometry.span * geometry.spacing_m
+        hides = strength(spec) > 0 and span_m >= spec.source_width_m
+        self._has_room = hides or (has_fronts(spec) and span_m >= FRONT_WIDTH_M / 2)
+        has_plumes = hides and spec.source and has_rims(geometry)
         self.margin = Margin(members, geometry, history, window_s) if has_plumes else None
         self._history = history
         self._pauses_s = np.full((2, geometry.sensors), np.nan)
