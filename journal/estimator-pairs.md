@@ -34,3 +34,29 @@ I expected it to win in every small network once it had 300 windows. It did only
 
 A memory of 1,500 short windows has not met the rest of the day, and extrapolates with confidence. So pairs are used only where that memory spans a week, and
 only after a week.
+
+## Hours in which no station reports
+
+A later fix made a wholly silent network unknown after two windows, since a filter that had learned for ten days stayed confident through four
+days of smog. That left 14% of AQI-36's test gaps unknown. Now the filter forecasts for a hundredth of the time that it has learned from, up to a day.
+A common error grows meanwhile toward each sensor's whole long-run spread, with a time constant of 12 hours. After ten days that is still two windows.
+
+The rule was set knowing the lengths of the mask's silences, but not their values. On the first 60% of each recording, with every gateway silenced for 3 to
+72 hours at a time (`benchmarks.accuracy.real --whole`), 95% bounds held 99.5% to 99.8% of sensors' results in two runs of `aqi36` and one of `dublin-noise`.
+Likely ranges held 98.2% to 99.1%, and 36% to 48% of the results were unknown.
+
+## What did not improve the means
+
+These are mean absolute errors of the filter alone, on the first 5,300 hours at most. It already has each sensor's daily profile, and its ties to every other.
+
+| Change | `aqi36`, its mask | `dublin-noise`, one station out at a time |
+|---|---|---|
+| None | 10.06 | 1.475 |
+| A weekly profile, of 4 harmonics; of 7 | 10.11; 10.10 | 1.477; 1.483 |
+| A ridge on pairs of 600; of 80 | 10.05; 10.13 | 1.470; 1.483 |
+| A memory of 4,000 windows; of 700 | 10.07; 10.09 | 1.492; 1.458 |
+| Heavier tails | 10.09 | 1.498 |
+| A noise covariance of the last 100 windows; of 30 | 10.07; 10.12 | 1.471; 1.473 |
+| A ridge on a sensor's own past of 30 | 10.04 | 1.476 |
+
+We expected weekends to matter for noise. The live stations carry them already. Nothing gained over 1.2%, so nothing changed.

@@ -1,0 +1,35 @@
+# The likely range
+
+**Problem.** A bound has room for a fire that nobody sees, so in clean air a silent PM2.5 sensor's was 130 µg/m³ wide. Taking that room off the
+bound breaks the promise in a fire. So a second range goes beside it. A model made these trials. [The block's format](block-format.md) has its own entry.
+
+## How much to keep
+
+The inputs of the bounds were saved in every fourth window of real replays, on seeds from 2100000, and each rule was scored on those. The table
+is of the first 23 runs without a fire and 10 with one, of all three generators. Scores are 95% interval scores over the bound's, for sensors and
+then districts. No row has the hazard or the least room.
+
+| Power of the slack | Rim | Witnesses | No fire: score | Districts hold for each kind | Fire: score | Holds over all estimates |
+|---|---|---|---|---|---|---|
+| 1 | 1 | 1 | 0.41, 0.40 | 23 | 0.55, 0.53 | 10 |
+| 0.5 | 0.5 | 0.7 | 0.33, 0.29 | 21 | 0.45, 0.42 | 9 |
+| 0.5 | 0.25 | 0.7 | 0.31, 0.28 | 21 | 0.47, 0.44 | 8 |
+| 0.5 | 0 | 0.7 | 0.31, 0.28 | 21 | 0.54, 0.48 | 8 |
+| 0.3 | 0.25 | 0.5, and half the edges | 0.30, 0.25 | 19 | 0.46, 0.40 | 8 |
+| 0.3 | 0.25 | 0, and no edges | 0.29, 0.25 | 19 | 0.45, 0.38 | 8 |
+| 0 | 0.25 | 0.5 | 0.29, 0.24 | 16 | 0.46, 0.40 | 8 |
+
+Every row held over all estimates in all 23 calm runs. We chose 0.3, 0.4 and 0.6, with the edges whole, which lies between these rows. Under 0.3 the
+score hardly falls, and runs start to miss. The rim is what live sensors do show, so it belongs in the range, and without it fires score a
+seventh worse. Witnesses and edges cost 2% to 3%, and exist for events that these runs lack.
+
+**A wrong guess:** that dropping the room would be nearly all of it. A third of what is then left is slack, which only a promise for every run needs.
+
+## What it misses
+
+On `intel-lab` in 5-minute windows it still scores worse than inverse distance on changes, whose width is chosen with hindsight for each run. A run there has
+only a few outages, and the range is ready for a sunlit thermometer in each. Nothing was tuned for that row.
+
+## Hours
+
+An hour's range treats gaps, and bursts in an Leq, as its bound does. Otherwise an hour of old blocks would not give the bound itself.
