@@ -13,6 +13,7 @@ from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import NAMES, TIMING, Host, World, true_s
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import Unavailable
+from vicinal.replication.messages import AskSerials
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery.anti_entropy import AntiEntropy
 from vicinal.replication.store import FOREVER, Claim, StoredReport, digest_of
@@ -546,7 +547,8 @@ def test_a_restarted_replica_of_a_handed_over_cell_is_trusted_from_its_end_while
     play(story)
 
 
-def test_no_live_block_is_built_without_a_recent_one_that_a_majority_has(monkeypatch):
+@pytest.mark.parametrize("emptied", [False, True])
+def test_no_live_block_is_built_without_a_recent_one_that_a_majority_has(monkeypatch, emptied):
     """Repair in the background may be slow, and here never comes."""
 
     async def never(*_, **__):
@@ -570,8 +572,12 @@ def test_no_live_block_is_built_without_a_recent_one_that_a_majority_has(monkeyp
             return await build(window, previous, reports)
 
         world.cut.subtract(links)
-        b.build, c.build = never, watched
+        a.build, b.build, c.build = never, never, watched
         a.crash()
+        if emptied:  # It answers first, and has nothing.
+            world.on_answer = lambda host, _, request: 0.1 * (host is b and isinstance(request, AskSerials))
+            a.platter, a.lost = Platter(), True
+            a.boot()
         await asyncio.sleep(20)
         assert lacked and not any(lacked)
 

@@ -9,6 +9,8 @@ from tests.replication.test_recovery import play
 from tests.replication.test_silence import Fleet
 from verification.simulation.world import NAMES, TIMING, Host, true_s
 from vicinal.aio import monotonic_s
+from vicinal.replication.messages import AskValues
+from vicinal.replication.recovery import anti_entropy
 from vicinal.replication.scheduling.pace import MEMORY_S
 
 
@@ -84,6 +86,23 @@ def test_a_first_replica_that_returns_on_an_old_disk_estimates_no_acknowledged_r
         await asyncio.sleep(down_s)
         first.boot()
         assert (await watching)[1] == 0
+
+    play(story)
+
+
+def test_no_window_waits_for_a_first_replica_that_has_many_large_blocks_to_fetch(monkeypatch):
+    async def story(world, first, *_):
+        fleet = Fleet(world, 12)
+        await asyncio.sleep(20)
+        first.crash()
+        await asyncio.sleep(50)
+        monkeypatch.setattr(anti_entropy, "PAGE_BYTES", 1)
+        world.on_answer = lambda host, caller, request: 1.0 * isinstance(request, AskValues)
+        first.boot()
+        await asyncio.sleep(8)
+        fleet.silent = {"g0"}
+        wait_s, lacking = await fleet.watch(6)
+        assert wait_s < 5 and lacking == 0
 
     play(story)
 

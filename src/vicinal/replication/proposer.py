@@ -31,6 +31,8 @@ from vicinal.replication.store import Ballot, StoredReport, Value
 
 TRIES = 6
 BACKOFF_S = 0.03
+OTHER_PEER_S = 0.5
+"""How long a live window waits for a second peer to say which blocks it has."""
 
 
 def _settles(reply: Reply) -> bool:
@@ -86,16 +88,32 @@ class Proposer:
         lacking = set(range(first, window)).difference(await state.read(state.store.serials(first, window)))
         if not (lacking and self._config.peers):
             return
-        theirs = await peers.ask_any(AskSerials(first, window))
+        theirs = await peers.ask_any(asked := AskSerials(first, window))
         assert isinstance(theirs, Numbers)
-        wanted = [
-            each for each in sorted(lacking) if theirs.by_window.get(each, 0) > state.void_serials(each)
-        ]
+        lacking -= await self._fetch(lacking, theirs)
+        # A replica that may have lost its disk makes no majority, so then each prompt peer is asked.
+        for peer in peers.prompt():
+            if lacking and not self._all_remember(min(lacking)):
+                with suppress(Unavailable):
+                    theirs = await peers.ask(peer, asked, Numbers, OTHER_PEER_S)
+                lacking -= await self._fetch(lacking, theirs)
+
+    def _all_remember(self, first: int) -> bool:
+        """Whether every replica is known to be trusted from this window on."""
+        trusted = sum(said.trusted_from <= first for said in self._peers.heard().values())
+        return trusted == len(self._config.peers) and self._permissions.voting.first <= first
+
+    async def _fetch(self, windows: set[int], theirs: Numbers) -> set[int]:
+        """Commits those of the windows for which a peer has given a serial, and returns them."""
+        state = self._state
+        found = {each for each in windows if theirs.by_window.get(each, 0) > state.void_serials(each)}
+        wanted = sorted(found)
         while wanted:
-            page = await peers.ask_any(AskValues(wanted))
+            page = await self._peers.ask_any(AskValues(wanted))
             assert isinstance(page, Values)
             await state.commit(page.values)
             del wanted[: len(page.values)]
+        return found
 
     async def advance(
         self,

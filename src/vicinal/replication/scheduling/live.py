@@ -160,7 +160,7 @@ class LiveScheduler:
                 await self._follow_earlier(window, in_order_s)
                 if not ahead:
                     self._proposer.prepare(window)
-                await self._proposer.learn_before(window)
+                await self._learn_before(window)
                 await self._gatherer.gather(window, draft)
                 await self._follow_earlier(window, monotonic_s() + RETRY_S)  # They may have gathered as long.
                 rank, ahead = len(ahead), self._ahead(window)
@@ -174,6 +174,14 @@ class LiveScheduler:
                 log.debug("window %d of cell %s waits: %s", window, self._config.cell, error)
                 self.live[window] = False
                 await asyncio.sleep(0 if await self._state.serial(window) else RETRY_S)
+
+    async def _learn_before(self, window: int) -> None:
+        """If that takes long, as after an absence, the peers are told not to wait for this replica."""
+        timer = asyncio.get_running_loop().call_later(FAILOVER_DELAY_S, self.live.update, {window: False})
+        try:
+            await self._proposer.learn_before(window)
+        finally:
+            timer.cancel()
 
     def _ahead(self, window: int) -> dict[str, Heartbeat]:
         """Once a window is late, a slow heartbeat is more likely to be from overload than from a death."""
