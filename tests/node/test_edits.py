@@ -238,7 +238,8 @@ def test_a_retired_node_hands_its_history_over(tier):
     assert "first run" in vicinal("apply", tier.site.path, "--hand-over", "n1", code=2)
     tier.apply(None, "--add-node", *loopback_addresses(1), "--retire-node", "n1")
     sleep_until((switch := tier.site.newest.first_window) + 3)
-    assert "wait for n4 to run" in vicinal("apply", tier.site.path, "--hand-over", "n1")
+    said = vicinal("apply", tier.site.path, "--hand-over", "n1")
+    assert "wait for n4 to run" in said and "switched off" not in said and "no longer needed" not in said
     tier.start("n4")
     tier.ready()
     until(lambda: "n1 can now be switched off" in vicinal("apply", tier.site.path, "--hand-over", "n1"))

@@ -1,17 +1,29 @@
 """Real gateways die across two cells, and so does the node that was telling of it."""
 
 import asyncio
+from contextlib import suppress
 from datetime import datetime, timedelta
 
 import pytest
 from msgspec.structs import replace
 
 from tests.alerts.test_delivery import Hook, until
-from vicinal.client import Client
+from vicinal.client import Client, NotPublished, Unavailable
 from vicinal.core.timing import Timing
 from vicinal.live.harness import LiveCity, prepare
 from vicinal.outages.adjacency import Adjacency
 from vicinal.outages.record import HOLD_S
+
+
+def asked(condition):
+    """Runs beside the webhook's server. A node that is starting, or has just lost a peer, may refuse."""
+
+    def holds():
+        with suppress(NotPublished, Unavailable):
+            return condition()
+        return False
+
+    return lambda: asyncio.to_thread(holds)
 
 
 @pytest.mark.live
@@ -43,17 +55,17 @@ def test_an_outage_is_told_once_and_kept_although_a_node_dies(tmp_path):
             return {each["id"] for each in out if datetime.fromisoformat(each["start"]) <= since} >= {*dead}
 
         # An outage is told once its first silence counts, and at a site's start that may predate the kill.
-        await until(lambda: asyncio.to_thread(all_report), 120)
+        await until(asked(all_report), 120)
         live.kill_gateways(dead)
         await until(told, 120)
-        await until(lambda: asyncio.to_thread(both_count), 60)
+        await until(asked(both_count), 60)
         await until(lambda: has_receipt("n2"), 60)
         live.kill_node("n1")
         live.restart_gateways(dead)
         await until(lambda: len(told()) > 1, 150)
         name = told()[0][1]
         assert told() == [("outage_started", name), ("outage_ended", name)]
-        await until(lambda: client.outage(name)["state"] == "ended")
+        await until(asked(lambda: client.outage(name)["state"] == "ended"))
 
     async def run():
         hook = Hook()

@@ -8,10 +8,12 @@ from msgspec.structs import replace
 
 from tests.admin.editing import decide, proposed, settle
 from tests.admin.test_zones import make, zones_of_cells
+from vicinal.admin.apply import _check_heirs
 from vicinal.admin.dating import check_plan_begun
 from vicinal.admin.moves import awaited
-from vicinal.core.errors import InputError
+from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.quorums import Quorum
+from vicinal.node.messages.cluster import News
 from vicinal.site.auth.endorsements import endorse
 from vicinal.site.plan import Contents, Step, checked_header, endorsed_message, pack_configuration
 from vicinal.site.site import Site
@@ -146,6 +148,18 @@ def test_apply_names_the_nodes_that_hold_up_a_move(tmp_path, dead, named):
     site = make(tmp_path, 6)
     decide(site, 100, retire_nodes=("n6",), add_nodes=addresses(1), absent=frozenset(dead))
     assert awaited(site.membership, site.membership.needed() - dead) == named
+
+
+def test_at_level_1_nothing_is_handed_over_until_the_heir_runs_and_the_others_have_caught_up(tmp_path):
+    site = make(tmp_path, 4, level=1)
+    decide(site, 100, retire_nodes=("n1",), recut=True)
+    change = proposed(site, hand_over="n1")
+    behind, whole = News(0.0, 0.0, None), News(0.0, 0.0, None, caught_up=tuple(change.reassigned))
+    _check_heirs(site, change, dict.fromkeys(("n2", "n3", "n4"), whole))
+    with pytest.raises(Unavailable, match="n4 must run"):
+        _check_heirs(site, change, {"n2": whole, "n3": whole})
+    with pytest.raises(Unavailable, match="n3 must run and have caught up"):
+        _check_heirs(site, change, {"n2": whole, "n3": behind, "n4": whole})
 
 
 def test_a_step_needs_a_write_quorum_of_this_sites_registrars_and_can_change_only_replicas(tmp_path):
