@@ -84,7 +84,7 @@ class LocalReplica:
         self._catalog = catalog
         self._upstream = upstream
         self._disk = disk
-        self._claims: Coalescer[Claim, bool | None] = Coalescer(self._confirm_together)
+        self._claims: Coalescer[Claim, bool | str] = Coalescer(self._confirm_together)
         self._last: Mark = (0, 0)
         self._newest: Mark = (0, 0)
         self._committed = asyncio.Event()
@@ -118,23 +118,26 @@ class LocalReplica:
             await self._upstream.damaged(self.cell, window)
 
     async def confirm(self, first: int, end: int, digest: int, summed: bool = False) -> bool:
-        if (holds := await self._claims.join(Claim(self.cell, first, end, digest, summed))) is None:
-            raise Unavailable("those windows cannot be confirmed until more replicas have caught up")
+        if isinstance(holds := await self._claims.join(Claim(self.cell, first, end, digest, summed)), str):
+            raise Unavailable(
+                f"those windows cannot be confirmed until more replicas have caught up: {holds}"
+            )
         return holds
 
-    async def _confirm_together(self, claims: list[Claim]) -> Sequence[bool | None]:
-        """A claim about windows that are too old to confirm gets None, so that it fails no other."""
+    async def _confirm_together(self, claims: list[Claim]) -> Sequence[bool | str]:
+        """A claim about windows that are too old to confirm gets the refusal, so that it fails no other."""
         try:
             return await self._upstream.confirm(claims)
-        except Unavailable:
+        except Unavailable as error:
             if len(claims) == 1:
                 raise
+            refusal = str(error)
             windows, start = await self._upstream.decidable(self.cell), self._catalog.site.span(self.cell)[0]
             trusted = [claim for claim in claims if windows.covers(max(claim.first, start), claim.end)]
             if len(trusted) in (0, len(claims)):
                 raise
         holds = dict(zip(trusted, await self._upstream.confirm(trusted), strict=True))
-        return [holds.get(claim) for claim in claims]
+        return [holds.get(claim, refusal) for claim in claims]
 
     async def read(self, job: Callable[[BlockReader], Item]) -> Item:
         loop = asyncio.get_running_loop()
