@@ -2,7 +2,9 @@
 
 import asyncio
 import itertools
+import json
 import math
+import re
 import threading
 import time
 from contextlib import suppress
@@ -146,6 +148,21 @@ class ChangingTier(Tier):
         with suppress(VicinalError), self.client(name) as client:
             return client.status()["problems"]
         return []
+
+    def status(self):
+        return json.loads(vicinal("status", self.site.path, "--json", code=None))
+
+    def is_whole(self):
+        """Like `healthy`, which a busy machine can deny for minutes with a true report of overload."""
+        survey = self.status()
+        nodes = [node["status"] for node in survey["nodes"]]
+        return (
+            all(node and all(node["peers"].values()) for node in nodes)
+            and all(re.search("is overloaded|is slow", each) for node in nodes for each in node["problems"])
+            and all(cell["majority"] and not cell["overdue"] for cell in survey["cells"])
+            and not any(gateway["withheld"] or gateway["dropped"] for gateway in survey["gateways"])
+            and not (survey["under_replicated"] or survey["moving"])
+        )
 
     def apply(self, rows=None, *arguments, code=0):
         """What it printed."""

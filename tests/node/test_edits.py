@@ -246,7 +246,7 @@ def test_a_retired_node_hands_its_history_over(tier):
     tier.kill("n1")
     shutil.rmtree(tier.data("n1"))
     until(lambda: set(range(began, switch)) <= tier.published("n4").get("p1-c1", set()))
-    until(lambda: json.loads(vicinal("status", tier.site.path, "--json", code=None))["healthy"])
+    until(tier.is_whole)
     tier.kill("n2")
     exact_throughout(tier.client("n4"), sensor, began, now())
     assert "Nothing to change" in vicinal("apply", tier.site.path, "--hand-over", "n1")

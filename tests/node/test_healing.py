@@ -1,6 +1,5 @@
 """Replicas move between real nodes, which run on bundles without the authority's key."""
 
-import json
 import shutil
 
 import pytest
@@ -11,10 +10,6 @@ from tests.site.cities import vicinal
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 
 pytestmark = pytest.mark.live
-
-
-def status(tier):
-    return json.loads(vicinal("status", tier.site.path, "--json", code=None))
 
 
 def holders(tier, asked):
@@ -29,11 +24,11 @@ def links(tier):
 def test_a_spare_replaces_a_dead_node_which_comes_back_as_the_spare(make_tier):
     tier = make_tier(nodes=4, gateways=4, spares=1, replace_after_s=15)
     began, sensor = now() + 1, next(iter(tier.rows))
-    until(lambda: status(tier)["healthy"])
+    until(tier.is_whole)
     exact_throughout(tier.client("n1"), sensor, began, began + 2)
     tier.kill("n1")
-    until(lambda: status(tier)["under_replicated"] == 1)
-    until(lambda: status(tier)["under_replicated"] == 0)
+    until(lambda: tier.status()["under_replicated"] == 1)
+    until(lambda: tier.status()["under_replicated"] == 0)
     until(lambda: holders(tier, "n2") == links(tier) == {"n2", "n3", "n4"})
 
     tier.start("n1")
@@ -52,7 +47,7 @@ def test_a_dead_node_of_three_is_retired_and_a_new_one_takes_its_history(make_ti
     command = "apply", tier.site.path, "--add-node", *loopback_addresses(1), "--retire-node", "n1"
     assert "They wait for n4 to run" in vicinal(*command)
     tier.start("n4")
-    until(lambda: status(tier)["healthy"])
+    until(tier.is_whole)
     assert "n1 is no longer needed" in vicinal(*command)
     until(lambda: holders(tier, "n4") == links(tier) == {"n2", "n3", "n4"})
     tier.kill("n2")
