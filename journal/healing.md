@@ -36,3 +36,15 @@ other replicas, which then trusted nothing until the heir had answered.
 The models are `moves.pml`, `votes.pml` and `joint.pml`. `python -m verification.simulation --healing` runs the real controller, cells and
 files in virtual time. Seeds 0 to 167 and 1,000 to 1,559 had no violation, with 1,075 moves and 47,953 confirmed reads. Removing the start
 read, the heir's confirmation or the sources each gives a window two values. Runs on real nodes are in [the check](checks/healing.md).
+
+A site of three moved to three other nodes, was given a spare and lost a node, with half its gateways on 0.3.3. All six gateways learned the new
+nodes, and none of 696 reads was refused. The three moves took 9 s, less than a window, so a gateway could have been left knowing only retired nodes.
+Planned moves of one cell are now two windows apart.
+
+`benchmarks/recovery/catch_up.py --replace --gateways 200 --days 1.5`, once, with all on three cores of a busy machine: the cell had three replicas
+25 s after the delay, with 549 MB copied, and live windows waited at most 1.6 s. That is 25 MB/s, so over about 3 GB the goal of 90 s plus
+100 MB/s is missed. There, the store alone wrote 63 MB/s in pages of 1 MB and 90 MB/s in pages of 7 MB, and read 240 MB/s. A catch-up fetches and writes
+in turn. Overlapping those is the next thing to try; several pages in flight would time out on a slow link.
+
+The live tests first waited for `healthy`. With 28 nodes on three cores they failed 7 times of 7, as a node truly reports overload for minutes.
+They now allow that one report.

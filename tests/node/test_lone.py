@@ -1,6 +1,5 @@
 """The first node of a site that began with one, while the site grows and afterwards."""
 
-import json
 import shutil
 import signal
 import time
@@ -93,9 +92,6 @@ def test_on_a_new_disk_it_waits_for_the_operator_and_not_for_gateways_that_knew_
 
 
 def test_the_history_that_it_published_alone_is_handed_over_in_two_steps(make_tier):
-    def healthy():
-        return json.loads(vicinal("status", tier.site.path, "--json", code=None))["healthy"]
-
     tier = make_tier(nodes=1)
     began, sensor = now() + 1, next(iter(tier.rows))
     exact_throughout(tier.client("n1"), sensor, began, began + 3)
@@ -113,6 +109,6 @@ def test_the_history_that_it_published_alone_is_handed_over_in_two_steps(make_ti
     tier.kill("n1")
     shutil.rmtree(tier.data("n1"))
     until(lambda: set(range(began, switch)) <= tier.published("n4").get("p1-c1", set()))
-    until(healthy)
+    until(tier.is_whole)
     tier.kill("n2")
     exact_throughout(tier.client("n4"), sensor, began, now())

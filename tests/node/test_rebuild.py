@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from tests.node.changing import exact_throughout, history, now
-from tests.node.test_healing import holders, links, status
+from tests.node.test_healing import holders, links
 from tests.node.tier import until
 from tests.site.cities import vicinal
 from vicinal.admin.rebuild import SERIAL_GAP
@@ -39,7 +39,7 @@ def test_one_command_rebuilds_the_cell_and_gateways_bring_back_what_the_survivor
         > SERIAL_GAP
     )
     until(lambda: holders(tier, "n3") == links(tier) == {"n3", "n4", "n5"})
-    until(lambda: status(tier)["healthy"])
+    until(tier.is_whole)
     assert "Nothing to change" in vicinal(*command)
     tier.kill("n3")
     exact_throughout(tier.client("n4"), sensor, began, now() + 2)
