@@ -64,3 +64,5 @@ call, 6 of its first 25 seeds fail. A window waited only 1 s for the turn of the
 
 The price is that a gap just before a recut holds up all-clears until it is filled, for at most 30 windows. Old cells that stay out of reach
 for longer are the limit above.
+
+[A second reader](checks/changed-tests.md) fixed two faults in the asking, and found one more failure in 130 fresh seeds, which is open.

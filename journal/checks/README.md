@@ -6,5 +6,5 @@ themselves have tests, but mostly no second reader. [judges.md](judges.md) cover
 
 ## Wrong answers that remain
 
-They were [closed later](../last-exceptions.md). The bounds also exempt more than the
+They were [closed later](../last-exceptions.md), but for [one rare case](changed-tests.md#still-open). The bounds also exempt more than the
 rule "no kind, spacing or pace" allows: see [room-for-unseen-events.md](room-for-unseen-events.md).

@@ -136,9 +136,21 @@ def ids_in(summaries):
     return {each.id for each in (*alerts, *(link.record for state in states for link in state.records))}
 
 
-@pytest.mark.parametrize("seed", [20, 22, 26, 32, 38, 40, 47, 60, 124, 193])
-def test_on_long_windows_no_alert_leaves_the_list_and_no_ending_changes(tmp_path, seed):
-    schedule, findings = Schedule(tmp_path, seed, Timing(120, 12), asks_majority=True), Findings()
+INFERRED_ID = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a block that is confirmed late renames a provisional alert"
+)
+
+
+@pytest.mark.parametrize(
+    ("seed", "asks_majority"),
+    [
+        *((seed, True) for seed in (20, 22, 26, 32, 38, 40, 47, 60, 124, 193)),
+        *((seed, False) for seed in (20, 32, 38, 40, 47)),
+        pytest.param(1001, True, marks=INFERRED_ID),
+    ],
+)
+def test_on_long_windows_no_alert_leaves_the_list_and_no_ending_changes(tmp_path, seed, asks_majority):
+    schedule, findings = Schedule(tmp_path, seed, Timing(120, 12), asks_majority), Findings()
     asyncio.run(schedule.run())
     alerts_tell_one_story(schedule.answers, findings)
     assert not findings.examples and findings.evidence["alerts"] >= 5

@@ -1,0 +1,34 @@
+# Tests that were changed after they failed
+
+The checker is a model that did not write them. It also read the commit "Build no checkpoint without a block that readers may have seen".
+
+| Test | Verdict |
+|---|---|
+| `tests/outages/test_live.py` | As strict. A silence counts only after 40 s, and the old test could revive a gateway sooner. The assertions are the same. The checker let its three waits for a read go on after a refusal, which had no second reader |
+| The size limits in `test_codec.py` | Looser for live blocks, by the record of outages alone. Filled-in blocks keep both old limits, at 1,134 of 1,500 and 24,449 of 25,000 bytes. Live ones take 23 bytes more for each silent gateway, and may take 25 |
+| The long windows of `test_schedules.py` | **It was weaker.** It gives a builder all that its cell can confirm, which real ones did not always have (below), and still lack if a block is confirmed while they gather reports. The five old seeds run without that help again too, and pass |
+| The mutant "a node stops when gateways know a newer edit" | Stricter. The mutant is unchanged, and has a story of its own in place of a lucky seed. Seeds 99, 199 and 299 each catch it, as two nodes that do not publish, and pass without it |
+| `test_a_retired_node_hands_its_history_over` | **It was weaker.** At level 2 a hand-over waits where it was refused, but no test was left of level 1's refusal without an heir. `tests/site/test_healing.py` now has one. The live test now also forbids advice to switch the node off before its heir runs |
+| `test_a_node_that_started_with_other_rules…` | As strict. The same checks, in another order |
+
+## Faults in `Proposer.learn_before`
+
+Both were shown on simulated replicas, and have a test. The fixes had no second reader.
+
+- **An emptied peer could hide a block.** It answers while it catches up, so the first answer could be that there was nothing to fetch.
+  Unless all three replicas are trusted with the lacking windows, every prompt peer is now asked. If the only copy is out of reach, the window goes on without it.
+- **A first replica that was fetching still claimed the window.** With 25 blocks to fetch at 1 s each, and a gateway just fallen silent, its peers
+  waited until their last turn. It now gives up its claim after 0.9 s. The worst wait fell from 13.0 to 4.2 s, and with builds of 1 s from 14.0 to 6.0 s.
+
+The rest was only read. Retracted serials are not asked for, and each page shortens the list, so the loop ends. Both requests exist at level 1.
+A peer refuses an evicted block, and the replica that lacks it then leaves the window to the others. Both peers send each page, which doubles the traffic.
+
+Leaving out a doubtful district's endings delays a webhook's message, but neither loses nor repeats it: the records are read again at each
+block, and a receipt outlives its message by a day. Alertmanager may meanwhile be told only "This has ended", and gets the full text later under the same labels.
+
+## Still open
+
+Of the fresh seeds 1000 to 1129 on 120 s windows, 1001 fails, and is an expected failure. Just after a recut, while several blocks are unconfirmed,
+a reader infers a provisional alert from a trigger and an earlier ending. One of those blocks had opened it under another id. Once that is confirmed,
+the first id leaves the list without an ending. The district's alert stays open under the second, so there is no false all-clear.
+Listing no inferred alert while a block is missing should close it, but would hide real alerts for that long. It was not tried.
