@@ -9,6 +9,7 @@ from verification.simulation.loop import VirtualLoop
 from vicinal.aio import monotonic_s
 from vicinal.api.http.admission import Limits
 from vicinal.api.query import breaker, coordinator, remote
+from vicinal.api.query.requests import Blocks
 from vicinal.core.errors import AskerBehind, Unavailable
 
 
@@ -69,6 +70,27 @@ def test_a_read_waits_a_moment_for_this_node_to_learn_of_a_move(run, monkeypatch
     first_s = {}
     monkeypatch.setattr(remote, "ask", ask)
     assert run(Node().read("a"))[0][0] == answered
+
+
+@pytest.mark.parametrize(("paused", "took_s"), [(True, 2.5), (False, 8)])
+def test_a_heavy_read_leaves_a_replica_that_is_paused_but_not_one_that_is_slow(
+    run, monkeypatch, paused, took_s
+):
+    async def ask(_, peer, cell, request):
+        if isinstance(request, Blocks):
+            asked.append(peer)
+        if peer in asked[:1] and (paused or isinstance(request, Blocks)):
+            await asyncio.sleep(8)
+        return 0
+
+    async def read():
+        began_s = monotonic_s()
+        await Node().reads.ask("a", Blocks(0, 1))
+        return monotonic_s() - began_s
+
+    asked = []
+    monkeypatch.setattr(remote, "ask", ask)
+    assert run(read()) == [pytest.approx(took_s)]
 
 
 def test_once_a_read_has_timed_out_the_next_are_refused_quickly_until_the_cell_is_back(run):

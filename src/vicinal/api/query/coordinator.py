@@ -48,6 +48,7 @@ QUIET_S = 0.5
 FLOOR_S = 0.25
 """How long an answer that all of a cell can be confirmed stands. A mistake costs only a refusal or a wait."""
 BEHIND_S = 1.0
+PULSE_S = 2.0
 WINDOW_GATHER_S = 0.005
 TIME_S = 0.5
 """How long the agreed time is taken to run with this process's, while a plan is still to begin."""
@@ -306,7 +307,12 @@ class Coordinator:
         async def put(source: str) -> tuple[str, float, Any]:
             asked_s = time.monotonic()
             try:
-                return source, asked_s, await self._ask_one(source, cell, request)
+                watched = isinstance(request, Heavy) and source not in (self._name, sources[-1])
+                return (
+                    source,
+                    asked_s,
+                    await (self._ask_watching if watched else self._ask_one)(source, cell, request),
+                )
             except Unavailable as refusal:
                 refusals.append(refusal)
                 raise
@@ -329,6 +335,17 @@ class Coordinator:
                 self._first_choice[cell] = (source, time.monotonic())
         self.borrowed += source != self._name
         return answer
+
+    async def _ask_watching(self, source: str, cell: str, request: AnyRequest) -> Any:
+        """A heavy request gets its time only while its replica shows that it is alive."""
+        async with Background() as background:
+            answer = background.spawn(self._ask_one(source, cell, request))
+            while not (await asyncio.wait([answer], timeout=QUIET_S))[0]:
+                pulse = background.spawn(self._ask_one(source, cell, Pulse((0, 0))))
+                ended, _ = await asyncio.wait([answer, pulse], timeout=PULSE_S, return_when="FIRST_COMPLETED")
+                if not ended:
+                    raise Unavailable(f"{source} has stopped answering")
+            return answer.result()
 
     async def _ask_one(self, source: str, cell: str, request: AnyRequest) -> Any:
         """Nodes learn of a move moments apart, so one that is told that it is behind asks again."""
