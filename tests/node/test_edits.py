@@ -242,7 +242,11 @@ def test_a_retired_node_hands_its_history_over(tier):
     assert "wait for n4 to run" in said and "switched off" not in said and "no longer needed" not in said
     tier.start("n4")
     tier.ready()
-    until(lambda: "n1 can now be switched off" in vicinal("apply", tier.site.path, "--hand-over", "n1"))
+    until(
+        lambda: (
+            "n1 can now be switched off" in vicinal("apply", tier.site.path, "--hand-over", "n1", code=None)
+        )
+    )
     tier.kill("n1")
     shutil.rmtree(tier.data("n1"))
     until(lambda: set(range(began, switch)) <= tier.published("n4").get("p1-c1", set()))

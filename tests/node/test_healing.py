@@ -27,9 +27,8 @@ def test_a_spare_replaces_a_dead_node_which_comes_back_as_the_spare(make_tier):
     until(tier.is_whole)
     exact_throughout(tier.client("n1"), sensor, began, began + 2)
     tier.kill("n1")
-    until(lambda: tier.status()["under_replicated"] == 1)
-    until(lambda: tier.status()["under_replicated"] == 0)
     until(lambda: holders(tier, "n2") == links(tier) == {"n2", "n3", "n4"})
+    until(lambda: tier.status()["under_replicated"] == 0)
 
     tier.start("n1")
     until(lambda: not (tier.data("n1") / "cells" / "p1-c1").exists())
@@ -44,6 +43,7 @@ def test_a_dead_node_of_three_is_retired_and_a_new_one_takes_its_history(make_ti
     began, sensor = now() + 1, next(iter(tier.rows))
     exact_throughout(tier.client("n1"), sensor, began, began + 2)
     tier.kill("n1")
+    until(lambda: tier.status()["under_replicated"] == 1)
     command = "apply", tier.site.path, "--add-node", *loopback_addresses(1), "--retire-node", "n1"
     assert "They wait for n4 to run" in vicinal(*command)
     tier.start("n4")
