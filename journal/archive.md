@@ -61,4 +61,12 @@ lower it, but would put every site through eviction's risks.
 
 ## What was missed
 
-MISSES
+| Target | Result | Why, and what would close it |
+|---|---|---|
+| A sensor's five years by day in 2 s | 27 s, beside a node that was filling in a month | It opens 43,800 objects, at 0.3 ms of CPU each. Sixteen threads did not help on a folder. It needs tallies compacted by month, which is not built |
+| A sensor's day in 0.3 s | 0.31 and 0.53 s in two runs, from 5 s. Evicted, 0.7 s | Of 0.33 s in the worker, over half renders JSON, and a quarter reads Parquet |
+| A district's uncached month in 0.2 s | 0.38 s, from 10 to 17 s | The same 720 objects. With no archive and no cache on any replica, it is as slow as before |
+| A day's ranking in SQL in 0.5 s | 1.1 s, as a whole command on S3 | Importing Arrow and DuckDB takes about 0.5 s of it |
+| Archiving raises the median wait by under a tenth | Not measured | The archiver is a child at the lowest priority |
+| Lossy: 6.1 bytes, 0.4 TB, 12 GB | 6.2, 0.49 and 19, with a whole-hour zone | Tallies take 0.61, where the study had 0.39 without the other views and the likely range |
+| Archiving in 400 MB | 370 calm; 445 lossy | It holds the span's decompressed blocks. Smaller slices and a fixed mmap threshold, together, took lossy from 505 |

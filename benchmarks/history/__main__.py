@@ -1,4 +1,4 @@
-"""python -m benchmarks.history hour|day|years|replace|wait SCENARIO FOLDER [--gateways 800]
+"""python -m benchmarks.history hour|day|years|replace SCENARIO FOLDER [--gateways 800]
 
 FOLDER keeps the replayed hour between runs. `day` needs `minio`, and 3 GB for 800 gateways.
 """
@@ -11,6 +11,7 @@ import sys
 import tempfile
 import time
 import zlib
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -22,10 +23,14 @@ from benchmarks.history.stage import CELL, Hour, read, running, size, span_ago, 
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.rollups import cache
 from vicinal.archive import manifest
+from vicinal.archive.jobs import CellJobs
+from vicinal.archive.store import PATIENT
 from vicinal.archive.tables import tallies
+from vicinal.core.process import core_count
 from vicinal.core.timing import SPAN
 from vicinal.node.archiving.service import archiver_process
 from vicinal.replication.store import Claim, Pointer, Stub, digest_of
+from vicinal.site.site import Site
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
 from vicinal.storage.reader import BlockReader
@@ -77,8 +82,11 @@ def hour(source: Hour, folder: Path) -> None:
 
 def day(source: Hour, folder: Path) -> None:
     """A day of that hour on a real node: without an archive, and then evicted to S3."""
-    spans = range(span_ago(24 * 40), span_ago(24 * 39))
-    site, sensors = source.site(folder, 1, spans), iter(source.city.sensor_ids[::101])
+    spans = range(span_ago(25), span_ago(1))
+    site, sensors = (
+        source.site(folder, 1, range(spans.start, spans.stop + 1)),
+        iter(source.city.sensor_ids[::101]),
+    )
     period = f"from={spans.start * 3600}&to={spans.stop * 3600}"
     data = site.data_dir("n1")
 
@@ -88,28 +96,48 @@ def day(source: Hour, folder: Path) -> None:
     def ranking(view: str) -> int:
         query = f"SELECT id, avg(mean) FROM {view} WHERE scope = 'sensor' AND kind = 'pm25' AND stat = 'avg'"
         command = [sys.executable, "-m", "vicinal", "sql", site.path, f"{query} GROUP BY id ORDER BY 2 DESC"]
-        return subprocess.run(command, check=True, capture_output=True).stdout.count(b"\n") - 1
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.count(b"\n") - 1
 
+    with ProcessPoolExecutor(core_count()) as pool:
+        list(pool.map(partial(_cached, site.path), spans))
     with running(site, "n1"):
-        until(lambda: len(list(data.rglob(f"{cache.SERIES}-*"))) >= len(spans))
+        until(lambda: read(site, "/readyz"))
         timed("a sensor's day, no archive", days())
     with Minio(folder / "minio") as minio:
         minio.write_keys(site.path)
-        settings = {"url": minio.url, "endpoint": minio.endpoint, "durable": True, "hot_days": 2}
-        with running(site := with_archive(site, **settings, quiet_s=0), "n1"):
-            until(lambda: set(CellFiles(data, CELL).history_spans()).isdisjoint(spans))
-        with running(site := with_archive(site, **settings), "n1"):
-            until(lambda: read(site, "/readyz"))
+        site = with_archive(site, url=minio.url, endpoint=minio.endpoint, durable=True, hot_days=0)
+        with ProcessPoolExecutor(core_count()) as pool:
+            stubs = list(pool.map(partial(_uploaded, site.path), spans))
+        with closing(Disk(CellFiles(data, CELL))) as disk:
+            for stub in stubs:
+                disk.evict(stub)
+        with running(site, "n1"):
+            until(lambda: read(site, "/readyz") and minio.bucket().list("progress"))
             timed("a sensor's day, evicted", days())
             timed("ranking a day from hours", [partial(ranking, "hours")] * 4)
             timed("ranking a day from windows", [partial(ranking, "windows")] * 2)
 
 
-def _evicted_site(source: Hour, folder: Path, nodes: int, hours: int):
+def _cached(path: Path, span: int) -> None:
+    site = Site.open(path)
+    cache.build(Catalog(site, site.data_dir("n1")), CELL, cache.SERIES, span)
+
+
+def _uploaded(path: Path, span: int) -> Stub:
+    site = Site.open(path)
+    own = Catalog(site, site.data_dir("n1"), reads_archive=True, patience=PATIENT)
+    jobs = CellJobs(
+        own.archive, site.archive, own.data_dir, CELL, own.blocks(CELL), partial(own.index, CELL), {}
+    )
+    claim = Claim(CELL, span * SPAN, (span + 1) * SPAN, jobs.blocks.spans()[span][1])
+    return jobs.stub(span, jobs.upload(claim), summaries=True, expired=False)
+
+
+def _evicted_site(source: Hour, folder: Path, nodes: int, hours: int, hot: int = 1):
     """A site with real stubs. Its store has only tallies, cut short after the first rows."""
-    spans = range(span_ago(LATENESS + 48 + hours), span_ago(LATENESS + 48))
+    spans = range(span_ago(hot + hours), span_ago(hot))
     site = with_archive(
-        source.site(folder, nodes, range(spans.stop, spans.stop + 1)), url=str(folder / "store"), hot_days=2
+        source.site(folder, nodes, range(spans.stop, spans.stop + hot)), url=str(folder / "store"), hot_days=2
     )
     data, files = site.data_dir("n1"), {}
     for scope in ("district", "sensor"):
@@ -162,12 +190,8 @@ def years(source: Hour, folder: Path) -> None:
 
 def replace(source: Hour, folder: Path) -> None:
     """An empty node catches up with a year of stubs and six hot hours, and reads a month at once."""
-    site, spans = _evicted_site(source, folder, 3, YEAR)
+    site, spans = _evicted_site(source, folder, 3, YEAR, hot=6)
     shutil.rmtree(site.data_dir("n3"))
-    for node in ("n1", "n2"):
-        with closing(Disk(CellFiles(site.data_dir(node), CELL))) as disk:
-            for span in range(spans.stop + 1, spans.stop + 6):
-                disk.commit(source.at(span))
     new = BlockReader(site.data_dir("n3"), CELL)
     with running(site, "n1", "n2", "n3"):
         began_s = time.monotonic()
@@ -182,30 +206,8 @@ def replace(source: Hour, folder: Path) -> None:
         )
 
 
-def wait(source: Hour, folder: Path) -> None:
-    """`vicinal bench`, alone and then beside an archiver that uploads the hour again and again."""
-    span, gateways = span_ago(2), str(len(source.city.gateway_ids))
-    site = with_archive(source.site(folder, 1, range(span, span + 1)), url=str(folder / "store"))
-    data, options = site.data_dir("n1"), ["--gateways", gateways, "--minutes", "2", "--history", "12"]
-    claim = Claim(CELL, span * SPAN, (span + 1) * SPAN, BlockReader(data, CELL).spans()[span][1])
-
-    async def bench(archiving: bool) -> None:
-        command = [sys.executable, "-m", "vicinal", "bench", *options, "--light", "--json"]
-        done = asyncio.create_task(asyncio.to_thread(subprocess.run, command, stdout=subprocess.PIPE))
-        child = archiver_process(site.path, "n1", data)
-        while archiving and not done.done():
-            await child.call(CELL, "upload", claim)
-            shutil.rmtree(folder / "store")
-        await child.stop()
-        found = msgspec.json.decode((await done).stdout)
-        print(f"{archiving = }: median wait {found['wait_p50_s']} s, worst {found['wait_max_s']} s")
-
-    for archiving in (False, True):
-        asyncio.run(bench(archiving))
-
-
 def main() -> None:
-    measures = {each.__name__: each for each in (hour, day, years, replace, wait)}
+    measures = {each.__name__: each for each in (hour, day, years, replace)}
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("measure", choices=measures)
     parser.add_argument("scenario")

@@ -100,9 +100,9 @@ def test_a_load_that_is_killed_and_run_twice_gives_what_a_replay_does_and_no_ale
             zip(*pq.read_table(out).select(FIELDS).to_pydict().values(), strict=True), key=lambda row: row[-1]
         )
     }
+    assert {row[-1] for row in newest.values()} == {1, 2}
     newest |= {row[:5]: row for row in real}
     assert exported(site, windows, tmp_path / "loaded.parquet") == sorted(newest.values())
-    assert {row[-1] for row in newest.values()} == {1, 2}
     with Client.for_site(site.path) as client:
         since = int(time.time())
         until(lambda: tier.block("n1", CELL, since + 12))  # Time for a review of the past.
@@ -121,7 +121,8 @@ def test_evicted_history_is_read_revised_backed_up_and_handed_to_an_empty_node(t
     until(lambda: all(held(site, node, int(time.time()) - 5) for node in NODES))
     minio.kill()
     site = configure(site, url=minio.url, endpoint=minio.endpoint, **settings)
-    assert "archive:" in vicinal("apply", site.path).stdout
+    until(lambda: vicinal("apply", site.path).returncode == 0)  # Nodes publish before they can decide.
+    assert Site.open(site.path).shared.archive == site.settings.archive
     for name, windows in (("recent", recent), ("old", old)):
         done = vicinal("load", site.path, record(tmp_path / name, city, windows))
         assert "Loaded 90 windows" in done.stdout, done.stderr

@@ -19,6 +19,8 @@ from vicinal.storage.reader import BlockReader
 CHECK_S = 30.0
 RETRY_S = 900.0
 """Before a span is built a third time with the same digest, as when the disk refuses it."""
+FAILURE_PAUSE_S = 1.0
+"""While the archive is down, years of spans would otherwise flood the log."""
 NICENESS = 19
 USUAL_SPANS = {"district": 170, "sensor": 26, "place": 26, cache.SERIES: 26}
 """How far back each table is mostly read: a district's week, or a day."""
@@ -48,6 +50,7 @@ async def keep_built(node: ReadNode) -> None:
                     await worker.run(cache.build, cell, key.table, key.span)
                 except VicinalError as error:
                     log.warning("cannot tally span %d of cell %s: %s", key.span, cell, error)
+                    await asyncio.sleep(FAILURE_PAUSE_S)
                 if time.monotonic() > until_s:
                     break
             else:
