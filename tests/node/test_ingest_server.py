@@ -8,7 +8,7 @@ import pytest
 
 from tests.node.tier import Tier
 from vicinal.node.ingest import server
-from vicinal.node.ingest.server import GatewayServer
+from vicinal.node.ingest.server import GatewayServer, listen
 from vicinal.site.auth import tls
 
 
@@ -31,7 +31,7 @@ class Port:
         self.address = "127.0.0.1", site.node("n1").link_port
         context = tls.gateway_server_context(site, "n1")
         self.server = GatewayServer(
-            *self.address, context, lambda one: Echo(self.heard, one), self.peers.append
+            listen(*self.address), context, lambda one: Echo(self.heard, one), self.peers.append
         )
 
     async def connect(self, greeting=b""):

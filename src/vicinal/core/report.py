@@ -258,6 +258,8 @@ class Receipt(msgspec.Struct, frozen=True):
 
     A period that has None is to be discarded.
     """
+    held_s: float = 0.0
+    """How long before `now_s` the request was read. As in NTP, that is no part of the round trip."""
 
 
 def content_type(answer: bytes) -> str:

@@ -28,6 +28,7 @@ from vicinal.node.cluster.context import NodeContext
 from vicinal.node.cluster.member import Listeners, Member
 from vicinal.node.holdings import Holdings
 from vicinal.node.ingest.forwarder import Forwarder
+from vicinal.node.ingest.frontends import Frontends
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.intake import CellIntake
 from vicinal.node.ingest.orders import GatewayOrders
@@ -112,6 +113,7 @@ class Node:
             lambda: self._server.crowded(),
             background,
         )
+        self._frontends = Frontends([str(site.path), name], access, self._ingest, background)
         self._link = Link(
             access,
             self._ingest,
@@ -148,7 +150,7 @@ class Node:
 
     async def run(self) -> None:
         """Serves until it is cancelled."""
-        self._server = self._link.listen(self._site, self._name, self._host)
+        self._server = self._link.listen(self._site, self._name, self._host, self._frontends)
         try:
             self._holdings.take_up()
             log.info("holding cells %s in %s", ", ".join(self._cells) or "(none)", self._data_dir)
@@ -186,7 +188,9 @@ class Node:
         services = NodeServices(
             admit=self._member.admit,
             due=lambda window: site.due(window).number,
-            intake=CellIntake(site, config, self._server, self._ingest, self._forwarder, self._mesh),
+            intake=CellIntake(
+                site, config, self._server, self._frontends, self._ingest, self._forwarder, self._mesh
+            ),
             retention=self._member.retention,
             marks=self._losses.marks(name),
             raise_versions=raised,
@@ -259,11 +263,16 @@ class Node:
         awake = [
             cell for name, cell in self._cells.items() if range(*self._site.span(name)) and not cell.resting
         ]
-        problems += [*self._timekeeper.problems(), *self._server.problems(), *self._notifier.problems()]
+        problems += [
+            *self._timekeeper.problems(),
+            *(self._server.problems() or self._frontends.problems()),
+            *self._notifier.problems(),
+        ]
         peers = {peer: False for cell in awake for peer in cell.config.peers}
         for cell in awake:
             with suppress(Unavailable):
                 peers |= dict.fromkeys(cell.replica.peers.heard(), True)
+        link = {name: count + self._frontends.counters[name] for name, count in self._server.counters.items()}
         return NodeStatus(
             node=self._name,
             now_s=now_s,
@@ -280,7 +289,7 @@ class Node:
                 *levels.warnings(self._site.level),
                 *(each for cell in awake for each in cell.warnings()),
             ],
-            counters={**self._ingest.counters, **self._server.counters},
+            counters={**self._ingest.counters, **link},
             deleted_before=self._member.retention.deleted_before,
             clock_agreed=agreed_s is not None,
             receivers=self._notifier.receivers(),

@@ -6,6 +6,7 @@ It uses a bare HTTP parser, as a full client would add a sixth to a gateway's me
 import asyncio
 import ssl
 import time
+from collections.abc import Container
 from functools import lru_cache
 from pathlib import Path
 from typing import cast
@@ -23,6 +24,8 @@ from vicinal.site.settings import authority
 KEEP_ALIVE_S = 290.0
 IDLE_MAX = 2
 """Connections kept to each replica: one for live reports and one for the backlog."""
+SURPLUS_S = 30.0
+"""A connection that a quick failover does not need is closed when it has been idle for this long."""
 REQUEST_S_MAX = 10.0
 CONNECT_S_MAX = 5.0
 HANDSHAKE_S_MAX = 20.0
@@ -198,6 +201,12 @@ class Link:
         for idle in self._idle:
             while idle:
                 idle.pop().abort()
+
+    def trim(self, wanted: Container[int]) -> None:
+        """Closes the connections that have long been idle, but for one to each of the `wanted` replicas."""
+        for replica, idle in enumerate(self._idle):
+            while len(idle) > (replica in wanted) and time.monotonic() - idle[0].used_s > SURPLUS_S:
+                idle.pop(0).abort()
 
     def _has_idle(self, replica: int) -> bool:
         idle = self._idle[replica]

@@ -72,6 +72,7 @@ class Uplink:
         """Opens the connections that the next close will need. An empty batch is the probe."""
         if self.link.sparing:
             return
+        self.link.trim(self.router.order()[:2])
         due = set(self.router.to_probe(time.monotonic())) - self._probing
         if due and not self._held():
             self._probing |= due
@@ -246,7 +247,8 @@ class Uplink:
         core.notices.heard(notices)
         core.tally.losses.heard()
         returning = self._is_returning()
-        ahead_s = clock.judge(batch.sent_s, now_s - started_s, receipt.now_s)
+        held_s = receipt.held_s if 0 < receipt.held_s <= now_s - started_s else 0.0
+        ahead_s = clock.judge(batch.sent_s + held_s, now_s - started_s - held_s, receipt.now_s)
         core.clock_check.follow_retractions(receipt, clock, ahead_s)
         self._judge(clock, replica, ahead_s, abs(batch.sent_s - receipt.gateways_s) <= SKEW_S_MAX)
         self._returning = returning and core.clock.doubted

@@ -30,6 +30,7 @@ from vicinal.core.reportcheck import find_faults
 from vicinal.core.timing import DAY_S
 from vicinal.node.cluster.member import Member
 from vicinal.node.ingest.forwarder import Forwarder
+from vicinal.node.ingest.http import UNKNOWN_TOKEN, Reply
 from vicinal.node.ingest.late_edits import LateEdits, heard_among
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.quota import Quota
@@ -66,10 +67,6 @@ _decode = msgspec.msgpack.Decoder(Batch).decode
 _encode = msgspec.msgpack.Encoder().encode
 
 
-Reply = Callable[[int, bytes], None]
-"""Takes the answer's status and body: a `Receipt`, or text if the batch as a whole fails."""
-UNKNOWN_TOKEN = HTTPStatus.UNAUTHORIZED, b"send the gateway's own token as `Authorization: Bearer TOKEN`"
-
 _NO_MAJORITY = b"no majority: no peer has confirmed this node's clock"
 _UNCONFIRMED = b"this node is not yet sure of the time"
 
@@ -82,6 +79,8 @@ class _Submission(msgspec.Struct, gc=False):
     outcomes: list[Outcome]
     current: bool
     """Whether this node surely has every configuration that concerns the batch."""
+    read_s: float
+    """By the monotonic clock."""
     writes: int = 0
     """How many are unfinished."""
     written: bool = False
@@ -132,7 +131,7 @@ class Ingest:
         self._background = background
         self._late_edits = LateEdits(site, forwarder)
         self._quota = Quota(forwarder.is_waiting)
-        self._queue: list[tuple[str, bytes, Reply]] = []
+        self._queue: list[tuple[str, bytes, Reply, float]] = []
         self._statuses: dict[str, GatewayStatus] = {}
         self._outcomes = Counter(dict.fromkeys(Outcome, 0))
         self._writes = 0
@@ -167,12 +166,15 @@ class Ingest:
             self._forwarder.connected(gateway)
         return None if gateway is None else (gateway, self._forwarder.rank(gateway))
 
-    def take(self, gateway: str, body: bytes, reply: Reply) -> None:
-        """Calls `reply` once, when every report has been stored or has failed."""
+    def take(self, gateway: str, body: bytes, reply: Reply, waited_s: float = 0.0) -> None:
+        """Calls `reply` once, when every report has been stored or has failed.
+
+        `waited_s` is for how long the request has been on this machine.
+        """
         if self.stopping:
             reply(HTTPStatus.SERVICE_UNAVAILABLE, b"this node is stopping")
             return
-        self._queue.append((gateway, body, reply))
+        self._queue.append((gateway, body, reply, waited_s))
         if len(self._queue) == 1:
             asyncio.get_running_loop().call_later(LINGER_S, self.flush)
 
@@ -182,12 +184,14 @@ class Ingest:
         if not queue:
             return
         submissions, current_here = [], self._member.is_current()
-        for gateway, body, reply in queue:
+        for gateway, body, reply, waited_s in queue:
             if isinstance(batch := _read_batch(gateway, body), Batch):
-                self._clock.hear_gateway(gateway, batch.sent_s, at_s, batch.steady, batch.gained_s)
+                self._clock.hear_gateway(gateway, batch.sent_s + waited_s, at_s, batch.steady, batch.gained_s)
                 self._member.witnesses.hear_gateway(batch)
                 current = current_here and batch.plan <= self._site.newest.number
-                submissions.append(_Submission(batch, reply, [Outcome.RETRY] * len(batch.reports), current))
+                submissions.append(
+                    _Submission(batch, reply, [Outcome.RETRY] * len(batch.reports), current, at_s - waited_s)
+                )
             else:
                 reply(*batch)
         if (now_s := self._clock.vouched_s(at_s)) is None:
@@ -371,7 +375,8 @@ class Ingest:
             self._statuses[batch.gateway] = status
 
     def _answer(self, submissions: list[_Submission]) -> None:
-        now_s, plan = self._clock.now_s(monotonic_s()) or 0.0, self._site.newest.number
+        at_s = monotonic_s()
+        now_s, plan = self._clock.now_s(at_s) or 0.0, self._site.newest.number
         assignment, releases, resend = (
             self._routes.assignment,
             self.orders.releases,
@@ -409,6 +414,7 @@ class Ingest:
                 gateways_s=gateways_s,
                 shifts_s=self.orders.shifts_s(batch),
                 unwritten=not submission.written,
+                held_s=at_s - submission.read_s,
             )
             answers.append((status, _encode(receipt)))
         self._outcomes.update(chain.from_iterable(submission.outcomes for submission in submissions))

@@ -6,18 +6,31 @@ Such a request needs no parsing.
 
 import logging
 import re
+from collections.abc import Callable
 from http import HTTPStatus
+from typing import Protocol
 
 import httptools
 
 from vicinal.core.report import BATCH_BYTES_MAX, content_type
-from vicinal.node.ingest.handler import UNKNOWN_TOKEN, Ingest
 from vicinal.node.ingest.server import Stream
 from vicinal.site.auth.bearer import bearer_proof
 
 log = logging.getLogger(__name__)
 HEAD_BYTES_MAX = 16 << 10
 _END_OF_HEAD = re.compile(rb"(?<=\r\nContent-Length: )([0-9]{1,5})\r\n\r\n")
+UNKNOWN_TOKEN = HTTPStatus.UNAUTHORIZED, b"send the gateway's own token as `Authorization: Bearer TOKEN`"
+
+Reply = Callable[[int, bytes], None]
+"""Takes the answer's status and body: a `Receipt`, or text if the batch as a whole fails."""
+
+
+class Handler(Protocol):
+    """`Ingest`, or a front end's `Relay` to it."""
+
+    def identify(self, proof: str, new_connection: bool) -> tuple[str, int] | None: ...
+
+    def take(self, gateway: str, body: bytes, reply: Reply, /) -> None: ...
 
 
 class Inlet:
@@ -25,7 +38,7 @@ class Inlet:
 
     __slots__ = ("_answering", "_gateway", "_head", "_ingest", "_keep", "_parser", "_proof", "_stream")
 
-    def __init__(self, ingest: Ingest, stream: Stream) -> None:
+    def __init__(self, ingest: Handler, stream: Stream) -> None:
         self._ingest = ingest
         self._stream = stream
         self._parser: _Parser | None = None
@@ -69,6 +82,7 @@ class Inlet:
 
     def _respond(self, status: int, body: bytes) -> None:
         self._answering = False
+        self._keep &= status != UNKNOWN_TOKEN[0]
         last = b"" if self._keep else b"Connection: close\r\n"
         fields = status, content_type(body).encode(), len(body), last, body
         self._stream.write(b"HTTP/1.1 %d \r\nContent-Type: %b\r\nContent-Length: %d\r\n%b\r\n%b" % fields)

@@ -3,6 +3,7 @@
 from collections.abc import Set
 
 from vicinal.node.ingest.forwarder import Forwarder
+from vicinal.node.ingest.frontends import Frontends
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.server import GatewayServer
 from vicinal.node.rpc.peers import Mesh
@@ -18,11 +19,12 @@ class CellIntake(Intake):
         site: Site,
         config: ReplicaConfig,
         server: GatewayServer,
+        frontends: Frontends,
         ingest: Ingest,
         forwarder: Forwarder,
         mesh: Mesh,
     ) -> None:
-        self._site, self._config = site, config
+        self._site, self._config, self._frontends = site, config, frontends
         self._server, self._ingest, self._forwarder, self._mesh = server, ingest, forwarder, mesh
         self._cell: Cell | None = None
         self._gateways: tuple[Set[str], Set[str]] = frozenset(), frozenset()
@@ -52,13 +54,15 @@ class CellIntake(Intake):
 
     async def drained(self) -> None:
         await self._server.drained()
+        await self._frontends.drained()
         self._ingest.flush()
 
     def busy(self) -> bool:
-        return self._server.busy()
+        return self._server.busy() or self._frontends.busy()
 
     def pause(self, for_s: float) -> None:
         self._server.pause(for_s)
+        self._frontends.pause(for_s)
 
     def crowded(self) -> bool:
         return self._server.crowded()

@@ -11,7 +11,7 @@ import selectors
 import socket
 import ssl
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from operator import attrgetter
@@ -108,26 +108,53 @@ class Stream:
         self.server.drop(self)
 
 
-class GatewayServer:
-    """Listens from its creation until `close`. Raises `OSError` if it cannot.
+class Listener(Protocol):
+    def fileno(self) -> int: ...
 
-    A client whose hello has the peers' mark goes to `on_peer` at once, with the hello unread.
+    def accept(self) -> tuple[socket.socket, object]: ...
+
+    def close(self) -> None: ...
+
+
+def listen(host: str, port: int) -> list[socket.socket]:
+    """A listening socket for each of the host's addresses. Raises `OSError`."""
+    sockets = [
+        socket.create_server(address, family=family, backlog=BACKLOG)
+        for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+    ]
+    for each in sockets:
+        each.setblocking(False)
+        each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Its connections inherit it.
+    return sockets
+
+
+def connections_max() -> int:
+    """How many connections a process can hold."""
+    files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    return files_max - min(FILES_SPARE, files_max // 2)
+
+
+class GatewayServer:
+    """Accepts connections from its creation until `close`.
+
+    A client whose hello has the peers' mark goes to `on_peer` at once, with the hello unread. Any other is
+    first offered to `pass_on`: see `Frontends.pass_on`.
     """
 
     def __init__(
         self,
-        host: str,
-        port: int,
+        listening: Sequence[Listener],
         context: ssl.SSLContext,
         receiver: Callable[[Stream], Receiver],
         on_peer: Callable[[socket.socket], None],
+        pass_on: Callable[[socket.socket, int], bool] = lambda *_: False,
+        hellos_max: int = HELLOS_MAX,
     ) -> None:
         self._context, self._receiver, self._on_peer = context, receiver, on_peer
+        self._pass_on, self._hellos_max = pass_on, hellos_max
+        self._pass_again: asyncio.Handle | None = None
         self._loop = asyncio.get_running_loop()
-        self._listening = [
-            socket.create_server(address, family=family, backlog=BACKLOG)
-            for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
-        ]
+        self._listening = listening
         self._selector = RankedSelector[Stream]()
         self._unproven: dict[Stream, None] = {}
         self._proven: dict[Stream, None] = {}
@@ -144,16 +171,17 @@ class GatewayServer:
         self._next_slice: asyncio.Handle | None = None
         self._paused = False
         self._files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-        self._streams_max = self._files_max - min(FILES_SPARE, self._files_max // 2)
+        self._streams_max = connections_max()
         self._short_s = float("-inf")
         self.counters = Counter(link_connections=0, link_handshakes=0, link_evictions=0)
         self._sweeper = self._loop.call_later(SWEEP_S, self._sweep)
-        for listening in self._listening:
-            listening.setblocking(False)
-            listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Its connections inherit it.
         self._accepting = False
         self._set_accepting(True)
         self._loop.add_reader(self._selector.fileno(), self._wake)
+
+    @property
+    def connections(self) -> int:
+        return len(self._unproven) + len(self._proven)
 
     async def drained(self) -> None:
         """Returns once all that had reached this machine has been read, handshakes included."""
@@ -196,7 +224,7 @@ class GatewayServer:
         ]
 
     def close(self) -> None:
-        for handle in (self._sweeper, self._next_slice):
+        for handle in (self._sweeper, self._next_slice, self._pass_again):
             if handle:
                 handle.cancel()
         for listening in self._listening:
@@ -244,9 +272,9 @@ class GatewayServer:
                 self._loop.remove_reader(listening.fileno())
         self._accepting = accepting
 
-    def _accept(self, listening: socket.socket) -> None:
+    def _accept(self, listening: Listener) -> None:
         end_s = monotonic() + SLICE_S
-        while monotonic() < end_s and len(self._hellos) < HELLOS_MAX:
+        while monotonic() < end_s and len(self._hellos) < self._hellos_max:
             try:
                 client = listening.accept()[0]
             except BlockingIOError:
@@ -254,7 +282,7 @@ class GatewayServer:
             except OSError:
                 self._evict()
                 break
-            if len(self._hellos) + len(self._unproven) + len(self._proven) >= self._streams_max:
+            if len(self._hellos) + self.connections >= self._streams_max:
                 self._evict()
             self.counters["link_connections"] += 1
             client.setblocking(False)
@@ -343,13 +371,31 @@ class GatewayServer:
         """Starts handshakes while reading keeps up. One is wasted if the request after it is not served."""
         if len(self._hellos) > CROWD:
             self._crowded_s = monotonic()
-        while self._hellos and self._answering < 2 and not self._paused and self._selector.keeps_up():
+        while (
+            self._pass_hellos_on() and self._answering < 2 and not self._paused and self._selector.keeps_up()
+        ):
             streams = [self._hellos.pop() for _ in range(min(len(self._hellos), HANDSHAKES_A_JOB))]
             streams = list(filter(self._wrap, streams))
             self._answering, self._shook_s = self._answering + 1, monotonic()
             job = self._loop.run_in_executor(self._thread, _answer, streams)
             job.add_done_callback(partial(self._answered, streams))
-        self._set_accepting(len(self._hellos) < HELLOS_MAX)
+        self._set_accepting(len(self._hellos) < self._hellos_max)
+
+    def _pass_hellos_on(self) -> bool:
+        """Returns whether any are left for this process to answer."""
+        try:
+            while not self._pass_again and self._hellos:
+                if not self._pass_on(self._hellos[-1].socket, self.connections):
+                    return True
+                self._hellos.pop().socket.close()
+                self._shook_s = monotonic()
+        except BlockingIOError:
+            self._pass_again = self._loop.call_later(SLICE_S, self._retry_passing)
+        return False
+
+    def _retry_passing(self) -> None:
+        self._pass_again = None
+        self._answer_hellos()
 
     def _wrap(self, stream: Stream) -> bool:
         try:

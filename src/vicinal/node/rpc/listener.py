@@ -17,9 +17,10 @@ import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.cluster.member import Member
+from vicinal.node.ingest.frontends import Frontends
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.http import Inlet
-from vicinal.node.ingest.server import GatewayServer
+from vicinal.node.ingest.server import GatewayServer, listen
 from vicinal.node.messages.cluster import AskNews, Grants, Learn, Propose, Release, SiteRequest, Stranger
 from vicinal.node.messages.loading import Load
 from vicinal.node.messages.restarts import RestartRequest
@@ -38,8 +39,8 @@ HANDSHAKES_MAX = 256
 """With clients that claim to be peers. Past this, the oldest is given up."""
 CONNECTIONS_MAX = 4
 """From one node: its replicas' and its read process's, and one of each that it may have given up."""
-STRANGER_BYTES_MAX = 32 << 20
-"""Room for the credentials of 200,000 gateways."""
+STRANGER_BYTES_MAX = 128 << 20
+"""Room for the credentials of 250,000 gateways, each rotated twice."""
 _Order = Load | SiteRequest | Release | AskTime | RestartRequest
 _ORDERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(_Order)
 
@@ -90,15 +91,15 @@ class Link:
         self._strangers: dict[str, RpcConnection] = {}
         """By serial number, so that a revoked certificate cannot hang up on its successor."""
 
-    def listen(self, site: Site, name: str, host: str) -> GatewayServer:
+    def listen(self, site: Site, name: str, host: str, frontends: Frontends) -> GatewayServer:
         port, context = site.node(name).link_port, tls.link_server_context(site, name)
         try:
             return GatewayServer(
-                host,
-                port,
+                listen(host, port),
                 tls.gateway_server_context(site, name),
                 partial(Inlet, self._ingest),
                 partial(self._meet, context),
+                frontends.pass_on,
             )
         except OSError as error:
             raise InputError(f"node {name} cannot listen on {host}:{port}: {error}") from None

@@ -103,6 +103,9 @@ class Access:
         named = [proof for proof, grant in self._grants.items() if grant.name == gateway]
         return list(filter(self.gateway_with, named))
 
+    def all_gateway_proofs(self) -> list[str]:
+        return [proof for proof, grant in self._grants.items() if grant.role is Role.GATEWAY]
+
     def reader(self, authorization: str | None) -> bool:
         """Whether a request with this header may read. On a public site, any may."""
         return self._public_reads or self._holder(Role.READER, bearer_proof(authorization)) is not None
