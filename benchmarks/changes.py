@@ -24,7 +24,7 @@ from vicinal.admin.changes import work_out
 from vicinal.admin.request import Request
 from vicinal.client import Client
 from vicinal.live.harness import prepare, usable_cores
-from vicinal.node.ingest.routing_table import routes_of
+from vicinal.node.ingest.routing_table import ListRoutes
 from vicinal.recording.sensors import write_sensors
 from vicinal.site.auth.ca import Authority
 from vicinal.site.plan import Configuration, Contents, checked_header, pack_configuration, write_packed
@@ -102,7 +102,7 @@ def size(root, gateways):
     timed("check", checked_header, packed, site.plans[0], site.path)
     print(f"{len(city):,} sensors in {len(packed) / 1e6:.1f} MB")
     site.extend([Configuration.read(timed("store", write_packed, site.path, packed), site.newest)])
-    timed("a node's routes", routes_of, site.newest)
+    timed("a node's routes", ListRoutes, site.newest)
     timed("gateways' files", enrolment.update_gateways, site)
 
 

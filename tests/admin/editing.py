@@ -22,7 +22,7 @@ def decide(site, first_window, city=None, folder=None, **options):
 
 def write(site, first_window, change, folder=None):
     header = change.header(site, first_window)
-    packed = pack_configuration(header, change.contents, Authority.load(site.path).sign)
+    packed = pack_configuration(header, change.contents, Authority.load(site.path).sign, change.patch)
     checked_header(packed, site.newest, site.path)
     site.extend([Configuration.read(write_packed(folder or site.path, packed), site.newest)])
     return change

@@ -14,6 +14,7 @@ from vicinal.core.city import City
 from vicinal.core.configuration import District
 from vicinal.core.kinds import DEFAULT_KINDS, KindSettings
 from vicinal.site.cells import edited_cells
+from vicinal.site.list_edit import ListEdit
 from vicinal.site.plan import Contents, Header, write_configuration
 from vicinal.site.site import Site
 
@@ -38,7 +39,7 @@ def rig(tmp_path_factory):
     rig = Rig(tmp_path_factory.mktemp("edited") / "site")
     site, city = rig.site, edited_city()
     cells, settings = (
-        edited_cells(site.newest.cells, site.newest, city, 1000),
+        edited_cells(site.newest.cells, site.newest, ListEdit.of(site.newest.sensors, city), 1000),
         replace(site.shared, kinds=KINDS),
     )
     header = Header(site.id, site.settings.timing, 2, EDIT, cells, edit=True, settings=settings)

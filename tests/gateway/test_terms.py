@@ -34,7 +34,7 @@ from vicinal.gateway.intake import Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.service import Gateway
 from vicinal.gateway.spool.spool import Spool, read_spool
-from vicinal.node.ingest.routing_table import Routes, routes_of
+from vicinal.node.ingest.routing_table import ListRoutes, Routes
 from vicinal.site import paths
 from vicinal.site.auth.tokens import Role
 from vicinal.site.gateway_file import GatewayFile
@@ -434,7 +434,7 @@ def test_a_backlog_under_many_lists_leaves_live_reports_their_routes(pole, sched
         pole.change(10 * window, add=[f"new{window}"])
 
     def report_of(window):
-        roster = routes_of(pole.site.due(WINDOW + window))["g0"].facts.digest
+        roster = ListRoutes(pole.site.due(WINDOW + window)).get("g0").facts.digest
         return SimpleNamespace(window=WINDOW + window, roster=roster)
 
     async def story():

@@ -9,7 +9,7 @@ from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
 from vicinal.aio import Background
 from vicinal.core.report import FORMAT, Batch, Report
-from vicinal.node.ingest.routing_table import Routes, routes_of
+from vicinal.node.ingest.routing_table import ListRoutes, Routes
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.provisioning.enrolment import update_gateways
@@ -35,7 +35,7 @@ def test_a_route_says_if_the_list_has_no_cell_for_one_of_the_reports_sensors(tmp
     report = Report(FORMAT, "g0", 5, site.newest.city.roster(0).digest(), b"", b"", b"")
     del listed[site.newest.city.roster(0).sensors[0]]
     decide(site, 5, city_of(listed), recut=True)
-    routes._routes[2] = routes_of(site.newest)
+    routes._routes[2] = ListRoutes(site.newest)
     batch = Batch("g0", 0.0, [], plan=1)
     assert not routes.of(batch, report).whole and routes.of(batch, replace(report, window=4)).whole
 
@@ -56,5 +56,5 @@ def test_a_gateway_that_has_left_a_cell_on_other_nodes_is_still_told_of_their_ou
     former, routes = site.plans[0].cells[0].replicas, Routes(site, Background(), time.time)
     decide(site, int(time.time()) // 10 - 100, retire_nodes=former, recut=True)
     node = site.newest.cells[0].replicas[0]
-    assert routes.holders_apart("g0", node) == set(former)
+    assert routes.holders_apart("g0", node) == former
     assert not Routes(site, Background(), lambda: time.time() + 40 * 86_400).holders_apart("g0", node)

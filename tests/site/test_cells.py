@@ -7,7 +7,7 @@ from tests.site.cities import grid_city
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
-from vicinal.site.cells import cut_cells, gateway_replicas, home_cells, layout_of
+from vicinal.site.cells import cut_cells, gateway_replicas, layout_of
 
 
 def names(count):
@@ -49,10 +49,6 @@ def test_any_cut_owns_each_sensor_once_and_keeps_rosters_whole(seed):
             assert layout.city.roster(index) == city.roster(city.gateway_index[name])
     assert sorted(owned) == sorted(city.sensor_ids)
     assert len({cell.id for cell in cells}) == len(cells)
-    for gateway, home in enumerate(home_cells(city, cells)):
-        districts = [city.district_ids[index] for index in city.district[city.gateway == gateway]]
-        shares = {cell.id: sum(name in cell.districts for name in districts) for cell in cells}
-        assert shares[home.id] == max(shares.values())
 
 
 def test_two_nodes_are_refused():
@@ -75,11 +71,15 @@ def test_a_gateway_on_a_border_knows_the_nodes_of_all_its_cells_and_tries_its_ho
     cells = cut_cells(city, names(6), 1, sensors_max=400)
     orders = gateway_replicas(city, cells)
     assert any(len(order) == 6 for order in orders)
-    for gateway, home, order in zip(city.gateway_ids, home_cells(city, cells), orders, strict=True):
+    for gateway, members, order in zip(city.gateway_ids, city.members, orders, strict=True):
+        districts = [city.district_ids[index] for index in city.district[members]]
+        shares = {cell: sum(name in cell.districts for name in districts) for cell in cells}
         assert sorted(order) == sorted(
             {node for cell in cells if gateway in cell.gateways for node in cell.replicas}
         )
-        assert set(order[:3]) == set(home.replicas)
+        assert set(order[:3]) in [
+            set(cell.replicas) for cell in cells if shares[cell] == max(shares.values())
+        ]
 
 
 @pytest.mark.parametrize("nodes", [3, 6])

@@ -214,7 +214,7 @@ def test_old_plans_are_searched_and_read_without_staying_in_memory(tmp_path):
             {city.district_ids[d]} for d in city.district
         ]
         assert plan.districts_of("nobody") == set()
-    assert [plan.number for plan in site.plans if "value" in vars(plan.parts["city"])] == [7, 8, 9, 10, 11]
+    assert [plan.number for plan in site.plans if plan.sensor_file._opened()] == [8, 9, 10, 11]
     assert [plan.number for plan in site.plans if site.lists.has_loaded(plan.cells[0].id, None)] == [
         7,
         8,

@@ -151,7 +151,7 @@ async def _make(
         header = dated_header(
             site, change, request.lead_s, agreed_now_s(await ask_news(client, list(acceptors)))
         )
-        return pack_configuration(header, change.contents, client.authority.sign)
+        return pack_configuration(header, change.contents, client.authority.sign, change.patch)
 
     made, timing = await propose(client, dated, acceptors, say), site.settings.timing
     if change.recut_because:
@@ -269,7 +269,7 @@ def _concerned(site: Site, change: Change) -> list[Cell]:
     if change.settings.kinds != site.shared.kinds:
         return change.cells
     calibrations = old.calibrations if new.calibrations is None else new.calibrations
-    districts = districts_concerned(old.city, new.city or old.city, old.calibrations, calibrations)
+    districts = districts_concerned(old.sensors, change.list_edit, old.calibrations, calibrations)
     return [cell for cell in change.cells if districts.intersection(cell.districts)]
 
 

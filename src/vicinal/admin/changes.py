@@ -1,9 +1,11 @@
 """Works out the configuration that an operator asks for: what differs, and whether an edit will do."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import partial
+from functools import cache
+
+import numpy as np
 
 from vicinal.admin import differences
 from vicinal.admin import nodes as node_changes
@@ -13,14 +15,16 @@ from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration, SharedSettings
 from vicinal.core.errors import InputError
 from vicinal.core.labels import Labels
-from vicinal.core.places import Places
+from vicinal.core.places import NO_PLACES, Places
 from vicinal.core.rules import check_districts, check_places
 from vicinal.site import paths
-from vicinal.site.cells import CELL_SENSORS, NeedsRecut, cut_cells, districts_ever, edited_cells
+from vicinal.site.cells import CELL_SENSORS, NeedsRecut, cut_cells, edited_cells, retired_after
+from vicinal.site.list_edit import ListEdit
 from vicinal.site.places import check_sizes, kept_in_cells, located
 from vicinal.site.plan import Cell, Configuration, Contents, Header, place_lists
 from vicinal.site.pool import Pool
 from vicinal.site.provisioning.create import check_city, check_contents
+from vicinal.site.sensor_file import Patch
 from vicinal.site.settings import Node
 from vicinal.site.site import Site
 
@@ -44,6 +48,9 @@ class Change:
     """When a calibration that it calls off would begin. It must apply before then."""
     pool: Pool | None = None
     """None if it stays as it is."""
+    list_edit: ListEdit | None = None
+    patch: Patch | None = None
+    """What to store in place of `contents.city`."""
 
     def header(self, site: Site, first_window: int, now_s: float = 0.0) -> Header:
         return Header(
@@ -71,17 +78,22 @@ def work_out(
     old = site.newest
     sensors_max = request.sensors_max or old.sensors_max or CELL_SENSORS
     given = request.sensors(settings.kinds) if request.sensors else Contents(calibrations=old.calibrations)
-    city, calibrations = (
-        given.city or old.city,
-        _with_earlier(old.calibrations, given.calibrations or (), now_s),
-    )
+    calibrations = _with_earlier(old.calibrations, given.calibrations or (), now_s)
+    edit = None if given.city is None else ListEdit.of(old.sensors, given.city)
+    district_ids = (given.city or old.sensors).district_ids
+
+    def city() -> City:
+        return given.city or old.city
+
     districts = old.districts if request.districts is None else request.districts
     nodes = node_changes.chosen_nodes(site, request)
-    listed = _checked_list(old.city, city, request, sensors_max) if given.city else {}
-    check_contents(Contents(city, None, calibrations, request.districts), settings.kinds)
-    ending = set(old.city.district_ids) - set(city.district_ids)
+    listed = _checked_list(old, edit, request, sensors_max) if edit else {}
+    check_contents(
+        Contents(city() if request.districts else None, None, calibrations, request.districts), settings.kinds
+    )
+    ending = set(old.sensors.district_ids) - set(district_ids)
     touched = (rule for rule in settings.rules if rule not in in_force.rules or ending & set(rule.districts))
-    check_districts(touched, city.district_ids)
+    check_districts(touched, district_ids)
     _check_settings(site, request, in_force, settings)
 
     names, relisted = [node.name for node in nodes], any(listed.values())
@@ -102,14 +114,12 @@ def work_out(
         what = "Calibrations dated in the past, which apply only from now on, as history is not rewritten"
         lines += differences.lines_of({what: back_dated})
     if lines and districts and (request.districts or relisted):
-        lines += differences.lines_of(
-            {"Districts with no boundary": set(city.district_ids) - districts.keys()}
-        )
+        lines += differences.lines_of({"Districts with no boundary": set(district_ids) - districts.keys()})
 
     reassigned = node_changes.heirs(site, request.hand_over) if request.hand_over else {}
     cells, because = old.cells, ""
     holders = pool.without_spares(names)
-    cut = partial(cut_cells, city, holders, old.number + 1, sensors_max, pool.zones)
+    cut = cache(lambda: cut_cells(city(), holders, old.number + 1, sensors_max, pool.zones))
     if of_nodes := node_changes.recut_because(site, request, holders, pool):
         because = of_nodes
     elif not request.mute and site.plans[-1].made_in_a_leap(now_s):
@@ -120,9 +130,9 @@ def work_out(
         lines or pool != old.pool or old.edit or not old.signed_settings or _placed(cut()) != _placed(cells)
     ):
         because = "it was asked for"
-    elif relisted:
+    elif edit and relisted:
         try:
-            cells = edited_cells(site.plans[-1].cells, old, city, sensors_max)
+            cells = edited_cells(site.plans[-1].cells, old, edit, sensors_max)
         except NeedsRecut as reason:
             because = str(reason)
     places, because = _placed_in_cells(site, places, city, cells, because)
@@ -138,9 +148,9 @@ def work_out(
         raise InputError("a recut and --hand-over are two changes; make the recut first")
     lines += differences.lines_of({f"Cells that {request.hand_over} hands over": reassigned})
     check_sizes(places, cells)
-    retired = {} if because else _retired(old, city) if relisted else old.retired
+    retired = {} if because else retired_after(old, edit) if edit and relisted else old.retired
     contents = Contents(
-        city if because or relisted else None,
+        city() if because or relisted else None,
         retired if retired != old.retired else None,
         calibrations if calibrations != old.calibrations else None,
         districts if districts != old.districts else None,
@@ -159,6 +169,8 @@ def work_out(
         reassigned,
         lines,
         stale_s=stale_s,
+        list_edit=edit,
+        patch=old.sensors.patch_for(edit.city, edit.gateways) if edit and relisted and not because else None,
         pool=None if pool == old.pool else pool,
     )
 
@@ -170,12 +182,12 @@ def _chosen_labels(site: Site, given: Contents) -> Labels:
 
 
 def _placed_in_cells(
-    site: Site, places: Places, city: City, cells: list[Cell], because: str
+    site: Site, places: Places, city: Callable[[], City], cells: list[Cell], because: str
 ) -> tuple[Places, str]:
     """The places with their districts, and why the change needs a recut. Without one it keeps the `cells`."""
     if places:
         levels.require(site.level, 2, "a list of places")
-    places = located(places, city)
+    places = located(places, city()) if places else NO_PLACES
     if because:
         return places, because
     kept = kept_in_cells(places, place_lists(site.configurations[site.plans[-1].number - 1 :]), cells)
@@ -186,10 +198,13 @@ def _placed(cells: list[Cell]) -> list[tuple[tuple[str, ...], tuple[str, ...]]]:
     return [(cell.districts, cell.replicas) for cell in cells]
 
 
-def _checked_list(old: City, new: City, request: Request, sensors_max: int) -> differences.Found:
-    check_city(new, sensors_max)
-    found = differences.of_cities(old, new)
-    most = 2 * len(found["Sensors retired"]) > len(set(old.sensor_ids))
+def _checked_list(
+    old: Configuration, edit: ListEdit, request: Request, sensors_max: int
+) -> differences.Found:
+    check_city(edit.city, sensors_max)
+    found = differences.of_lists(edit, old.sensors.district_ids)
+    ids = 1 + np.count_nonzero(np.diff(np.sort(edit.city.id_hashes)))
+    most = len(found["Sensors retired"]) > ids - len(found["Sensors added"])
     if most and not (request.retire_most or request.dry_run):
         raise InputError("that would retire most sensors: give the whole list, or add --retire-most")
     return found
@@ -201,7 +216,7 @@ def _check_settings(site: Site, request: Request, old: SharedSettings, new: Shar
     for before in old.kinds:
         after = new.kinds.by_name.get(before.name, before)
         changed = (before.unit, before.averaging) != (after.unit, after.averaging)
-        if changed and any(before.code in each.read_city().kind for each in lists):
+        if changed and any(before.code in each.sensors.whole().kind for each in lists):
             raise InputError(
                 f"the unit and averaging of {before.name} cannot change once sensors have had it; "
                 "define a new kind instead"
@@ -224,8 +239,3 @@ def _with_earlier(
         each for each in old if each.from_s <= now_s and each.from_s < begins.get((each.sensor, each.kind), 0)
     ]
     return tuple(sorted([*kept, *new]))
-
-
-def _retired(old: Configuration, city: City) -> dict[str, str]:
-    listed = set(city.sensor_ids)
-    return {sensor: district for sensor, district in districts_ever(old).items() if sensor not in listed}

@@ -9,6 +9,8 @@ from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration, SharedSettings
 from vicinal.core.labels import Labels
 from vicinal.core.places import Places
+from vicinal.site.list_edit import ListEdit
+from vicinal.site.sensor_file import Sensors
 
 NAMED_MAX = 5
 Found = dict[str, Collection[str]]
@@ -36,12 +38,13 @@ def of_mappings(what: str, old: Mapping[str, Any], new: Mapping[str, Any]) -> Fo
     }
 
 
-def of_cities(old_city: City, new_city: City) -> Found:
+def of_lists(edit: ListEdit, old_districts: Collection[str]) -> Found:
+    old_city, new_city = edit.before, edit.after
     differing = {row[0] for row in set(_rows(old_city)).symmetric_difference(_rows(new_city))}
     old, new = _sensors(old_city, differing), _sensors(new_city, differing)
     found = of_members("Sensors", old, new)
     found |= of_members("Gateways", old_city.gateway_ids, new_city.gateway_ids)
-    found |= of_members("Districts", old_city.district_ids, new_city.district_ids)
+    found |= of_members("Districts", old_districts, edit.city.district_ids)
     altered = [name for name in new if name in old]
     for at, what in enumerate(["of another kind", "on another gateway", "in another district", "moved"]):
         found[f"Sensors {what}"] = [
@@ -77,17 +80,20 @@ def _calibration(calibration: SensorCalibration) -> SensorCalibration | None:
 
 
 def districts_concerned(
-    old: City,
-    new: City,
+    old: Sensors,
+    edit: ListEdit | None,
     old_calibrations: Sequence[SensorCalibration],
     new_calibrations: Sequence[SensorCalibration],
 ) -> set[str]:
     """Those that gain or lose a sensor, or in which one is calibrated otherwise."""
     recalibrated = {each.sensor for each in set(old_calibrations).symmetric_difference(new_calibrations)}
-    if old is new and not recalibrated:
-        return set()
-    before, after = ({(row[0], row[1], row[3]) for row in _rows(city)} for city in (old, new))
-    return {row[2] for row in before ^ after} | {row[2] for row in after if row[0] in recalibrated}
+    found = {district for sensor in recalibrated for district in old.districts_of(sensor).values()}
+    if edit:
+        before, after = (
+            {(row[0], row[1], row[3]) for row in _rows(city)} for city in (edit.before, edit.after)
+        )
+        found |= {row[2] for row in before ^ after}
+    return found
 
 
 def describe_settings(old: SharedSettings, new: SharedSettings) -> list[str]:

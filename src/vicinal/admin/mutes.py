@@ -23,9 +23,9 @@ def change(site_path: Path, edit: Callable[[Site, Mutes], Mutes]) -> None:
 def added(mute: Mute, site: Site, mutes: Mutes) -> Mutes:
     """The mutes with this one, which replaces any other of the same sensor or gateway."""
     due = site.due(site.settings.timing.window_at(mute.start_s))
-    cities = (each.city for each in reversed(site.configurations[due.number - 1 :]))
+    lists = (each.sensors for each in reversed(site.configurations[due.number - 1 :]))
     if not any(
-        city.places(mute.id) if mute.target == "sensor" else mute.id in city.gateway_index for city in cities
+        each.districts_of(mute.id) if mute.target == "sensor" else each.roster(mute.id) for each in lists
     ):
         raise InputError(f"the sensor list has no {mute.target} {mute.id!r}")
     if not 0 < mute.end_s - mute.start_s <= DAYS_MAX * 86_400:

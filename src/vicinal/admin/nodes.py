@@ -25,7 +25,7 @@ from vicinal.site.site import Site
 
 def _local_gateway_ports(site: Site) -> set[int]:
     """On one machine, their HTTP inputs listen beside the nodes."""
-    names = site.newest.city.gateway_ids if is_local(site.settings.nodes) else ()
+    names = site.newest.sensors.gateway_ids if is_local(site.settings.nodes) else ()
     return {
         GatewayFile.read(site.path, name).udp_port
         for name in names

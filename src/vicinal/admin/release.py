@@ -45,7 +45,7 @@ def choose(periods: Sequence[Withheld], names: Sequence[str], shift: Shift) -> d
 async def _order(nodes: AdminClient, gateway: str, shifts_s: dict[str, float | None] | None) -> Released:
     site = nodes.site
     # A retired gateway is in no list, but keeps its file.
-    if gateway not in site.newest.city.gateway_index and not paths.gateway_file(site.path, gateway).exists():
+    if gateway not in site.newest.sensors.gateway_ids and not paths.gateway_file(site.path, gateway).exists():
         raise InputError(f"{site.path} has no gateway {gateway!r}")
     answers: list[Released] = []
     order = Release(gateway, secrets.token_hex(8), shifts_s)

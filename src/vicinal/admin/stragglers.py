@@ -34,7 +34,10 @@ def _once_reliant_on(site: Site, node: str) -> set[str]:
         first = {cell.id: cell.replicas for cell in plan.signed_cells}
         if any(node in replicas and gone.issuperset(replicas) for replicas in first.values()):
             last = site.configurations[site.last_of(plan).listed_in - 1]
-            city, cells = last.read_city(), [replace(cell, replicas=first[cell.id]) for cell in last.cells]
+            city, cells = (
+                last.sensors.whole(),
+                [replace(cell, replicas=first[cell.id]) for cell in last.cells],
+            )
             for gateway, nodes in zip(city.gateway_ids, gateway_replicas(city, cells), strict=True):
                 if node in nodes and gone.issuperset(nodes):
                     found.add(gateway)

@@ -83,8 +83,9 @@ class Points:
         return asyncio.shield(future)
 
     def _sensors(self, cell: str, name: Name) -> Floats:
-        layout = self._catalog.site.layout(cell, name)
-        return geocentric_m(layout.city.lat[: layout.owned], layout.city.lon[: layout.owned])
+        listed = self._catalog.site.named(cell, name)
+        own = next(each for each in listed.cells if each.id == cell)
+        return geocentric_m(*listed.sensors.positions(own.gateways, own.districts).T)
 
     def _boxes(self, cells: list[str], name: Name) -> Floats:
         """(2, cells, 3): the corners of a box around each cell's sensors."""

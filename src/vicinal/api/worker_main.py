@@ -18,12 +18,8 @@ async def main(link: socket.socket, site_path: str, data_dir: str, reads_archive
     catalog = Catalog(Site.open(site_path, Path(data_dir)), Path(data_dir), bool(reads_archive))
 
     def work(job: Callable[..., object], args: tuple[Any, ...], kwargs: dict[str, Any]) -> object:
-        try:
-            catalog.site.extend(catalog.site.unread())
-            return job(catalog, *args, **kwargs)
-        finally:
-            for configuration in catalog.site.configurations:
-                configuration.forget_city()  # It keeps only the layouts that it uses.
+        catalog.site.extend(catalog.site.unread())
+        return job(catalog, *args, **kwargs)
 
     await serve_jobs(link, work)
 

@@ -1,6 +1,6 @@
 """A list of sensors, as columns."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import compress
@@ -40,8 +40,8 @@ class City:
         lon: Floats,
     ) -> "City":
         """Keeps the sensors' order."""
-        gateway_ids, gateway = _numbered(gateways)
-        district_ids, district = _numbered(districts)
+        gateway_ids, gateway = numbered(gateways)
+        district_ids, district = numbered(districts)
         return cls(
             list(sensors), gateway_ids, district_ids, gateway, district, kind.astype(np.uint8), lat, lon
         )
@@ -55,6 +55,16 @@ class City:
         district_ids, district = _renumbered(self.district_ids, self.district[sensors])
         names, rest = self.names(sensors), (self.kind[sensors], self.lat[sensors], self.lon[sensors])
         return City(names, gateway_ids, district_ids, gateway, district, *rest)
+
+    def of_gateways(self, names: Iterable[str]) -> Ints:
+        """The places of their sensors."""
+        chosen = np.zeros(len(self.gateway_ids), bool)
+        chosen[[self.gateway_index[name] for name in names if name in self.gateway_index]] = True
+        return np.flatnonzero(chosen[self.gateway])
+
+    @cached_property
+    def id_hashes(self) -> Ints:
+        return hashes_of(self.sensor_ids)
 
     def names(self, sensors: Ints) -> list[str]:
         return list(map(self.sensor_ids.__getitem__, sensors.tolist()))
@@ -109,6 +119,11 @@ class City:
         )
 
 
+def hashes_of(names: Sequence[str]) -> Ints:
+    """Python's own hashes, which differ from one process to the next."""
+    return np.fromiter(map(hash, names), np.int64, len(names))
+
+
 def project_m(lat: Floats, lon: Floats) -> Floats:
     """Equirectangular positions about the points' mean. Safe across the 180th meridian."""
     east = (lon - lon[0] + 180.0) % 360.0 - 180.0
@@ -122,7 +137,8 @@ def _renumbered(ids: list[str], places: Ints) -> tuple[list[str], Ints]:
     return list(compress(ids, used.tolist())), (np.cumsum(used, dtype=np.int32) - 1).take(places)
 
 
-def _numbered(names: Sequence[str]) -> tuple[list[str], Ints]:
+def numbered(names: Sequence[str]) -> tuple[list[str], Ints]:
+    """The distinct names in order, and the place of each name among those."""
     ids = sorted(set(names))
     index = {name: i for i, name in enumerate(ids)}
     return ids, np.fromiter(map(index.__getitem__, names), np.int32, len(names))

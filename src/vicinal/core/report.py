@@ -118,6 +118,10 @@ def lower_triangle(size: int) -> tuple[Ints, Ints]:
     return rows, columns
 
 
+ALWAYS_FITTING = 713
+"""So many sensors fit one report, whatever their kinds."""
+
+
 def check_gateway_size(gateway: str, kinds: Iterable[int]) -> None:
     """Raises `InputError` unless a report of sensors of these kinds always fits a batch.
 

@@ -186,7 +186,7 @@ class ParentUpstream:
         return Done()
 
 
-async def follow_plans(site: Site, upstream: ParentUpstream) -> None:
+async def follow_plans(site: Site, node: str, upstream: ParentUpstream) -> None:
     """Returns if it learns of a plan too late: a read that is under way could then miss newer windows."""
     while True:
         upstream.configured.clear()
@@ -195,10 +195,10 @@ async def follow_plans(site: Site, upstream: ParentUpstream) -> None:
                 await asyncio.wait_for(upstream.configured.wait(), PLAN_POLL_S)
         elif plans[0].edit:
             site.take_up_edits()
-            await asyncio.to_thread(site.prepared, [])
+            await asyncio.to_thread(site.prepared, [], node)
         else:
             later, _ = await asyncio.gather(
-                asyncio.to_thread(site.prepared, plans), asyncio.sleep(CELLS_START_S)
+                asyncio.to_thread(site.prepared, plans, node), asyncio.sleep(CELLS_START_S)
             )
             with suppress(Unavailable):
                 status = await upstream.status()
@@ -224,7 +224,7 @@ async def main(
     await together(
         join_parent(link, upstream.connection),
         serve_once_joined(),
-        follow_plans(site, upstream),
+        follow_plans(site, node, upstream),
     )
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.city import City
+from vicinal.core.city import EARTH_RADIUS_M, City
 from vicinal.core.errors import InputError
 from vicinal.core.places import geocentric_m
 from vicinal.recording.tables.table import parse_number
@@ -15,6 +15,8 @@ REACH_M_MIN = 10_000.0
 CITY_M_MIN = 50_000.0
 SPREADS = 10.0
 """Further than this many times the usual distance is too far."""
+AT_ONCE = 500_000
+"""Of a longer list, a sample gives the middle, and distances are worked out in parts, to save memory."""
 
 
 def parse_position(lat_text: str, lon_text: str) -> tuple[float, float]:
@@ -30,9 +32,10 @@ def parse_position(lat_text: str, lon_text: str) -> tuple[float, float]:
 
 def misplaced(city: City) -> Iterator[tuple[int, str]]:
     """Yields each sensor that is far from its gateway's others, or whose lat and lon look mixed up."""
-    points = geocentric_m(city.lat, city.lon)
-    middle = np.median(points, axis=0)
-    from_city_m = np.linalg.norm(points - middle, axis=1)
+    step = -(-len(city) // AT_ONCE)
+    middle = np.median(geocentric_m(city.lat[::step], city.lon[::step]), axis=0)
+    parts = map(geocentric_m, np.array_split(city.lat, step), np.array_split(city.lon, step))
+    from_city_m = np.concatenate([np.linalg.norm(part - middle, axis=1) for part in parts])
     city_m = max(CITY_M_MIN, SPREADS * float(np.median(from_city_m)))
     slips = {
         "lat and lon look swapped": (city.lon, city.lat),
@@ -46,15 +49,31 @@ def misplaced(city: City) -> Iterator[tuple[int, str]]:
             found |= {
                 i: f"{from_city_m[i] / 1000:,.0f} km from the city; {slip}" for i in far[mended].tolist()
             }
+    if _widest_m(city) > REACH_M_MIN:
+        found = dict(_strays(city, from_city_m)) | found
+    for i, problem in found.items():
+        yield i, f"position {city.lat[i]},{city.lon[i]} is {problem}"
+
+
+def _widest_m(city: City) -> float:
+    """No sensor is further than this from the middle of its gateway's."""
+    spans = np.zeros(len(city.gateway_ids))
+    for degrees in city.lat, city.lon:
+        for sign in 1, -1:
+            np.maximum.at(furthest := np.full(len(spans), -np.inf), city.gateway, sign * degrees)
+            spans += furthest
+    return float(np.radians(spans.max()) * EARTH_RADIUS_M * np.sqrt(3))
+
+
+def _strays(city: City, from_city_m: Floats) -> Iterator[tuple[int, str]]:
+    points = geocentric_m(city.lat, city.lon)
     centres = np.column_stack([_medians(city.gateway, axis, from_city_m) for axis in points.T])
     apart_m = np.linalg.norm(points - centres[city.gateway], axis=1)
     usual_m = _medians(city.gateway, apart_m, apart_m)
     reach_m = np.maximum(SPREADS * np.maximum(usual_m, np.median(usual_m)), REACH_M_MIN)
     for i in np.flatnonzero(apart_m > reach_m[city.gateway]).tolist():
         gateway = city.gateway_ids[city.gateway[i]]
-        found.setdefault(i, f"{apart_m[i] / 1000:,.0f} km from the other sensors of gateway {gateway!r}")
-    for i, problem in found.items():
-        yield i, f"position {city.lat[i]},{city.lon[i]} is {problem}"
+        yield i, f"{apart_m[i] / 1000:,.0f} km from the other sensors of gateway {gateway!r}"
 
 
 def _medians(group: Ints, values: Floats, doubt: Floats) -> Floats:

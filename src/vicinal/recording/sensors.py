@@ -19,6 +19,7 @@ from vicinal.core.labels import VALUE_CHARACTERS_MAX, Labels
 from vicinal.core.roster import SENSORS_MAX
 from vicinal.recording.list_columns import CALIBRATION, COLUMNS, Columns, ListFormat, choose_columns
 from vicinal.recording.locating import Row, with_districts
+from vicinal.recording.plain_list import read_plain_list
 from vicinal.recording.positions import misplaced, parse_position
 from vicinal.recording.tables.decimal_marks import DecimalMarks
 from vicinal.recording.tables.points import is_geojson, read_points
@@ -102,9 +103,12 @@ def parse_sensor(cells: list[str], kinds: Kinds = DEFAULT_KINDS) -> SensorRow:
 @lru_cache(maxsize=1 << 16)
 def _shared_cells(gateway: str, district: str, label: str, kinds: Kinds) -> tuple[str, str, int]:
     """Checks the cells that many rows repeat. The cache checks and stores each combination once."""
-    check_id("gateway_id", gateway)
-    check_id("district_id", district)
-    return gateway, unicodedata.normalize("NFC", district), parse_kind(label, kinds).code
+    return _parse_id("gateway_id", gateway), _parse_id("district_id", district), parse_kind(label, kinds).code
+
+
+def _parse_id(column: str, name: str) -> str:
+    check_id(column, name)
+    return unicodedata.normalize("NFC", name) if column == "district_id" else name
 
 
 def check_id(column: str, name: str) -> None:
@@ -121,6 +125,26 @@ def check_id(column: str, name: str) -> None:
 
 
 def _read(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorList:
+    return _by_columns(path, kinds, form, of_site) or _by_rows(path, kinds, form, of_site)
+
+
+def _by_columns(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorList | None:
+    if is_geojson(path) or form.labels:
+        return None
+    header = read_header(path, form.known_names(), form.encoding, enough=len(COLUMNS))
+    columns = choose_columns(path, header.written, form, of_site)
+    city = read_plain_list(path, header, columns, _parse_id, lambda label: parse_kind(label, kinds).code)
+    return SensorList(city, (), columns, Labels()) if city and not any(_problems(city, of_site)) else None
+
+
+def _problems(city: City, of_site: bool) -> Iterator[tuple[int, str]]:
+    """Those that only the whole list shows, each with its sensor's place."""
+    yield from _crowded(city)
+    yield from misspelled(city)
+    yield from misplaced(city) if of_site else ()
+
+
+def _by_rows(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorList:
     mistakes = Mistakes(path, "feature" if is_geojson(path) else "row")
     columns, cells_by_row = (_features if is_geojson(path) else _rows)(path, form, mistakes, of_site)
     if form.boundaries:
@@ -151,11 +175,7 @@ def _read(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorLi
         raise InputError(f"{path} lists no sensors")
     rows, listed = map(list, zip(*sensors.values(), strict=True))
     city = city_of(listed)
-    for place, problem in [
-        *_crowded(city),
-        *misspelled(city),
-        *(misplaced(city) if of_site else ()),
-    ]:
+    for place, problem in _problems(city, of_site):
         mistakes.add(rows[place], problem)
     mistakes.raise_any()
     labels = Labels.of(city, columns.labels, map(labelled.__getitem__, rows))

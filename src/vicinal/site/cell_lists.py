@@ -67,7 +67,8 @@ class CellLists:
         listed_in, kinds = self._chain.layout_key(configuration)
         if (layout := self._layouts.get((cell_id, listed_in, kinds))) is None:
             cell = next(cell for cell in configuration.cells if cell.id == cell_id)
-            fresh = layout_of(configuration.city, cell, self._chain.timing, kinds)
+            city = configuration.sensors.of_gateways(cell.gateways + cell.halo)
+            fresh = layout_of(city, cell, self._chain.timing, kinds)
             others = (each for key, each in list(self._layouts.items()) if key[0] == cell_id)
             layout = next((each for each in others if each.same_as(fresh)), fresh)
             self._layouts[cell_id, listed_in, kinds] = layout
@@ -80,5 +81,3 @@ class CellLists:
         old = [number for number in loaded if number < len(chain) - 1][OLD_LAYOUTS_LOADED:]
         for key in [key for key in list(self._of_cells) if key[1] in old]:
             self._of_cells.pop(key, None)
-        for number in old:
-            chain[number - 1].forget_city()

@@ -1,9 +1,9 @@
 """Cuts a city into cells, and places them on nodes."""
 
 import math
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from itertools import cycle
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cache
 
 import msgspec
 import numpy as np
@@ -14,6 +14,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
+from vicinal.site.list_edit import ListEdit
 from vicinal.site.placement import Zones, place
 from vicinal.site.plan import Cell, Configuration
 
@@ -49,18 +50,19 @@ class NeedsRecut(Exception):
     """Says why a new sensor list cannot keep the cells."""
 
 
-def edited_cells(as_cut: Sequence[Cell], old: Configuration, city: City, sensors_max: int) -> list[Cell]:
+def edited_cells(as_cut: Sequence[Cell], old: Configuration, edit: ListEdit, sensors_max: int) -> list[Cell]:
     """The cells of `old`, for a new list. Every sensor and district that they have had keeps its cell.
 
     A new district joins the cell of its sensors, or else of the nearest district. Raises `NeedsRecut`.
     """
+    city = edit.city
     home = {district: at for at, cell in enumerate(old.cells) for district in cell.districts}
     if len(old.cells) > 1:
-        was_in = districts_ever(old)
-        for sensor, district in _placed(old.city):
+        was_in = _districts_ever(old, edit)
+        for sensor, district in _placed(edit.before):
             if home[district] != home[was_in[sensor]]:  # An edit remembers only one of them.
                 raise NeedsRecut(f"the id {sensor!r} has sensors in two cells")
-        for sensor, district in _placed(city):
+        for sensor, district in _placed(edit.after):
             if sensor in was_in and home.setdefault(district, home[was_in[sensor]]) != home[was_in[sensor]]:
                 raise NeedsRecut(f"sensor {sensor!r} goes to a district of another cell")
     centres = group_means(city.xy_m, city.district)
@@ -80,9 +82,14 @@ def edited_cells(as_cut: Sequence[Cell], old: Configuration, city: City, sensors
     return cells
 
 
-def districts_ever(configuration: Configuration) -> dict[str, str]:
-    """The last district of every sensor that has been listed since the recut."""
-    return configuration.retired | dict(_placed(configuration.city))
+def retired_after(old: Configuration, edit: ListEdit) -> dict[str, str]:
+    """The last district of each sensor that has been listed since the recut, and is not after this edit."""
+    listed = set(edit.after.sensor_ids)
+    return {name: district for name, district in _districts_ever(old, edit).items() if name not in listed}
+
+
+def _districts_ever(old: Configuration, edit: ListEdit) -> dict[str, str]:
+    return old.retired | dict(_placed(edit.before))
 
 
 def _placed(city: City) -> Iterator[tuple[str, str]]:
@@ -92,14 +99,13 @@ def _placed(city: City) -> Iterator[tuple[str, str]]:
 def _with_gateways(city: City, cells: Sequence[Cell]) -> list[Cell]:
     """Fills in what follows from each cell's districts."""
     near = _nearest_gateways(city) if len(cells) > 1 else np.arange(len(city.gateway_ids))[:, None]
-    filled = []
-    for cell in cells:
-        owned = _owned(city, cell)
-        gateways = np.unique(city.gateway[owned])
+    filled, (gateway, owner, sizes) = [], _shares(city, cells)
+    for index, cell in enumerate(cells):
+        gateways, sensors = gateway[owner == index], int(sizes[owner == index].sum())
         own, halo = (
             _names(city.gateway_ids, each) for each in (gateways, np.setdiff1d(near[gateways], gateways))
         )
-        filled.append(msgspec.structs.replace(cell, gateways=own, halo=halo, sensors=int(owned.sum())))
+        filled.append(msgspec.structs.replace(cell, gateways=own, halo=halo, sensors=sensors))
     return filled
 
 
@@ -119,34 +125,47 @@ def layout_of(city: City, cell: Cell, timing: Timing, kinds: Kinds) -> Layout:
     return Layout(city.take(order), int(owned.sum()), timing, kinds)
 
 
-def home_cells(city: City, cells: Sequence[Cell]) -> list[Cell]:
-    """For each gateway, the cell that owns most of its sensors."""
-    owner = np.empty(len(city.district_ids), np.int64)
+def gateway_replicas(city: City, cells: Sequence[Cell]) -> list[tuple[str, ...]]:
+    """`replicas_for` each gateway."""
+    shares: list[list[tuple[Cell, int]]] = [[] for _ in city.gateway_ids]
+    for gateway, cell, sensors in zip(*(each.tolist() for each in _shares(city, cells)), strict=True):
+        shares[gateway].append((cells[cell], sensors))
+    return list(map(replicas_for, city.gateway_ids, shares))
+
+
+def replicas_for(gateway: str, shares: Sequence[tuple[Cell, int]]) -> tuple[str, ...]:
+    """The nodes to report to, given each of the gateway's cells with how many of its sensors that has.
+
+    Those of the cell with most come first, in an order that spreads its gateways evenly. Those of the other
+    cells follow, for when they are cut off from the first.
+    """
+    home = max(reversed(shares), key=lambda share: share[1])[0]
+    orders = _orders(home.replicas)
+    first = orders[bisect_left(home.gateways, gateway) % len(orders)]
+    return tuple(dict.fromkeys([*first, *(node for cell, _ in shares for node in cell.replicas)]))
+
+
+def by_gateway(groups: Iterable[tuple[Sequence[str], tuple[str, ...]]]) -> dict[str, tuple[str, ...]]:
+    """For each gateway, the names that go with the groups that it is in. Few are in more than one."""
+    found: dict[str, tuple[str, ...]] = {}
+    for gateways, names in groups:
+        shared = {each: tuple(dict.fromkeys(found[each] + names)) for each in found.keys() & gateways}
+        found |= dict.fromkeys(gateways, names) | shared
+    return found
+
+
+def _shares(city: City, cells: Sequence[Cell]) -> tuple[Ints, Ints, Ints]:
+    """Each gateway and cell that have sensors in common, and how many. They are sorted by gateway."""
+    owner = np.empty(len(city.district_ids), np.int32)
     for index, cell in enumerate(cells):
         owner[_places(city.district_index, cell.districts)] = index
     pairs, sizes = np.unique(
         city.gateway.astype(np.int64) * len(cells) + owner[city.district], return_counts=True
     )
-    home = dict(divmod(pair, len(cells)) for pair in pairs[np.argsort(sizes, kind="stable")].tolist())
-    return [cells[home[gateway]] for gateway in range(len(city.gateway_ids))]
+    return pairs // len(cells), pairs % len(cells), sizes
 
 
-def gateway_replicas(city: City, cells: Sequence[Cell]) -> list[tuple[str, ...]]:
-    """For each gateway, the nodes to report to, in an order that spreads the gateways evenly.
-
-    Its home cell's come first. Those of its other cells follow, for when they are cut off from the first.
-    """
-    others: defaultdict[str, list[str]] = defaultdict(list)
-    for cell in cells:
-        for gateway in cell.gateways:
-            others[gateway] += cell.replicas
-    orders = {cell.id: cycle(_orders(cell.replicas)) for cell in cells}
-    return [
-        tuple(dict.fromkeys([*next(orders[cell.id]), *others[gateway]]))
-        for gateway, cell in zip(city.gateway_ids, home_cells(city, cells), strict=True)
-    ]
-
-
+@cache
 def _orders(nodes: tuple[str, ...]) -> list[tuple[str, ...]]:
     """Every rotation, both ways round."""
     return [way[at:] + way[:at] for way in (nodes, nodes[:1] + nodes[:0:-1]) for at in range(len(nodes))]

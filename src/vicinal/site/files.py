@@ -20,6 +20,7 @@ SECRET = 0o600
 _SINGLE_SYNCS_MAX = 2000
 _PLAIN_NAME = re.compile(r"[a-z0-9][a-z0-9_-]{0,63}")
 _ENVELOPE = struct.Struct("<8sII")
+ENVELOPE_BYTES = _ENVELOPE.size
 """What the file is, its format, and a CRC-32 of those two and the body."""
 
 
@@ -134,7 +135,7 @@ def wrap(magic: bytes, format_: int, body: bytes) -> bytes:
     return _ENVELOPE.pack(magic, format_, _checksum(magic, format_, body)) + body
 
 
-def unwrap(magic: bytes, format_: int, data: bytes, source: Path) -> memoryview:
+def unwrap(magic: bytes, format_: int, data: bytes | memoryview, source: Path) -> memoryview:
     """Checks what `wrap` made, and returns the body. Raises `Damaged`, or `TooNew`."""
     body = memoryview(data)[_ENVELOPE.size :]
     if len(data) < _ENVELOPE.size:
@@ -144,6 +145,11 @@ def unwrap(magic: bytes, format_: int, data: bytes, source: Path) -> memoryview:
         raise Damaged(f"{source} fails its checksum")
     check_format(found_format, format_, source)
     return body
+
+
+def wrapped_format(data: bytes | memoryview) -> int:
+    """The format of a file that `unwrap` has passed."""
+    return int(_ENVELOPE.unpack_from(data)[1])
 
 
 def check_format(found: int, known: int, source: Path) -> None:

@@ -16,10 +16,8 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-import numpy as np
 
 from vicinal.core import levels
-from vicinal.core.arrays import Ints
 from vicinal.core.city import City
 from vicinal.core.configuration import District, Name, SensorCalibration, SharedSettings, TimeEntry
 from vicinal.core.errors import Damaged, InputError
@@ -28,15 +26,16 @@ from vicinal.core.labels import Labels
 from vicinal.core.places import NO_PLACES, Places
 from vicinal.core.quorums import Quorum
 from vicinal.core.timing import Timing
-from vicinal.site import paths
+from vicinal.site import paths, sensor_file
 from vicinal.site.auth.signatures import Sign, make_proof, proves
 from vicinal.site.files import SECRET, make_folder, unwrap, wrap, write_atomic
 from vicinal.site.pool import Pool
+from vicinal.site.sensor_file import Patch, SensorFile, Sensors, encode_sensors
 from vicinal.site.settings import Node
 
 log = logging.getLogger(__name__)
 FORMAT = 6
-"""Format 5 lacks `pool` and `endorsements`, 4 also `time` and `level`, 3 `founding`, and 2 `made_s`.
+"""Format 5 lacks `pool` and what follows, 4 also `time` and `level`, 3 `founding`, and 2 `made_s`.
 
 Format 1 ends at `proof`, and lists sensors.
 """
@@ -46,9 +45,8 @@ PARTS = ("city", "retired", "corrections", "districts", "places", "labels")
 NAME_BYTES = 8
 LEAP_S = 60
 _PLAN_MAGIC = b"VICIPLAN"
-_PART_MAGIC = b"VICICITY"
+_PART_MAGIC = sensor_file.MAGIC
 _PART_FORMAT = 1
-_COLUMNS = {"gateway": "<i4", "district": "<i4", "kind": "u1", "lat": "<f8", "lon": "<f8"}
 
 
 class Cell(msgspec.Struct, frozen=True):
@@ -102,6 +100,8 @@ class Header(msgspec.Struct, frozen=True):
     """From level 2 on. None keeps the previous configuration's."""
     endorsements: tuple[bytes, ...] = ()
     """In a `Step`, the registrars' signatures, in place of `proof`."""
+    patched: bool = False
+    """Whether its sensor list is a `Patch`."""
 
 
 class Step(msgspec.Struct, frozen=True):
@@ -150,27 +150,12 @@ class _Part:
     def __init__(self, path: Path, type_: Any) -> None:
         self.path, self._type = path, type_
 
-    def read(self) -> Any:
-        body = unwrap(_PART_MAGIC, _PART_FORMAT, self.path.read_bytes(), self.path)
-        if self._type is not City:
-            return msgspec.msgpack.decode(body, type=self._type)
-        stored = msgspec.msgpack.decode(body)
-        return City(**stored | {name: np.frombuffer(stored[name], kind) for name, kind in _COLUMNS.items()})
-
     @cached_property
     def value(self) -> Any:
-        return self.read()
+        return msgspec.msgpack.decode(self.read(), type=self._type)
 
-    def forget(self) -> None:
-        vars(self).pop("value", None)
-
-    @cached_property
-    def district_index(self) -> tuple[Ints, Ints, list[str]]:
-        """Of a sensor list: the sorted hashes of its ids, each one's district, and the districts' ids."""
-        city = self.read()
-        hashes = np.fromiter(map(hash, city.sensor_ids), np.int64, len(city))
-        order = np.argsort(hashes)
-        return hashes[order], city.district[order], city.district_ids
+    def read(self) -> memoryview:
+        return unwrap(_PART_MAGIC, _PART_FORMAT, self.path.read_bytes(), self.path)
 
 
 _TYPES = dict(
@@ -215,6 +200,7 @@ class Configuration:
     name: Name
     path: Path = field(repr=False)
     parts: Mapping[str, _Part] = field(repr=False)
+    sensor_file: SensorFile = field(repr=False)
     moved_by: int = 0
     """The later one that has brought `first_window` forward, if any."""
 
@@ -231,7 +217,11 @@ class Configuration:
         before = previous.first_replicas if previous and header.edit else first.replicas
         fields["first_replicas"] = header.reassigned.get(first.id, before)
         fields["signed_settings"] = fields.pop("settings")
-        del fields["endorsements"]
+        fields["sensor_file"] = listed = previous.sensor_file if previous else None
+        if "city" in own:
+            base = (listed.base or listed) if listed and header.patched else None
+            fields["sensor_file"] = SensorFile(own["city"].path, base)
+        del fields["endorsements"], fields["patched"]
         for name in ("site", "timing", "nodes", "pool", "parts", "signed_settings") if previous else ():
             fields[name] = _reusing(fields[name], getattr(previous, name))
         return cls(**fields, name=(header.number, hashlib.sha256(data).digest()[:NAME_BYTES]), path=path)
@@ -254,27 +244,32 @@ class Configuration:
         files = [self.path.read_bytes()]
         for part in _own_parts(_header(files[0], self.path)):
             files.append(self.parts[part].path.read_bytes())
-            unwrap(_PART_MAGIC, _PART_FORMAT, files[-1], self.parts[part].path)
+            known = sensor_file.FORMAT if part == "city" else _PART_FORMAT
+            unwrap(_PART_MAGIC, known, files[-1], self.parts[part].path)
         return files
+
+    def check_files(self) -> None:
+        """Raises what `checked_files` would, without holding a large list in memory."""
+        for part in _own_parts(_header(self.path.read_bytes(), self.path)):
+            if part == "city":
+                self.sensor_file.check()
+            else:
+                self.parts[part].read()
+
+    @property
+    def sensors(self) -> Sensors:
+        """Its list of sensors."""
+        return self.sensor_file.open()
 
     @property
     def city(self) -> City:
-        """Its list of sensors."""
-        city: City = self.parts["city"].value
-        return city
+        """The whole list, which then stays in memory. A node asks `sensors` for the part that it needs."""
+        return self.sensor_file.city
 
     @cached_property
     def listed_in(self) -> int:
         """The number of the configuration whose sensor list it has."""
-        return int(self.parts["city"].path.stem)
-
-    def read_city(self) -> City:
-        """Reads the list of sensors without keeping it in memory."""
-        city: City = self.parts["city"].read()
-        return city
-
-    def forget_city(self) -> None:
-        self.parts["city"].forget()
+        return int(self.sensor_file.path.stem)
 
     @property
     def retired(self) -> dict[str, str]:
@@ -298,15 +293,9 @@ class Configuration:
         return self.parts["labels"].value if "labels" in self.parts else Labels()
 
     def districts_of(self, sensor: str) -> set[str]:
-        """The districts of the sensors with this id, which may be one for each kind, or else its last one.
-
-        It uses an index of 12 bytes a sensor, so old lists need not stay loaded.
-        """
-        hashes, districts, names = self.parts["city"].district_index
-        found = districts[hashes.searchsorted(wanted := hash(sensor)) : hashes.searchsorted(wanted, "right")]
-        if not len(found) and sensor in self.retired:
-            return {self.retired[sensor]}
-        return {names[district] for district in found.tolist()}
+        """The districts of the sensors with this id, which may be one for each kind, or else its last one."""
+        found = set(self.sensors.districts_of(sensor).values())
+        return {self.retired[sensor]} if not found and sensor in self.retired else found
 
 
 def place_lists(configurations: Iterable[Configuration]) -> list[Places]:
@@ -372,8 +361,11 @@ def write_configuration(
     _write(site_path, _encode(header, contents, sign))
 
 
-def pack_configuration(header: Header, contents: City | Contents, sign: Sign | None) -> bytes:
-    return _pack(_encode(header, contents, sign))
+def pack_configuration(
+    header: Header, contents: City | Contents, sign: Sign | None, patch: Patch | None = None
+) -> bytes:
+    """A `patch` is stored in place of the sensor list."""
+    return _pack(_encode(header, contents, sign, patch))
 
 
 def checked_header(packed: bytes, previous: Configuration, site_path: Path) -> Header:
@@ -495,23 +487,30 @@ def _digest(header: bytes | memoryview, parts: list[bytes]) -> bytes:
     return hashlib.sha256(b"".join([msgspec.msgpack.encode(fields), *parts])).digest()
 
 
-def _encode(header: Header, contents: City | Contents, sign: Sign | None) -> list[bytes]:
+def _encode(
+    header: Header, contents: City | Contents, sign: Sign | None, patch: Patch | None = None
+) -> list[bytes]:
     given = msgspec.structs.astuple(Contents(contents) if isinstance(contents, City) else contents)
-    parts = {part: _encode_part(value) for part, value in zip(PARTS, given, strict=True) if value is not None}
+    if patch:
+        header, given = msgspec.structs.replace(header, patched=True), (patch, *given[1:])
+    parts = {
+        part: _encode_part(value, header.level)
+        for part, value in zip(PARTS, given, strict=True)
+        if value is not None
+    }
     if not _is_format_1(header) or list(parts) != ["city"]:
         digests = {part: hashlib.sha256(data).digest() for part, data in parts.items()}
         header = msgspec.structs.replace(header, parts=digests)
     if sign:
         digest = _digest(msgspec.msgpack.encode(header), list(parts.values()))
         header = msgspec.structs.replace(header, proof=make_proof(header.number, digest, sign))
-    format_ = 1 if _is_format_1(header) else FORMAT if header.pool else 5
+    format_ = 1 if _is_format_1(header) else FORMAT if header.pool or header.patched else 5
     return [wrap(_PLAN_MAGIC, format_, msgspec.msgpack.encode(header)), *parts.values()]
 
 
-def _encode_part(value: Any) -> bytes:
-    if isinstance(value, City):
-        ids = {name: getattr(value, name) for name in ("sensor_ids", "gateway_ids", "district_ids")}
-        value = ids | {name: getattr(value, name).astype(kind).tobytes() for name, kind in _COLUMNS.items()}
+def _encode_part(value: Any, level: int) -> bytes:
+    if isinstance(value, City | Patch):
+        return encode_sensors(value, level)
     return wrap(_PART_MAGIC, _PART_FORMAT, msgspec.msgpack.encode(value))
 
 

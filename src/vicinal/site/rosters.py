@@ -1,13 +1,41 @@
-"""Finds the roster that a report was made under, among all that a site has ever given its gateway."""
+"""What a site's sensor lists say of single gateways."""
 
 from functools import lru_cache
+from typing import NamedTuple
 
 from vicinal.core.roster import Roster
+from vicinal.site.cells import by_gateway, replicas_for
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
 
-LISTS_KEPT = 2
 ROSTERS_KEPT = 4096
+
+
+class ListedGateway(NamedTuple):
+    roster: Roster
+    replicas: tuple[str, ...]
+    owners: tuple[str, ...]
+    """The cells that have its sensors."""
+
+
+class ListedGateways:
+    """Those of one configuration."""
+
+    def __init__(self, listed: Configuration) -> None:
+        self._listed, self._by_id = listed, {cell.id: cell for cell in listed.cells}
+        self.cells = by_gateway((cell.gateways, (cell.id,)) for cell in listed.cells)
+
+    def get(self, gateway: str) -> ListedGateway | None:
+        sensors = self._listed.sensors
+        if (roster := sensors.roster(gateway)) is None:
+            return None
+        owners = self.cells[gateway]
+        sizes = sensors.district_sizes([gateway] if len(owners) > 1 else [])
+        shares = [
+            (cell, sum(size for district, size in sizes.items() if district in cell.districts))
+            for cell in map(self._by_id.__getitem__, owners)
+        ]
+        return ListedGateway(roster, replicas_for(gateway, shares), owners)
 
 
 class Rosters:
@@ -15,7 +43,6 @@ class Rosters:
 
     def __init__(self, site: Site) -> None:
         self._site = site
-        self._city = lru_cache(LISTS_KEPT)(Configuration.read_city)
         self._roster = lru_cache(ROSTERS_KEPT)(self._read)
 
     def search(self, gateway: str, digest: int, window: int) -> Roster | None:
@@ -28,5 +55,4 @@ class Rosters:
         return None
 
     def _read(self, configuration: Configuration, gateway: str) -> Roster | None:
-        city = self._city(configuration)
-        return city.roster(city.gateway_index[gateway]) if gateway in city.gateway_index else None
+        return configuration.sensors.roster(gateway)

@@ -94,12 +94,13 @@ class Site(Chain):
                 self.settings, nodes=[*self.settings.nodes, *added.values()]
             )
 
-    def prepared(self, configurations: list[Configuration]) -> "Site":
-        """A copy of this site with later configurations added, and their sensors already loaded."""
+    def prepared(self, configurations: list[Configuration], node: str) -> "Site":
+        """A copy of this site with later configurations added, and the node's sensors already loaded."""
         site = Site(self.path, self.settings, self.configurations, self._founding, self._data_dir, self.lists)
         site.extend(configurations)
         for cell in site.newest.cells:
-            site.layout(cell.id, site.newest.name)
+            if node in cell.replicas:
+                site.layout(cell.id, site.newest.name)
         site.newest.districts_of("")
         return site
 

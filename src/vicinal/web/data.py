@@ -141,10 +141,10 @@ async def find(node: ReadNode, request: web.Request) -> web.StreamResponse:
     shown = await _shown_configuration(node)
 
     def look() -> dict[str, object]:
-        layouts = [node.catalog.index(cell.id, shown.name).layout for cell in shown.cells]
+        kinds = node.site.shared_settings(shown).kinds
         names = {key: each.name for key, each in shown.districts.items()}
-        found = search.find(layouts, names, text, scope, request.query.get("kind"))
-        return {"found": found, "matches": [] if found or scope else search.matches(layouts, shown, text)}
+        found = search.find(shown.sensors, kinds, names, text, scope, request.query.get("kind"))
+        return {"found": found, "matches": [] if found or scope else search.matches(shown, text)}
 
     with node.limits.renders:
         return json_response(await asyncio.to_thread(look))

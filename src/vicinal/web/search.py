@@ -2,15 +2,17 @@
 
 import re
 import unicodedata
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from itertools import islice
 
 import msgspec
 import numpy as np
 
-from vicinal.core.arrays import Ints
-from vicinal.core.layout import Layout
+from vicinal.core.city import City
+from vicinal.core.kinds import Kinds
 from vicinal.site.plan import Configuration
+from vicinal.site.sensor_file import Sensors
+from vicinal.site.sensor_table import folded
 
 SCOPES = ("district", "gateway", "sensor")
 MATCHES_MAX = 12
@@ -26,51 +28,33 @@ class Found(msgspec.Struct):
 
 
 def find(
-    layouts: Sequence[Layout], names: Mapping[str, str], text: str, scope: str | None, kind: str | None
+    sensors: Sensors, kinds: Kinds, names: Mapping[str, str], text: str, scope: str | None, kind: str | None
 ) -> Found | None:
     """Finds an exact id or, without a `scope`, an id or district's name in any case and with stray spaces."""
-    spellings: list[Callable[[str], str]] = [str] if scope else [str, _folded]
+    spellings: list[Callable[[str], str]] = [str] if scope else [str, folded]
     for spelling in spellings:
         named = [district for district, name in names.items() if spelling(name) == spelling(text)]
-        for wanted in map(spelling, [text] if scope else [text, *named]):
+        for typed in [text] if scope else [text, *named]:
+            wanted = spelling(typed)
             for each in [scope] if scope else SCOPES:
-                ids = (name for layout in layouts for name in getattr(layout.city, f"{each}_ids"))
-                for name in dict.fromkeys(name for name in ids if spelling(name) == wanted):
-                    if found := _located(layouts, each, name, kind):
-                        return found
+                for name in getattr(sensors.like(typed) if each == "sensor" else sensors, f"{each}_ids"):
+                    if spelling(name) == wanted:
+                        return _located(_sensors_of(sensors, each, name), kinds, each, name, kind)
     return None
 
 
-def _folded(text: str) -> str:
-    return unicodedata.normalize("NFKC", text).strip().casefold()
-
-
-def _located(layouts: Sequence[Layout], scope: str, name: str, kind: str | None) -> Found | None:
+def _located(city: City, kinds: Kinds, scope: str, name: str, kind: str | None) -> Found:
     """An id may have sensors of several kinds, far apart. It is where that of `kind` is, or its first."""
-    places: dict[str, list[tuple[float, float]]] = {}
-    for layout in layouts:
-        city, sensors = layout.city, _sensors_of(layout, scope, name)
-        for sensor in sensors[np.argsort(city.kind[sensors], kind="stable")].tolist():
-            own = places.setdefault(layout.kinds[city.kind[sensor]].name, [])
-            own.append((city.lat[sensor], city.lon[sensor]))
-    if not places:
-        return None
-    kinds = list(places)
-    chosen = kinds if scope != "sensor" else [kind if kind in places else kinds[0]]
-    lat, lon = np.mean([place for each in chosen for place in places[each]], axis=0).tolist()
-    return Found(scope, name, kinds, (lat, lon))
+    codes = {kinds[code].name: code for code in np.unique(city.kind).tolist()}
+    chosen = (city.kind == codes.get(kind or "", min(codes.values()))) | (scope != "sensor")
+    return Found(scope, name, list(codes), (float(city.lat[chosen].mean()), float(city.lon[chosen].mean())))
 
 
-def _sensors_of(layout: Layout, scope: str, name: str) -> Ints:
-    city = layout.city
-    if name not in (ids := getattr(city, f"{scope}_ids")):
-        return np.zeros(0, np.intp)
-    sensors: Ints = (
-        np.array(city.places(name))
-        if scope == "sensor"
-        else np.flatnonzero(getattr(city, scope) == ids.index(name))
-    )
-    return np.asarray(sensors[sensors < layout.owned])
+def _sensors_of(sensors: Sensors, scope: str, name: str) -> City:
+    if scope == "sensor":
+        alike = sensors.like(name)
+        return alike.take(np.array(alike.places(name)))
+    return sensors.of_gateways([name]) if scope == "gateway" else sensors.of_district(name)
 
 
 class Match(msgspec.Struct):
@@ -80,7 +64,7 @@ class Match(msgspec.Struct):
     """The name or label that matched."""
 
 
-def matches(layouts: Sequence[Layout], shown: Configuration, text: str) -> list[Match]:
+def matches(shown: Configuration, text: str) -> list[Match]:
     """The first whose name or label has each word of the text, in any case and with or without accents."""
     words = _plain(text).split()
 
@@ -89,7 +73,7 @@ def matches(layouts: Sequence[Layout], shown: Configuration, text: str) -> list[
         return all(word in plain for word in words)
 
     def found() -> Iterator[Match]:
-        districts = sorted({name for layout in layouts for name in layout.city.district_ids})
+        districts = shown.sensors.district_ids
         names = {key: each.name or key for key, each in shown.districts.items()}
         yield from (Match("district", key, name) for key in districts if fits(name := names.get(key, key)))
         yield from (Match("place", name, name) for name in shown.places.ids if fits(name))

@@ -23,9 +23,8 @@ def shapes_of(configuration: Configuration, district: str) -> list[Shape]:
     """The district's own boundary if it has one, else the outline of its sensors. CAP has no holes."""
     if (named := configuration.districts.get(district)) and named.polygons:
         return [shape for polygon in named.polygons for shape in _polygons(np.array(polygon[0])[:-1])]
-    city = configuration.city
-    sensors = np.flatnonzero(city.district == city.district_index.get(district, -1))
-    return outline(city.lat[sensors], city.lon[sensors]) if len(sensors) else []
+    city = configuration.sensors.of_district(district)
+    return outline(city.lat, city.lon) if len(city) else []
 
 
 def outline(lat: Floats, lon: Floats) -> list[Shape]:

@@ -207,10 +207,10 @@ def _load_sensors(node: ReadNode) -> None:
     try:
         newest.districts_of("")
         for cell in newest.cells:
-            node.catalog.index(cell.id, newest.name).rows_of("sensor", "")
+            if node.name in cell.replicas:
+                node.catalog.index(cell.id, newest.name).rows_of("sensor", "")
     except (VicinalError, OSError) as error:
         log.warning("the sensors will be loaded when they are first read: %s", error)
-    newest.forget_city()
 
 
 async def _look_after(node: ReadNode) -> None:

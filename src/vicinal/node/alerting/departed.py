@@ -102,7 +102,7 @@ class Departed:
         chain = site.configurations[site.due(first).number - 1 : site.due(now).number]
         for each in chain:
             if each.listed_in not in self._districts:
-                self._districts[each.listed_in] = frozenset(each.read_city().district_ids)
+                self._districts[each.listed_in] = frozenset(each.sensors.district_ids)
         lists = [self._districts[each.listed_in] for each in chain]
         return frozenset().union(*(earlier - later for earlier, later in pairwise(lists)))
 

@@ -54,7 +54,7 @@ class ConfigRepair:
     async def _check(self, configuration: Configuration) -> bool:
         """Whether its files are sound. It updates `problems`."""
         try:
-            await asyncio.to_thread(configuration.checked_files)
+            await asyncio.to_thread(configuration.check_files)
         except (Damaged, OSError) as error:
             cure = (
                 "it needs a peer's copy or a fresh bundle"

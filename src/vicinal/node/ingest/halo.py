@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 
+from vicinal.site.cells import by_gateway
 from vicinal.site.plan import Cell
 
 
@@ -14,7 +15,6 @@ class HaloTable:
     """
 
     def __init__(self, cells: Sequence[Cell], node: str, begun: bool = True) -> None:
-        storing: defaultdict[str, set[str]] = defaultdict(set)
         wanting: defaultdict[str, set[str]] = defaultdict(set)
         self.own_cells: dict[str, list[str]] = {}
         """For each gateway: this node's cells that want it."""
@@ -25,17 +25,17 @@ class HaloTable:
         led: Counter[str] = Counter()
         for cell in cells:
             led[cell.replicas[0]] += 1
-            for gateway in cell.gateways if begun else ():
-                storing[gateway].update(cell.replicas)
-            for gateway in cell.halo if begun else cell.halo + cell.gateways:
-                wanting[gateway].update(cell.replicas)
-                if node in cell.replicas:
-                    self.own_cells.setdefault(gateway, []).append(cell.id)
+            wanted = cell.halo if begun else cell.halo + cell.gateways
+            for replica in cell.replicas:
+                wanting[replica].update(wanted)
+            for gateway in wanted if node in cell.replicas else ():
+                self.own_cells.setdefault(gateway, []).append(cell.id)
             turn = led[cell.replicas[0]]
             for gateway in cell.gateways + cell.halo if node in cell.replicas else ():
                 self.waiting_cells.setdefault(gateway, []).append(cell.id)
                 self.rank[gateway] = min(self.rank.get(gateway, turn), turn)
-        self.nodes = {
-            gateway: tuple(rest) for gateway, nodes in wanting.items() if (rest := nodes - storing[gateway])
-        }
+        for cell in cells if begun else ():
+            for replica in cell.replicas:
+                wanting[replica].difference_update(cell.gateways)
+        self.nodes = by_gateway((list(gateways), (replica,)) for replica, gateways in wanting.items())
         """For each gateway: the nodes that want it and do not store it."""

@@ -46,7 +46,7 @@ class LateEdits:
             return frozenset()
         old, new = (site.configurations[each.listed_in - 1] for each in (used, due))
         try:
-            return await asyncio.to_thread(_added, old, new, site.cell(cell).districts)
+            return await asyncio.to_thread(_added, old, new, cell)
         except (Damaged, OSError) as error:
             raise Unavailable(f"a sensor list cannot be read: {error}") from None
 
@@ -59,10 +59,11 @@ def heard_among(keys: frozenset[Key], report: Report, roster: Roster) -> list[st
 
 
 @lru_cache(16)
-def _added(old: Configuration, new: Configuration, districts: tuple[str, ...]) -> frozenset[Key]:
-    before, city = old.read_city().key_index, new.read_city()
+def _added(old: Configuration, new: Configuration, cell_id: str) -> frozenset[Key]:
+    was, cell = (next(cell for cell in each.cells if cell.id == cell_id) for each in (old, new))
+    before, city = old.sensors.of_gateways(was.gateways).key_index, new.sensors.of_gateways(cell.gateways)
     return frozenset(
         key
         for key, place in city.key_index.items()
-        if key not in before and city.district_ids[city.district[place]] in districts
+        if key not in before and city.district_ids[city.district[place]] in cell.districts
     )

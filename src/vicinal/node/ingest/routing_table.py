@@ -2,9 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, MutableMapping
+from collections.abc import Callable, MutableMapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
 
@@ -20,10 +19,11 @@ from vicinal.core.schedule import Schedule
 from vicinal.core.timing import DAY_S, FOREVER
 from vicinal.node.ingest.schedules import Changes, schedule_of
 from vicinal.replication.scheduling.watermark import LIVE_S
-from vicinal.site.cells import gateway_replicas
+from vicinal.site.cells import by_gateway
 from vicinal.site.gateway_file import links_to
 from vicinal.site.plan import Configuration
-from vicinal.site.rosters import Rosters
+from vicinal.site.rosters import ListedGateway, ListedGateways, Rosters
+from vicinal.site.sensor_file import Sensors
 from vicinal.site.site import Site
 
 log = logging.getLogger(__name__)
@@ -39,45 +39,44 @@ class RuledOut(InputError):
     """A refusal that a configuration which this node lacks could overturn."""
 
 
-@dataclass(slots=True)
-class Route:
+class Route(msgspec.Struct, gc=False):
     """One gateway under one sensor list."""
 
     facts: RosterFacts
-    packed_roster: bytes
-    replicas: tuple[str, ...]
-    owners: list[str] = field(default_factory=list)
+    owners: Sequence[str]
     whole: bool = True
     """Whether every sensor of the roster has a cell."""
 
-    def roster(self) -> Roster:
-        return msgspec.msgpack.decode(self.packed_roster, type=Roster)
+
+class ListRoutes:
+    """The routes under one list. Each is made on first use, as a node hears only its share of the gateways.
+
+    Making this reads the list, so keep that off an event loop.
+    """
+
+    def __init__(self, listed: Configuration) -> None:
+        self._listed, self.held_open = listed, listed.sensors
+        self.gateways = ListedGateways(listed)
+        self._made: dict[str, Route] = {}
+        listed.districts_of("")  # Reads the retired sensors.
+
+    def get(self, gateway: str) -> Route | None:
+        if (route := self._made.get(gateway)) is None and (
+            facts := _opened(self._listed).digest_and_kinds(gateway)
+        ):
+            route = Route(RosterFacts(gateway, *facts, self._listed.site), self.gateways.cells[gateway])
+            self._made[gateway] = route
+        return route
+
+    def roster(self, gateway: str) -> Roster | None:
+        return _opened(self._listed).roster(gateway)
 
 
-def routes_of(plan: Configuration) -> dict[str, Route]:
-    """Reads its own copy of the sensor list, so that the list does not stay in memory."""
-    plan.districts_of("")  # Builds the index for reports under other rosters, from a copy that then goes.
-    city = plan.read_city()
-    routes = {}
-    for at, replicas in enumerate(gateway_replicas(city, plan.cells)):
-        roster = city.roster(at)
-        routes[roster.gateway] = Route(
-            RosterFacts.of(roster, plan.site), msgspec.msgpack.encode(roster), replicas
-        )
-    for cell in plan.cells:
-        for gateway in cell.gateways:
-            routes[gateway].owners.append(cell.id)
-    return routes
-
-
-def _read_rosters(plan: Configuration, others: dict[str, bytes]) -> dict[str, bytes]:
-    city = plan.read_city()
-    packed = {name: msgspec.msgpack.encode(city.roster(at)) for at, name in enumerate(city.gateway_ids)}
-    return _sharing(packed, others)
-
-
-def _sharing(packed: dict[str, bytes], others: dict[str, bytes]) -> dict[str, bytes]:
-    return {name: others[name] if others.get(name) == each else each for name, each in packed.items()}
+def _opened(listed: Configuration) -> Sensors:
+    try:
+        return listed.sensors
+    except (Damaged, OSError) as error:
+        raise Unavailable(f"a sensor list cannot be read: {error}") from None
 
 
 class Routes:
@@ -87,21 +86,21 @@ class Routes:
         self._site = site
         self._background = background
         self._now_s = now_s
-        self._routes: dict[int, dict[str, Route]] = {}
+        self._routes: dict[int, ListRoutes] = {}
         """By the list's number, in the order of reading."""
-        self._last: tuple[tuple[int, int], dict[str, Route]] = (0, 0), {}
+        self._last: tuple[tuple[int, int], Callable[[str], Route | None]] = (0, 0), lambda _: None
         """The routes of the last window that was asked for, with the number of configurations then."""
         self._loading: set[object] = set()
         self._rosters = Rosters(site)
         self._searched: LRUCache[tuple[str, int, int], Roster | None] = LRUCache(SEARCHES_KEPT)
         self._changes = 0, Changes(0, [])
         """With the number of configurations that they were found in."""
-        self._holders: tuple[int, dict[str, set[str]]] = 0, {}
+        self._holders: tuple[int, dict[str, tuple[str, ...]]] = 0, {}
         """Likewise."""
-        self._packed: dict[tuple[int], dict[str, bytes]] = {}
-        """Each gateway's roster, in each list that schedules need. Equal rosters share their bytes."""
+        self._held_open: dict[tuple[int], Sensors] = {}
+        """Each list that schedules need."""
         with suppress(Damaged, OSError):  # The node must run, so that its `ConfigRepair` can.
-            self._routes[site.newest.listed_in] = routes_of(self._list_of(site.newest))
+            self._routes[site.newest.listed_in] = ListRoutes(self._list_of(site.newest))
 
     def of(self, batch: Batch, report: Report) -> Route:
         """The roster that the report was made under, and the cells that have had its sensors by its window.
@@ -109,8 +108,8 @@ class Routes:
         Raises `InputError` if it cannot be stored, and `Unavailable` if not now.
         """
         if self._last[0] != (key := (report.window, len(self._site.configurations))):
-            self._last = key, self._under(self._site.due(report.window))
-        route = self._last[1].get(batch.gateway)
+            self._last = key, self._under(self._site.due(report.window)).get
+        route = self._last[1](batch.gateway)
         if route and route.facts.digest == report.roster:
             return route
         due = self._site.due(report.window)
@@ -121,48 +120,48 @@ class Routes:
         owners = [cell.id for cell in listed.cells if not districts.isdisjoint(cell.districts)]
         if not owners:
             raise RuledOut(f"gateway {batch.gateway!r} had no sensors in that window")
-        return Route(RosterFacts.of(roster, due.site), b"", (), owners, all(each))
+        return Route(RosterFacts.of(roster, due.site), owners, all(each))
 
     def assignment(self, batch: Batch, now_s: float = FOREVER) -> Assignment | None:
         """The newest sensors, kinds and nodes, for a gateway that lacks them and can read them."""
         site, listing = self._site, self._site.listing
         if not 0 < batch.plan < max(listing.number, site.epochs.newest):
             return None
-        with suppress(Unavailable):
-            route = self.under(listing, batch.gateway) or self._retired(batch.gateway)
+        with suppress(Unavailable, Damaged, OSError):
+            route = self._under(listing).gateways.get(batch.gateway) or self._retired(batch.gateway)
             number = site.last_to_concern(route.owners) if route else 0
-            if route and batch.plan < number and route.roster().format() <= batch.format:
+            if route and batch.plan < number and route.roster.format() <= batch.format:
                 nodes = site.links_for(
                     batch.gateway, site.epochs.relinked(route.replicas, route.owners), now_s
                 )
                 links = tuple((link.name, link.host, link.port) for link in links_to(nodes, site.settings))
                 kinds = site.shared.kinds if batch.format > 1 else None
-                return Assignment(number, listing.first_window, route.roster(), links, kinds=kinds)
+                return Assignment(number, listing.first_window, route.roster, links, kinds=kinds)
         return None
 
-    def holders_apart(self, gateway: str, node: str) -> set[str]:
+    def holders_apart(self, gateway: str, node: str) -> tuple[str, ...]:
         """The replicas of those cells that are not on this node, and that have or had the gateway."""
         site = self._site
         if self._holders[0] != len(site.configurations):
-            holders: dict[str, set[str]] = {}
             oldest = site.due(
                 site.settings.timing.window_at(self._now_s() - site.longest_lateness_days * DAY_S)
             )
-            for each in {each.listed_in: each for each in site.configurations[oldest.number - 1 :]}.values():
-                for cell in each.cells:
-                    if node not in (replicas := site.cell(cell.id).replicas):
-                        for name in cell.gateways:
-                            holders.setdefault(name, set()).update(replicas)
-            self._holders = len(site.configurations), holders
-        return self._holders[1].get(gateway, set())
+            lists = {each.listed_in: each for each in site.configurations[oldest.number - 1 :]}.values()
+            # Lists share the gateways of each cell that they leave unchanged.
+            cells = {(cell.id, id(cell.gateways)): cell for each in lists for cell in each.cells}.values()
+            groups = ((cell.gateways, site.cell(cell.id).replicas) for cell in cells)
+            self._holders = (
+                len(site.configurations),
+                by_gateway(each for each in groups if node not in each[1]),
+            )
+        return self._holders[1].get(gateway, ())
 
-    def _retired(self, gateway: str) -> Route | None:
+    def _retired(self, gateway: str) -> ListedGateway | None:
         """A gateway that has lost its sensors may have late data still, so it must learn of new nodes."""
-        for key in sorted(self._packed, reverse=True):
-            if packed := self._packed[key].get(gateway):
-                facts = RosterFacts.of(msgspec.msgpack.decode(packed, type=Roster), self._site.id)
+        for (number,) in sorted(self._held_open, reverse=True):
+            if roster := self._site.configurations[number - 1].sensors.roster(gateway):
                 first = self._site.listing.cells[0]
-                return Route(facts, packed, first.replicas, [first.id])
+                return ListedGateway(roster, first.replicas, (first.id,))
         return None
 
     def schedule(self, batch: Batch, now_s: float) -> Schedule | None:
@@ -176,38 +175,33 @@ class Routes:
         wanted = changes.within_lateness(site, now_s)
         if not self._has_rosters(wanted):
             return None
-        return schedule_of(
-            site, changes.number, wanted, lambda each: self._packed[each.listed_in,].get(batch.gateway)
-        )
+        with suppress(Unavailable):
+            return schedule_of(site, changes.number, wanted, lambda each: _opened(each).roster(batch.gateway))
+        return None
 
     def _has_rosters(self, configurations: list[Configuration]) -> bool:
         """If not, it begins to read the next list that it lacks."""
-        lists = {(each.listed_in,): self._list_of(each) for each in configurations}
-        for key in self._packed.keys() - lists.keys():
-            del self._packed[key]
-        before: dict[str, bytes] = {}
+        lists = {(each.listed_in,): each for each in configurations}
+        for key in self._held_open.keys() - lists.keys():
+            del self._held_open[key]
         for key, listed in lists.items():
-            if key not in self._packed:
-                if (routes := self._routes.get(listed.number)) is None:
-                    self._load(self._packed, key, partial(_read_rosters, listed, before))
+            if key not in self._held_open:
+                if listed.listed_in not in self._routes:
+                    self._load(self._held_open, key, listed.sensor_file.open)
                     return False
-                self._packed[key] = _sharing({name: r.packed_roster for name, r in routes.items()}, before)
-            before = self._packed[key]
+                self._held_open[key] = self._routes[listed.listed_in].held_open
         return True
 
     def trouble(self, batch: Batch) -> str:
         """Says so if the gateway's release is too old for its newest sensors, and so is never sent them."""
         if batch.format < FORMAT and 0 < batch.plan < self._site.newest.number:
             with suppress(Unavailable):
-                route = self.under(self._site.listing, batch.gateway)
-                if route and route.roster().format() > batch.format:
+                roster = self._under(self._site.listing).roster(batch.gateway)
+                if roster and roster.format() > batch.format:
                     return "upgrade this gateway: its release cannot take its new kinds of sensor"
         return ""
 
-    def under(self, configuration: Configuration, gateway: str) -> Route | None:
-        return self._under(configuration).get(gateway)
-
-    def _under(self, configuration: Configuration) -> dict[str, Route]:
+    def _under(self, configuration: Configuration) -> ListRoutes:
         if (routes := self._routes.get(configuration.listed_in)) is None:
             self.prepare(configuration)
             raise Unavailable(f"this node is loading the sensors of plan {configuration.listed_in}")
@@ -216,12 +210,12 @@ class Routes:
     def prepare(self, configuration: Configuration) -> None:
         if configuration.listed_in not in self._routes:
             listed = self._list_of(configuration)
-            self._load(self._routes, listed.number, partial(routes_of, listed))
+            self._load(self._routes, listed.number, partial(ListRoutes, listed))
 
     def made_under(self, batch: Batch, report: Report) -> Roster:
         for routes in self._routes.values():
-            if (route := routes.get(batch.gateway)) and route.facts.digest == report.roster:
-                return route.roster()
+            if (roster := routes.roster(batch.gateway)) and roster.digest() == report.roster:
+                return roster
         key = (batch.gateway, report.roster, self._site.newest.number)
         if key not in self._searched:
             self._load(self._searched, key, partial(self._rosters.search, *key[:2], report.window))

@@ -64,22 +64,17 @@ def schedule_of(
     site: Site,
     number: int,
     configurations: list[Configuration],
-    packed_roster: Callable[[Configuration], bytes | None],
+    roster_in: Callable[[Configuration], Roster | None],
 ) -> Schedule | None:
     """While a gateway has no sensors it keeps its last ones, which count if they have moved to another."""
-    terms: list[tuple[bytes, Configuration]] = []
-    packed, last = None, None
+    terms: list[Term] = []
+    roster, last = None, None
     for each in configurations:
-        packed, settings = packed_roster(each) or packed, site.shared_settings(each)
-        if packed and last != (last := (packed, settings.kinds, settings.lateness_days)):
-            terms.append((packed, each))
-    while len(terms) > 2 and sum(len(packed) for packed, _ in terms) > ROSTERS_BYTES_MAX:
+        roster, settings = roster_in(each) or roster, site.shared_settings(each)
+        if roster and last != (last := (roster, settings.kinds, settings.lateness_days)):
+            terms.append(Term(each.first_window, roster, settings.kinds, settings.lateness_days))
+    while (
+        len(terms) > 2 and sum(len(msgspec.msgpack.encode(term.roster)) for term in terms) > ROSTERS_BYTES_MAX
+    ):
         del terms[0]
-    if not terms:
-        return None
-    return Schedule(number, tuple(_term(site, packed, each) for packed, each in terms))
-
-
-def _term(site: Site, packed: bytes, configuration: Configuration) -> Term:
-    roster, settings = msgspec.msgpack.decode(packed, type=Roster), site.shared_settings(configuration)
-    return Term(configuration.first_window, roster, settings.kinds, settings.lateness_days)
+    return Schedule(number, tuple(terms)) if terms else None

@@ -46,9 +46,6 @@ class Cells:
         if isinstance(job, jobs.Open):
             self._site.extend(self._site.unread())
             self._open[cell] = CellState(self._site, cell, self._data_dir, self._rosters)
-        if isinstance(job, jobs.Restore | jobs.Save):  # By now every cell has taken its own sensors.
-            for configuration in self._site.configurations:
-                configuration.forget_city()
         if cell not in self._open:
             raise Unavailable(f"the publishing worker has not loaded cell {cell}")
         return self._open[cell].handle(job)

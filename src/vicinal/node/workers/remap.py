@@ -93,11 +93,11 @@ class Remapper:
         keys = list(zip(made_for.sensors, made_for.kinds, strict=True))
         counts = dict(zip(keys, np.frombuffer(report.counts, "<u2").tolist(), strict=True))
         if strays := [key for key in keys if counts[key] and key not in city.key_index]:
-            listed = self._site.named(self._cell, configuration.name).city.key_index
-            if unlisted := sum(counts[key] for key in strays if key not in listed):
+            listed = self._site.named(self._cell, configuration.name).sensors
+            if unlisted := sum(counts[key] for key in strays if not listed.has(*key)):
                 self.without_row += unlisted
-                due = self._site.due(report.window).city.key_index
-                if missed := [key for key in strays if key in due and key not in listed]:
+                due = self._site.due(report.window).sensors
+                if missed := [key for key in strays if due.has(*key) and not listed.has(*key)]:
                     self._missed = time.monotonic(), missed[0][0]
                 self._strays[report.gateway] = max(report.window, self._strays.get(report.gateway, 0))
         gateways = {

@@ -103,7 +103,7 @@ def _gateway(site: Site, name: str, draft: Path, revoked: tuple[str, ...], input
 
 
 def _input_files(site: Site) -> InputFiles:
-    if len(site.newest.city.gateway_ids) > 1:
+    if len(site.newest.sensors.gateway_ids) > 1:
         refuse_shared_secrets(site.path)
     return InputFiles(site.path)
 

@@ -12,7 +12,7 @@ from vicinal.core import levels
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds, KindSettings, Ranges
-from vicinal.core.report import check_gateway_size
+from vicinal.core.report import ALWAYS_FITTING, check_gateway_size
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.site import gateway_file, paths
@@ -127,8 +127,9 @@ def create_site(
 def check_city(city: City, sensors_max: int) -> None:
     if not len(city):
         raise InputError("a site needs at least one sensor")
-    for gateway in range(len(city.gateway_ids)):
-        check_gateway_size(city.gateway_ids[gateway], city.kind[city.members[gateway]].tolist())
+    large = city.take(np.flatnonzero((np.bincount(city.gateway) > ALWAYS_FITTING)[city.gateway]))
+    for at, gateway in enumerate(large.gateway_ids):
+        check_gateway_size(gateway, large.kind[large.members[at]].tolist())
     sizes, limit = np.bincount(city.district), max(sensors_max, CELL_SENSORS)
     if sizes.max() > limit:
         raise InputError(

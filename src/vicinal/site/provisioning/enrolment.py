@@ -11,12 +11,12 @@ import msgspec
 from vicinal.site import paths
 from vicinal.site.auth.credentials import editing, rotate
 from vicinal.site.auth.grants import Role, read_signed, write_grants
-from vicinal.site.cells import gateway_replicas
 from vicinal.site.files import SECRET, write_atomic
 from vicinal.site.gateway_file import GatewayFile, links_to
 from vicinal.site.provisioning import port_allocation
 from vicinal.site.provisioning.bundle import holders
 from vicinal.site.provisioning.create import new_gateway
+from vicinal.site.rosters import ListedGateways
 from vicinal.site.settings import Node, append_nodes, read_settings
 from vicinal.site.site import Site
 
@@ -42,10 +42,9 @@ def update_gateways(site: Site) -> list[str]:
     newest, settings = site.listing, site.settings
     if site.newest.number == 1:
         return []
-    city, new, taken = newest.city, [], []
+    new, taken = [], []
     limits = site.shared.kinds, site.shared.lateness_days
-    for gateway, own in enumerate(gateway_replicas(city, newest.cells)):
-        roster = city.roster(gateway)
+    for roster, own, _ in filter(None, map(ListedGateways(newest).get, newest.sensors.gateway_ids)):
         replicas = site.links_for(roster.gateway, own, time.time())
         path = paths.gateway_file(site.path, roster.gateway)
         if not path.exists():
@@ -88,7 +87,7 @@ def _update_retired(site: Site) -> None:
     """A gateway that has lost its sensors may still have a backlog. Any node passes that on to its cells."""
     newest = site.listing
     holding = {name for cell in newest.cells for name in cell.replicas}
-    for name in holders(site, Role.GATEWAY).difference(newest.city.gateway_ids):
+    for name in holders(site, Role.GATEWAY).difference(newest.sensors.gateway_ids):
         if not (path := paths.gateway_file(site.path, name)).exists():
             continue
         file = GatewayFile.read(site.path, name)

@@ -1,0 +1,110 @@
+"""Reads a sensor list by whole columns, which is ten times as fast as by rows.
+
+It takes only a *plain* list: no quotes, spaces around cells, short rows, decimal commas or calibrations. It
+explains nothing. For any other list, and any with a mistake, the reader of rows has the last word.
+"""
+
+import csv
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+
+from vicinal.core.arrays import Floats, Ints
+from vicinal.core.city import City, numbered
+from vicinal.core.errors import InputError
+from vicinal.recording.list_columns import COLUMNS, Columns
+from vicinal.recording.positions import parse_position
+from vicinal.recording.tables.table import TableHeader
+
+BLOCK_BYTES = 4 << 20
+
+
+class _Repeated:
+    """A column of few distinct values, each of which is parsed once."""
+
+    def __init__(self) -> None:
+        self.values: dict[str, int] = {}
+        self._parts: list[Ints] = []
+
+    def add(self, cells: pa.Array) -> None:
+        coded = cells.dictionary_encode()
+        codes = [self.values.setdefault(each, len(self.values)) for each in _texts(coded.dictionary)]
+        self._parts.append(np.array(codes, np.int32)[coded.indices.to_numpy()])
+
+    def mapped(self, to: Ints) -> Ints:
+        """The whole column, given a number for each of `values`."""
+        parts, self._parts = self._parts, []
+        return np.asarray(to[np.concatenate(parts)])
+
+
+def read_plain_list(
+    path: Path,
+    header: TableHeader,
+    columns: Columns,
+    parse_id: Callable[[str, str], str],
+    parse_kind: Callable[[str], int],
+) -> City | None:
+    """None unless it is plain, and each row is right. `parse_id` takes the name of the column too."""
+    ids: list[str] = []
+    gateways, districts, kinds = repeated = _Repeated(), _Repeated(), _Repeated()
+    positions: list[Floats] = []
+    try:
+        for sensors, *rest, lat, lon in _batches(path, header, columns):
+            ids += [parse_id("sensor_id", name) for name in _texts(sensors)]
+            for column, cells in zip(repeated, rest, strict=True):
+                column.add(cells)
+            positions.append(_positions(lat, lon))
+        gateway_ids, gateway = numbered([parse_id("gateway_id", name) for name in gateways.values])
+        district_ids, district = numbered([parse_id("district_id", name) for name in districts.values])
+        kind = kinds.mapped(np.array(list(map(parse_kind, kinds.values)), np.uint8))
+    except (ValueError, OSError, InputError, pa.ArrowException):
+        return None
+    lat, lon = np.concatenate(positions, axis=1)
+    positions.clear()
+    city = City(
+        ids, gateway_ids, district_ids, gateways.mapped(gateway), districts.mapped(district), kind, lat, lon
+    )
+    return city if np.diff(np.sort(city.id_hashes + city.kind)).all() else None
+
+
+def _batches(path: Path, header: TableHeader, columns: Columns) -> Iterator[list[pa.Array]]:
+    """The text of `COLUMNS`, some rows at a time."""
+    names = [str(at) for at in range(len(header.names))]
+    chosen = [header.position(path, name) for name in columns.chosen if name]
+    if not all(columns.chosen[: len(COLUMNS)]) or header.encoding != "utf-8-sig":
+        raise ValueError("not a plain list")
+    with pyarrow.csv.open_csv(
+        path,
+        pyarrow.csv.ReadOptions(block_size=BLOCK_BYTES, skip_rows=header.lines, column_names=names),
+        pyarrow.csv.ParseOptions(delimiter=header.separator, quote_char=False),
+        pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
+    ) as reader:
+        for batch in filter(len, reader):
+            calibrated = any(_longest(batch.column(at)) for at in chosen[len(COLUMNS) :])
+            quoted = any(pc.any(pc.match_substring(each, '"')).as_py() for each in batch.columns)
+            if calibrated or quoted or max(map(_longest, batch.columns)) > csv.field_size_limit():
+                raise ValueError("not a plain list")
+            yield [batch.column(at) for at in chosen[: len(COLUMNS)]]
+
+
+def _longest(cells: pa.Array) -> int:
+    return int(pc.max(pc.binary_length(cells)).as_py())
+
+
+def _texts(cells: pa.Array) -> list[str]:
+    texts: list[str] = cells.to_numpy(zero_copy_only=False).tolist()
+    if texts != list(map(str.strip, texts)):
+        raise ValueError("not a plain list")
+    return texts
+
+
+def _positions(lat: pa.Array, lon: pa.Array) -> Floats:
+    """(2, rows). If any is off the globe, at 0,0 or not a number, then one of the extremes is."""
+    sizes = np.abs(positions := np.stack([each.cast(pa.float64()).to_numpy() for each in (lat, lon)]))
+    for row in *sizes.argmax(axis=1), sizes.sum(axis=0).argmin():
+        parse_position(lat[row].as_py(), lon[row].as_py())
+    return positions

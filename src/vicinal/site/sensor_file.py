@@ -1,0 +1,232 @@
+"""A configuration's sensor list on disk, and questions about parts of it.
+
+Format 1 is the list's columns, which must be decoded whole. Format 2, from level 2 on, is a `SensorTable`.
+It may be a *patch*: only the gateways that differ from an earlier, whole list, which is its *base*. So an
+edit of a large list is stored and sent at the size of what has changed.
+"""
+
+import mmap
+import struct
+import weakref
+from collections import Counter, deque
+from collections.abc import Callable, Collection, Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import chain, starmap
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from vicinal.core.arrays import Floats, Ints
+from vicinal.core.city import City
+from vicinal.core.roster import Roster
+from vicinal.site.files import ENVELOPE_BYTES, unwrap, version_of, wrap, wrapped_format
+from vicinal.site.sensor_table import SensorTable, encode_table
+
+MAGIC, FORMAT = b"VICICITY", 2
+PATCH_FROM_SENSORS = 100_000
+"""A smaller list is stored whole, which keeps the order of its rows."""
+PATCH_SHARE_MAX = 0.1
+"""Of the gateways. Each patch holds all the changes since its base, so past this a new base is cheaper."""
+MAPPED_FROM_BYTES = 4 << 20
+FILES_KEPT = 4
+_COLUMNS = {"gateway": "<i4", "district": "<i4", "kind": "u1", "lat": "<f8", "lon": "<f8"}
+_PREFIX = struct.Struct(f"<{-ENVELOPE_BYTES % 8}xQ")
+"""The table's size. It aligns the table in the file."""
+
+
+@dataclass(frozen=True)
+class Patch:
+    """A list, given by how it differs from the last whole one."""
+
+    city: City
+    """The sensors of the gateways that are new or changed. They follow the others."""
+    replaced: list[str]
+    """Those gateways, and the ones that have gone."""
+
+
+def encode_sensors(sensors: City | Patch, level: int) -> bytes:
+    if isinstance(sensors, City) and level < 2:
+        ids = {name: getattr(sensors, name) for name in ("sensor_ids", "gateway_ids", "district_ids")}
+        columns = {name: getattr(sensors, name).astype(kind).tobytes() for name, kind in _COLUMNS.items()}
+        return wrap(MAGIC, 1, msgspec.msgpack.encode(ids | columns))
+    city, replaced = (sensors, None) if isinstance(sensors, City) else (sensors.city, sensors.replaced)
+    body = encode_table(city)
+    body = b"".join([_PREFIX.pack(len(body)), body, msgspec.msgpack.encode(replaced)])
+    return wrap(MAGIC, FORMAT, body)
+
+
+class Sensors:
+    """A list that has been opened. No question reads more of it than the answer needs."""
+
+    def __init__(
+        self,
+        own: SensorTable,
+        base: "Sensors | None" = None,
+        replaced: Collection[str] = (),
+        patchable: bool = True,
+    ) -> None:
+        self._own: SensorTable = own
+        self._base, self._replaced, self._patchable = base, frozenset(replaced), patchable
+        self._hidden = (
+            [at for at in map(base._own.gateway_number, replaced) if at is not None] if base else []
+        )
+
+    @cached_property
+    def gateway_ids(self) -> list[str]:
+        kept = [name for name in self._base.gateway_ids if name not in self._replaced] if self._base else []
+        return sorted(kept + self._own.gateway_ids)
+
+    @cached_property
+    def district_ids(self) -> list[str]:
+        if not self._base:
+            return self._own.district_ids
+        kept = self._base._own.district_sizes() - self._base.district_sizes(self._replaced)
+        return sorted({*kept, *self._own.district_ids})
+
+    def whole(self) -> City:
+        return self._city(lambda table: np.arange(len(table), dtype=np.int32))
+
+    def of_gateways(self, names: Collection[str]) -> City:
+        return self._city(lambda table: table.rows_of_gateways(names))
+
+    def of_district(self, name: str) -> City:
+        return self._city(lambda table: table.rows_of_district(name))
+
+    def like(self, sensor: str) -> City:
+        """See `SensorTable.rows_like`."""
+        return self._city(lambda table: table.rows_like(sensor))
+
+    def districts_of(self, sensor: str) -> dict[int, str]:
+        """For each kind that this id has, its district."""
+        tables = [self._base._own, self._own] if self._base else [self._own]
+        return {
+            kind: district
+            for table in tables
+            for gateway, kind, district in table.look_up(sensor)
+            if self._table_of(gateway) is table
+        }
+
+    def has(self, sensor: str, kind: int) -> bool:
+        return kind in self.districts_of(sensor)
+
+    def positions(self, gateways: Collection[str], districts: Collection[str]) -> Floats:
+        """(sensors, 2): the latitude and longitude of those of their sensors that are in these districts."""
+        parts = self._rows(lambda table: table.rows_of_gateways(gateways))
+        return np.concatenate([table.positions(rows, districts) for table, rows in parts])
+
+    def district_sizes(self, gateways: Collection[str]) -> Counter[str]:
+        """How many of their sensors each district has."""
+        sizes = Counter[str]()
+        for gateway in gateways:
+            if (at := (table := self._table_of(gateway)).gateway_number(gateway)) is not None:
+                sizes.update(table.districts(at))
+        return sizes
+
+    def roster(self, gateway: str) -> Roster | None:
+        table = self._table_of(gateway)
+        return None if (at := table.gateway_number(gateway)) is None else table.roster(at)
+
+    def digest_and_kinds(self, gateway: str) -> tuple[int, bytes] | None:
+        """Those of its roster."""
+        table = self._table_of(gateway)
+        return None if (at := table.gateway_number(gateway)) is None else table.digest_and_kinds(at)
+
+    def patch_for(self, city: City, gateways: Collection[str]) -> Patch | None:
+        """The next list, which differs from this one in these gateways. None if it is best stored whole."""
+        replaced = sorted(self._replaced.union(gateways))
+        small = len(replaced) <= PATCH_SHARE_MAX * len(city.gateway_ids)
+        if self._patchable and small and len(city) >= PATCH_FROM_SENSORS:
+            return Patch(city.take(city.of_gateways(replaced)), replaced)
+        return None
+
+    def _table_of(self, gateway: str) -> SensorTable:
+        return self._own if self._base is None or gateway in self._replaced else self._base._own
+
+    def _rows(self, choose: Callable[[SensorTable], Ints]) -> Iterator[tuple[SensorTable, Ints]]:
+        if self._base is not None:
+            rows = choose(base := self._base._own)
+            yield base, rows[~np.isin(base.gateways(rows), self._hidden)]
+        yield self._own, choose(self._own)
+
+    def _city(self, choose: Callable[[SensorTable], Ints]) -> City:
+        parts = [table.city(rows) for table, rows in self._rows(choose)]
+        return _joined(parts) if sum(map(bool, parts)) > 1 else max(parts, key=len)
+
+
+def _joined(parts: list[City]) -> City:
+    def merged(column: str) -> tuple[list[str], Ints]:
+        lists = [getattr(each, f"{column}_ids") for each in parts]
+        index = {name: at for at, name in enumerate(dict.fromkeys(sorted(chain(*lists))))}
+        numbers = (np.array([index[name] for name in ids], np.int32) for ids in lists)
+        return list(index), np.concatenate(
+            [new[getattr(each, column)] for new, each in zip(numbers, parts, strict=True)]
+        )
+
+    (gateway_ids, gateway), (district_ids, district) = merged("gateway"), merged("district")
+    rest = (np.concatenate([getattr(each, name) for each in parts]) for name in ("kind", "lat", "lon"))
+    ids = list(chain.from_iterable(each.sensor_ids for each in parts))
+    return City(ids, gateway_ids, district_ids, gateway, district, *rest)
+
+
+_last_read: deque[Sensors] = deque(maxlen=FILES_KEPT)
+"""These stay open. Any other stays open for as long as someone holds it."""
+
+
+class SensorFile:
+    """Every configuration that keeps the list shares this object. Any thread may use it."""
+
+    def __init__(self, path: Path, base: "SensorFile | None") -> None:
+        """Only a patch has a `base`."""
+        self.path, self.base = path, base
+        self._opened: Callable[[], Sensors | None] = lambda: None
+        self._mapped: dict[Path, tuple[int, int, int]] = {}
+        """The `version_of` each file that is mapped for it."""
+
+    def open(self) -> Sensors:
+        """Raises `Damaged` or `OSError`. Call it for each question: it is quick once the file is open."""
+        if (sensors := self._opened()) is None or any(starmap(_is_overwritten, self._mapped.items())):
+            sensors, self._mapped = self._read()
+            self._opened = weakref.ref(sensors)
+            _last_read.append(sensors)
+        return sensors
+
+    @cached_property
+    def city(self) -> City:
+        return self.open().whole()
+
+    def check(self) -> None:
+        """Raises `Damaged` or `OSError`."""
+        self._unwrapped(self.path.stat().st_size >= MAPPED_FROM_BYTES)
+
+    def _unwrapped(self, mapped: bool) -> tuple[int, memoryview]:
+        with self.path.open("rb") as file:
+            data = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) if mapped else file.read()
+        body = unwrap(MAGIC, FORMAT, memoryview(data), self.path)
+        if isinstance(data, mmap.mmap):
+            data.madvise(mmap.MADV_DONTNEED)  # The checksum has touched every page.
+        return wrapped_format(memoryview(data)), body
+
+    def _read(self) -> tuple[Sensors, dict[Path, tuple[int, int, int]]]:
+        version = version_of(self.path)
+        mapped = {self.path: version} if version[2] >= MAPPED_FROM_BYTES else {}
+        format_, body = self._unwrapped(bool(mapped))
+        if format_ == 1:
+            stored = msgspec.msgpack.decode(body)
+            stored |= {name: np.frombuffer(stored[name], kind) for name, kind in _COLUMNS.items()}
+            return Sensors(SensorTable(encode_table(City(**stored))), patchable=False), {}
+        end = _PREFIX.size + _PREFIX.unpack_from(body)[0]
+        table = SensorTable(body[_PREFIX.size : end])
+        if self.base is None:
+            return Sensors(table), mapped
+        sensors = Sensors(table, self.base.open(), msgspec.msgpack.decode(body[end:], type=list[str]))
+        return sensors, mapped | self.base._mapped
+
+
+def _is_overwritten(path: Path, mapped: tuple[int, int, int]) -> bool:
+    """Whether it has changed in place, as when a bundle is copied over it. Only that affects a mapping."""
+    try:
+        return (now := version_of(path))[0] == mapped[0] and now != mapped
+    except OSError:
+        return False

@@ -1,0 +1,53 @@
+"""The reader of columns must give what the reader of rows gives, or leave the list to it."""
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from tests.site.test_sensor_file import rows_of
+from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.recording import sensors
+from vicinal.recording.list_columns import ListFormat
+
+HEADER = ["sensor_id", "gateway_id", "district_id", "kind", "lat", "lon", "gain", "note"]
+ODD = [
+    "",
+    " s0",
+    "s0",
+    "s0\u00a0",
+    '"s9"',
+    'a"b',
+    "G0",
+    "NA",
+    "1E+11",
+    "e\u0301",
+    "PM2.5",
+    "x" * 201,
+    "a\tb",
+    "a\rb",
+]
+ODD += ["0", "nan", "inf", "91", "-50", "5e1", "+50", "50.", "5_0", "0x32", "50,0", "50;0", "1.1", "\ufeffs9"]
+
+
+def both(folder, changes, separator=",", newline="\n"):
+    rows = [[f"s{at}", f"g{at % 2}", "d", "pm25", f"50.00{at}", "4.1", "", ""] for at in range(6)]
+    for row, column, cell in changes:
+        rows[row][column] = cell
+    path = folder / "sensors.csv"
+    path.write_bytes(newline.join(map(separator.join, [["Sensors"], [], HEADER, *rows])).encode("utf-8-sig"))
+    arguments = path, DEFAULT_KINDS, ListFormat(), True
+    return (fast := sensors._by_columns(*arguments)), fast and sensors._by_rows(*arguments)
+
+
+def test_a_plain_list_is_read_by_columns(tmp_path):
+    assert len(both(tmp_path, [])[0].city) == 6
+
+
+@settings(max_examples=400)
+@given(
+    st.lists(st.tuples(st.integers(0, 5), st.integers(0, 7), st.sampled_from(ODD)), max_size=2),
+    st.sampled_from(",;\t"),
+    st.sampled_from(["\n", "\r\n", "\r"]),
+)
+def test_the_two_readers_agree(tmp_path_factory, changes, separator, newline):
+    fast, slow = both(tmp_path_factory.getbasetemp(), changes, separator, newline)
+    assert not fast or (rows_of(fast.city), *fast[1:]) == (rows_of(slow.city), *slow[1:])

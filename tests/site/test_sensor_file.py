@@ -1,0 +1,126 @@
+"""Stored lists, whole or patched, must answer as the plain list does."""
+
+from collections import Counter
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from tests.admin.editing import decide
+from vicinal.core.errors import Damaged
+from vicinal.recording.sensors import city_of
+from vicinal.site import sensor_file
+from vicinal.site.cells import gateway_replicas
+from vicinal.site.list_edit import ListEdit
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.rosters import ListedGateways
+from vicinal.site.sensor_file import SensorFile, encode_sensors
+from vicinal.site.site import Site
+from vicinal.synth import make_city
+
+IDS, GATEWAYS, DISTRICTS = ["a", "A", "b", "é", "c d", "e"], ["g1", "g2", "g3", "g4"], ["d1", "d2", "d3"]
+DEGREES = st.sampled_from([1.0, -1.0, 2.5])
+LISTS = st.dictionaries(
+    st.tuples(st.sampled_from(IDS), st.integers(0, 1)),
+    st.tuples(st.sampled_from(GATEWAYS), st.sampled_from(DISTRICTS), DEGREES, DEGREES),
+    min_size=1,
+)
+
+
+def rows_of(city):
+    gateways = [city.gateway_ids[at] for at in city.gateway]
+    districts = [city.district_ids[at] for at in city.district]
+    assert (city.gateway_ids, city.district_ids) == (sorted(set(gateways)), sorted(set(districts)))
+    return list(zip(city.sensor_ids, gateways, districts, city.kind, city.lat, city.lon, strict=True))
+
+
+def listed(sensors):
+    return city_of([(name, *rest[:2], kind, *rest[2:]) for (name, kind), rest in sensors.items()])
+
+
+def check_answers(sensors, city):
+    rows = sorted(rows_of(city))
+    assert sorted(rows_of(sensors.whole())) == rows
+    assert (sensors.gateway_ids, sensors.district_ids) == (city.gateway_ids, city.district_ids)
+    for name in IDS:
+        assert sensors.districts_of(name) == {row[3]: row[2] for row in rows if row[0] == name}
+        assert set(sensors.like(f" {name.upper()}").sensor_ids) >= {name}.intersection(city.sensor_ids)
+    for name in DISTRICTS:
+        own = [row for row in rows if row[2] == name]
+        assert sorted(rows_of(sensors.of_district(name))) == own
+        assert sorted(map(tuple, sensors.positions(GATEWAYS, [name]))) == sorted(row[4:] for row in own)
+    for name in GATEWAYS:
+        own = [row for row in rows if row[1] == name]
+        roster = city.roster(city.gateway_index[name]) if own else None
+        assert sorted(rows_of(sensors.of_gateways([name]))) == own
+        assert sensors.district_sizes([name]) == Counter(row[2] for row in own)
+        assert sensors.roster(name) == roster
+        assert sensors.digest_and_kinds(name) == (roster and (roster.digest(), bytes(roster.kinds)))
+
+
+def stored(path, sensors, level=2, base=None):
+    path.write_bytes(encode_sensors(sensors, level))
+    return SensorFile(path, base)
+
+
+@pytest.fixture(scope="module")
+def patching():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(sensor_file, "PATCH_FROM_SENSORS", 0)
+        patch.setattr(sensor_file, "PATCH_SHARE_MAX", 10)
+        yield
+
+
+@given(LISTS, st.sampled_from([1, 2]))
+def test_a_whole_list_of_either_format_answers_as_the_plain_one(tmp_path_factory, sensors, level):
+    opened = stored(tmp_path_factory.getbasetemp() / "whole", city := listed(sensors), level).open()
+    assert rows_of(opened.whole()) == rows_of(city)
+    check_answers(opened, city)
+
+
+@given(LISTS, st.lists(st.tuples(st.sampled_from(IDS + GATEWAYS), LISTS), min_size=1, max_size=3))
+def test_patches_answer_as_the_plain_list_and_hold_only_what_changed(
+    tmp_path_factory, patching, sensors, edits
+):
+    folder = tmp_path_factory.getbasetemp()
+    file = base = stored(folder / "base", city := listed(sensors))
+    for gone, changed in edits:
+        sensors = {key: rest for key, rest in sensors.items() if gone not in key + rest} | changed
+        before, after = set(rows_of(city)), set(rows_of(city := listed(sensors)))
+        edit, ids = ListEdit.of(file.open(), city), {row[0] for row in before ^ after}
+        assert edit.gateways == {row[1] for row in before ^ after}
+        for part, whole in (edit.before, before), (edit.after, after):
+            assert {row for row in whole if row[0] in ids} <= set(rows_of(part)) <= whole
+        file = stored(folder / "patch", file.open().patch_for(city, edit.gateways), base=base)
+        check_answers(file.open(), city)
+
+
+@pytest.mark.parametrize("level", [1, 2])
+def test_a_site_stores_an_edit_as_a_patch_only_from_level_2(tmp_path, patching, level):
+    site = create_site(tmp_path / "site", city := make_city(40), sensors_max=700, level=level)
+    for number in 2, 3:
+        decide(site, number, city := city.take(city.of_gateways(city.gateway_ids)[1:]))
+    site = Site.open(site.path)
+    sizes = [each.sensor_file.path.stat().st_size for each in site.configurations]
+    assert (10 * max(sizes[1:]) < sizes[0]) == (level == 2)
+    layouts = [site.layout(cell.id, site.newest.name) for cell in site.newest.cells]
+    assert sorted(row for each in layouts for row in rows_of(each.city)[: each.owned]) == sorted(
+        rows_of(city)
+    )
+    replicas = [each.replicas for each in map(ListedGateways(site.newest).get, city.gateway_ids)]
+    assert replicas == gateway_replicas(city, site.newest.cells)
+
+
+def test_a_mapped_file_that_is_overwritten_is_checked_again_and_one_that_is_deleted_is_not(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(sensor_file, "MAPPED_FROM_BYTES", 1)
+    file = stored(path := tmp_path / "list", city := make_city(8))
+    file.open()
+    path.write_bytes((whole := path.read_bytes())[:100])
+    with pytest.raises(Damaged):
+        file.open()
+    path.write_bytes(whole)
+    file.open()
+    path.unlink()
+    assert rows_of(file.open().whole()) == rows_of(city)
