@@ -1,8 +1,10 @@
 """The gateways' clocks as one node hears them, each as an offset from this machine's monotonic clock."""
 
 import math
+from array import array
 from bisect import bisect_left, bisect_right
-from typing import NamedTuple
+
+import numpy as np
 
 AGREEMENT_S = 2.0
 """Two clocks this close agree."""
@@ -36,31 +38,30 @@ class Offsets(list[float]):
         return self.median_s is not None and 2 * self.agreeing(self.median_s) > len(self)
 
 
-class _Heard(NamedTuple):
-    at_s: float
-    offset_s: float
-    steady: bool
-    """`Batch.steady`"""
-
-
 class GatewayClocks:
     def __init__(self) -> None:
-        self._heard: dict[str, _Heard] = {}
+        self._places: dict[str, int] = {}
+        """Each gateway's place in the columns, which are sorted every second, and so are arrays."""
+        self._heard_s, self._offsets_s, self._steady = array("d"), array("d"), array("b")
+        """The last is `Batch.steady`."""
         self._recent = dict.fromkeys((False, True), (-math.inf, Offsets()))
 
     def hear(self, gateway: str, offset_s: float, monotonic_s: float, steady: bool) -> None:
         if monotonic_s + offset_s >= EARLIEST_S:
-            self._heard[gateway] = _Heard(monotonic_s, offset_s, steady)
+            if (at := self._places.setdefault(gateway, len(self._places))) == len(self._heard_s):
+                for column in self._heard_s, self._offsets_s, self._steady:
+                    column.append(0)
+            self._heard_s[at], self._offsets_s[at], self._steady[at] = monotonic_s, offset_s, steady
 
     def stayed_steady(self, gateway: str, offset_s: float, monotonic_s: float, gained_s: int) -> bool:
         """For a gateway too old to say: whether it has not jumped since its last batch, and was steady then.
 
         If it seems to have, but has not gained on the nodes' last receipt, this machine was paused.
         """
-        last = self._heard.get(gateway)
-        if last is None or not last.steady:
+        at = self._places.get(gateway)
+        if at is None or not self._steady[at]:
             return False
-        moved_s, lately = offset_s - last.offset_s, monotonic_s - last.at_s < GATEWAY_MEMORY_S
+        moved_s, lately = offset_s - self._offsets_s[at], monotonic_s - self._heard_s[at] < GATEWAY_MEMORY_S
         return abs(moved_s) <= AGREEMENT_S or (
             lately and not gained_s and moved_s > GAINED_S_MIN + AGREEMENT_S
         )
@@ -68,9 +69,10 @@ class GatewayClocks:
     def recent(self, monotonic_s: float, only_steady: bool = False) -> Offsets:
         """Worked out at most once a second, unless there are few."""
         worked_out_s, offsets = self._recent[only_steady]
-        if len(self._heard) < 32 or not (offsets or only_steady) or monotonic_s - worked_out_s > 1.0:
-            since_s = monotonic_s - GATEWAY_MEMORY_S
-            heard = (each for each in self._heard.values() if each.steady or not only_steady)
-            offsets = Offsets(sorted(each.offset_s for each in heard if each.at_s > since_s))
+        if len(self._places) < 32 or not (offsets or only_steady) or monotonic_s - worked_out_s > 1.0:
+            chosen = np.array(self._heard_s) > monotonic_s - GATEWAY_MEMORY_S
+            if only_steady:
+                chosen &= np.array(self._steady, bool)
+            offsets = Offsets(np.sort(np.array(self._offsets_s)[chosen]).tolist())
             self._recent[only_steady] = monotonic_s, offsets
         return offsets

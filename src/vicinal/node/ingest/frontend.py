@@ -28,7 +28,8 @@ from vicinal.site.auth import tls
 
 REQUESTS_AT_ONCE, BYTES_AT_ONCE = 192, 1 << 19
 """The main process needs about 10 ms for so many, and serves its peers before the next."""
-LINGER_S = 0.002
+LINGER_S = 0.02
+"""A request waits this long for others, since each hand-over has a fixed cost of several reports."""
 STALE_S = 10.0
 """A gateway has given up a request that has waited this long, so it would only keep the queue full."""
 GC_THRESHOLDS = 50_000, 20, 100

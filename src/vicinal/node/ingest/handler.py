@@ -365,6 +365,9 @@ class Ingest:
             ours = f"a report was refused: {submission.refusal}"
         else:
             ours = self._routes.trouble(batch)
+        news = ours or batch.notices or batch.dropped or batch.backlog or batch.withheld
+        if not news and batch.gateway not in self._statuses:
+            return
         notices = [each[:NOTICE_CHARACTERS_MAX] for each in (ours, *batch.notices[:NOTICES_MAX]) if each]
         dropped = [each[:NOTICE_CHARACTERS_MAX] for each in batch.dropped[:NOTICES_MAX]]
         backlog, withheld = max(batch.backlog, 0), max(batch.withheld, 0)

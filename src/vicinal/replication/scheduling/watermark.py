@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Iterable, Mapping, Set
+from itertools import filterfalse
 from statistics import median_low
 
 from vicinal.aio import Signal
@@ -74,7 +75,7 @@ class Arrivals:
         if delay_s > LIVE_S:
             return
         delays_s = self._delays_s.setdefault(window, {})
-        new = {gateway: LIVE_S if fetched else delay_s for gateway in gateways if gateway not in delays_s}
+        new = dict.fromkeys(filterfalse(delays_s.__contains__, gateways), LIVE_S if fetched else delay_s)
         delays_s |= new
         if self.returning and window >= self._closed:
             self.returning.difference_update(new)
