@@ -41,6 +41,15 @@ class Layout:
         ]
 
     @cached_property
+    def roster_kinds(self) -> dict[str, bytes]:
+        """The kinds of each gateway's sensors, in roster order."""
+        city, kinds = self.city, self.city.kind.astype(np.uint8)
+        return {
+            name: kinds[members].tobytes()
+            for name, members in zip(city.gateway_ids, city.members, strict=True)
+        }
+
+    @cached_property
     def row_sensor(self) -> Ints:
         """The sensor of each sensor row: every owned sensor, then again each one whose kind has an Leq."""
         again = np.flatnonzero(has_leq(self.kinds)[self.city.kind[: self.owned]])

@@ -69,17 +69,15 @@ class Remapper:
         It raises `Unavailable` for an unknown roster, so that the report stays stored and unused.
         """
         layout, remapped = configuration.layout, []
-        gateway_index, digests = layout.city.gateway_index, layout.roster_digests
         for body in bodies:
-            report = decode_report(body)
-            gateway = gateway_index.get(report.gateway)
-            if gateway is None or digests[gateway] != report.roster:
-                remapped += self._rewritten(report, self._roster_of(report), configuration)
+            if _is_for(layout, report := decode_report(body)):
+                remapped.append((body, report))
             else:
-                remapped.append(body)
-        remapped, dropped = in_range(remapped, layout)
+                rewritten = self._rewritten(report, self._roster_of(report), configuration)
+                remapped += zip(rewritten, map(decode_report, rewritten), strict=True)
+        checked, dropped = _in_range(remapped, layout)
         self._out_of_range |= dropped
-        return remapped
+        return checked
 
     def _roster_of(self, report: Report) -> Roster:
         self._site.extend(self._site.unread())
@@ -114,19 +112,20 @@ def in_range(bodies: list[bytes], layout: Layout) -> tuple[list[bytes], dict[str
 
     Also returns those sensors, each with its window. Their gateways went by a wider range.
     """
-    city, kept, dropped = layout.city, [], dict[str, int]()
-    for body in bodies:
-        report = decode_report(body)
-        gateway = city.gateway_index.get(report.gateway)
-        if gateway is not None and layout.roster_digests[gateway] == report.roster:
-            kept.append((body, report, gateway))
-    bodies, kinds = [body for body, _, _ in kept], city.kind.astype(np.uint8)
-    reports, rosters = (
-        [report for _, report, _ in kept],
-        [kinds[city.members[at]].tobytes() for *_, at in kept],
-    )
-    for at, places in out_of_range(reports, rosters, layout.timing, layout.kinds).items():
-        roster = city.roster(kept[at][2])
+    decoded = zip(bodies, map(decode_report, bodies), strict=True)
+    return _in_range([each for each in decoded if _is_for(layout, each[1])], layout)
+
+
+def _is_for(layout: Layout, report: Report) -> bool:
+    gateway = layout.city.gateway_index.get(report.gateway)
+    return gateway is not None and layout.roster_digests[gateway] == report.roster
+
+
+def _in_range(decoded: list[tuple[bytes, Report]], layout: Layout) -> tuple[list[bytes], dict[str, int]]:
+    bodies, reports = [body for body, _ in decoded], [report for _, report in decoded]
+    kinds, dropped = [layout.roster_kinds[report.gateway] for report in reports], dict[str, int]()
+    for at, places in out_of_range(reports, kinds, layout.timing, layout.kinds).items():
+        roster = layout.city.roster(layout.city.gateway_index[reports[at].gateway])
         keys = [(roster.sensors[place], roster.kinds[place]) for place in places.tolist()]
         bodies[at] = translated(reports[at], roster, roster, layout.timing.readings, layout.kinds, keys)
         dropped |= {sensor: reports[at].window for sensor, _ in keys}
