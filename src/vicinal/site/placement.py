@@ -39,8 +39,21 @@ def place(cells: int, nodes: Sequence[str], zones: Zones) -> list[tuple[str, ...
         )
     check_zones(nodes, zones)
     if not is_spread(nodes, zones):
-        return [tuple(nodes[at] for at in _in_list_order(index, cells, len(nodes))) for index in range(cells)]
-    return _ranked(_across_zones(cells, nodes, zones), zones)
+        orders = (_in_list_order(index, cells, len(nodes)) for index in range(cells))
+        return _in_runs([tuple(nodes[at] for at in order) for order in orders])
+    return _in_runs(_ranked(_across_zones(cells, nodes, zones), zones))
+
+
+def _in_runs(placed: list[tuple[str, ...]]) -> list[tuple[str, ...]]:
+    """Has the groups take turns at the map, each with one cell for each of its nodes to lead.
+
+    So they share the estimating of a wide outage, for more halos between them. See journal/wide-outage.md.
+    """
+    given, turns = Counter[frozenset[str]](), []
+    for group in map(frozenset, placed):
+        turns.append(given[group] // REPLICAS)
+        given[group] += 1
+    return [placed[at] for at in sorted(range(len(placed)), key=turns.__getitem__)]
 
 
 def check_zones(nodes: Sequence[str], zones: Zones) -> None:
