@@ -23,8 +23,8 @@ from vicinal.node.ingest.ranked_selector import RankedSelector
 from vicinal.rpc.acceptor import has_left
 from vicinal.site.auth.tls import PEER_MARK
 
-BACKLOG, HELLOS_MAX = 512, 1024
-"""Callers beyond these wait outside, where they cost nothing. Inside, each would time out and call again."""
+BACKLOG, HELLOS_MAX = 512, 8192
+"""A few seconds' worth. Others wait outside, at no cost. Inside, each would time out and call again."""
 SLICE_S = 0.005
 TURNS_BETWEEN = 12
 """Of the event loop, between two slices. Storing a report takes about as many, and a vote thrice that."""
@@ -151,7 +151,7 @@ class GatewayServer:
         hellos_max: int = HELLOS_MAX,
     ) -> None:
         self._context, self._receiver, self._on_peer = context, receiver, on_peer
-        self._pass_on, self._hellos_max = pass_on, hellos_max
+        self._pass_on, self._hellos_max = pass_on, min(hellos_max, connections_max() // 2)
         self._pass_again: asyncio.Handle | None = None
         self._loop = asyncio.get_running_loop()
         self._listening = listening
