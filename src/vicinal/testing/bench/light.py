@@ -7,11 +7,16 @@ and sends each when a gateway in the field would.
 import asyncio
 import gc
 import logging
+import os
 import random
+import socket
+import sys
 import time
 from collections import defaultdict
 from collections.abc import Sequence
+from ipaddress import IPv4Address
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import uvloop
@@ -29,6 +34,7 @@ from vicinal.live.field.sensor_feed import TALLY
 from vicinal.live.scenario import Story
 from vicinal.live.schedule import wait_until
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.provisioning.port_allocation import LOOPBACK
 from vicinal.site.settings import read_settings
 from vicinal.testing.bench import tape
 
@@ -39,6 +45,8 @@ GATEWAYS_PER_CORE = 400
 """Past this, the reports must be recorded before the run."""
 QUIET_SHARE = 0.5
 """Of a window. Reports are spooled only after it, when those of the window before have been published."""
+_IP_BIND_ADDRESS_NO_PORT = 24
+"""Linux's option that leaves the choice of a port to `connect`. `bind` slows badly among very many."""
 
 Acks = dict[int, list[float]]
 """By window: how long after its close each report was acknowledged, but for the late gateways'."""
@@ -46,6 +54,22 @@ Acks = dict[int, list[float]]
 
 def processes_for(gateways: int, cores: int) -> int:
     return max(1, -(-gateways // GATEWAYS_MAX), min(cores, gateways // GATEWAYS_MIN))
+
+
+class _OwnAddressLoop(uvloop.Loop):
+    """Calls from a loopback address of its own, since one has ports for only 28,000 connections to a node."""
+
+    async def create_connection(self, protocol_factory: Any, *address: Any, **options: Any) -> Any:
+        if sys.platform != "linux" or LOOPBACK not in address:
+            return await super().create_connection(protocol_factory, *address, **options)
+        with socket.socket() as caller:
+            caller.setblocking(False)
+            caller.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
+            caller.bind((str(IPv4Address(LOOPBACK) + os.getpid()), 0))
+            await self.sock_connect(caller, address)
+            return await super().create_connection(
+                protocol_factory, sock=socket.socket(fileno=caller.detach()), **options
+            )
 
 
 class LightGateway(Gateway):
@@ -176,4 +200,5 @@ def run(site: str, story: Story, folder: str, data: dict[str, str], name: str) -
                 await fleet.play(number)
 
     gc.disable()  # it collects once a window, clear of the close
-    uvloop.run(play())
+    with asyncio.Runner(loop_factory=_OwnAddressLoop) as runner:
+        runner.run(play())
