@@ -124,7 +124,7 @@ def test_front_ends_that_are_killed_are_replaced(port):
     asyncio.run(run())
 
 
-def test_requests_that_their_gateways_have_given_up_never_reach_the_main_process(monkeypatch):
+def test_a_long_queue_holds_handshakes_back_and_its_stale_requests_are_refused(monkeypatch):
     relay, answers, passed = frontend.Relay(), [], []
 
     class Parent:
@@ -135,9 +135,12 @@ def test_requests_that_their_gateways_have_given_up_never_reach_the_main_process
         for now_s, body in (0.0, b"old"), (frontend.STALE_S + 1, b"new"):
             monkeypatch.setattr(frontend, "monotonic", lambda now_s=now_s: now_s)
             relay.take("proof", body, lambda status, _: answers.append(status))
+        with pytest.raises(BlockingIOError):
+            relay.hold_back()
         async with Background() as background:
             background.spawn(relay.run(Parent()))
             await relay.drained()
+        assert not relay.hold_back()
 
     asyncio.run(run())
     assert (answers, passed) == ([503], [b"new"])

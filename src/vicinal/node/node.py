@@ -150,7 +150,7 @@ class Node:
 
     async def run(self) -> None:
         """Serves until it is cancelled."""
-        self._server = self._link.listen(self._site, self._name, self._host, self._frontends)
+        self._server = self._link.listen(self._site, self._name, self._host, self._frontends.pass_on)
         try:
             self._holdings.take_up()
             log.info("holding cells %s in %s", ", ".join(self._cells) or "(none)", self._data_dir)

@@ -30,8 +30,10 @@ REQUESTS_AT_ONCE, BYTES_AT_ONCE = 192, 1 << 19
 """The main process needs about 10 ms for so many, and serves its peers before the next."""
 LINGER_S = 0.02
 """A request waits this long for others, since each hand-over has a fixed cost of several reports."""
-STALE_S = 10.0
-"""A gateway has given up a request that has waited this long, so it would only keep the queue full."""
+BEHIND_S = 1.0
+"""While requests wait this long, no handshake is begun, since its request would only join them."""
+STALE_S = 6.0
+"""A request that has waited this long is refused. Its gateway would soon hang up, and shake hands again."""
 GC_THRESHOLDS = 50_000, 20, 100
 
 
@@ -93,6 +95,12 @@ class Relay:
         self._connected.discard(proof)
         self._queued.set()
 
+    def hold_back(self, *_: object) -> bool:
+        """A `PassOn` that passes no connection on, but has them wait while it is behind."""
+        if self._queue and monotonic() - self._queue[0][3] > BEHIND_S:
+            raise BlockingIOError
+        return False
+
     def answer(self, message: object) -> Ready | None:
         if not isinstance(message, Answers):
             return None
@@ -138,6 +146,7 @@ async def main(link: socket.socket, site_path: str, node: str, channel: str) -> 
         tls.gateway_server_context(SimpleNamespace(path=Path(site_path)), node),
         partial(Inlet, relay),
         socket.socket.close,
+        relay.hold_back,
         hellos_max=HANDSHAKES_A_JOB,
     )
 

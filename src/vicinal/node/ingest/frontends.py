@@ -29,6 +29,8 @@ CONNECTIONS_A_CORE = 2000
 """The main process keeps so many, and each further so many are worth a process, up to one for each core."""
 FULL_SHARE = 0.7
 """Of the connections that a process can hold. The rest is for those that come while another starts."""
+NICENESS = 3
+"""They give way to the main process, which all their requests must pass through, but not to the workers."""
 POLL_S = 0.25
 HUNG_S = 60.0
 """A front end that has not answered for this long is replaced."""
@@ -154,7 +156,7 @@ class Frontends:
                 ours.setblocking(False)
                 ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 14)  # A few dozen connections.
                 one, arguments = _Frontend(ours, self), [*self._arguments, str(theirs.fileno())]
-                async with child(frontend.__name__, arguments, one.connection, shared=[theirs.fileno()]):
+                async with child(frontend.__name__, arguments, one.connection, NICENESS, [theirs.fileno()]):
                     revision = await self._poll(one, None)
                     self._running.append(one)
                     started, self._starting = True, False

@@ -10,7 +10,7 @@ import resource
 import selectors
 import socket
 import ssl
-from collections import Counter, deque
+from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -128,6 +128,14 @@ def listen(host: str, port: int) -> list[socket.socket]:
     return sockets
 
 
+PassOn = Callable[[socket.socket, int], bool]
+"""See `Frontends.pass_on`."""
+
+
+def keep_all(*_: object) -> bool:
+    return False
+
+
 def connections_max() -> int:
     """How many connections a process can hold."""
     files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
@@ -138,7 +146,7 @@ class GatewayServer:
     """Accepts connections from its creation until `close`.
 
     A client whose hello has the peers' mark goes to `on_peer` at once, with the hello unread. Any other is
-    first offered to `pass_on`: see `Frontends.pass_on`.
+    first offered to `pass_on`.
     """
 
     def __init__(
@@ -147,7 +155,7 @@ class GatewayServer:
         context: ssl.SSLContext,
         receiver: Callable[[Stream], Receiver],
         on_peer: Callable[[socket.socket], None],
-        pass_on: Callable[[socket.socket, int], bool] = lambda *_: False,
+        pass_on: PassOn = keep_all,
         hellos_max: int = HELLOS_MAX,
     ) -> None:
         self._context, self._receiver, self._on_peer = context, receiver, on_peer
@@ -156,8 +164,8 @@ class GatewayServer:
         self._loop = asyncio.get_running_loop()
         self._listening = listening
         self._selector = RankedSelector[Stream]()
-        self._unproven: dict[Stream, None] = {}
-        self._proven: dict[Stream, None] = {}
+        self._unproven = OrderedDict[Stream, None]()
+        self._proven = OrderedDict[Stream, None]()
         """Both have the least recently used first."""
         self._hellos: deque[Stream] = deque()
         """Waiting for their handshakes, and so not in the selector. The newest goes first."""

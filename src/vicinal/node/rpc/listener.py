@@ -17,10 +17,9 @@ import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.cluster.member import Member
-from vicinal.node.ingest.frontends import Frontends
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.http import Inlet
-from vicinal.node.ingest.server import GatewayServer, listen
+from vicinal.node.ingest.server import GatewayServer, PassOn, keep_all, listen
 from vicinal.node.messages.cluster import AskNews, Grants, Learn, Propose, Release, SiteRequest, Stranger
 from vicinal.node.messages.loading import Load
 from vicinal.node.messages.restarts import RestartRequest
@@ -91,7 +90,7 @@ class Link:
         self._strangers: dict[str, RpcConnection] = {}
         """By serial number, so that a revoked certificate cannot hang up on its successor."""
 
-    def listen(self, site: Site, name: str, host: str, frontends: Frontends) -> GatewayServer:
+    def listen(self, site: Site, name: str, host: str, pass_on: PassOn = keep_all) -> GatewayServer:
         port, context = site.node(name).link_port, tls.link_server_context(site, name)
         try:
             return GatewayServer(
@@ -99,7 +98,7 @@ class Link:
                 tls.gateway_server_context(site, name),
                 partial(Inlet, self._ingest),
                 partial(self._meet, context),
-                frontends.pass_on,
+                pass_on,
             )
         except OSError as error:
             raise InputError(f"node {name} cannot listen on {host}:{port}: {error}") from None
