@@ -68,6 +68,10 @@ class Access:
         self.confirmed = confirmed
         """False on a node that has peers, until one of them or the operator has shown its own list."""
         self._signed = Signed()
+        self.data = b""
+        """The credentials in force, as a file."""
+        self._endings = self._signed.merged.endings()
+        self._rotated: list[Grant] = []
         self._revoked = 0
         self._given_ended: set[str] | None = None
         """What the site's folder or the bundle knows to have ended, and so the node on an empty disk."""
@@ -84,11 +88,6 @@ class Access:
     @property
     def revision(self) -> int:
         return self._signed.revision
-
-    @property
-    def data(self) -> bytes:
-        """The credentials in force, as a file."""
-        return self._signed.data
 
     def gateway(self, authorization: str | None) -> str | None:
         """The gateway that this header proves."""
@@ -130,7 +129,7 @@ class Access:
     def endings(self) -> tuple[int, str]:
         """See `GrantList.endings`."""
         self.reload()
-        return self._signed.merged.endings()
+        return self._endings
 
     def problems(self) -> list[str]:
         return self._stale_bundle(revoked=True)
@@ -145,7 +144,7 @@ class Access:
     def warnings(self) -> list[str]:
         """Warns of each credential that is about to end, and of a bundle that names a replaced node's."""
         ending: dict[tuple[Role, str], dict[str, None]] = defaultdict(dict)
-        for grant in self._grants.values():
+        for grant in self._rotated:
             if grant.until_s is not None and grant.holds(self.now_s()):
                 ending[grant.role, time_text(grant.until_s)][grant.name] = None
         return self._stale_bundle(revoked=False) + [
@@ -207,7 +206,11 @@ class Access:
         return self._signed if data == self.data else Signed().joined(data, self._given, self._site_path)
 
     def _join(self, data: bytes, source: Path) -> None:
-        self._signed = self._signed.joined(data, source, self._site_path)
+        """Works out here whatever takes a pass over every credential, as heartbeats and `status` ask often."""
+        if (signed := self._signed.joined(data, source, self._site_path)) is self._signed:
+            return
+        self._signed, self.data, self._endings = signed, signed.data, signed.merged.endings()
+        self._rotated = [grant for grant in signed.merged.held if grant.until_s is not None]
         self._grants = {grant.proof: grant for grant in self._signed.merged.held}
         self._revoked = digest_of_serials(self._signed.merged.revoked_serials())
 
