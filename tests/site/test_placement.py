@@ -82,3 +82,11 @@ def test_zones_that_would_not_protect_the_site_are_refused(tmp_path, zones, opti
     with pytest.raises(InputError, match=reason):
         make(tmp_path / "site", zones, **options)
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("zoned", [False, True])
+def test_every_node_leads_one_of_any_fifteen_neighbouring_cells(zoned):
+    nodes = [f"n{at}" for at in range(15)]
+    placed = place(90, nodes, {node: "abc"[at % 3] for at, node in enumerate(nodes) if zoned})
+    for first in range(0, 76, 3):
+        assert {replicas[0] for replicas in placed[first : first + 15]} == set(nodes)

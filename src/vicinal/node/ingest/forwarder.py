@@ -7,6 +7,8 @@ from collections.abc import Mapping, Set
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from vicinal.aio import Background, Batcher, first_good, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.node.cell import HeldCell
@@ -15,7 +17,7 @@ from vicinal.node.rpc.peers import SITE, AskInheritance, Forward, Halo, Inherita
 from vicinal.replication.messages import Share, Withheld
 from vicinal.replication.recovery.tokens import PartlyAcknowledged
 from vicinal.replication.store import StoredReport
-from vicinal.site.plan import Configuration
+from vicinal.site.plan import Cell, Configuration
 from vicinal.site.site import Site
 
 FORWARD_LINGER_S = 0.02
@@ -40,7 +42,7 @@ class Forwarder:
         self._background = background
         self._forwards: dict[str, Batcher[tuple[StoredReport, str]]] = {}
         self._halos: dict[str, Batcher[tuple[StoredReport, str]]] = {}
-        self._tables: dict[tuple[int, int, bool], HaloTable] = {}
+        self._tables: dict[tuple[int, int, bool], tuple[list[Cell], HaloTable]] = {}
         self._current: tuple[tuple[int, int], list[HaloTable]] = ((-1, -1), [])
         self._in_use = self._table(site.newest)
         self._ranked = -1
@@ -170,10 +172,16 @@ class Forwarder:
 
     def _table(self, configuration: Configuration, begun: bool = True) -> HaloTable:
         if (key := (self._site.epochs.newest, configuration.number, begun)) not in self._tables:
+            # Most edits leave every gateway in its cells, and a large city's table is slow to make.
+            cells = [replace(cell, sensors=0) for cell in configuration.cells]
+            alike = (
+                table for other, (was, table) in self._tables.items() if (other[2], was) == (begun, cells)
+            )
+            table = next(alike, None) or HaloTable(cells, self.node, begun)
             if len(self._tables) >= TABLES_KEPT:
                 del self._tables[min(self._tables)]
-            self._tables[key] = HaloTable(configuration.cells, self.node, begun)
-        return self._tables[key]
+            self._tables[key] = cells, table
+        return self._tables[key][1]
 
     async def _forward(self, cell: str, reports: list[tuple[StoredReport, str]]) -> None:
         if isinstance(reply := await self._ask_replicas(cell, Forward(Share.of(reports))), Withheld):

@@ -15,27 +15,25 @@ class HaloTable:
     """
 
     def __init__(self, cells: Sequence[Cell], node: str, begun: bool = True) -> None:
-        wanting: defaultdict[str, set[str]] = defaultdict(set)
-        self.own_cells: dict[str, list[str]] = {}
+        held = [cell for cell in cells if node in cell.replicas]
+        wanted = {cell.id: cell.halo if begun else cell.halo + cell.gateways for cell in cells}
+        self.own_cells = by_gateway((wanted[cell.id], (cell.id,)) for cell in held)
         """For each gateway: this node's cells that want it."""
-        self.waiting_cells: dict[str, list[str]] = {}
+        self.waiting_cells = by_gateway((cell.gateways + cell.halo, (cell.id,)) for cell in held)
         """For each gateway: this node's cells that want it or store it."""
-        self.rank: dict[str, int] = {}
-        """Reading lower ranks first completes one cell for each node, then another, and so on."""
-        led: Counter[str] = Counter()
+        led, turns = Counter[str](), {}
         for cell in cells:
             led[cell.replicas[0]] += 1
-            wanted = cell.halo if begun else cell.halo + cell.gateways
-            for replica in cell.replicas:
-                wanting[replica].update(wanted)
-            for gateway in wanted if node in cell.replicas else ():
-                self.own_cells.setdefault(gateway, []).append(cell.id)
-            turn = led[cell.replicas[0]]
-            for gateway in cell.gateways + cell.halo if node in cell.replicas else ():
-                self.waiting_cells.setdefault(gateway, []).append(cell.id)
-                self.rank[gateway] = min(self.rank.get(gateway, turn), turn)
-        for cell in cells if begun else ():
-            for replica in cell.replicas:
-                wanting[replica].difference_update(cell.gateways)
+            turns[cell.id] = led[cell.replicas[0]]
+        self.rank: dict[str, int] = {}
+        """Reading lower ranks first completes one cell for each node, then another, and so on."""
+        for cell in sorted(held, key=lambda cell: -turns[cell.id]):
+            self.rank |= dict.fromkeys(cell.gateways + cell.halo, turns[cell.id])
+        wanting: defaultdict[str, set[str]] = defaultdict(set)
+        seats = [(cell, replica) for cell in cells for replica in cell.replicas]
+        for cell, replica in seats:
+            wanting[replica].update(wanted[cell.id])
+        for cell, replica in seats if begun else ():
+            wanting[replica].difference_update(cell.gateways)
         self.nodes = by_gateway((list(gateways), (replica,)) for replica, gateways in wanting.items())
         """For each gateway: the nodes that want it and do not store it."""

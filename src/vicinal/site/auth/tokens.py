@@ -206,7 +206,7 @@ class Access:
         return self._signed if data == self.data else Signed().joined(data, self._given, self._site_path)
 
     def _join(self, data: bytes, source: Path) -> None:
-        """Works out here whatever takes a pass over every credential, as heartbeats and `status` ask often."""
+        """Also works out whatever takes a pass over them all, as heartbeats and `status` ask often."""
         if (signed := self._signed.joined(data, source, self._site_path)) is self._signed:
             return
         self._signed, self.data, self._endings = signed, signed.data, signed.merged.endings()
