@@ -1,13 +1,53 @@
-# Reading lists and imports as people have them
+# Sensor lists that are never read whole
 
-| Question | Choice | Why |
+## The problem
+
+Every process of a node decoded the whole city's list, and the main one made a route for every gateway. At ten million
+sensors a node took 48 s to serve reads and held 4.9 GB. A dry run of retiring one sensor took 339 s and 7.8 GB, and the
+edit would have been one Paxos value of 124 MB.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One content-addressed file for each cell, fetched outside Paxos | A prototype started in 10 s, with 1.9 GB. It needs its own transfer, quorum, repair and backup, and two tables for the whole city besides. Not built |
+| A mapped cache that each node derives from the old file | No new format, but every node decodes the whole list at every edit, and its processes need a lock. Not built |
+| **One file, stored in the form in which it is used, and patches** | Chosen. Signing, sending, repair and backup are unchanged, as a list is still one part of its configuration |
+
+Rows are grouped by gateway and not by cell, because a cell's layout is exactly its gateways and its halo's. One order thus
+serves layouts, rosters and routes, and holds no placement. A patch replaces whole gateways, and holds all changes since its
+base, so a question never looks at more than two files. Past a tenth of the gateways, the list is stored whole again.
+
+A mapped file that is overwritten in place, as by copying a bundle over it, would crash the process that touches it. So each
+question first compares the file's inode and times, and files under 4 MB are simply read. An overwrite in the instant
+between that check and the answer can still end the process.
+
+## Results
+
+Ten million sensors and one node of fifteen, by `benchmarks/scale/lists.py` and by timing single calls. Each is one or two runs
+on a busy machine. The figures for 0.3.3 marked * are from an earlier profile on the same machine.
+
+| | Before | After |
 |---|---|---|
-| A list that is not UTF-8 | Refuse, and name `--encoding` | Guessing turns a wrong guess into wrong district names |
-| Two Unicode spellings of a district | One district, in NFC | They are the same text. Sensor ids are left as written, since devices send those bytes |
-| `Old Port` beside `Old port` | Refuse the rarer, by row | Merging would hide a real difference, and keeping both splits a district's alerts |
-| A position that cannot be right | Over 10 km, and ten times the usual distance, from its gateway's median; or far from the city, and in it with lat and lon swapped or a sign changed | A fixed radius refuses long-range radio. Distance from the city alone refuses a list of two towns |
-| Several values of one sensor at one time, in `import` | Over 1%: refuse, and offer `--where`. Fewer: name them, and count them as missing | A row for each pollutant published ozone's 0.03 as PM2.5. Refusing every conflict would be a dead end for archives with a few |
-| The hour that the clocks repeat | Name it, and count it as missing | Order would settle it only in a file that is sorted by time for each device |
+| Until the read port answers | 48 s* | 7.6 s |
+| Memory, with 33 empty models | 4.9 GB* | 3.2 GB, of which the two workers have 2.05 |
+| Dry run of retiring one sensor | 339 s, 7.8 GB* | 23 to 28 s, 2.4 GB |
+| `init` | 224 s, 5.8 GB* | 310 s, 5.8 GB, on full cores |
+| The list on disk | 342 MB* | 427 MB |
+| Routes, at a start or an edit | 10 s* | 0.34 s |
+| Search for an unknown id | 3.4 to 4.4 s* | 0.05 s |
+| The credentials' part in a heartbeat and a status | 48 to 51 ms | 0.01 ms |
+| The halo table, on the event loop | 1.4 to 1.5 s at every change | 0.3 s, and only when gateways change cells |
 
-A replay used to drop impossible values before its gateways saw them. They now reach the gateway, which counts them
-as rejected, as a live one does.
+The dry run has three changes, which were not timed apart: a plain CSV is read by columns, positions get their medians only
+if some gateway is wide enough to have a stray, and lists are compared by a hash for each gateway. Its floor is about 2 s, to parse
+500 MB. Most of the rest, and of the memory, is a Python string for every id.
+
+## Still growing with the city
+
+- A read process loads a cell's layout when it first answers for it, and keeps it. Readers who ask one node for every cell bring the whole city into it.
+- `apply` then opens every gateway's file. That, and a real `apply` under load, have not been timed at ten million.
+- A recut sends the whole list. Every header still lists each cell's gateways: 2.5 MB on disk for each change.
+- A list with quotes, labels or calibrations is read by rows.
+- The main and read processes each hold all credentials.
+- A list of format 1 is converted in memory by each process that opens it, until the next edit of the sensors at level 2.

@@ -1,4 +1,4 @@
-"""Reads a sensor list by whole columns, which is ten times as fast as by rows.
+"""Reads a sensor list by whole columns, which is many times faster than by rows.
 
 It takes only a *plain* list: no quotes, spaces around cells, short rows, decimal commas or calibrations. It
 explains nothing. For any other list, and any with a mistake, the reader of rows has the last word.
