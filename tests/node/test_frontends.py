@@ -115,7 +115,7 @@ def test_front_ends_that_are_killed_are_replaced(port):
         async with port() as link:
             reader, _ = await link.relayed()
             for process in psutil.Process().children():
-                if str(link.site.path) in process.cmdline():
+                if str(link.site.path) in process.as_dict(["cmdline"], ad_value=[])["cmdline"]:
                     process.kill()
             assert not await reader.read()
             await link.frontends.drained()

@@ -4,10 +4,10 @@ import asyncio
 import logging
 from collections.abc import Callable, MutableMapping, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
 
-import msgspec
 from cachetools import LRUCache
 
 from vicinal.aio import Background
@@ -39,7 +39,8 @@ class RuledOut(InputError):
     """A refusal that a configuration which this node lacks could overturn."""
 
 
-class Route(msgspec.Struct, gc=False):
+@dataclass(slots=True)
+class Route:
     """One gateway under one sensor list."""
 
     facts: RosterFacts
