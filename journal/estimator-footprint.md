@@ -20,7 +20,8 @@ coverage is under any confidence from 0.5 to 0.99, and *breaks* the promise if i
 
 The last row looked no worse, but an earlier study broke the promise at 0.88, so we stopped. The thin margins of the other rows were at 0.99, so from
 there up the old rule stays, and so does all that an all-clear rests on. Districts keep their room. By kind, the chosen rule scores 0.87 for
-temperature, 0.80 for PM2.5 and 1.01 for noise.
+temperature, 0.80 for PM2.5 and 1.01 for noise. On 19 runs of the fresh campaign that were repeated with the old rule, sensors scored 0.902 and
+districts 1.000. On the `varied` generator alone, sensors scored 0.95, and 1.08 at a confidence of 0.8.
 
 In a hole of one gateway the footprint broke the promise by 3 points, since road works stood between the sensors that sources are tried at. So it serves from 60 silent sensors.
 

@@ -60,3 +60,6 @@ These are mean absolute errors of the filter alone, on the first 5,300 hours at 
 | A ridge on a sensor's own past of 30 | 10.04 | 1.476 |
 
 We expected weekends to matter for noise. The live stations carry them already. Nothing gained over 1.2%, so nothing changed.
+
+On the whole test, which was run once at the end, the error fell from 12.69 to 12.39, and the share unknown from 14% to 2.0%. The target of 11 is missed. Not tried:
+a filter that forgets one suspect station and does not start afresh, and the kernel's estimate for a station that the filter has not heard for months.

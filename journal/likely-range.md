@@ -28,7 +28,8 @@ seventh worse. Witnesses and edges cost 2% to 3%, and exist for events that thes
 ## What it misses
 
 On `intel-lab` in 5-minute windows it still scores worse than inverse distance on changes, whose width is chosen with hindsight for each run. A run there has
-only a few outages, and the range is ready for a sunlit thermometer in each. Nothing was tuned for that row.
+only a few outages, and the range is ready for a sunlit thermometer in each. That cause is a guess, and nothing was tuned for that row. On the recording's first 60%
+(seeds 12000 and 12001), one run also scored 1.1 against values, and the other held only 92%.
 
 ## Hours
 
