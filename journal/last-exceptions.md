@@ -62,7 +62,8 @@ replicas do. They still hide anything of an earlier cell, and any block that is 
 The extra call changed the random draws of `test_the_windows_of_a_stall_are_built_in_order`, which then failed. It had passed by luck: without the
 call, 6 of its first 25 seeds fail. A window waited only 1 s for the turn of the one before it. With 1.5 s, one of 22 fails, and with 2 s none. The test is unchanged.
 
-The price is that a gap just before a recut holds up all-clears until it is filled, for at most 30 windows. Old cells that stay out of reach
-for longer are the limit above.
+Waiting for the old cell's *last* windows then had to go. It broke the test that an all-clear does not wait for a cell that died just before a recut,
+and a new cell cannot tell that from one that is cut off. So that case is a limit. Only a hole before the newest inherited block holds up all-clears, for at most 30 windows.
+I had called this closed before the whole suite had run, and before [a second reader](checks/changed-tests.md) found seed 1001.
 
 [A second reader](checks/changed-tests.md) fixed two faults in the asking, and found one more failure in 130 fresh seeds, which is open.

@@ -28,7 +28,12 @@ block, and a receipt outlives its message by a day. Alertmanager may meanwhile b
 
 ## Still open
 
-Of the fresh seeds 1000 to 1129 on 120 s windows, 1001 fails, and is an expected failure. Just after a recut, while several blocks are unconfirmed,
+Of the fresh seeds 1000 to 1129 on 120 s windows, 1001 failed. Just after a recut, while several blocks are unconfirmed,
 a reader infers a provisional alert from a trigger and an earlier ending. One of those blocks had opened it under another id. Once that is confirmed,
 the first id leaves the list without an ending. The district's alert stays open under the second, so there is no false all-clear.
-Listing no inferred alert while a block is missing should close it, but would hide real alerts for that long. It was not tried.
+It has since been made to fail closed: while a block is missing, such a district is `unavailable`, and its alert goes to receivers but is not listed.
+
+## `ChangingTier.is_whole`
+
+The live tests of healing wait for this in place of `healthy`. Another model than its author compared the two. It has every condition, with
+`under_replicated` for catching up, and excuses only a node's report that it is overloaded or slow. Those tests are not about speed.

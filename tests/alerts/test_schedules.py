@@ -136,17 +136,12 @@ def ids_in(summaries):
     return {each.id for each in (*alerts, *(link.record for state in states for link in state.records))}
 
 
-INFERRED_ID = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a block that is confirmed late renames a provisional alert"
-)
-
-
 @pytest.mark.parametrize(
     ("seed", "asks_majority"),
     [
         *((seed, True) for seed in (20, 22, 26, 32, 38, 40, 47, 60, 124, 193)),
         *((seed, False) for seed in (20, 32, 38, 40, 47)),
-        pytest.param(1001, True, marks=INFERRED_ID),
+        (1001, True),
     ],
 )
 def test_on_long_windows_no_alert_leaves_the_list_and_no_ending_changes(tmp_path, seed, asks_majority):

@@ -292,8 +292,9 @@ class Evaluator:
     def _missed(self, window: int) -> bool:
         """Whether a block for it would be no checkpoint.
 
-        A new cell's first waits longer, for every window since the earlier cells' last. Their replicas are
-        others, so they may have shown readers what none of ours has.
+        A new cell's first waits longer if it has inherited nothing of some district, or not all since the
+        earlier cell's last checkpoint. A lack of only that cell's last windows is a gap like any other, since
+        it may have died.
 
         Where endings are shown at once, one that this builder lacks may have been told. So it goes on without
         a window only after two more, which leaves that one at least a whole window in which to arrive.
@@ -305,7 +306,7 @@ class Evaluator:
         needed = self._settle if self._holds_endings or founding else 2
         if inheriting and (
             self._recent.lacks_all(begins, LOOK_BACK_WINDOWS)
-            or self._recent.lacks_since(window, LOOK_BACK_WINDOWS, self._merger.inherited_from)
+            or self._recent.lacks_among(window, LOOK_BACK_WINDOWS, self._merger.inherited_windows)
         ):
             return True
         return lacks(window, needed)

@@ -134,10 +134,13 @@ class Merger:
         return checkpoint_of(self.chain)
 
     @property
-    def inherited_from(self) -> dict[str, int]:
-        """Until the cell has a checkpoint, the oldest window that may still count for each district."""
-        oldest = {name: chain[0] for name, chain in self._inherited.items() if chain}
-        return {name: state.window if _needs_no_earlier(state) else 0 for name, state in oldest.items()}
+    def inherited_windows(self) -> dict[str, range]:
+        """Until the cell has a checkpoint, each district's that may still count, up to the newest it has."""
+        return {
+            name: range(chain[0].window if _needs_no_earlier(chain[0]) else 0, chain[-1].window)
+            for name, chain in self._inherited.items()
+            if chain
+        }
 
     @property
     def gaps(self) -> tuple[Gap, ...]:

@@ -69,7 +69,10 @@ class RecordReader:
         }
         # Without its checkpoint, a track may lead to an ending that the checkpoint has replaced.
         unsure = {
-            walk for starts in walks.values() for walk in starts if walk[1] and walk[0][1] in status.doubtful
+            walk
+            for starts in walks.values()
+            for walk in starts
+            if walk[1] and walk[0][1] in status.unanchored
         }
         page.unread |= {district for (_, district), _ in unsure}
         walks = {window: starts - unsure for window, starts in walks.items() if starts - unsure}

@@ -35,7 +35,7 @@ def shown(
     chain = since_checkpoint(states)
     found = Shown(dict(merged(chain) if tracks is None else tracks))
     for key, track in found.tracks.items() if doubtful else ():
-        if track.alert and not _carry(chain, track.alert):
+        if track.alert and not is_named(chain, track.alert):
             found.successors.append(track.alert)
             found.tracks[key] = replace(track, alert=None, phase=Phase.PENDING)
     checkpoint = checkpoint_of(chain)
@@ -61,13 +61,15 @@ def shown(
 
 def _is_settled(ended: Alert, track: Track, chain: list[State]) -> bool:
     """Whether a later block has built on the ending, or a successor cannot wait for that."""
-    if track.alert and (LEVELS.index(track.level) > LEVELS.index(ended.level) or _carry(chain, track.alert)):
+    if track.alert and (
+        LEVELS.index(track.level) > LEVELS.index(ended.level) or is_named(chain, track.alert)
+    ):
         return True
     later = (each for state in chain[1:] for each in state.tracks if each.key == track.key)
     return any(each.closed_at == track.closed_at for each in later)
 
 
-def _carry(chain: list[State], alert: Alert) -> bool:
+def is_named(chain: list[State], alert: Alert) -> bool:
     """Whether a block names it. Otherwise it is only inferred, from a trigger and an earlier ending."""
     return any(track.alert and track.alert.id == alert.id for state in chain for track in state.tracks)
 

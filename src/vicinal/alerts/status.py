@@ -19,7 +19,7 @@ from vicinal.alerts.merge import (
     merged,
     since_checkpoint,
 )
-from vicinal.alerts.settling import Shown, shown, version_of
+from vicinal.alerts.settling import Shown, is_named, shown, version_of
 from vicinal.alerts.state import Alert, Event, Key, Known, Link, Phase, State, Track, decode
 from vicinal.alerts.tenure import Tenure, tenures_by_cell
 from vicinal.core.errors import Unavailable, VicinalError
@@ -104,6 +104,8 @@ class Status:
     """Districts whose newest block could not be read. Their tracks are the last that this node saw."""
     doubtful: set[str] = field(default_factory=set)
     """Districts whose newest block missed earlier ones that cannot be read, or that tell another story."""
+    unanchored: set[str] = field(default_factory=set)
+    """The first sort of those."""
     stale: set[str] = field(default_factory=set)
     """Districts that have had no verdicts lately, or ever."""
     tracks: dict[Key, Track] = field(default_factory=dict)
@@ -182,6 +184,12 @@ class _Found:
         names, doubtful = tenure.districts, self.doubtful or self.error is not None
         alone = len(self.heads) == 1 and self.heads[0].doubtful == doubtful
         seen = self.heads[0].shown if alone else shown(self._states(tenure), doubtful=doubtful)
+        if not self.is_whole:
+            chain = since_checkpoint(self._states(tenure))
+            alerts = (track.alert for key, track in seen.tracks.items() if track.alert and key[1] in names)
+            if unsure := {alert.district for alert in alerts if _may_be_renamed(alert, chain)}:
+                seen = shown(chain, doubtful=True)
+                status.doubtful |= unsure
         tracks = {key: track for key, track in seen.tracks.items() if key[1] in names}
         status.tracks |= tracks
         status.unsettled |= seen.unsettled & {track.alert.id for track in tracks.values() if track.alert}
@@ -243,7 +251,8 @@ class StatusReader:
                 each.show(ours, status)
                 status.heads |= dict.fromkeys(ours.districts, head) if head else {}
                 status.unavailable |= ours.districts if each.error else set()
-                status.doubtful |= ours.districts if each.doubtful else set()
+                status.unanchored |= ours.districts if each.doubtful else set()
+        status.doubtful |= status.unanchored
         current = (site.cell(cell.id) for cell in site.plan_at(status.newest).cells)
         if all(status.unavailable.issuperset(cell.districts) for cell in current):
             errors = [each.error for each in found.values() if each.error]
@@ -331,6 +340,12 @@ class StatusReader:
             )
             _extend(head, filter(None, states))
             end, count = start, 2 * count
+
+
+def _may_be_renamed(alert: Alert, chain: list[State]) -> bool:
+    """Whether it is only inferred, and an earlier block, which may have raised it first, is missing."""
+    earlier = [state for state in chain if state.window < alert.steps[0].window]
+    return len(earlier) < alert.steps[0].window - chain[0].window and not is_named(chain, alert)
 
 
 def _extend(head: Head, states: Iterable[State]) -> None:

@@ -176,15 +176,16 @@ class Recent:
         lacking = self._lacking(end, count).sum(axis=0)
         return bool(((lacking > 0) & (lacking == np.minimum(count, end - self._since))).any())
 
-    def lacks_since(self, end: int, count: int, firsts: Mapping[str, int]) -> bool:
-        """As `lacks`, but only of these districts, and from each one's window on."""
-        since = np.array([firsts.get(name, end) for name in self.judge.sampler.districts])
-        return bool(self._lacking(end, count, since).any())
+    def lacks_among(self, end: int, count: int, wanted: Mapping[str, range]) -> bool:
+        """As `lacks`, but only of the windows that are `wanted` for a district."""
+        names = self.judge.sampler.districts
+        lacking = np.argwhere(self._lacking(end, count)).tolist()
+        return any(end - 1 - back in wanted.get(names[district], ()) for back, district in lacking)
 
-    def _lacking(self, end: int, count: int, since: Ints | int = 0) -> Bools:
+    def _lacking(self, end: int, count: int) -> Bools:
         """(windows, districts), newest first."""
         slots, noted = self._back(end, count)
-        owed = np.arange(end - 1, end - 1 - count, -1)[:, None] >= np.maximum(self._since, since)
+        owed = np.arange(end - 1, end - 1 - count, -1)[:, None] >= self._since
         return np.asarray(owed & ~(noted[:, None] & self._held[slots]))
 
     def visibility(self, window: int, sample: Sample) -> Visibility:
