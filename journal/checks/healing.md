@@ -1,6 +1,6 @@
 # Chaos on sites with zones and spares
 
-Every run, on three cores of a shared machine. All have `--gateways 24 --window 5 --reads 20 --nodes 6 --cells 2`, three zones and
+Every run, on three cores of a shared machine. All but 8 and 9 have `--gateways 24 --window 5 --reads 20 --nodes 6 --cells 2`, three zones and
 three spares. "Healing" is `--fault replace --fault zone --fault replaced-returns --fault zone`. Each replacement is followed by a second
 fault, which is counted too.
 
@@ -10,6 +10,14 @@ fault, which is counted too.
 | 2 | a00a017a | Healing, 1 | 20 | 42 | 14 | **Fail:** two bugs, and overload |
 | 3 | Never landed | All, 2 | 6 of 24 | 11 | 3 | Stopped, with no verdict |
 | 4 | Before f6285c87 | Only zones paused for 30 s, by a patched fault; 3 | 4 | 5 | 0 | Pass, but slow to recover |
+| 5 | f6285c87 | Healing, 1 | 20 | 49 | 16 | **Fail:** six slow reads |
+| 6 | 3b28045a | Only `zone`, 1 | 2.5 | 5 | 0 | Pass |
+| 7 | 8b444be5 | All, 11 | 15 | 55 | 3 | Pass |
+| 8 | f457eb31 | All, 12, on three nodes and one spare, with no zones | 9 | 29 | 3 | Pass |
+| 9 | Never landed | 101, on a site that lacked its spares | | 0 | 0 | Stopped, with no verdict |
+
+So 94 faults with 6 replacements are in runs that passed, against a target of 200 with 20. No judged run lost an acknowledged report, or gave
+a version two values.
 
 ## What they found
 
@@ -25,3 +33,10 @@ A zone that was paused for 30 s meanwhile stayed cut off for up to 160 s, which 
 **Run 4** repeated that pause on quiet cores, and recovery took 12 to 19 s, against 3 s after a pause of 10 s. A profile showed the resumed node in
 TLS handshakes, with about 500 files open. Each peer had opened a new connection every 0.2 s, a hedge that is meant for dropped packets. It now waits once
 a connection has been accepted.
+
+**Run 5** repeated run 2 with both fixes, and other tests beside it at a lower priority. No read was refused at a move, and a zone recovered from a pause
+of 30 s in 3 s. Cells had three replicas again 22 to 29 s after a node went, with a delay of 20 s. The worst wait for a window was 3.8 s, and for an alert 4.7 s.
+
+But 6 of 14,329 reads beside lost nodes had no answer in 8 s. All were of history. Five came as a zone was paused or cut off, and such a read waited 10 s for
+its replica. It now moves on once that has missed a pulse for 2 s, which a test on a virtual clock shows. Run 6 is too short to confirm it. The sixth came as
+a node was killed, in the run's first seconds, and its cause is not known.
