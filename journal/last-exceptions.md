@@ -67,3 +67,6 @@ and a new cell cannot tell that from one that is cut off. So that case is a limi
 I had called this closed before the whole suite had run, and before [a second reader](checks/changed-tests.md) found seed 1001.
 
 [A second reader](checks/changed-tests.md) fixed two faults in the asking, and found one more failure in 130 fresh seeds, which is open.
+
+With that wait gone, 3 of the fresh seeds 2000 to 2099 failed. Traced, 2007 and 2075 are that limit. In 2078 twins from two epochs had both been carried into one,
+where readers did not look for twins. They now always do. No fresh seeds were run after that, and each fresh hundred has so far shown something.

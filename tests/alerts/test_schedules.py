@@ -139,9 +139,8 @@ def ids_in(summaries):
 @pytest.mark.parametrize(
     ("seed", "asks_majority"),
     [
-        *((seed, True) for seed in (20, 22, 26, 32, 38, 40, 47, 60, 124, 193)),
+        *((seed, True) for seed in (20, 22, 26, 32, 38, 40, 47, 60, 124, 193, 1001, 2078)),
         *((seed, False) for seed in (20, 32, 38, 40, 47)),
-        (1001, True),
     ],
 )
 def test_on_long_windows_no_alert_leaves_the_list_and_no_ending_changes(tmp_path, seed, asks_majority):

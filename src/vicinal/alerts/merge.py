@@ -65,10 +65,10 @@ def merged(states: Iterable[State]) -> dict[Key, Track]:
 def left_out(states: Iterable[State], tracks: Mapping[Key, Track]) -> list[Alert]:
     """The alerts that some of these states raised, and that the `tracks` neither have nor have ended.
 
-    Builders of one epoch give an alert one id, so there are none unless one of them lacked a long gap.
+    Builders of one epoch give an alert one id, so there are none unless a builder has lacked a long gap.
     """
     chain, found = since_checkpoint(states), dict[str, Alert]()
-    for state in chain if len({state.epoch for state in chain}) > 1 else ():
+    for state in chain if len(chain) > 1 else ():
         for alert in (track.alert for track in state.tracks if track.alert):
             ours = tracks.get(key := (alert.rule, alert.district)) or Track(*key)
             if alert.steps[0].window > ours.last_ending and alert.id != (ours.alert and ours.alert.id):
