@@ -5,7 +5,7 @@ from verification.simulation.changes.run import BLACKOUT_EVERY, FORGETTING, PASS
 
 # The rarer mutants are looked for here first: among the blackouts, or where one was last caught.
 LIKELY_SEEDS = {
-    "a node stops when gateways know a newer edit": [UNSHARED],
+    "a node stops when gateways know a newer edit": range(UNSHARED, 400, 100),
     "an edit takes fences": range(0, 400, BLACKOUT_EVERY),
     "an edit is confirmed by a majority": range(FORGETTING, 400, PASSING_EVERY),
     "a recut takes no fences": [PASSING_EVERY],

@@ -118,7 +118,7 @@ def _add_cell(scrape: Scrape, node: ReadNode, status: NodeStatus, cell: CellStat
         newest = first - 1
     age_s = None if newest is None or newest + 1 >= end else status.now_s - timing.close_s(newest)
     archived = status.archived_before.get(cell.cell)
-    lag_s = status.now_s - timing.start_s(archived) if archived else None
+    lag_s = status.now_s - timing.start_s(archived) if archived else 0.0
     for name, meaning, value in (
         ("majority", "Whether this node and a peer can vote", cell.majority),
         ("caught_up", "Whether this replica has caught up since it started", cell.caught_up),
@@ -127,7 +127,7 @@ def _add_cell(scrape: Scrape, node: ReadNode, status: NodeStatus, cell: CellStat
         ("publish_delay_seconds", "From the newest window's close to its commit", cell.delay_s),
         ("grace_seconds", "How long publishing waits for expected reports", cell.grace_s),
         ("pending_reports", "Reports that are stored but in no block yet", cell.pending_reports),
-        ("archive_lag_seconds", "Since the start of the first window that the archive lacks", lag_s),
+        ("archive_lag_seconds", "Since the first window that the archive lacks; 0 with none", lag_s),
     ):
         scrape.add(name, meaning, value, cell=cell.cell)
     for each in coverage_of(cell.estimator):
