@@ -35,7 +35,9 @@ All are single runs of `benchmarks/scale/rows.py`, on three 2-core nodes of a qu
 | An address for each load process, and room for 8,192 waiting handshakes, not 1,024 | Collapsed: waits reached 59 s. The load spent 71% of its time dialling. With `SO_REUSEADDR`, `bind` slows among many ports: 220 µs against 37 in a trial. The nodes were full too, much of it in the front ends |
 | `IP_BIND_ADDRESS_NO_PORT` in the load. The 1 s and 6 s rules, in place of a refusal at 10 s. Front ends at a lower priority | No promise broken. Median wait 3.6 s, worst 9.0 s, 39 core-seconds a window. Two windows were slow, and 340,000 results were `overloaded` |
 
-The last run changed the load and the nodes together, so it does not show what each gained.
+The last run changed the load and the nodes together, so it does not show what each gained. One run with a node killed, in
+place of the storm, gave no result: it was stopped after 320 s, on a contended host. The storm had needed 281 s. Whether it had
+collapsed is not known.
 
 A million sensors, with the two versions side by side, for seven windows. "After" also has the [mapped lists](sensor-lists.md):
 
