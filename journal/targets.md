@@ -16,6 +16,69 @@ a miss is on record. The methods are in the manual of each release: `git show 08
 | Interval score for sensors, over that of 0.3.3 | 1.003 in dense cities, 4.7 on AQI-36 | |
 | Words of known issues in the README | 242 | 250 |
 
+## After 0.3.3: a national network
+
+Most figures are from one or two runs on a busy machine, at the commit that built the feature. Models made all the checks.
+
+| Healing | Result | Target |
+|---|---|---|
+| A zone lost: worst window, worst alert | 3.8 s, 7.6 s | 15 s |
+| Reads of live nodes then | [Some history took over 8 s](checks/healing.md) | Refused for at most 5 s |
+| Three replicas again, with little history | 1 to 9 s after the delay | 90 s |
+| Copying | 25 MB/s | 100: **missed** |
+| A second replica destroyed, and the first back on its old disk | Nothing lost, and no version with two values | The same |
+| Faults in passing runs | [See every run](checks/healing.md) | 200, with 20 replacements |
+
+| Restarts and upgrades | Result | Target |
+|---|---|---|
+| Lost reports, missed deadlines, late alerts and failed reads, in 60 restarts | None | None |
+| Repeated messages | 11 of 1,111, each under one key | None: **missed** |
+| Worst window in a roll | 4.7 s, and 1.8 to 3.6 s with no restart | 3 s: **missed** |
+| Five years of daily changes | Open files are flat. A change costs each process 1.5 kB | Flat |
+| A live hour | Caches were still filling | Flat: **not shown** |
+
+| Scale | Result | Target |
+|---|---|---|
+| A million: core-seconds, median wait, memory | 19.9, 1.88 s, 3.45 GB | 10, 0.9 s, 2.5 GB: **missed** |
+| 40,000 sensors; two million; fifteen machines | Not run | |
+| 50,000 gateways, a node killed | Cut off with no result | 2.5 s, 8 s: **not shown** |
+| The same, all reconnecting | Worst 9.0 s, with 340,000 results `overloaded` | 15 s; none, **missed** |
+| Ten million: a node's start | 7.6 s, 3.2 GB | 10 s; 1.5 GB, **missed** |
+| Ten million: a dry run of `apply` | 23 to 28 s, 2.4 GB | 30 s; 2 GB, **missed** |
+
+| History, at 40,000 sensors | Result | Target |
+|---|---|---|
+| Bytes a sensor and window: calm; lossy | 2.79; 6.69 | 2.9; 6.1, **missed** |
+| Five years, scaled from an hour | 0.11; 0.80 TB | 0.12; 0.4, **missed** |
+| A node's disk, scaled | 6.8; 19 GB | 12: **missed** when lossy |
+| Replacing a node, scaled | About 3 minutes | 5 |
+| A sensor's day; a district's month | 0.31 to 0.7 s; 0.38 s | 0.3 s; 0.2 s: **missed** |
+| A sensor's five years; a day's ranking in SQL | 27 s; 1.1 s | 2 s; 0.5 s: **missed** |
+| Memory to archive an hour | 370; 445 MB | 400: **missed** when lossy |
+| The wait while archiving | Not measured | A tenth more |
+
+| Estimates | Result | Target |
+|---|---|---|
+| The promise, in the campaign | 330 of 330 | Every run |
+| In `unseen` | 333 of 336. Three fronts missed, and after a fix 84 fresh ones held | Every run: not run again whole |
+| Each kind and scope | 320, on other seeds | 324: **missed** |
+| The bound's score: sensors, districts | 0.902, 1.000 | 0.9, 1 |
+| Runs in which the likely range holds | 230 of 230 | 95% |
+| Its district score over today's bound's; over inverse distance's | 0.32; 0.93 | 0.35 of 0.3.3's; 0.9, **missed** |
+| AQI-36: error, unknown | 12.39, 2.0% | 11, **missed**; 2% |
+| Real recordings against inverse distance | Worse on changes in five-minute `intel-lab` | Every row: **missed** |
+| Runs in which places hold 93% | All but one of six on `intel-lab`, which held 91% | Every run: **missed** |
+| Places' score over kriging's: dense, `aqi36`, `intel-lab` | 0.87 to 1.06, 0.99, 1.16 | 1, 1.1, 1.1: **missed** twice |
+| Places unknown | About 1%, but 34% in one run of `aqi36` | 5%; 20%, **missed** |
+| 10,000 places | 18% more on average, and over double in calm windows | A quarter |
+| p99 at 1,000 points a second | 62 to 102 ms | 50 ms: **missed** |
+
+| Outages | Result | Target |
+|---|---|---|
+| Width that the first tenth of repairs removes | 42%. Random order 23%, most sensors 26%, deepest 29% | More than each |
+| Of the best order found by trial | 93% on average, and 40% in the worst of 72 runs | 85% |
+| Ranking 60 gateways | 0.4 core-seconds | 2 s |
+
 ## 0.3.0
 
 Most figures are single runs.
