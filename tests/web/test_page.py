@@ -15,6 +15,7 @@ from vicinal.api.query import coordinator
 from vicinal.core.configuration import District
 from vicinal.site.auth.tokens import reader_token
 from vicinal.site.cells import edited_cells
+from vicinal.site.list_edit import ListEdit
 from vicinal.site.plan import Contents, Header, write_configuration
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
@@ -276,7 +277,7 @@ def test_the_demo_shows_the_truth(page, tmp_path, clock):
 def test_it_follows_an_edit_that_moves_rows_adds_kinds_and_names_a_district(page, tmp_path, clock):
     rig, city = Rig(tmp_path / "site"), edited_city()
     site = rig.site
-    cells = edited_cells(site.newest.cells, site.newest, city, 1000)
+    cells = edited_cells(site.newest.cells, site.newest, ListEdit.of(site.newest.sensors, city), 1000)
     settings = msgspec.structs.replace(site.shared, kinds=KINDS)
     header = Header(site.id, site.settings.timing, 2, W + 1, cells, edit=True, settings=settings)
     write_configuration(site.path, header, Contents(city, {}, None, {"d/0": District("Old Port", [[RING]])}))

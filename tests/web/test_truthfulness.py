@@ -11,6 +11,7 @@ from tests.web.town import Story, find, grid_city, visit
 from vicinal.core.city import City
 from vicinal.core.rules import Rule
 from vicinal.site.cells import edited_cells
+from vicinal.site.list_edit import ListEdit
 from vicinal.site.plan import Contents, Header, write_configuration
 from vicinal.site.site import Site
 
@@ -218,7 +219,7 @@ def test_an_edit_retires_a_chosen_sensor_and_widens_the_whole_city(page, tmp_pat
         [old.district_ids[each] for each in old.district],
     )
     site, city = rig.site, City.from_columns(names, *owners, old.kind, lat, old.lon)
-    cells = edited_cells(site.newest.cells, site.newest, city, 1000)
+    cells = edited_cells(site.newest.cells, site.newest, ListEdit.of(site.newest.sensors, city), 1000)
     header = Header(site.id, site.settings.timing, 2, W + 1, cells, edit=True, settings=site.shared)
     write_configuration(site.path, header, Contents(city, {old.sensor_ids[0]: owners[1][0]}))
     rig.site = Site.open(site.path)
