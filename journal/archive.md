@@ -70,3 +70,5 @@ lower it, but would put every site through eviction's risks.
 | Archiving raises the median wait by under a tenth | Not measured | The archiver is a child at the lowest priority |
 | Lossy: 6.1 bytes, 0.4 TB, 12 GB | 6.2, 0.49 and 19, with a whole-hour zone | Tallies take 0.61, where the study had 0.39 without the other views and the likely range |
 | Archiving in 400 MB | 370 calm; 445 lossy | It holds the span's decompressed blocks. Smaller slices and a fixed mmap threshold, together, took lossy from 505 |
+
+At `d56b5bc`, `vicinal chaos --gateways 40 --minutes 6 --seed 12805 --archive` passed its 12 faults, and a slow store did refuse evicted reads.

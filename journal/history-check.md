@@ -507,5 +507,7 @@ narrower runs, some of which failed, are in [checks/](checks).
 | 12705 | `c25f1c3` | | 25 | 6.6 s | 7.2 s | Failed: [`apply` succeeded before an edit was decided, and a spell got no correction](bugs/chaos-seed-12705.md). The first is fixed, and in the second the check was wrong |
 | 12801 | `463f9b2` | | 27 | 5.7 s | 7.1 s | Failed: [a real noise was taken for a bad update](bugs/loud-spot-taken-for-a-bad-update.md), and got no alert. The screen is fixed. Not run again |
 | 12802 | `463f9b2` | `--cells 3` | 25 | 5.2 s | 8.7 s | Passed |
+| 12803 | `d56b5bc` | | 25 | 5.4 s | 7.3 s | Passed |
+| 12804 | `d56b5bc` | `--cells 3` | 24 | 6.8 s | 8.5 s | Passed |
 
-That is 179 faults. No run lost an acknowledged report, sent a version back or missed a window's deadline.
+That is 228 faults. No run lost an acknowledged report, sent a version back or missed a window's deadline.

@@ -11,10 +11,10 @@ a miss is on record. The methods are in the manual of each release: `git show 08
 | Expected failures for lost data, wrong answers or security | None. The rarer ones are [fixed, or limits with tests](last-exceptions.md) | None |
 | Campaign runs whose bounds hold over all estimates | 330 of 330, from 0.5 to 0.99 | Every run |
 | For each kind and scope | 324 of 330, where 0.3.2 had 325 on other seeds | |
-| `vicinal chaos --gateways 800` on fresh seeds | 2 of 5 passed, and neither of the two on the last source | Two: **missed** |
+| `vicinal chaos --gateways 800` on fresh seeds | 5 of 9 passed, and both at `d56b5bc` | Two |
 | Bytes that a calm gateway writes, over those of 0.3.3 | 3.1 to 4.5 times | 3: **missed** |
 | Interval score for sensors, over that of 0.3.3 | 1.003 in dense cities, 4.7 on AQI-36 | |
-| Words of known issues in the README | 242 | 250 |
+| Words of known issues in the README | Under 250 | 250 |
 
 ## After 0.3.3: a national network
 
@@ -23,7 +23,7 @@ Most figures are from one or two runs on a busy machine, at the commit that buil
 | Healing | Result | Target |
 |---|---|---|
 | A zone lost: worst window, worst alert | 3.8 s, 7.6 s | 15 s |
-| Reads of live nodes then | [Some history took over 8 s](checks/healing.md) | Refused for at most 5 s |
+| Reads of live nodes then | [Refused for up to 7.2 s](checks/healing.md) | 5 s: **missed** |
 | Three replicas again, with little history | 1 to 9 s after the delay | 90 s |
 | Copying | 25 MB/s | 100: **missed** |
 | A second replica destroyed, and the first back on its old disk | Nothing lost, and no version with two values | The same |
