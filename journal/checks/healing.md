@@ -15,6 +15,7 @@ fault, which is counted too.
 | 7 | 8b444be5 | All, 11 | 15 | 55 | 3 | Pass |
 | 8 | f457eb31 | All, 12, on three nodes and one spare, with no zones | 9 | 29 | 3 | Pass |
 | 9 | Never landed | 101, on a site that lacked its spares | | 0 | 0 | Stopped, with no verdict |
+| 10 | d56b5bcc | Healing, 1 | 20 | 53 | 17 | **Fail:** three refused reads |
 
 So 94 faults with 6 replacements are in runs that passed, against a target of 200 with 20. No judged run lost an acknowledged report, or gave
 a version two values.
@@ -40,3 +41,6 @@ of 30 s in 3 s. Cells had three replicas again 22 to 29 s after a node went, wit
 But 6 of 14,329 reads beside lost nodes had no answer in 8 s. All were of history. Five came as a zone was paused or cut off, and such a read waited 10 s for
 its replica. It now moves on once that has missed a pulse for 2 s, which a test on a virtual clock shows. Run 6 is too short to confirm it. The sixth came as
 a node was killed, in the run's first seconds, and its cause is not known.
+
+**Run 10** repeated run 5 with that fix. No read of history was slow, nothing was lost, and the worst wait was 3.6 s. But three reads of past windows, on three
+nodes, were asked 4.1 s after one zone was cut off, and got 503 three seconds later. The cause has not been traced. This is open, and has no test yet.
