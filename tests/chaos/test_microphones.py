@@ -69,3 +69,13 @@ def test_a_few_that_are_loud_together_stand_apart_only_atop_a_cliff():
         level[nearest[:13]] = [95, *[97] * 6, *skirt]
         assert Microphones(CITY, TIMING)._apart(level)[0] == apart
         assert (screen.scores(level, ~nobody, nobody, nobody, level).score[0] > 1) == apart
+
+
+@pytest.mark.parametrize(("loud", "apart"), [(12, True), (13, False), (30, False)])
+def test_a_cliff_excuses_no_patch_of_over_twelve(loud, apart):
+    xy_m = CITY.xy_m[CITY.kind == Kind.NOISE]
+    level, microphones = np.full(len(xy_m), 50, np.float32), Microphones(CITY, TIMING)
+    level[np.argsort(np.hypot(*(xy_m - xy_m[0]).T), kind="stable")[:loud]] = 95
+    around = level[microphones._near]
+    on_rim = (level > 50) & (np.median(around, axis=1) == 95) & (around.min(axis=1) == 50)
+    assert set(microphones._apart(level)[on_rim]) == {apart}

@@ -16,7 +16,7 @@ from vicinal.testing.chaos.history import Fault
         ({"first": False}, True),
         ({"ended_s": 60}, True),
         ({"second_s": 96}, True),
-        ({"ended_s": 62}, True),
+        ({"ended_s": 77}, True),
         ({"ended_s": 82}, False),
     ],
     ids=[
@@ -25,7 +25,7 @@ from vicinal.testing.chaos.history import Fault
         "no first warning",
         "first ended by the deadline",
         "after the gap's deadline",
-        "first ended long before the second came",
+        "first ended six seconds before the second came",
         "first ended just before the second came",
     ],
 )

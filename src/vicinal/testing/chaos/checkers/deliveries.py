@@ -24,6 +24,8 @@ MARGIN = 0.01
 """In the kind's unit. A bound must clear the threshold by this and by half its own width."""
 STALE_S = 25.0
 """An all-clear is out of date if its district has been over for this long. A paused sender may take less."""
+FOLLOW_S = 5.0
+"""Messages that are known together come this close, even if the last replica has to send the second."""
 SETTLE_S = 30.0
 """A correction is made once late data has stopped for this long."""
 
@@ -202,12 +204,12 @@ class _Series:
 
         The nodes cannot know of an ending in a window that they missed, and go on with that warning or alert.
         If the receiver holds it at the deadline, its successor is due only with that missed window, or
-        within a deadline of the ending's arrival if that is sooner.
+        together with the ending if that comes sooner.
         """
         times = self.times
         close_s, due_s = times.close_s(window), times.alert_due_s(window)
         endings = (
-            (times.timing.window_at(each.end_s) - 1, each.ended_s + DEADLINE_S)
+            (times.timing.window_at(each.end_s) - 1, each.ended_s + FOLLOW_S)
             for each in told.episodes
             if each.end_s < close_s and due_s < each.ended_s
             if any(event in events and step.got_s <= due_s for event, step in each.steps.items())

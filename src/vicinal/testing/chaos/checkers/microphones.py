@@ -3,9 +3,11 @@
 import math
 
 import numpy as np
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
-from vicinal.core.arrays import Bools, Floats
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.city import City
 from vicinal.core.kinds import Kind
 from vicinal.core.timing import Timing
@@ -48,8 +50,16 @@ class Microphones:
         """
         ranked = np.sort(np.column_stack([level, level[self._near]]))
         cliff = ((np.diff(ranked) > CLIFF_DB) & (ranked[:, 1:] <= level[:, None])).any(axis=1)
+        cliff &= self._patch_sizes(level) <= NEIGHBOURS
         alone = level > np.median(level[self._near], axis=1) + APART_DB
         return np.asarray((alone | cliff) & (level > np.median(level) + APART_DB))
+
+    def _patch_sizes(self, level: Floats) -> Ints:
+        """How many are joined to each, through neighbours that are about as loud."""
+        ours, place = np.nonzero(np.abs(level[self._near] - level[:, None]) < APART_DB)
+        links = coo_array((np.ones(len(ours)), (ours, self._near[ours, place])), (len(level), len(level)))
+        patch = connected_components(links, directed=False)[1]
+        return np.asarray(np.bincount(patch)[patch])
 
 
 def room_db(share: float, observed: float) -> float:
