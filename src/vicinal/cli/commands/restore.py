@@ -24,9 +24,9 @@ def command(
     opened = Site.start(site, backup)
     data = data or opened.data_dir(node)
     restored = restore(opened, node, backup, data, track)
-    for cell in opened.cells_of(node):
-        windows = restored.windows.get(cell.id)
-        print(f"Cell {cell.id}: " + ("not in this backup." if windows is None else f"{windows:,} windows."))
+    for cell in dict.fromkeys([*(held.id for held in opened.cells_of(node)), *restored.windows]):
+        windows = restored.windows.get(cell)
+        print(f"Cell {cell}: " + ("not in this backup." if windows is None else f"{windows:,} windows."))
     for loss in restored.losses:
         print(f"Not restored: {loss}.")
     taken = restored.taken_s and f" as of {time_text(restored.taken_s)}"

@@ -82,7 +82,10 @@ def back_up(
     link_to: Path | None = None,
     progress: Progress = _quietly,
 ) -> Manifest:
-    """Copies a node's data to `out`. Sound files that are unchanged since `link_to` become hard links."""
+    """Copies a node's data to `out`. Sound files that are unchanged since `link_to` become hard links.
+
+    That includes cells that have moved away and are not yet erased, since these may be the only good copy.
+    """
     stamp = read_stamp(data_dir)
     if stamp is None:
         raise InputError(f"{data_dir} holds no node's data; name the node's folder with --data")
@@ -91,12 +94,12 @@ def back_up(
     earlier = _read_manifest(link_to, site).cells if link_to else {}
     manifest = Manifest(stamp, time.time(), {}, Access(site.path, data_dir).data)
     with new_folder(out) as draft:
-        for cell in site.cells_of(node):
-            source, target = CellFiles(data_dir, cell.id), CellFiles(draft, cell.id)
-            if source.folder.exists():
-                saved = earlier[cell.id].spans if cell.id in earlier else {}
-                linkable = _Linkable(CellFiles(link_to or draft, cell.id), saved)
-                manifest.cells[cell.id] = _back_up_cell(source, target, linkable, progress)
+        for cell in site.membership.replicas:
+            source, target = CellFiles(data_dir, cell), CellFiles(draft, cell)
+            spans = earlier[cell].spans if cell in earlier else {}
+            linkable = _Linkable(CellFiles(link_to or draft, cell), spans)
+            if source.folder.exists() and (saved := _unless_erased(source, target, linkable, progress)):
+                manifest.cells[cell] = saved
         keep_configurations(site.configurations, draft)
         _copy_started(data_dir, draft)
         _copy_timeline(data_dir, draft)
@@ -132,13 +135,9 @@ def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progr
     except Damaged as error:
         manifest = _listing(backup, site)
         losses.append(f"{error}, so files that are missing go unnamed, and the bundle's credentials apply")
-    cells = [cell.id for cell in site.cells_of(site.node(node).name) if cell.id in manifest.cells]
-    if unplanned := sorted(manifest.cells.keys() - {cell.id for plan in site.plans for cell in plan.cells}):
-        cells += unplanned
+    if unplanned := sorted(manifest.cells.keys() - site.membership.replicas.keys()):
         losses.append(f"the plan of cell {', '.join(unplanned)}, whose history is restored: {_CURE}")
-    if not cells:
-        raise InputError(f"{backup} is of node {manifest.stamp.node}, and has none of the cells of {node}")
-    windows = {}
+    cells, windows = _cells_for(site, site.node(node).name, backup, manifest), {}
     with new_folder(data_dir) as draft:
         write_stamp(draft, Stamp(site.id, node))
         for cell in cells:
@@ -169,6 +168,29 @@ def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progr
             access.adopt(manifest.credentials)
             access.keep()
     return Restored(manifest.taken_s or None, windows, losses)
+
+
+def _cells_for(site: Site, node: str, backup: Path, manifest: Manifest) -> list[str]:
+    """The cells of a backup that the node is given. Raises `InputError` if the backup is of no use to it.
+
+    Nodes move cells by themselves, so neither the folder nor the backup need know what the node holds now. It
+    therefore gets back all of its own backup, and a spare, which may have replaced any node, all of any.
+    """
+    membership = site.membership
+    if node == manifest.stamp.node or node in membership.pool.spares:
+        return list(manifest.cells)
+    cells = [
+        cell
+        for cell in manifest.cells
+        if cell not in membership.replicas
+        or node in membership.replicas[cell] + membership.target(cell) + membership.pool.sources(cell)
+    ]
+    if not cells:
+        raise InputError(
+            f"{backup} is of node {manifest.stamp.node}, and has none of the cells of {node}; use a backup "
+            f"of {node}, or a recent one of a node that shares a cell with it"
+        )
+    return cells
 
 
 def _loss(site: Site, source: CellFiles, found: Span, saved: SavedSpan) -> str:
@@ -207,6 +229,21 @@ class _Linkable(msgspec.Struct, frozen=True):
                     return saved
         target.path.unlink(missing_ok=True)
         return None
+
+
+def _unless_erased(
+    source: CellFiles, target: CellFiles, earlier: _Linkable, progress: Progress
+) -> SavedCell | None:
+    """Backs up a cell. None if the node has erased it meanwhile, which it does once three others hold it."""
+    try:
+        saved = _back_up_cell(source, target, earlier, progress)
+        if source.folder.exists():
+            return saved
+    except (VicinalError, OSError):
+        if source.folder.exists():
+            raise
+    shutil.rmtree(target.folder, ignore_errors=True)
+    return None
 
 
 def _back_up_cell(source: CellFiles, target: CellFiles, earlier: _Linkable, progress: Progress) -> SavedCell:
