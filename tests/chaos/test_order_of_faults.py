@@ -14,4 +14,5 @@ def test_a_fault_may_follow_a_majoritys_return_before_any_window_is_published(mo
     cluster = SimpleNamespace(story=story, check_jobs=list, revive=list, unhealthy=str)
     nemesis = SimpleNamespace(window_s=10, prepare=lambda kind: None, await_moment=list)
     monkeypatch.setitem(catalog.STRIKES, "split", lambda _: Fault("split", 0, time.time(), majority=False))
-    assert [fault.kind for fault in run._strike(cluster, nemesis, iter(["split"] * 2))] == ["split"] * 2
+    faults = run._strike(cluster, nemesis, iter(["split"] * 2), catalog.STRIKES)
+    assert [fault.kind for fault in faults] == ["split"] * 2

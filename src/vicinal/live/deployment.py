@@ -49,11 +49,14 @@ class Deployment:
         except BlockingIOError:
             self._lock.close()
             raise InputError(f"{site.path} is already up; its processes are in {self.listing}") from None
-        self.supervisor = Supervisor([self.listing])
+        self.supervisor = self._new_supervisor()
         self._jobs: dict[str, Job] = {}
         self._killed: set[str] = set()
         self._hosts: dict[str, str] = {}
         """The job that runs each gateway."""
+
+    def _new_supervisor(self) -> Supervisor:
+        return Supervisor([self.listing])
 
     def __enter__(self) -> Self:
         return self
@@ -186,7 +189,7 @@ class Deployment:
                 time.sleep(0.2)
 
     def _hosts_of(self, gateways: Iterable[str]) -> list[str]:
-        return list({self._hosts[gateway] for gateway in gateways})
+        return sorted({self._hosts[gateway] for gateway in gateways})
 
     def kill_jobs(self, jobs: Sequence[str]) -> None:
         self._killed.update(jobs)

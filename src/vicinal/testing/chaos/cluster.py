@@ -118,9 +118,12 @@ class Cluster(Field):
         """Nodes that have run since before another was added, and so reach it at its real address."""
         self._addresses: dict[str, list[Node]] = {}
         self.side = {gateway: SIDES[number % 2] for number, gateway in enumerate(self.gateways)}
-        self.network = Network(self.story.seed)
+        self.network = self._new_network()
         self._sites = {party: self._copy_site(party) for party in (*self.nodes, *SIDES)}
         fault_shim.write_hook(self.data / "hook")
+
+    def _new_network(self) -> Network:
+        return Network(self.story.seed)
 
     def close(self) -> None:
         super().close()

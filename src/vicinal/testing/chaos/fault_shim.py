@@ -60,29 +60,30 @@ def shift_clock(dial: "memoryview[float]") -> None:
     time.time = lambda: true_time() + dial[CLOCK_S]
 
 
+def linger(dial: "memoryview[float]") -> None:
+    if dial[SYNC_S]:
+        dial[SLOWED] += 1
+        until_s = time.monotonic() + dial[SYNC_S]
+        while dial[SYNC_S] and time.monotonic() < until_s:
+            time.sleep(0.01)
+
+
 def _slow_commits(dial: "memoryview[float]") -> None:
     connect = sqlite3.connect
-
-    def linger() -> None:
-        if dial[SYNC_S]:
-            dial[SLOWED] += 1
-            until_s = time.monotonic() + dial[SYNC_S]
-            while dial[SYNC_S] and time.monotonic() < until_s:
-                time.sleep(0.01)
 
     class Slow(sqlite3.Connection):
         def execute(self, sql: str, parameters: Any = (), /) -> sqlite3.Cursor:
             if sql[:6].upper() == "COMMIT":
-                linger()
+                linger(dial)
             return super().execute(sql, parameters)
 
         def commit(self) -> None:
-            linger()
+            linger(dial)
             super().commit()
 
         def __exit__(self, *error: Any) -> Any:
             if self.in_transaction:
-                linger()
+                linger(dial)
             return super().__exit__(*error)
 
     def slow_connect(*arguments: Any, **options: Any) -> Any:
@@ -90,7 +91,7 @@ def _slow_commits(dial: "memoryview[float]") -> None:
         return connect(*arguments, **options)
 
     def slow_sync(sync: Callable[[Any], None], fd: Any) -> None:
-        linger()
+        linger(dial)
         sync(fd)
 
     sqlite3.connect = slow_connect

@@ -5,7 +5,7 @@ import random
 import shutil
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
@@ -65,6 +65,8 @@ ROLLS, RESTART_S = ("roll", "reimage", "upgrade"), 8
 """These need so many seconds for each node."""
 RECUTS = ("add-nodes", "retire-node", "kill-in-change", "recut", "retire-node", "kill-in-change")
 FAULTS_BETWEEN_RECUTS = 3
+
+Strikes = Mapping[str, catalog.Strike]
 
 
 @dataclass(frozen=True)
@@ -129,46 +131,56 @@ class Trial:
 
 def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None) -> Verdict:
     """`folder` is new or empty, and is left holding the site, its logs and the record."""
-    timing = Timing(trial.window_s)
+    prepare(trial, folder)
+    store = Minio(folder / paths.DATA / "store" / "minio") if trial.has_store else None
+    if store:
+        archive.configure(folder, store)
+    with store or nullcontext(), Cluster(folder, trial.node_command, trial.old_release) as cluster:
+        ended = play(Nemesis(cluster, trial.seed, store), _kinds(trial), catalog.STRIKES, trial.reads, say)
+    say("Judging the record.")
+    return judge(folder, [cluster.records], cluster.records / FAULTS, ended)
+
+
+def prepare(trial: Trial, folder: Path) -> None:
     city.prepare(
         folder,
         trial.gateways,
         trial.minutes,
         trial.seed,
-        timing,
+        Timing(trial.window_s),
         trial.nodes + trial.spare_count,
         max(trial.history or 0, archive.HISTORY) if trial.has_store else trial.history,
         trial.gateways * SENSORS_PER_GATEWAY // trial.cells + 1 if trial.cells > 1 else None,
         level=levels.SPOKEN[0] if trial.old_release else levels.NEWEST,
         **trial.pool(),
     )
-    store = Minio(folder / paths.DATA / "store" / "minio") if trial.has_store else None
-    if store:
-        archive.configure(folder, store)
-    with store or nullcontext(), Cluster(folder, trial.node_command, trial.old_release) as cluster:
-        say(f"Warming up. Faults begin in {cluster.story.start_s + trial.window_s - time.time():.0f} s.")
-        nemesis = Nemesis(cluster, trial.seed, store)
-        cluster.reserve_ports(cluster.gateways)
-        cluster.warm(cluster.nodes)
-        nemesis.copies = {node: cluster.copy_disk(node) for node in cluster.nodes}
-        nemesis.first_copies = {node: cluster.copy_disk(node) for node in cluster.nodes if store}
-        cluster.start_sensors(cluster.gateways)
-        cluster.start_nodes(cluster.nodes)
-        cluster.start_readers(trial.reads)
-        cluster.wait_ready(cluster.nodes)
-        if ended := cluster.unasked_endings():
-            raise Unavailable(f"the city did not start: {ended[0]}")
-        cluster.kill_dark()
-        (cluster.records / FAULTS).touch()
-        _await_calm(cluster, say)
-        for fault in _strike(cluster, nemesis, _kinds(trial)):
-            add_fault(cluster.records / FAULTS, fault)
-            say(_describe(fault, cluster.story.start_s))
-        say("Letting the nodes settle, and reading everything again.")
-        cluster.finish()
-        ended = cluster.unasked_endings()
-    say("Judging the record.")
-    return judge(folder, [cluster.records], cluster.records / FAULTS, ended)
+
+
+def play(
+    nemesis: Nemesis, kinds: Iterator[str], strikes: Strikes, reads_per_s: float, say: Callable[[str], None]
+) -> list[str]:
+    """Starts the city, strikes it, and lets it settle. Returns the processes that ended unasked."""
+    cluster, story = nemesis.cluster, nemesis.cluster.story
+    say(f"Warming up. Faults begin in {story.at_s(1) - time.time():.0f} s.")
+    cluster.reserve_ports(cluster.gateways)
+    cluster.warm(cluster.nodes)
+    nemesis.copies = {node: cluster.copy_disk(node) for node in cluster.nodes}
+    nemesis.first_copies = {node: cluster.copy_disk(node) for node in cluster.nodes if nemesis.store}
+    cluster.start_sensors(cluster.gateways)
+    cluster.start_nodes(cluster.nodes)
+    cluster.start_readers(reads_per_s)
+    cluster.wait_ready(cluster.nodes)
+    if ended := cluster.unasked_endings():
+        raise Unavailable(f"the city did not start: {ended[0]}")
+    cluster.kill_dark()
+    (cluster.records / FAULTS).touch()
+    _await_calm(cluster, say)
+    for fault in _strike(cluster, nemesis, kinds, strikes):
+        add_fault(cluster.records / FAULTS, fault)
+        say(_describe(fault, story.start_s))
+    say("Letting the nodes settle, and reading everything again.")
+    cluster.finish()
+    return cluster.unasked_endings()
 
 
 def _kinds(trial: Trial) -> Iterator[str]:
@@ -182,7 +194,7 @@ def _kinds(trial: Trial) -> Iterator[str]:
         yield kind
 
 
-def _strike(cluster: Cluster, nemesis: Nemesis, kinds: Iterator[str]) -> Iterator[Fault]:
+def _strike(cluster: Cluster, nemesis: Nemesis, kinds: Iterator[str], strikes: Strikes) -> Iterator[Fault]:
     """Injects the faults in turn. Each waits for the nodes to catch up, but not for a new window."""
     for kind in kinds:
         left = (cluster.story.end_s - time.time()) / nemesis.window_s - CLOSING_WINDOWS
@@ -195,7 +207,7 @@ def _strike(cluster: Cluster, nemesis: Nemesis, kinds: Iterator[str]) -> Iterato
             continue
         cluster.check_jobs()
         began_s = time.time()
-        struck = catalog.STRIKES[kind](nemesis)
+        struck = strikes[kind](nemesis)
         *earlier, fault = struck if isinstance(struck, list) else [struck]
         yield from earlier
         stuck, endings = _recover(cluster)
