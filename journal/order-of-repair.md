@@ -43,6 +43,10 @@ A block has no covariance for live gateways, so the same shortcut cannot say wha
 estimator on a snapshot, with their recent past forgotten. The checkpoint on disk would have cost the publisher nothing, but it can be
 20 minutes old, and blocks lack the halo that would bring it up to date.
 
+At first it had a rule of its own for undecided verdicts, and no order. It now makes a whole block, with the real judge's verdicts, and hands that to
+the function that ranks real outages. So both take their bounds from the estimator and their gains from `narrowing.py`. Ranking by the estimator
+itself would be one calculation in a stricter sense, but even a lazy greedy order needs a run for each gateway, or 6 s for 60.
+
 Over 247 district rows its width was 1.01 times the real one at the median, and 0.51 and 1.73 at the extremes. A real outage also steers the
 hold-outs toward holes like it, which a what-if cannot. On a running site of three cells, it gave PM2.5 widths of 23.4, 15.6 and 7.4 µg/m³
 for a feeder that had been dead for 120 s. Its 14 gateways and a node were then killed, and 100 s later the widths were 18.2, 12.0 and 5.6,

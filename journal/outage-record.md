@@ -35,9 +35,17 @@ cell, and its order of repair needs a worker.
   of them. So the outage was told 22 s after the kill, and the test revived the other before its silence counted. The test now waits until all report, and until
   both silences count. Its assertions and limits are the same.
 
+## The order of a past outage
+
+Late data overwrites the bounds that an order rested on. A revision already kept the first rows, and lacked only the first covariances, so it now
+keeps those too, in windows with a silent gateway. Any node can then work out the order of the outage's peak, to the digit as it was given then.
+Storing the order itself lost: the publisher would spend up to 5.6 core-seconds on it, and one cell cannot rank an outage that spans two.
+
+Lists once ranked only eight cells' outages, since each needs its cell's whole block. Most outages are of one gateway, which needs no order and so no
+block. The others are ranked once and cached, and a page of past ones ends early if that is slow.
+
 ## Known limits
 
-- Late data overwrites the bounds that the order rested on, so a past outage has no order. The start message keeps the one that was told.
 - Each live block repeats 20 to 35 bytes for each silent gateway, where a reporting one with 50 sensors takes over 200. So a wholly dark cell's
   blocks are over twice their former size. Windows that are filled in have no record.
 - Receivers are not told when an open outage grows. Alertmanager's summary follows it.

@@ -39,13 +39,14 @@ class Cell:
         self.layout, self.publisher = layout, Publisher(layout, RULES)
         self.publisher.estimator = KnownErrors(layout)
 
-    def reports(self, window, silent=()):
+    def reports(self, window, silent=(), faulty=()):
         city = self.layout.city
         readings = np.repeat(LEVELS[city.kind, None], self.layout.timing.readings, axis=1).astype(np.float32)
+        readings[np.isin(city.sensor_ids, faulty)] += 900
         return reports(self.layout, readings, [city.gateway_index.get(name) for name in silent], window)
 
-    def publish(self, window=WINDOW, silent=()):
-        block = self.publisher.first(window, self.reports(window, silent), [])
+    def publish(self, window=WINDOW, silent=(), faulty=()):
+        block = self.publisher.first(window, self.reports(window, silent, faulty), [])
         self.publisher.absorb_block(block, [])
         return block
 
@@ -56,19 +57,19 @@ class Town:
     def __init__(self, rig, clock):
         self.rig, self.clock, self.window, self.cells = rig, clock, W - 1, {}
 
-    def publish(self, windows=1, silent=(), deaf=()):
+    def publish(self, windows=1, silent=(), deaf=(), faulty=()):
         for _ in range(windows):
             self.window += 1
             self.clock.set(self.window)
             for cell in self.rig.site.plan_at(self.window).cells:
-                self.fill(cell.id, self.window, [*silent, *deaf], deaf)
+                self.fill(cell.id, self.window, [*silent, *deaf], deaf, faulty)
 
-    def fill(self, cell, window, silent=(), deaf=()):
+    def fill(self, cell, window, silent=(), deaf=(), faulty=()):
         configuration = self.rig.site.of_cell(cell, self.rig.site.due(window).name)
         builder = self.cells.get(cell) or self.cells.setdefault(cell, Cell(configuration.layout))
         builder.publisher.configuration = configuration
         builder.publisher.outages.heartbeats = dict.fromkeys(deaf, window)
-        self._commit(cell, builder.publish(window, silent), 1)
+        self._commit(cell, builder.publish(window, silent, faulty), 1)
 
     def deliver_late(self, window):
         for cell in self.rig.site.plan_at(window).cells:

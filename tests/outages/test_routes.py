@@ -1,12 +1,14 @@
 import re
 
+import numpy as np
 import pytest
 
 from tests.admin.editing import decide
 from tests.api.rig import START_S, Rig, W
 from tests.outages.grid import Town, grid_city
 from tests.web.town import Clock
-from vicinal.api.outages import views
+from vicinal.api.routes import outages
+from vicinal.core.city import City
 from vicinal.core.timing import time_text
 from vicinal.outages import tracker
 
@@ -15,6 +17,10 @@ BORDER = ["g22", "g23", "g32", "g33"]
 
 def ids(outage):
     return sorted(each["id"] for each in outage["gateways"])
+
+
+def repairs(outage):
+    return [(each["id"], each["rank"], each["gain"], each["settles"]) for each in outage["gateways"]]
 
 
 def test_an_outage_across_two_cells_is_one_on_every_node_and_outlives_its_late_data(town):
@@ -50,6 +56,20 @@ def test_an_outage_across_two_cells_is_one_on_every_node_and_outlives_its_late_d
     assert [each["undecided_s"] for each in past["lost_verdicts"]] == [50, 50]
     assert rig.client().outage(past["id"]) == past
     assert rig.client().outage(past["id"], at=START_S + 60)["state"] == "open"
+
+
+def test_a_past_outage_keeps_the_order_of_its_peak_on_every_node_after_late_data(town):
+    rig, out = town.rig, [*BORDER, "g12", "g13", "g42"]
+    town.publish(2)
+    town.publish(5, silent=out)
+    order = repairs(rig.get("/v1/outages", "n1")["open"][0])
+    town.publish(2, silent=[name for name, *_ in order[:2]])
+    town.publish(4)
+    assert repairs(rig.get("/v1/outages", "n2")["past"][0]) == order
+    for window in range(W + 2, W + 9):
+        town.deliver_late(window)
+    assert repairs(rig.get("/v1/outages", "n3")["past"][0]) == order
+    assert [rank for _, rank, *_ in order] == [1, 2, 3, 4, 5, 6, 7]
 
 
 def test_old_outages_are_found_across_pages_and_windows_that_were_filled_in(town, monkeypatch):
@@ -96,12 +116,32 @@ def test_an_outage_keeps_its_id_through_a_recut_and_one_that_ends_there_is_close
         assert [each["id"] for each in rig.get("/v1/outages")["past"]] == [ending["id"]]
 
 
-def test_a_list_reads_few_whole_blocks_and_any_other_outage_is_ranked_when_asked_for(town, monkeypatch):
-    monkeypatch.setattr(views, "RANKED_CELLS_MAX", 1)
-    town.publish(4, silent=["g00", "g54", "g55"])
-    larger, smaller = town.rig.get("/v1/outages")["open"]
-    alone = town.rig.get(f"/v1/outages/{smaller['id']}")
-    assert [each["gateways"][0]["rank"] for each in (larger, smaller, alone)] == [1, None, 1]
+def test_a_list_ranks_the_outages_of_every_cell(tmp_path, monkeypatch):
+    city = grid_city(side=12, each=3)
+    district = [f"d{(gateway // 12) // 3}{(gateway % 12) // 3}" for gateway in np.arange(len(city)) // 3]
+    gateways = [f"g{gateway:03}" for gateway in np.arange(len(city)) // 3]
+    sensors = [f"s{sensor}" for sensor in range(len(city))]
+    city, clock = (
+        City.from_columns(sensors, gateways, district, city.kind, city.lat, city.lon),
+        Clock(monkeypatch),
+    )
+    with Rig(tmp_path / "site", city=city, sensors_max=27) as rig:
+        assert len(rig.site.newest.cells) == 16
+        pairs = [f"g{36 * east + 3 * north + at:03}" for east, north, at in np.ndindex(4, 4, 2)]
+        Town(rig, clock).publish(4, silent=pairs)
+        listed = rig.get("/v1/outages")["open"]
+    assert [[gateway["rank"] for gateway in each["gateways"]] for each in listed] == [[1, 2]] * 16
+
+
+def test_a_slow_page_of_past_outages_ends_early_and_a_lone_gateway_has_its_gain_singly(town, monkeypatch):
+    monkeypatch.setattr(outages, "PAGE_S", 0)
+    for silent in (["g54", "g55"], ["g00"]):
+        town.publish(4, silent=silent)
+        town.publish(4)
+    [lone] = town.rig.get("/v1/outages")["past"]
+    assert repairs(lone) == [("g00", 1, None, [])]
+    assert town.rig.get(f"/v1/outages/{lone['id']}")["gateways"][0]["gain"] == 1
+    assert [ids(each) for each in town.rig.client().outages(START_S)["past"]] == [["g00"], ["g54", "g55"]]
 
 
 def test_bad_requests_are_refused(town):

@@ -9,8 +9,11 @@ from tests.api.rig import Rig, W
 from tests.outages.test_labels import contents_of, write_list
 from tests.publisher.town import make_readings, reports
 from tests.replay.test_commands import vicinal
+from vicinal.outages.repairs import CellWindow, order_of_repair
 from vicinal.publisher.publisher import Publisher
+from vicinal.publisher.whatif import had_they_died
 from vicinal.replication.store import Value
+from vicinal.results.codec import decode
 
 
 def test_it_predicts_the_widths_that_a_real_outage_gives():
@@ -20,6 +23,7 @@ def test_it_predicts_the_widths_that_a_real_outage_gives():
 
 def test_the_command_gives_the_districts_of_a_feeder_in_every_cell_with_a_node_down(tmp_path):
     with Rig(tmp_path / "site", city=contents_of(write_list(tmp_path / "list.csv")), sensors_max=120) as rig:
+        cells = []
         for cell in rig.site.newest.cells:
             publisher = Publisher(layout := rig.site.layout(cell.id, None), ())
             halo, own = (
@@ -34,6 +38,8 @@ def test_the_command_gives_the_districts_of_a_feeder_in_every_cell_with_a_node_d
                 publisher.learn()
             rig.run(rig.commit(cell.id, [Value(window, 1, b"", *block)], rig.names))
             rig.models[cell.id] = publisher.snapshot(), window
+            (copy := Publisher(layout, ())).restore(publisher.snapshot())
+            cells.append((copy, decode(*block)))
         rig.stop("n1")
         rig.cut.add("n1")
 
@@ -47,6 +53,13 @@ def test_the_command_gives_the_districts_of_a_feeder_in_every_cell_with_a_node_d
         for row in answer["results"]:
             assert (row["status"], row["actual"]["status"], row["silent_s"]) == ("partial", "exact", 60)
             assert row["lo"] < row["actual"]["mean"] < row["hi"]
+        supposed = [
+            CellWindow(each.layout, had_they_died(each, block, answer["gateways"], 6)[0])
+            for each, block in cells
+        ]
+        order = order_of_repair(supposed, answer["gateways"])
+        assert [each["id"] for each in answer["repairs"]] == [each.gateway for each in order]
+        assert sum(each["gain"] for each in answer["repairs"]) == pytest.approx(1, abs=0.01)
 
         shown = vicinal("whatif", rig.site.path, "--silent", "feeder=F5").stdout
         assert ("east" in shown, "west" in shown, "67%" in shown) == (True, False, True)

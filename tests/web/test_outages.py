@@ -86,6 +86,20 @@ def test_an_outage_shows_its_order_of_repair_and_later_opens_at_its_own_time(pag
     page.get_by_label("Known now").check()
     expect(page.locator("#legend")).to_contain_text("72 exact0 estimated")
     expect(page.locator("#answer h2")).to_have_text("All clear")
+    expect(page.locator("#evidence")).to_contain_text("At its peak")
+    expect(page.locator(".repair a")).to_have_text([each["id"] for each in outage["gateways"]])
+
+
+def test_the_past_has_its_dark_districts_and_its_notices_of_suspects(page, town):
+    town.publish(2)
+    town.publish(8, silent=[f"g{x}{y}" for x in range(3) for y in range(6)], faulty=["s531"])
+    town.publish(16)
+    visit(page, town.rig)
+    expect(page.locator("#answer h2")).to_have_text("All clear")
+    page.goto(f"{town.rig.url('n1')}/#time={time_text(START_S + 100)}")
+    expect(page.locator("#risk .line.dark")).to_contain_text(NAMES["west"])
+    expect(page.locator("#risk .line.notice")).to_contain_text(NAMES["east"])
+    expect(page.locator("#answer h2")).to_have_text("1 district dark")
 
 
 def test_the_time_control_steps_and_stays_while_new_windows_come(page, town):

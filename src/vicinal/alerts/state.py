@@ -6,6 +6,7 @@ districts, so it means the same after the configuration has changed.
 
 from collections.abc import Collection
 from enum import IntEnum, IntFlag, StrEnum
+from itertools import compress
 from typing import Any
 
 import msgspec
@@ -390,6 +391,12 @@ class State(msgspec.Struct, frozen=True, array_like=True):
     @property
     def judged(self) -> NDArray[np.void]:
         return np.frombuffer(self.verdicts, JUDGED)
+
+    @property
+    def undecided(self) -> list[tuple[Terms, str]]:
+        """Each rule and district without a verdict."""
+        keys = self.index.keys(self.rules) if self.index else []
+        return list(compress(keys, self.judged["verdict"] == Verdict.UNDECIDED.value))
 
 
 class _Track1(msgspec.Struct, array_like=True):

@@ -79,6 +79,14 @@ def display_whatif(answer: WhatIf) -> Iterator[RenderableType]:
         ),
     )
     yield Text("Those gateways have no sensors in any other district.")
+    yield Text("The order of repair", "bold")
+    yield _table(
+        ("Gateway", "Narrows the bounds by", "Settles"),
+        (
+            (each.id, f"{each.gain:.0%}", "; ".join(f"{key.rule} in {key.district}" for key in each.settles))
+            for each in answer.repairs
+        ),
+    )
 
 
 def _node(node: NodeView) -> tuple[str, ...]:

@@ -4,6 +4,7 @@ This is a pure function of committed records, so every node finds the same incid
 """
 
 import hashlib
+from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -65,6 +66,13 @@ class Incident:
         if self.merged:
             return self.merged[0]
         return max(each.end if each.is_over else FOREVER for each in self.silences)
+
+    @property
+    def peak(self) -> int:
+        """The last of the windows in which most of its gateways were silent. It must have ended."""
+        end, firsts = self.end, sorted(each.first for each in self.silences)
+        ends = sorted(min(each.end, end) for each in self.silences)
+        return max((bisect_right(firsts, at - 1) - bisect_right(ends, at - 1), at - 1) for at in ends)[1]
 
     @property
     def districts(self) -> set[str]:

@@ -11,7 +11,7 @@ import numpy as np
 
 from vicinal.alerts.judging.samples import row_keys
 from vicinal.alerts.state import Key, Verdict, decode
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq
 from vicinal.core.estimates import Reason
 from vicinal.core.layout import Layout
@@ -19,7 +19,7 @@ from vicinal.core.rules import AT
 from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
 from vicinal.estimator.plume.room import strength
 from vicinal.outages.narrowing import Narrowing, SilentSensors
-from vicinal.results.block import Block
+from vicinal.results.block import Block, View
 
 
 class Repair(NamedTuple):
@@ -63,13 +63,14 @@ class _Row:
 
 
 class CellWindow:
-    """What the rankings of all the outages in one block share."""
+    """What the rankings of all the outages in one block share. Late data changes none of it."""
 
     def __init__(self, layout: Layout, block: Block) -> None:
-        self._layout, self._silent = layout, block.sensors.count == 0
+        self._layout, self._silent = layout, block.view(View.FIRST).count == 0
         self._gateway = layout.city.gateway[layout.row_sensor]
-        self._holes = {hole.total: hole for hole in block.holes if hole.reason == Reason.KNOWN}
-        self._offsets = _offsets(layout, block)
+        holes = block.first_holes if block.summary.first else block.holes
+        self._holes = {hole.total: hole for hole in holes if hole.reason == Reason.KNOWN}
+        self._offsets = _offsets(layout, block, self._silent)
         self._undecided = list(_undecided(layout, block, self._offsets))
         self._by_channel: dict[int, SilentSensors] = {}
 
@@ -132,11 +133,11 @@ def _weights(rows: list[_Row]) -> defaultdict[int, float]:
     return defaultdict(float, {channel: 1 / (len(widths) * width) for channel, width in widths.items()})
 
 
-def _offsets(layout: Layout, block: Block) -> Floats:
+def _offsets(layout: Layout, block: Block, silent: Bools) -> Floats:
     """(district rows, 2). An unknown row counts as if each silent sensor could be a whole source off."""
-    districts = block.summary.districts
+    districts = block.summary.view(View.FIRST)
     offsets = offsets_at(districts.offsets, CONFIDENCE_DEFAULT)
-    silent_share = np.bincount(layout.row_total, block.sensors.count == 0) / layout.total_size
+    silent_share = np.bincount(layout.row_total, silent) / layout.total_size
     for total in np.flatnonzero(districts.reason != Reason.KNOWN).tolist():
         spec = layout.kinds[layout.total_channel[total]]
         offsets[total] = silent_share[total] * (strength(spec) or (spec.high - spec.low) / 10)

@@ -1,5 +1,6 @@
 """Writes each live block's record of silent gateways, from the newest that has been committed."""
 
+import dataclasses
 from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
 
@@ -11,7 +12,7 @@ from vicinal.core.layout import Layout
 from vicinal.core.timing import DAY_S
 from vicinal.outages.adjacency import Adjacency
 from vicinal.outages.record import Record, Spell, Undecided, decode, encode, hold_windows
-from vicinal.results.block import Summary
+from vicinal.results.block import Block, Summary
 
 PAGE_ENTRIES = 64
 """A page ends once it has so many that are over, since every block repeats them. With fewer, after a day."""
@@ -86,13 +87,19 @@ class Tracker:
         return Spell(spell.gateway, spell.first, None, until, spell.connected_windows + (window <= until))
 
 
+def with_first_holes(block: Block) -> Block:
+    """Call it before a revision. If gateways were out, the block then keeps what ranks them."""
+    if block.summary.first or not block.holes or not (record := decode(block.summary.outages)):
+        return block
+    is_out = any(spell.end is None for spell in record.spells)
+    return dataclasses.replace(block, first_holes=block.holes) if is_out else block
+
+
 def _undecided_now(summary: Summary, spells: Iterable[Spell]) -> set[alert_state.Key]:
     districts = {name for spell in spells if spell.end is None for name in spell.gateway.districts}
-    if not (districts and (state := alert_state.decode(summary.alerts)) and state.index):
+    if not (districts and (state := alert_state.decode(summary.alerts))):
         return set()
-    series = zip(state.index.keys(state.rules), state.judged["verdict"].tolist(), strict=True)
-    undecided = (key for key, verdict in series if verdict == alert_state.Verdict.UNDECIDED)
-    return {(terms.name, district) for terms, district in undecided if district in districts}
+    return {(terms.name, district) for terms, district in state.undecided if district in districts}
 
 
 def _extended(before: Record, undecided: set[alert_state.Key], window: int) -> Iterator[Undecided]:

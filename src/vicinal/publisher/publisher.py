@@ -21,7 +21,7 @@ from vicinal.core.rules import Rule
 from vicinal.core.timing import SPAN
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.history import SPAN_MAX
-from vicinal.outages.tracker import Tracker
+from vicinal.outages.tracker import Tracker, with_first_holes
 from vicinal.places.listed import ListedPlaces, watched
 from vicinal.publisher.blocks import first_block, revised_block
 from vicinal.publisher.district_errors import first_holes
@@ -161,7 +161,7 @@ class Publisher:
         return block
 
     def rebuilt(self, block: Block, values: Floats, silent: Ints) -> Block:
-        """The block's results, estimated afresh without the `silent` sensors. `values` has the halo's."""
+        """The block's results and verdicts, afresh without the `silent` sensors. `values` has the halo's."""
         window, received = block.summary.window, Received.in_block(self._indices, block)
         halo = np.flatnonzero(np.isfinite(values) & (np.arange(len(values)) >= self.layout.owned))
         received.count[halo], received.mean[halo] = self._indices.readings, values[halo]
@@ -169,7 +169,9 @@ class Publisher:
         received.mean[silent] = received.leq[silent] = np.nan
         _mark(received, block.standing)
         estimated = self._estimate(window, received, block.standing, overloaded=False)
-        return first_block(window, received, block.standing, *estimated, block.outside)
+        new = first_block(window, received, block.standing, *estimated, block.outside)
+        new = replace(new, summary=replace(new.summary, configuration=block.summary.configuration))
+        return _with_alerts(new, self.alerts.decide(new.summary))
 
     def _place_rows(self, block: Block, overloaded: bool) -> SensorRows:
         places = self.configuration.places
@@ -192,6 +194,8 @@ class Publisher:
         self.skipped_reports += received.add(window, reports, self.configuration.calibration(window))
         fresh = received.rank() > held
         standing = self._screened(window, received, fresh, block.standing, block.steps)
+        with self._guard("outages", window):
+            block = with_first_holes(block)
         block = revised_block(block, received, standing, fresh)
         if block.summary.districts is not before.districts:
             with self._guard("alerts", window):

@@ -321,6 +321,8 @@ class Block:
 
     They are never revised, and are the same in every view. None if the cell has no places.
     """
+    first_holes: list[DistrictError] = field(default_factory=list)
+    """In a revision of an outage's window, the holes as first published, which rank its repairs."""
 
     def view(self, view: View) -> SensorRows:
         return self.overlays[view].over(self.sensors) if view in self.overlays else self.sensors

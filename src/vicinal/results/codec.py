@@ -88,7 +88,7 @@ class _Detail(msgspec.Struct, array_like=True):
     sensors: Columns
     holes: list[_Hole]
     covariances: Column
-    """The lower triangle of each hole's, end to end, and then of each screened hole's."""
+    """The lower triangle of each hole's, end to end, and then of each screened and each first hole's."""
     evidence: tuple[_Lists, _Lists, _Lists]
     imputed_variance: Column
     outside: Columns
@@ -98,6 +98,7 @@ class _Detail(msgspec.Struct, array_like=True):
     extra: Column | None = None
     steps: Column | None = None
     places: Columns | None = None
+    first_holes: list[_Hole] = []
 
 
 _PLAIN_FIELDS: dict[type, int] = {_Summary: 9, _Detail: 11}
@@ -120,7 +121,8 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         head.outages,
         (head.watched.ids, _pack_fields(head.watched, ("mean", "offsets"))) if head.watched else None,
     )
-    holes = block.holes + block.screened_holes
+    holes = block.holes + block.screened_holes + block.first_holes
+    present = len(holes) - len(block.first_holes)
     triangles = [hole.covariance[_lower(len(hole.gateways))] for hole in holes]
     stored_holes = [_Hole(h.total, h.gateways.tolist(), h.shape, h.reason, h.leq) for h in holes]
     detail = _Detail(
@@ -138,11 +140,12 @@ def encode(block: Block) -> tuple[bytes, bytes]:
             view: (_pack_lists([overlay.rows]), _pack_fields(overlay.values, SENSOR_COLUMNS))
             for view, overlay in sorted(block.overlays.items())
         },
-        stored_holes[len(block.holes) :],
+        stored_holes[len(block.holes) : present],
         _pack_fields(block.standing) if len(block.standing.sensor) else None,
         None if block.extra is None else pack(block.extra),
         None if block.steps is None else pack(block.steps),
         _pack_fields(block.places) if block.places else None,
+        stored_holes[present:],
     )
     return (
         _wrap(summary, likely=any(head.view(view).likely_offsets is not None for view in View)),
@@ -208,6 +211,7 @@ class PackedDistricts:
 def decode(summary: bytes, detail: bytes) -> Block:
     stored = _unwrap(detail, _Detail)
     sensors, holes = SensorRows(**_unpack_fields(stored.sensors)), _unpack_holes(stored)
+    present = len(holes) - len(stored.first_holes)
     return Block(
         decode_summary(summary),
         sensors,
@@ -216,11 +220,12 @@ def decode(summary: bytes, detail: bytes) -> Block:
         unpack(stored.imputed_variance),
         Observations(**_unpack_fields(stored.outside)),
         {view: _unpack_overlay(*each, sensors) for view, each in stored.overlays.items()},
-        holes[len(stored.holes) :],
+        holes[len(stored.holes) : present],
         Standing(**_unpack_fields(stored.standing)) if stored.standing else NO_STANDING,
         unpack(stored.extra) if stored.extra else None,
         unpack(stored.steps) if stored.steps else None,
         SensorRows(**_unpack_fields(stored.places)) if stored.places else None,
+        holes[present:],
     )
 
 
@@ -308,7 +313,7 @@ def _unpack_lists(stored: _Lists) -> list[Ints]:
 
 def _unpack_holes(stored: _Detail) -> list[DistrictError]:
     triangles, at, holes = unpack(stored.covariances), 0, []
-    for hole in stored.holes + stored.screened_holes:
+    for hole in stored.holes + stored.screened_holes + stored.first_holes:
         size = len(hole.gateways)
         triangle = triangles[at : at + size * (size + 1) // 2]
         at += len(triangle)

@@ -16,6 +16,14 @@ class LostVerdict(VerdictKey):
     """For how much of the outage the rule was undecided there, as first published."""
 
 
+class Repair(msgspec.Struct):
+    """One step of an order of repair. The fields are those of an outage's gateway."""
+
+    id: str
+    gain: float | None = None
+    settles: list[VerdictKey] = []
+
+
 class OutageGateway(msgspec.Struct):
     id: str
     link: Literal["unreachable", "connected"]
@@ -30,9 +38,12 @@ class OutageGateway(msgspec.Struct):
     """With `lat`, the middle of its sensors."""
     labels: dict[str, str]
     rank: int | None = None
-    """Its place in the order of repair, from 1. Null once it needs none, or late data has filled its gap."""
+    """Its place in the order of repair, from 1. Null if it is back, and the outage is still open."""
     gain: float | None = None
-    """The share of the districts' summed width that its repair should take away, after those before."""
+    """The share of the districts' summed width that its repair should take away, after those before.
+
+    A list leaves it out for a lone gateway.
+    """
     settles: list[VerdictKey] = []
     """The undecided verdicts that should then be decided, if the estimates are right."""
 
@@ -51,7 +62,7 @@ class Outage(msgspec.Struct):
     """Those that all its gateways share, such as their feeder. Labels are always today's."""
     lost_verdicts: list[LostVerdict]
     gateways: list[OutageGateway]
-    """In the order of repair, and then those that are back, in the order of their return."""
+    """In the order of repair: as it is now, or for a past outage as it was when most of them were out."""
     complete: bool
     """False if it may have more gateways in a cell that cannot be read now. Its id may then change."""
     link: str

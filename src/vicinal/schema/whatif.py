@@ -4,6 +4,8 @@ from datetime import datetime
 
 import msgspec
 
+from vicinal.schema.outages import Repair
+
 
 class Bound(msgspec.Struct):
     """As in a result."""
@@ -28,7 +30,7 @@ class DistrictIf(Bound):
     actual: Bound
     """The same window with those gateways as they are."""
     undecided: list[str]
-    """The rules whose threshold would lie within the bound."""
+    """The rules that this window alone would leave undecided."""
 
 
 class WhatIf(msgspec.Struct):
@@ -36,3 +38,5 @@ class WhatIf(msgspec.Struct):
     confidence: float
     results: list[DistrictIf]
     """Only of the districts and kinds that those gateways serve."""
+    repairs: list[Repair]
+    """The order of repair that such an outage would have."""

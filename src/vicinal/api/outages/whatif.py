@@ -1,13 +1,20 @@
 """One cell's part of `/v1/whatif`. It runs in a worker, on a copy of the cell's model."""
 
 import asyncio
+from collections import defaultdict
 
 import msgspec
+from msgspec.structs import replace
 
+from vicinal.alerts import state as alert_state
+from vicinal.alerts.views import rule_view
 from vicinal.api.query.catalog import Catalog
-from vicinal.api.query.requests import Suppose
+from vicinal.api.query.requests import Stored, Suppose
 from vicinal.core.errors import Unavailable
-from vicinal.results.codec import decode
+from vicinal.core.places import NO_PLACES
+from vicinal.core.rules import for_each_place
+from vicinal.results.block import Summary
+from vicinal.results.codec import decode, encode
 from vicinal.schema.upstream import Upstream
 from vicinal.schema.whatif import Bound, DistrictIf
 
@@ -29,8 +36,10 @@ class ModelCopy:
             return self._held[0]
 
 
-def suppose(catalog: Catalog, cell: str, request: Suppose, model: bytes, window: int) -> list[DistrictIf]:
-    """`model` has lately absorbed that window."""
+def suppose(
+    catalog: Catalog, cell: str, request: Suppose, model: bytes, window: int
+) -> tuple[list[DistrictIf], Stored]:
+    """The districts' rows, and the whole block. `model` has lately absorbed that window."""
     # A worker that only reads history need not load the estimator.
     from vicinal.publisher.publisher import Publisher
     from vicinal.publisher.whatif import had_they_died
@@ -40,8 +49,8 @@ def suppose(catalog: Catalog, cell: str, request: Suppose, model: bytes, window:
     block = decode(value.summary, value.detail)
     configuration = catalog.site.of_cell(cell, block.summary.configuration)
     layout = configuration.layout
-    rules = [rule for rule in configuration.settings.rules if rule.districts or not rule.places]
-    publisher = Publisher(layout, ())
+    rules = for_each_place(configuration.settings.rules, NO_PLACES)
+    publisher = Publisher(layout, [replace(rule, average_s=layout.timing.window_s) for rule in rules])
     publisher.configuration = configuration
     publisher.restore(model)
     supposed, windows = had_they_died(publisher, block, request.gateways, request.windows)
@@ -58,21 +67,21 @@ def suppose(catalog: Catalog, cell: str, request: Suppose, model: bytes, window:
         table.districts(each.summary, request.confidence, ("avg", "leq")).to_pylist()
         for each in (supposed, block)
     )
-    found = []
+    found, undecided = [], _undecided(supposed.summary)
     for row, actual in zip(*both, strict=True):
         if (row["id"], row["kind"]) in served:
-            judged = row["stat"] == ("leq" if layout.kinds.named(row["kind"]).has_leq else "avg")
-            watching = (
-                r
-                for r in rules
-                if judged and r.kind == row["kind"] and row["id"] in (r.districts or [row["id"]])
-            )
             row |= {
                 "silent_s": windows * layout.timing.window_s,
                 "actual": msgspec.convert(actual, Bound),
-                "undecided": [
-                    r.name for r in watching if row["mean"] is None or row["lo"] < r.threshold <= row["hi"]
-                ],
+                "undecided": undecided[row["id"], row["kind"], row["stat"]],
             }
             found.append(msgspec.convert(row, DistrictIf))
+    return found, Stored(window, 0, *encode(supposed))
+
+
+def _undecided(summary: Summary) -> defaultdict[tuple[str, str, str], list[str]]:
+    """The rules without a verdict, by district, kind and statistic."""
+    found = defaultdict[tuple[str, str, str], list[str]](list)
+    for terms, district in state.undecided if (state := alert_state.decode(summary.alerts)) else ():
+        found[district, terms.kind, rule_view(terms).stat].append(terms.name)
     return found

@@ -360,7 +360,7 @@ class LocalReplica:
                 return {span: state for span, state in spans.items() if state[0]}
         raise AssertionError
 
-    async def _suppose(self, request: Suppose) -> list[DistrictIf]:
+    async def _suppose(self, request: Suppose) -> tuple[list[DistrictIf], Stored]:
         return await self.workers.run(suppose, self.cell, request, *await self._model.get())
 
     _answers: ClassVar[dict[type, Callable[[Any, Any], Awaitable[Any]]]] = {

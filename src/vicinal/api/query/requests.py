@@ -157,9 +157,9 @@ class Tallies(Heavy, frozen=True, tag="Tallies"):
 
 
 class Suppose(Heavy, frozen=True, tag="Suppose"):
-    """A recent window's districts, had these gateways been silent for so many. It is not confirmed."""
+    """A recent window's districts and block, had these gateways been silent for so many. Not confirmed."""
 
-    answer: ClassVar[Any] = list[DistrictIf]
+    answer: ClassVar[Any] = tuple[list[DistrictIf], Stored]
     gateways: tuple[str, ...]
     windows: int
     confidence: float

@@ -68,6 +68,8 @@ class Alerts(Answer):
 class VerdictList(Answer):
     rules: dict[str, RuleView]
     verdicts: list[VerdictView]
+    open: list[AlertView | WarningView | NoticeView] | msgspec.UnsetType = msgspec.UNSET
+    """With `at`, all that was open then, as it stood."""
 
 
 class Deliveries(msgspec.Struct):
@@ -147,8 +149,23 @@ async def verdicts(node: ReadNode, request: web.Request) -> web.Response:
     chosen, corrected = _Chosen.of(node, request, status), Corrected()
     for head in () if at is None else _heads(status, chosen):
         corrected |= await reader.corrected(head)
-    key = ("verdicts", status.edition, chosen)
-    return _shared(node, key, JSON, lambda: encode(_verdicts(reader, status, chosen, corrected)))
+
+    def make() -> bytes:
+        answer = _verdicts(reader, status, chosen, corrected)
+        if at is not None:
+            answer.open = _open_at(reader, status, chosen, window)
+        return encode(answer)
+
+    return _shared(node, ("verdicts", status.edition, chosen), JSON, make)
+
+
+def _open_at(reader: AlertReader, status: Status, chosen: "_Chosen", window: int) -> list[AlertView]:
+    views = reader.views()
+    found = [reader.view(views, status, *each) for each in status.open if chosen.has(*each[0].key)]
+    for alert in (each for each in reader.stoppage_alerts() if chosen.has(DARK, each.district)):
+        if alert.steps[0].window <= window and (alert.is_open or window < alert.steps[-1].window):
+            found.append(views.alert(msgspec.structs.replace(alert, steps=alert.steps[:1])))
+    return found
 
 
 def _verdicts(reader: AlertReader, status: Status, chosen: "_Chosen", corrected: Corrected) -> VerdictList:

@@ -1,7 +1,10 @@
 """Open and past outages."""
 
+from itertools import groupby
+
 from aiohttp import web
 
+from vicinal.aio import monotonic_s
 from vicinal.api.http.routing import Param, Route, choice, json_response
 from vicinal.api.node import ReadNode
 from vicinal.api.outages import views
@@ -11,12 +14,15 @@ from vicinal.core import levels
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import DAY_S, FOREVER
 from vicinal.outages.incidents import Incident, first_window_of
+from vicinal.outages.pages import Findings
 from vicinal.outages.record import hold_windows
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.outages import Outage, Outages
 from vicinal.schema.text import one_of, time_s
 
 PAST_S = 30 * DAY_S
+PAGE_S = 5.0
+"""A page ends early once its orders of repair have taken this long, as they may from an archive."""
 
 
 async def outages(node: ReadNode, request: web.Request) -> web.Response:
@@ -41,36 +47,38 @@ async def outages(node: ReadNode, request: web.Request) -> web.Response:
     chosen = [each for each in found.incidents if district is None or district in each.districts]
     present = [each for each in chosen if each.end == FOREVER and state != "past"]
     present.sort(key=lambda each: -len(each.silences))
-    past, following = _page(
-        [each for each in chosen if each.end < (end or FOREVER) and state != "open"], limit
-    )
-    listed, time = views.described(node, found, present), reader_of(node).views().time
-    await views.rank(node, found, listed)
+    ended = [each for each in chosen if each.end < (end or FOREVER) and state != "open"]
+    listed, time = await views.ranked(node, found, present, in_list=True), reader_of(node).views().time
+    past, following = await _page(node, found, ended, limit)
     return json_response(
         Outages(
             as_of=time(min(found.newest.values())) if found.newest else None,
             unavailable=sorted(found.unread),
             open=listed,
-            past=views.described(node, found, past),
+            past=past,
             next=None if following is None else time(following - 1),
         )
     )
 
 
-def _page(ended: list[Incident], limit: int) -> tuple[list[Incident], int | None]:
+async def _page(
+    node: ReadNode, found: Findings, ended: list[Incident], limit: int
+) -> tuple[list[Outage], int | None]:
     """The last to end, and where the next page ends. Those that ended together stay together."""
-    ended = sorted(ended, key=lambda each: -each.end)
-    last = ended[:limit][-1].end if ended else 0
-    page = [each for each in ended if each.end >= last]
-    return page, last if len(page) < len(ended) else None
+    page, last, until_s = list[Outage](), None, monotonic_s() + PAGE_S
+    for end, together in groupby(sorted(ended, key=lambda each: -each.end), lambda each: each.end):
+        if len(page) >= limit or (page and monotonic_s() >= until_s):
+            return page, last
+        page += await views.ranked(node, found, list(together), in_list=True)
+        last = end
+    return page, None
 
 
 async def outage(node: ReadNode, request: web.Request) -> web.Response:
     name, at = request.match_info["id"], _at(node, request)
     if (first := first_window_of(name)) is not None:
         found = await views.find(node, first, at)
-        if listed := views.described(node, found, [each for each in found.incidents if each.id == name]):
-            await views.rank(node, found, listed)
+        if listed := await views.ranked(node, found, [each for each in found.incidents if each.id == name]):
             return json_response(listed[0])
         if found.unread:
             raise Unavailable("a cell cannot be confirmed, and may have that outage")

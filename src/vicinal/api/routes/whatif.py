@@ -7,6 +7,7 @@ from aiohttp import web
 from vicinal.api.http.params import confidence_of
 from vicinal.api.http.routing import Param, Route, json_response
 from vicinal.api.node import ReadNode
+from vicinal.api.outages.ranking import order_in
 from vicinal.api.query.requests import Suppose
 from vicinal.api.routes.directory import in_force, wanted_labels
 from vicinal.core.errors import InputError
@@ -32,12 +33,15 @@ async def whatif(node: ReadNode, request: web.Request) -> web.Response:
         _gateways(shown, request.query.getall("silent", [])),
         math.ceil(60 * minutes / shown.timing.window_s),
     )
-    results: list[DistrictIf] = []
+    results, blocks = list[DistrictIf](), []
     # One cell at a time, since each costs its publisher a copy of the model.
     for cell in (cell for cell in shown.cells if not dead.isdisjoint(cell.gateways)):
         near = tuple(sorted(dead.intersection(cell.gateways + cell.halo)))
-        results += await node.reads.ask(cell.id, Suppose(near, windows, confidence))
-    return json_response(WhatIf(sorted(dead), confidence, sorted(results, key=lambda each: each.id)))
+        rows, block = await node.reads.ask(cell.id, Suppose(near, windows, confidence))
+        results += rows
+        blocks.append((cell.id, block))
+    repairs = await node.workers.run(order_in, blocks, sorted(dead))
+    return json_response(WhatIf(sorted(dead), confidence, sorted(results, key=lambda each: each.id), repairs))
 
 
 def _gateways(shown: Configuration, pairs: list[str]) -> set[str]:
@@ -67,7 +71,7 @@ ROUTES = [
     Route(
         "/v1/whatif",
         whatif,
-        "What would be published for each district, had some gateways died",
+        "What would be published for each district, had some gateways died, and their order of repair",
         (
             Param(
                 "silent",

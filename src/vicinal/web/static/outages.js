@@ -77,7 +77,7 @@ export function showOutage(city, outage) {
   fill(
     "evidence",
     element("h3", ranked ? "Order of repair" : "Gateways"),
-    ranked && element("p.quiet", "Each repair should narrow the districts' bounds by this share, after those above it."),
+    ranked && element("p.quiet", `${outage.end ? "At its peak, each repair would have narrowed" : "Each repair should narrow"} the districts' bounds by this share, after those above it.`),
     element("ul", listed("repairs", outage.gateways, GATEWAYS_SHOWN, gateway)),
     outage.lost_verdicts.length && [element("h3", "Verdicts left undecided"), element("ul", listed("lost", outage.lost_verdicts, VERDICTS_SHOWN, lost))],
   );

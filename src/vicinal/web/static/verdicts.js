@@ -71,13 +71,15 @@ export function assess(alerts, { rules, verdicts }, trial) {
 }
 
 /**
- * The same for a past time, from its verdicts alone. Each has the level that receivers had been `told`.
+ * The same for a past time, from its verdicts and what was open. Each verdict has the level that receivers had been `told`.
  * If `revised`, one that late data has overturned is replaced, and has no level.
  */
 export function assessPast(answer, revised, trial) {
   const verdicts = answer.verdicts.map((each) =>
     revised && each.corrected ? { ...each.corrected, simulated: each.simulated, clear: each.corrected.verdict === "under" } : { ...each, told: each.level },
   );
-  const clear = !answer.stale.length && !answer.unavailable.length && verdicts.every((each) => each.clear && (each.told ?? "none") === "none");
-  return assess({ ...answer, open: [], warnings: [], notices: [], clear }, { rules: answer.rules, verdicts }, trial);
+  const open = (answer.open ?? []).filter(({ terms }) => !terms), notices = (answer.open ?? []).filter(({ type }) => type === "notice");
+  const doubts = [answer.stale, answer.unavailable, open, notices].flat();
+  const clear = !doubts.length && verdicts.every((each) => each.clear && (each.told ?? "none") === "none");
+  return assess({ ...answer, open, warnings: [], notices, clear }, { rules: answer.rules, verdicts }, trial);
 }

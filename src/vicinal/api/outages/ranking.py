@@ -1,0 +1,79 @@
+"""Gives outages their order of repair. It follows from blocks as first published, so all nodes agree."""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+
+import msgspec
+
+from vicinal.api.node import ReadNode
+from vicinal.api.query.alerts import reader_of
+from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.coordinator import gather
+from vicinal.api.query.requests import Stored
+from vicinal.api.workers import WORKERS
+from vicinal.core.errors import Unavailable, VicinalError
+from vicinal.core.timing import FOREVER
+from vicinal.outages.incidents import Incident
+from vicinal.outages.pages import Findings
+from vicinal.results.codec import decode
+from vicinal.schema.outages import Repair, VerdictKey
+
+
+class Ranker:
+    """For one answer. Each order is a heavy read, which is done once however many ask."""
+
+    def __init__(self, node: ReadNode, found: Findings) -> None:
+        self._node, self._turns = node, asyncio.Semaphore(WORKERS)
+        self._newest = {
+            name: (cell, window)
+            for cell, window in found.newest.items()
+            for name in node.site.cell(cell).districts
+        }
+
+    async def order(self, incident: Incident, in_list: bool) -> list[Repair]:
+        """Of the gateways that are out now or, once it has ended, of all as they stood at its peak.
+
+        It is empty if the node is too busy, or cannot read the blocks. A list reads none for a lone gateway.
+        """
+        node, is_open = self._node, incident.end == FOREVER
+        gateways = sorted(
+            {each.gateway.id for each in incident.silences if each.end == FOREVER or not is_open}
+        )
+        if len(gateways) <= in_list:
+            return [Repair(name) for name in gateways]
+        if is_open:
+            blocks = {self._newest[name] for name in incident.districts & self._newest.keys()}
+        else:
+            peak, cell_of = incident.peak, reader_of(node).past.cell_of
+            blocks = {(cell, peak) for name in incident.districts if (cell := cell_of(name, peak))}
+
+        async def make() -> bytes:
+            entries = await gather(node.reads.window(*each, detail=True) for each in sorted(blocks))
+            if not (entries and all(entries)):
+                raise Unavailable("a window of the outage has not been published")
+            stored = [(entry.cell, entry.stored) for entry in entries if entry]
+            return msgspec.msgpack.encode(await node.workers.run(order_in, stored, gateways))
+
+        with suppress(VicinalError):
+            async with self._turns:
+                body = await node.render(("repairs", frozenset(blocks), tuple(gateways)), make)
+            return msgspec.msgpack.decode(body, type=list[Repair])
+        return []
+
+
+def order_in(catalog: Catalog, stored: Sequence[tuple[str, Stored]], gateways: Sequence[str]) -> list[Repair]:
+    """Ranks by one block of each cell, be it real or supposed.
+
+    It runs in a worker, so that the read process need not load the estimator.
+    """
+    from vicinal.outages.repairs import CellWindow, order_of_repair
+
+    cells = []
+    for cell, each in stored:
+        block = decode(each.summary, each.detail)
+        cells.append(CellWindow(catalog.index(cell, block.summary.configuration).layout, block))
+    return [
+        Repair(name, round(gain, 4), [VerdictKey(*key) for key in settles])
+        for name, gain, settles in order_of_repair(cells, gateways)
+    ]
