@@ -18,9 +18,9 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Series, Tallies
 from vicinal.api.rollups import builder, loader
 from vicinal.api.rollups import cache as hourly
-from vicinal.api.rollups.periods import days_from
 from vicinal.core.timing import Timing
 from vicinal.replication.store import SPAN
+from vicinal.results.periods import days_from
 from vicinal.results.rollup_aqi import aqi
 from vicinal.results.selection import Selection
 from vicinal.results.table import SCHEMA

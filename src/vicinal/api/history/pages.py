@@ -19,7 +19,7 @@ from vicinal.api.rows import joined
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import DAY_S, HOUR_S, time_text
 from vicinal.replication.store import FOREVER, SPAN
-from vicinal.results.periods import Period, windows_of
+from vicinal.results.periods import Period, days_from, hours_from, windows_of
 from vicinal.results.selection import Selection
 from vicinal.schema.errors import Unconfirmed
 
@@ -68,7 +68,7 @@ async def published_until(node: ReadNode, subject: Subject) -> int:
 
 def periods_from(node: ReadNode, step: str, zone: ZoneInfo, start_s: float) -> Iterator[Period]:
     if step != "window":
-        return (periods.hours_from if step == "hour" else periods.days_from)(start_s, zone)
+        return (hours_from if step == "hour" else days_from)(start_s, zone)
     timing = node.site.settings.timing
     return itertools.pairwise(map(timing.start_s, itertools.count(timing.window_at(start_s))))
 

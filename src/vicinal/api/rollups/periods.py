@@ -2,11 +2,8 @@
 
 import itertools
 import math
-from collections.abc import Iterator
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta, tzinfo
 from operator import eq
-from zoneinfo import ZoneInfo
 
 import numpy as np
 from msgspec.structs import replace
@@ -22,27 +19,11 @@ from vicinal.core.arrays import Ints
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import CHANNELS
 from vicinal.core.timing import DAY_S, HOUR_S, Timing, time_text
-from vicinal.results.periods import QUARTER_S, Period, period_values, windows_of
+from vicinal.results.periods import Period, period_values, windows_of
 from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.selection import Selection
 
 COLLECTS_MAX = 4
-
-
-def hours_from(start_s: float, zone: tzinfo = UTC) -> Iterator[Period]:
-    """The hours of the local clock, from the one that holds `start_s` on. Its offset may be half an hour."""
-    quarters = itertools.count(int(start_s // HOUR_S - 2) * HOUR_S, QUARTER_S)
-    full = (at_s for at_s in quarters if datetime.fromtimestamp(at_s, zone).minute < 15)
-    return itertools.dropwhile(lambda hour: hour[1] <= start_s, itertools.pairwise(full))
-
-
-def days_from(start_s: float, zone: ZoneInfo) -> Iterator[Period]:
-    """Local days, from the one that holds `start_s`. If midnight is skipped, a day starts at the jump."""
-    first = datetime.fromtimestamp(start_s, zone).date()
-    midnights = (
-        datetime.combine(first + timedelta(days), datetime.min.time(), zone) for days in itertools.count()
-    )
-    return (day for day in itertools.pairwise(int(each.timestamp()) for each in midnights) if day[0] < day[1])
 
 
 def check_length(timing: Timing, name: str, length_s: int) -> None:

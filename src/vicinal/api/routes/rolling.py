@@ -21,7 +21,7 @@ from vicinal.api.routes.history import converted
 from vicinal.api.rows import Results
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, time_text
 from vicinal.results.block import View
-from vicinal.results.periods import Period
+from vicinal.results.periods import Period, hours_from
 from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.rollup_aqi import NOWCAST_HOURS, PM25, aqi, nowcast
 from vicinal.results.selection import Selection
@@ -86,7 +86,7 @@ async def district_nowcast(node: ReadNode, request: web.Request) -> web.StreamRe
     subject = await subject_of(node, "district", [name], selection)
     periods.check_length(node.site.settings.timing, "hour", HOUR_S)
     end_s = await _end_of(node, request, subject, HOUR_S)
-    hours = list(itertools.islice(periods.hours_from(end_s - NOWCAST_HOURS * HOUR_S), NOWCAST_HOURS))
+    hours = list(itertools.islice(hours_from(end_s - NOWCAST_HOURS * HOUR_S), NOWCAST_HOURS))
     tallies = await periods.collect(node, subject, hours, joint=True)
     return json_response(await node.workers.run(_nowcast, name, selection, hours, tallies))
 
