@@ -1,14 +1,15 @@
 """A list of sensors, as columns."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import compress
 
 import numpy as np
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.roster import Roster
+from vicinal.core.traits import are_evidence, periods_s
 
 EARTH_RADIUS_M = 6_371_000.0
 
@@ -28,6 +29,14 @@ class City:
     kind: Ints
     lat: Floats
     lon: Floats
+    traits: Ints = field(default_factory=lambda: np.zeros(0, np.uint32))
+    """Packed; see `core.traits`. If they are left out, no sensor has any."""
+
+    def __post_init__(self) -> None:
+        if not self.traits.any():
+            object.__setattr__(
+                self, "traits", np.broadcast_to(np.uint32(0), len(self))
+            )  # It takes no memory.
 
     @classmethod
     def from_columns(
@@ -54,7 +63,16 @@ class City:
         gateway_ids, gateway = _renumbered(self.gateway_ids, self.gateway[sensors])
         district_ids, district = _renumbered(self.district_ids, self.district[sensors])
         names, rest = self.names(sensors), (self.kind[sensors], self.lat[sensors], self.lon[sensors])
-        return City(names, gateway_ids, district_ids, gateway, district, *rest)
+        return City(names, gateway_ids, district_ids, gateway, district, *rest, self.traits[sensors])
+
+    @property
+    def period_s(self) -> Ints:
+        """The stated time between each sensor's readings, or zero."""
+        return periods_s(self.traits)
+
+    @cached_property
+    def is_evidence(self) -> Bools:
+        return are_evidence(self.traits)
 
     def of_gateways(self, names: Iterable[str]) -> Ints:
         """The places of their sensors."""
@@ -116,7 +134,12 @@ class City:
             tuple(self.kind[members].tolist()),
             tuple(self.lat[members].tolist()),
             tuple(self.lon[members].tolist()),
+            roster_traits(self.traits[members]),
         )
+
+
+def roster_traits(traits: Ints) -> tuple[int, ...]:
+    return tuple(traits.tolist()) if traits.any() else ()
 
 
 def hashes_of(names: Sequence[str]) -> Ints:

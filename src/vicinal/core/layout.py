@@ -2,10 +2,12 @@
 
 from dataclasses import dataclass, field, fields
 from functools import cached_property
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
-from vicinal.core.arrays import Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import has_leq, leq_channel
 from vicinal.core.city import City
 from vicinal.core.kinds import CHANNELS, Kinds
@@ -67,18 +69,34 @@ class Layout:
         return np.unique(self.row_channel)
 
     @cached_property
+    def row_is_member(self) -> Bools:
+        """Which sensor rows count in their district."""
+        return ~self.city.is_evidence[self.row_sensor]
+
+    @cached_property
     def _districts(self) -> tuple[Ints, Ints]:
         keys = self.city.district[self.row_sensor].astype(np.int64) * CHANNELS + self.row_channel
-        return np.unique(keys, return_inverse=True)
+        totals, of_members = np.unique(keys[self.row_is_member], return_inverse=True)
+        row_total = np.full(len(keys), len(totals))
+        row_total[self.row_is_member] = of_members
+        return totals, row_total
 
     @property
     def row_total(self) -> Ints:
-        """For each sensor row, the district row that it adds to."""
+        """For each sensor row, the district row that it adds to. For evidence it is one past the last."""
         return self._districts[1]
+
+    def total_sums(self, by_row: Floats | Ints | Bools) -> Floats:
+        """For each district row, the sum of a figure over its sensor rows."""
+        return np.asarray(np.bincount(self.row_total, by_row)[: len(self.total_channel)], np.float64)
+
+    def by_row(self, by_total: NDArray[Any]) -> NDArray[Any]:
+        """For each sensor row, the figure of its district row. Evidence gets zero, or False."""
+        return np.append(by_total, np.zeros(1, by_total.dtype))[self.row_total]
 
     @cached_property
     def total_district(self) -> Ints:
-        """The district of each district row. There is a row for each channel that a district has."""
+        """The district of each district row. There is a row for each channel of a district's members."""
         return self._districts[0] // CHANNELS
 
     @cached_property
@@ -88,4 +106,4 @@ class Layout:
     @cached_property
     def total_size(self) -> Ints:
         """How many sensors each district row covers."""
-        return np.bincount(self.row_total)
+        return np.bincount(self.row_total[self.row_is_member])

@@ -10,20 +10,22 @@ from typing import ClassVar
 import msgspec
 import numpy as np
 
-from vicinal.core.arrays import Bools, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.roster import SENSORS_MAX, Roster
 from vicinal.core.schedule import Schedule
 
-FORMAT = 4
+FORMAT = 5
+SAMPLES_FORMAT = 4
+"""That of a report with no `periods_s`, which nodes at level 1 read too."""
 PLAIN_FORMAT = 2
 """That of a report which ends before `short`, as nearly all do."""
 CONTENT_TYPE = "application/msgpack"
 BATCH_REPORTS_MAX = 64
 BATCH_BYTES_MAX = 1 << 20
 REPORT_BYTES_MAX = BATCH_BYTES_MAX - (1 << 14)
-"""The room for reports in a batch, beside its notices and other fields, and one report's `extra`."""
+"""The room for reports in a batch, beside its notices and other fields, and one report's last two arrays."""
 DROPPED_S = 3600.0
 """How long a gateway's refusal of a reading keeps the site unhealthy."""
 WITHHELD_PERIODS_MAX = 32
@@ -70,6 +72,9 @@ class Report(msgspec.Struct, array_like=True, frozen=True):
 
     Empty if there is none. See `received_counts`.
     """
+    periods_s: bytes = b""
+    """uint32 a sensor. Unless zero, its figures are not the window's, but those of a longer period of so
+    many seconds, which ends with the window. Empty if all are zero."""
 
 
 _decode = msgspec.msgpack.Decoder(Report).decode
@@ -109,6 +114,16 @@ def received_counts(reports: Sequence[Report]) -> Ints:
         extra = b"".join([report.extra or bytes(2 * len(report.counts)) for report in reports])
         counts += np.frombuffer(extra, "<u4") * (counts > 0)
     return counts
+
+
+def error_sds(report: Report, kinds: Ints, readings: int) -> Floats:
+    """For each sensor of a report, the standard deviation of its mean. Zero unless it is part-filled."""
+    part = np.flatnonzero(part_filled([report], np.frombuffer(report.counts, "<u2"), readings))
+    part = part[kinds[part].argsort(kind="stable")]
+    row_lengths = 1 + np.arange(len(part)) - kinds[part].searchsorted(kinds[part])
+    sds = np.zeros(len(kinds))
+    sds[part] = np.sqrt(np.frombuffer(report.covariance, "<f4")[row_lengths.cumsum() - 1])
+    return sds
 
 
 @lru_cache(maxsize=64)

@@ -16,7 +16,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import CODES, Kinds
 from vicinal.core.report import Report, part_filled
 from vicinal.core.roster import Roster
-from vicinal.core.timing import TIME_S_MAX, Timing
+from vicinal.core.timing import HOUR_S, TIME_S_MAX, Timing
 
 _MISFIT = "the report's covariance does not fit its part-filled sensors"
 _IMPOSSIBLE = "the report holds an impossible value, or a value for a silent sensor"
@@ -93,6 +93,18 @@ def _check_form(report: Report, kinds: bytes, plain_kinds: bytes, timing: Timing
         raise InputError("the report's suspects must be rising places of sensors that were heard")
     if report.short and not _are_heard(report.short, report):
         raise InputError("the report's short sensors must be rising places of sensors that were heard")
+    if report.periods_s and not _periods_fit(report, timing):
+        raise InputError(
+            "the report's means must be of several windows, and of a part of an hour that ends with it"
+        )
+
+
+def _periods_fit(report: Report, timing: Timing) -> bool:
+    return len(report.periods_s) == len(report.means) and all(
+        each > timing.window_s
+        and not (each % timing.window_s or HOUR_S % each or timing.close_s(report.window) % each)
+        for each in set(np.frombuffer(report.periods_s, "<u4").tolist()) - {0}
+    )
 
 
 def _are_heard(listed: bytes, report: Report) -> bool:

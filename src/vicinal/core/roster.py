@@ -18,7 +18,7 @@ def roster_digest(gateway: str, sensors: Sequence[str], kinds: Sequence[int]) ->
     return int.from_bytes(hashlib.blake2b(text, digest_size=8).digest(), signed=True)
 
 
-class Roster(msgspec.Struct, frozen=True):
+class Roster(msgspec.Struct, frozen=True, omit_defaults=True):
     """Sensors are sorted by id, and then by kind, since one id may have several."""
 
     gateway: str
@@ -27,6 +27,8 @@ class Roster(msgspec.Struct, frozen=True):
     """Codes; see `core.kinds`."""
     lat: tuple[float, ...]
     lon: tuple[float, ...]
+    traits: tuple[int, ...] = ()
+    """Packed; see `core.traits`. Empty if no sensor has any. Releases up to 0.3.3 pass over them."""
 
     def digest(self) -> int:
         return roster_digest(self.gateway, self.sensors, self.kinds)

@@ -25,6 +25,10 @@ class Members:
     owned: Bools
     gateway: Ints
     district: Ints
+    """All evidence is in a further one, whose total is never published."""
+    is_evidence: Bools
+    period_s: Ints
+    """As the list states it, or zero."""
     row: Ints
     """Its sensor row, if it is owned."""
     district_row: Ints
@@ -41,6 +45,7 @@ class Members:
         row = np.zeros(len(sensors), np.int64)
         row[owned] = np.flatnonzero(layout.row_channel == channel)
         gateway, district = city.gateway[sensors], city.district[sensors].astype(np.int64)
+        district[is_evidence := city.is_evidence[sensors]] = len(city.district_ids)
         scale, district_row, sizes = (
             scale_of(spec, is_leq(channel)),
             layout.row_total[row],
@@ -54,6 +59,8 @@ class Members:
             owned,
             gateway,
             district,
+            is_evidence,
+            city.period_s[sensors],
             row,
             district_row,
             sizes,

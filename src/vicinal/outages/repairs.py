@@ -78,7 +78,7 @@ class CellWindow:
         """`place` numbers the gateways that are being ranked."""
         layout = self._layout
         ranked = np.array([place.get(name, -1) for name in layout.city.gateway_ids])
-        for total in np.unique(layout.row_total[self._silent & (ranked[self._gateway] >= 0)]).tolist():
+        for total in np.flatnonzero(layout.total_sums(self._silent & (ranked[self._gateway] >= 0))).tolist():
             channel = int(layout.total_channel[total])
             undecided = [each for each in self._undecided if each.total == total]
             if undecided or not is_leq(channel):
@@ -137,7 +137,7 @@ def _offsets(layout: Layout, block: Block, silent: Bools) -> Floats:
     """(district rows, 2). An unknown row counts as if each silent sensor could be a whole source off."""
     districts = block.summary.view(View.FIRST)
     offsets = offsets_at(districts.offsets, CONFIDENCE_DEFAULT)
-    silent_share = np.bincount(layout.row_total, silent) / layout.total_size
+    silent_share = layout.total_sums(silent) / layout.total_size
     for total in np.flatnonzero(districts.reason != Reason.KNOWN).tolist():
         spec = layout.kinds[layout.total_channel[total]]
         offsets[total] = silent_share[total] * (strength(spec) or (spec.high - spec.low) / 10)

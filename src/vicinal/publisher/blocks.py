@@ -84,7 +84,7 @@ def revised_block(before: Block, received: Received, standing: Standing, fresh: 
         return block
     holes = shrink_holes(indices, before.holes, before.sensors, read)
     totals = district_rows(indices, read, holes, received.pair_variance)
-    changed = np.bincount(indices.layout.row_total[renewed], minlength=indices.totals) > 0
+    changed = indices.layout.total_sums(renewed) > 0
     revised = np.flatnonzero(read.version > 1)
     block = replace(
         block,

@@ -33,7 +33,7 @@ def first_holes(
     meanless = sums(layout.row_total, np.isnan(rows.mean), indices.totals) > 0
     by_total = {int(hole.total): hole for hole in offered}
     holes = []
-    for total in np.flatnonzero(np.bincount(layout.row_total[silent])).tolist():
+    for total in np.flatnonzero(layout.total_sums(silent)).tolist():
         hole = by_total.get(total)
         if hole is None or hole.reason != Reason.KNOWN:
             holes.append(unknown_hole(total, otherwise if hole is None else Reason(hole.reason)))
@@ -58,9 +58,7 @@ def shrink_holes(
 ) -> list[DistrictError]:
     """What is left of the holes, now that some of the rows that were silent have readings."""
     was_silent, silent = before.count == 0, after.count == 0
-    had, left = (
-        np.bincount(indices.layout.row_total[each], minlength=indices.totals) for each in (was_silent, silent)
-    )
+    had, left = map(indices.layout.total_sums, (was_silent, silent))
     remaining = []
     for hole in holes:
         if left[hole.total] == had[hole.total] or (left[hole.total] and hole.reason != Reason.KNOWN):

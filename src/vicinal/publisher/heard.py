@@ -37,11 +37,12 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
         )
 
     strikes, cause, since = block.standing.spread(len(read))
-    sound = ~rows.suspect & (cause[sensor] == 0) & (simulated[layout.row_total] | ~made_up[sensor])
+    sound = ~rows.suspect & (cause[sensor] == 0) & (layout.by_row(simulated) | ~made_up[sensor])
+    sound &= layout.row_is_member
     used, held = read[sensor] & sound, awaited[sensor] & sound
     if (old := held & (age[sensor] > CADENCE_S_MAX // window_s)).any():
         # A sensor that has turned suspect since may be the first to have met a hazard.
-        turned = np.zeros(indices.totals, np.int64)
+        turned = np.zeros(indices.totals + 1, np.int64)
         np.maximum.at(turned, layout.row_total, (since * (cause > Cause.MUTED))[sensor])
         held &= ~old | (memory.window[sensor] >= turned[layout.row_total])
     linear = _linear(indices, np.where(read[sensor], rows.mean, memory.value[sensor]))

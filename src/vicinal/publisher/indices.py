@@ -34,12 +34,14 @@ class Indices:
         self.own_gateways = np.unique(city.gateway[:owned]).astype(np.int32)
         self.outside = owned + np.flatnonzero(np.isin(city.gateway[owned:], self.own_gateways))
 
-        keys = layout.row_total[:owned] * gateways + city.gateway[:owned]
+        counted = np.flatnonzero(layout.row_is_member[:owned])
+        keys = layout.row_total[counted] * gateways + city.gateway[counted]
         pairs, pair = np.unique(keys, return_inverse=True)
         self.pairs = len(pairs)
         self.pair_total, self.pair_gateway = np.divmod(pairs, gateways)
-        self.sensor_pair = np.concatenate([pair, np.full(len(city) - owned, self.pairs)])
-        """The halo is one more pair, whose figures are thrown away."""
+        self.sensor_pair = np.full(len(city), self.pairs)
+        """The halo and the evidence are one more pair, whose figures are thrown away."""
+        self.sensor_pair[counted] = pair
 
         self.total_is_leq = is_leq(layout.total_channel)
         first = layout.total_district * CHANNELS
@@ -49,7 +51,7 @@ class Indices:
         """For each district row, that of the same district's and kind's plain average."""
 
         by_total = np.argsort(layout.row_total, kind="stable")
-        self.total_rows = np.split(by_total, np.cumsum(layout.total_size)[:-1])
+        self.total_rows = np.split(by_total, np.cumsum(layout.total_size))[:-1]
 
     def members(self, gateways: Ints) -> Ints:
         """These gateways' sensors, end to end, each one's in roster order."""

@@ -1,7 +1,7 @@
 """What has been heard from each sensor in one window, and how reports add to it."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from operator import itemgetter
 
 import numpy as np
@@ -42,6 +42,8 @@ class Received:
     """For each gateway of the layout."""
     made_up: Bools
     """For each gateway: whether a reading was taken from a report of its that was marked so."""
+    with_means: list[tuple[int, Report]] = field(default_factory=list)
+    """The added reports that have means of longer periods, which the above leave out, by gateway."""
 
     @classmethod
     def nothing(cls, indices: Indices) -> "Received":
@@ -186,6 +188,11 @@ class Received:
         inexact = part_filled(reports, count, indices.readings)
         received = received_counts(reports)
         fuller = _rank(received, fullness(count, inexact, indices.readings)) > self.rank().take(sensors)
+        if any(report.periods_s for report in reports):
+            periods_s = b"".join([report.periods_s or bytes(len(report.means)) for report in reports])
+            fuller &= np.frombuffer(periods_s, "<u4") == 0
+            pairs = zip(gateways.tolist(), reports, strict=True)
+            self.with_means += [each for each in pairs if each[1].periods_s and not halo]
         if halo:
             fuller &= sensors >= indices.layout.owned
         else:

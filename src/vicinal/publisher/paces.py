@@ -24,7 +24,7 @@ def undecidable(layout: Layout, rules: Sequence[Rule], memory: Memory) -> Iterat
     if not (stale := known & (pace > 1) & (pace_s + pace_s // 4 > STANDS_S_MAX)).any():
         return
     for rule in rules:
-        ours = city.kind[: layout.owned] == layout.kinds.named(rule.kind).code
+        ours = ((city.kind == layout.kinds.named(rule.kind).code) & ~city.is_evidence)[: layout.owned]
         slow = ours & stale & (pace_s > rule.average_s)
         size, too_slow, quick = (
             np.bincount(city.district[: layout.owned], each) for each in (ours, slow, ours & (pace == 1))

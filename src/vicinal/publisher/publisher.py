@@ -28,6 +28,7 @@ from vicinal.publisher.district_errors import first_holes
 from vicinal.publisher.heard import heard_in
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.limits import with_calibrated_limits
+from vicinal.publisher.means import with_means
 from vicinal.publisher.observations import Received
 from vicinal.publisher.paces import undecidable
 from vicinal.publisher.sensors import (
@@ -148,6 +149,7 @@ class Publisher:
         estimated, holes, evidence = self._estimate(window, received, standing, overloaded)
         block = first_block(window, received, standing, estimated, holes, evidence, outside)
         block = with_calibrated_limits(self.layout, block, calibration)
+        block = with_means(block, received.with_means, self.configuration)
         if (received.count[: self.layout.owned] < self._indices.readings).any():
             with self._guard("screen", window):
                 block = replace(block, steps=steps_in(received, self.screen.memory, window))
@@ -197,6 +199,7 @@ class Publisher:
         with self._guard("outages", window):
             block = with_first_holes(block)
         block = revised_block(block, received, standing, fresh)
+        block = with_means(block, received.with_means, self.configuration)
         if block.summary.districts is not before.districts:
             with self._guard("alerts", window):
                 block = _with_alerts(self._with_heard(block, received), self.alerts.revised(before.alerts))

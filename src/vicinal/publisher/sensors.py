@@ -82,7 +82,7 @@ def without_idle_guesses(indices: Indices, rows: SensorRows, holes: list[Distric
     unknown[[hole.total for hole in holes if hole.reason != Reason.KNOWN]] = True
     if not unknown.any():
         return rows
-    idle = (rows.reason != Reason.KNOWN) & unknown[indices.layout.row_total]
+    idle = (rows.reason != Reason.KNOWN) & indices.layout.by_row(unknown)
     return replace(rows, mean=np.where(idle, np.nan, rows.mean), sd=rows.sd * ~idle, shape=rows.shape * ~idle)
 
 

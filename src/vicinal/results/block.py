@@ -299,6 +299,22 @@ class Overlay:
 
 
 @dataclass(frozen=True)
+class PeriodMeans:
+    """Sensors' means over several windows, of which a block's is the last. They are in no window's result."""
+
+    row: Ints
+    """The sensor row, rising."""
+    windows: Ints
+    mean: Floats
+    sd: Floats
+    """Zero if it is exact."""
+    suspect: Bools
+    version: Ints
+    received: Ints
+    """The `received_counts` that it was taken with."""
+
+
+@dataclass(frozen=True)
 class Block:
     summary: Summary
     sensors: SensorRows
@@ -323,6 +339,7 @@ class Block:
     """
     first_holes: list[DistrictError] = field(default_factory=list)
     """In a revision of an outage's window, the holes as first published, which rank its repairs."""
+    means: PeriodMeans | None = None
 
     def view(self, view: View) -> SensorRows:
         return self.overlays[view].over(self.sensors) if view in self.overlays else self.sensors

@@ -25,6 +25,7 @@ from vicinal.results.block import (
     DistrictRows,
     Heard,
     Overlay,
+    PeriodMeans,
     SensorRows,
     Standing,
     Summary,
@@ -35,8 +36,9 @@ from vicinal.results.block import (
 from vicinal.results.columns import Column, pack, unpack, unpack_at, unpack_many
 
 FORMAT = 5
-"""Format 4 lacks likely ranges, places and outages. Format 3 also lacks `extra`, and format 2 some columns of
-`Heard` and `Suspects`. Format 1 also lacks the fields that have defaults here, and `_lift` does the rest."""
+"""Format 4 lacks likely ranges, places, outages and periods' means. Format 3 also lacks `extra`, and format 2
+some columns of `Heard` and `Suspects`. Format 1 also lacks the fields that have defaults here, and `_lift`
+does the rest."""
 PLAIN_FORMAT = 4
 """A part that holds nothing newer is written in this format, which nodes at level 1 read too."""
 
@@ -99,6 +101,7 @@ class _Detail(msgspec.Struct, array_like=True):
     steps: Column | None = None
     places: Columns | None = None
     first_holes: list[_Hole] = []
+    means: Columns | None = None
 
 
 _PLAIN_FIELDS: dict[type, int] = {_Summary: 9, _Detail: 11}
@@ -146,6 +149,7 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         None if block.steps is None else pack(block.steps),
         _pack_fields(block.places) if block.places else None,
         stored_holes[present:],
+        _pack_fields(block.means) if block.means else None,
     )
     return (
         _wrap(summary, likely=any(head.view(view).likely_offsets is not None for view in View)),
@@ -226,7 +230,12 @@ def decode(summary: bytes, detail: bytes) -> Block:
         unpack(stored.steps) if stored.steps else None,
         SensorRows(**_unpack_fields(stored.places)) if stored.places else None,
         holes[present:],
+        _unpack_means(stored),
     )
+
+
+def _unpack_means(stored: _Detail) -> PeriodMeans | None:
+    return PeriodMeans(**_unpack_fields(stored.means)) if stored.means else None
 
 
 class PackedSensors:
@@ -237,6 +246,7 @@ class PackedSensors:
         if scope == "place":
             stored.sensors = stored.places or _pack_fields(SensorRows.unknown(0, Reason.FAILED))
             stored.overlays = {}
+        self.means = _unpack_means(stored) if scope == "sensor" else None
         self._columns = {name: stored.sensors.pop(name) for name in SENSOR_COLUMNS}
         self._shared = _unpack_fields(stored.sensors)
         self._overlays, self.limits = stored.overlays, stored.sensors.get("limits")

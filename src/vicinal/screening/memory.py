@@ -47,6 +47,8 @@ class Memory:
     """The newest window in which a sound reading took strikes off."""
     doubt: Ints
     instead: Floats
+    stated: Ints
+    """The pace that the sensor list gives it, or zero. That replaces what its gaps suggest."""
 
     @classmethod
     def blank(cls, layout: Layout) -> "Memory":
@@ -67,6 +69,7 @@ class Memory:
             eased=np.zeros(size, np.int64),
             doubt=np.zeros(size, np.uint8),
             instead=np.full(size, np.nan, np.float32),
+            stated=-(-layout.city.period_s // layout.timing.window_s),
         )
 
     def observe(self, window: int, values: Floats, standing: Standing, made_up: Bools | bool = False) -> None:
@@ -95,6 +98,12 @@ class Memory:
         np.copyto(self.made_up, made_up, where=new)
         np.copyto(self.value, values, where=new)
         np.copyto(self.window, window, where=new)
+        self._take_stated()
+
+    def _take_stated(self) -> None:
+        at = np.flatnonzero(self.stated)
+        at = at[self.window[at] != NEVER]
+        self.pace[at] = self.cadence[at] = self.longest[at] = self.stated[at]
 
     def stands_for(self, window: int) -> Ints:
         """How many windows each sensor's reading in this one stands for. A first reading has only its own."""
@@ -111,6 +120,7 @@ class Memory:
         return {
             name: pack(column)
             for name, column in (vars(self) | {"id": _ids(layout), "place": _places(layout)}).items()
+            if name != "stated"
         }
 
     @classmethod
@@ -130,6 +140,7 @@ class Memory:
         for name, column in vars(memory).items():
             if name in saved:  # Earlier releases kept less.
                 column[to] = unpack(saved[name])[source]
+        memory._take_stated()
         return memory
 
 

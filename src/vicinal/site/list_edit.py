@@ -52,7 +52,7 @@ def _fingerprints(city: City) -> dict[str, int]:
 
     for degrees in city.lat, city.lon:
         mix_in(np.add(degrees, 0.0, dtype=np.float64).view(np.int64))  # The sum turns -0.0 into 0.0.
-    mix_in(city.kind.astype(np.int64))
+    mix_in(city.traits.astype(np.int64) << 8 | city.kind)
     mix_in(hashes_of(city.district_ids)[city.district])
     sums = np.zeros(len(city.gateway_ids), np.uint64)
     np.add.at(sums, city.gateway, rows)

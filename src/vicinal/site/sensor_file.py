@@ -48,6 +48,7 @@ class Patch:
 
 def encode_sensors(sensors: City | Patch, level: int) -> bytes:
     if isinstance(sensors, City) and level < 2:
+        assert not sensors.traits.any()
         ids = {name: getattr(sensors, name) for name in ("sensor_ids", "gateway_ids", "district_ids")}
         columns = {name: getattr(sensors, name).astype(kind).tobytes() for name, kind in _COLUMNS.items()}
         return wrap(MAGIC, 1, msgspec.msgpack.encode(ids | columns))
@@ -165,7 +166,9 @@ def _joined(parts: list[City]) -> City:
         )
 
     (gateway_ids, gateway), (district_ids, district) = merged("gateway"), merged("district")
-    rest = (np.concatenate([getattr(each, name) for each in parts]) for name in ("kind", "lat", "lon"))
+    rest = (
+        np.concatenate([getattr(each, name) for each in parts]) for name in ("kind", "lat", "lon", "traits")
+    )
     ids = list(chain.from_iterable(each.sensor_ids for each in parts))
     return City(ids, gateway_ids, district_ids, gateway, district, *rest)
 

@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.city import City
+from vicinal.core.city import City, roster_traits
 from vicinal.core.roster import Roster, roster_digest
 
 _COLUMNS = {
@@ -35,6 +35,7 @@ _COLUMNS = {
     "ids": "u1",  # A MessagePack list for each gateway.
     "gateway_ids": "u1",  # One such list, sorted.
     "district_ids": "u1",
+    "traits": "<u4",  # Empty if no sensor has any.
 }
 _SIZES = struct.Struct(f"<{len(_COLUMNS)}Q")
 _ALIGNMENT = 8
@@ -70,6 +71,7 @@ def encode_table(city: City) -> bytes:
         yield np.bincount(city.district, minlength=len(city.district_ids))
         for packed in b"".join(ids), *map(msgspec.msgpack.encode, (city.gateway_ids, city.district_ids)):
             yield np.frombuffer(packed, np.uint8)
+        yield city.traits[order] if city.traits.any() else ()
 
     arrays = [np.asarray(each, kind) for each, kind in zip(columns(), _COLUMNS.values(), strict=True)]
     padded = (part for each in arrays for part in (each.data, bytes(-each.nbytes % _ALIGNMENT)))
@@ -101,8 +103,16 @@ class SensorTable:
         return self._columns["digest"].item(gateway), self._columns["kind"][self._span(gateway)].tobytes()
 
     def roster(self, gateway: int) -> Roster:
-        rest = (tuple(self._columns[name][self._span(gateway)].tolist()) for name in ("kind", "lat", "lon"))
-        return Roster(self.gateway_ids[gateway], tuple(self._ids(gateway)), *rest)
+        span = self._span(gateway)
+        kinds, lat, lon = (tuple(self._columns[name][span].tolist()) for name in ("kind", "lat", "lon"))
+        return Roster(
+            self.gateway_ids[gateway],
+            tuple(self._ids(gateway)),
+            kinds,
+            lat,
+            lon,
+            roster_traits(self._traits[span]),
+        )
 
     def rows_of_gateways(self, names: Iterable[str]) -> Ints:
         """Those that it lacks have none."""
@@ -159,8 +169,16 @@ class SensorTable:
             [self.district_ids[at] for at in districts.tolist()],
             gateway,
             district,
-            *(columns[name][rows] for name in ("kind", "lat", "lon")),
+            columns["kind"][rows],
+            columns["lat"][rows],
+            columns["lon"][rows],
+            self._traits[rows],
         )
+
+    @cached_property
+    def _traits(self) -> Ints:
+        stored = self._columns["traits"]
+        return stored if len(stored) else np.broadcast_to(np.uint32(0), len(self))
 
     def _span(self, gateway: int) -> slice:
         return slice(*self._columns["first_row"][gateway : gateway + 2].tolist())

@@ -151,7 +151,7 @@ class Sampler:
             held = {district: layout.city.district_index[district] for district, _ in theirs}
             gateways = len(layout.city.gateway_ids)
             pairs = layout.row_total * gateways + layout.city.gateway[layout.row_sensor]
-            pairs, sizes = np.unique(pairs, return_counts=True)
+            pairs, sizes = np.unique(pairs[layout.row_is_member], return_counts=True)
             self._matches[layout] = _Match(
                 *shared_places([theirs.get(key, -1) for key in self._keys]),
                 *shared_places([held.get(district, -1) for district in self.districts]),
@@ -209,7 +209,7 @@ def _add_suspects(
 ) -> None:
     """Fills the suspects' columns. Among slow sensors, one that is silent counts at its last reading."""
     terms[:, [SUSPECTS_HEARD, MUTED]] = terms[:, PULL] = terms[:, FRESH_PULL] = 0
-    suspects, place = summary.suspects, np.full(len(layout.total_size), -1)
+    suspects, place = summary.suspects, np.full(len(layout.total_size) + 1, -1)
     place[rows] = np.arange(len(rows))
     if not len(ours := np.flatnonzero(place[layout.row_total[suspects.row]] >= 0)):
         return

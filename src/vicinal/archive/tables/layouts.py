@@ -1,6 +1,7 @@
 """What each row of a block is, so that the archive can be read without the site's plans."""
 
 import hashlib
+from dataclasses import replace
 
 import msgspec
 import numpy as np
@@ -15,7 +16,7 @@ from vicinal.results.columns import Column, pack, unpack
 from vicinal.results.index import Index
 
 
-class _Stored(msgspec.Struct):
+class _Stored(msgspec.Struct, omit_defaults=True):
     timing: Timing
     kinds: Kinds
     sensor_ids: list[str]
@@ -23,6 +24,7 @@ class _Stored(msgspec.Struct):
     district: Column
     kind: Column
     places: Places
+    traits: Column | None = None
 
 
 def name_of(data: bytes) -> str:
@@ -36,6 +38,8 @@ def encode(index: Index) -> bytes:
     stored = _Stored(
         layout.timing, layout.kinds, list(city.sensor_ids), list(city.district_ids), *columns, index.places
     )
+    if city.traits.any():
+        stored.traits = pack(city.traits)
     return zstandard.compress(msgspec.msgpack.encode(stored))
 
 
@@ -45,4 +49,6 @@ def decode(data: bytes) -> Index:
     size = len(stored.sensor_ids)
     columns = np.zeros(size, np.int32), unpack(stored.district), unpack(stored.kind)
     city = City(stored.sensor_ids, [""], stored.district_ids, *columns, np.zeros(size), np.zeros(size))
+    if stored.traits:
+        city = replace(city, traits=unpack(stored.traits))
     return Index(Layout(city, size, stored.timing, stored.kinds), stored.places)

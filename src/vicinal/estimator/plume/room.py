@@ -162,12 +162,15 @@ def has_fronts(spec: KindSpec) -> bool:
     return spec.source > 0 and spec.transform == "linear" and not spec.has_leq
 
 
-def room(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, Floats]:
-    """(2, KNOTS, targets) and (2, KNOTS, districts), in real units. `district` numbers them from zero."""
+def room(members: Members, exposure: Exposure, district: Ints, dark: float) -> tuple[Floats, Floats]:
+    """(2, KNOTS, targets) and (2, KNOTS, districts), in real units.
+
+    `district` numbers them from zero, and `dark` is how many they count for.
+    """
     spec = members.spec
     of_sensors, of_districts = (np.zeros((2, len(MISSES), n)) for n in (len(district), district.max() + 1))
     if exposure.may_hide:
-        of_sensors[1], of_districts[1] = _source(members, exposure, district)
+        of_sensors[1], of_districts[1] = _source(members, exposure, district, dark)
     if has_fronts(spec) and exposure.fringe_m.any():
         of_sensors = np.maximum(of_sensors, _front(exposure, exposure.fringe_m, exposure.dark_s, spec.source))
         step = _front(exposure, exposure.outside_m, exposure.overdue_s, spec.source)
@@ -175,7 +178,7 @@ def room(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, 
     return of_sensors, of_districts
 
 
-def _source(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, Floats]:
+def _source(members: Members, exposure: Exposure, district: Ints, dark: float) -> tuple[Floats, Floats]:
     """(KNOTS, targets) and (KNOTS, districts), on the upper side."""
     spec, sizes = members.spec, np.bincount(district)
     width_m, peak = spec.source_width_m, strength(spec)
@@ -209,7 +212,6 @@ def _source(members: Members, exposure: Exposure, district: Ints) -> tuple[Float
     usual = top / (1 + 0.6 * NEPERS_PER_DB * most) if members.is_leq else most
     gain, whole = np.where(few & exposure.spaced, top, usual), np.zeros(len(sizes))
     np.maximum.at(whole, district, np.maximum(usual * touched, gain))
-    dark = sizes.sum() ** 2 / (sizes @ sizes)
     share = np.exp(-MISSES * dark) * (DISTRICT_SHARE if spec.source else 1)
     share = np.where(np.bincount(district, few & exposure.spaced) > 0, LONE_SLACK, share)
     added = share * np.minimum(whole, np.bincount(district, gain))

@@ -25,7 +25,10 @@ class Smoke:
     """The rim's term for a silent sensor of each gateway and each district, as a share of the source."""
 
     def __init__(self, city: City) -> None:
-        self._gateways, self._districts = np.zeros(len(city.gateway_ids)), np.zeros(len(city.district_ids))
+        self._gateways, self._districts = (
+            np.zeros(len(city.gateway_ids)),
+            np.zeros(len(city.district_ids) + 1),
+        )
 
     def shared(self, members: Members, targets: Ints, risk: PlumeRisk) -> PlumeRisk:
         """Notes the risk of a kind that is smoke, and raises that of any other. So smoke must come first."""

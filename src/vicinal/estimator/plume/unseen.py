@@ -71,6 +71,8 @@ class UnseenEvents:
 
     def _usual_pauses_s(self, window: int, targets: Ints, age: Floats) -> Floats:
         pause_s = np.fmin(self._pauses_s[0, targets], self._pauses_s[1, targets].clip(PAUSE_MAX_S))
+        stated_s = self._members.period_s[targets]
+        pause_s = np.where(stated_s > 0, (stated_s - 1) // self._window_s * self._window_s, pause_s)
         unheard = np.flatnonzero(np.isnan(pause_s))
         pause_s[unheard] = self._history.pauses(targets[unheard], window - age[unheard]) * self._window_s
         return np.asarray(pause_s)

@@ -9,7 +9,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import has_leq, limits_of
 from vicinal.core.city import project_m
 from vicinal.core.kinds import Kinds, KindSpec
-from vicinal.core.report import FORMAT, PLAIN_FORMAT, Report, decode_report, lower_triangle
+from vicinal.core.report import PLAIN_FORMAT, SAMPLES_FORMAT, Report, decode_report, lower_triangle
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.imputation.energy import NEPERS_PER_DB
@@ -99,7 +99,9 @@ class Aggregator:
         report = self._with_errors(report, sds) if sds.any() else report
         counts = np.frombuffer(report.counts, "<u2")
         if (extra := (received - counts) * (counts > 0)).any():
-            report = msgspec.structs.replace(report, format=FORMAT, extra=extra.astype("<u4").tobytes())
+            report = msgspec.structs.replace(
+                report, format=SAMPLES_FORMAT, extra=extra.astype("<u4").tobytes()
+            )
         return _encode(report)
 
     def _with_errors(self, report: Report, sds: Floats) -> Report:
@@ -120,7 +122,7 @@ class Aggregator:
         if size > 1:
             return msgspec.structs.replace(report, counts=(counts - short).astype("<u2").tobytes())
         return msgspec.structs.replace(
-            report, format=FORMAT, short=short.nonzero()[0].astype("<u2").tobytes()
+            report, format=SAMPLES_FORMAT, short=short.nonzero()[0].astype("<u2").tobytes()
         )
 
     def _report(self, window: int, *arrays: bytes, simulated: bool = False) -> bytes:

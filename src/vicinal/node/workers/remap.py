@@ -163,6 +163,7 @@ def translated(
             covariance=_covariance(report.covariance, old_kinds[part], kept[part]),
             leq_sds=np.frombuffer(report.leq_sds, "<f4")[kept[part & old_leq]].tobytes(),
             extra=report.extra and _moved(report.extra, "<u4", kept, filled, 0),
+            periods_s=report.periods_s and _moved(report.periods_s, "<u4", kept, filled, 0),
             rejected=report.rejected and _moved(report.rejected, "<u2", kept, filled, 0),
         )
     )

@@ -100,4 +100,4 @@ class Catalogue:
         )
 
     def _with_districts(self, by_row: Floats) -> Floats:
-        return np.concatenate([by_row, np.bincount(self.layout.row_total, by_row)])
+        return np.concatenate([by_row, self.layout.total_sums(by_row)])
