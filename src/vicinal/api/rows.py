@@ -34,7 +34,7 @@ class Result(msgspec.Struct, gc=False):
     scope: Literal["sensor", "district", "place"]
     id: str
     kind: str
-    stat: Literal["avg", "sum", "leq"]
+    stat: Literal["avg", "sum", "leq", "min", "max", "leq_min", "leq_max"]
     unit: str
     status: Literal["exact", "partial", "unknown"]
     mean: float | None

@@ -33,7 +33,7 @@ from vicinal.site.settings import read_settings
 Time = datetime | float | str
 """An aware datetime, Unix seconds, or RFC 3339."""
 Names = str | Sequence[str]
-Step = Literal["window", "hour", "day"]
+Step = Literal["window", "hour", "day", "month", "year"]
 BLOCK_BYTES_MAX = 256 << 20
 SILENCE_S = 1.5
 """Three heartbeats."""

@@ -29,20 +29,21 @@ from vicinal.core.configuration import CellConfiguration, SensorCalibration
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import CODES, LEQ, Kinds
 from vicinal.core.layout import Layout
-from vicinal.core.timing import DAY_S, FOREVER, SPAN, Timing
+from vicinal.core.timing import FOREVER, HOUR_S, SPAN, Timing
 from vicinal.results.codec import PackedDistricts, decode_configuration, decode_sensors
 from vicinal.results.index import Index
+from vicinal.results.periods import STEP_S
 from vicinal.results.selection import Selection
 from vicinal.results.table import district_values, place_values, raw_values, sensor_values
 from vicinal.schema.cells import CellInfo, Cells, CellSensors
 from vicinal.schema.csv import csv_head, csv_rows
-from vicinal.schema.limits import BLOCKS_MAX, IDS_MAX, SUMMARIES_MAX
+from vicinal.schema.limits import BLOCKS_MAX, EXTREME_HOURS_MAX, IDS_MAX, SUMMARIES_MAX
 from vicinal.schema.text import some_of
 
 GROUP_ROWS = 500_000
 FEW_IDS = 20
 THREADS = 2
-PERIOD_S_MAX = {"window": 0, "hour": 3600, "day": DAY_S + 3600}
+PERIOD_S_MAX = {step: length_s + HOUR_S for step, length_s in STEP_S.items()} | {"window": 0, "hour": HOUR_S}
 """How far past the range's end a period that starts within it can reach."""
 
 T = TypeVar("T")
@@ -221,14 +222,15 @@ class Export:
                 )
 
     def _period_jobs(self, parts: list[_Part], start_s: float, end_s: float) -> Iterator[Job]:
-        """The requests for hours or days. They go by id, not by cell, as a period may span a recut."""
+        """The requests for longer periods. They go by id, not by cell, as a period may span a recut."""
+        most = min(IDS_MAX, EXTREME_HOURS_MAX * HOUR_S // STEP_S[self._choice.step])
         for scope in sorted(self._choice.scopes):
             own = [part for part in parts if part.scope == scope and part.spans]
             ids = list(dict.fromkeys(name for part in own for name in part.ids))
             last_s = self.timing.start_s((max((max(part.spans) for part in own), default=0) + 1) * SPAN)
             yield from (
-                partial(self._history, own, ids[at : at + IDS_MAX], start_s, min(end_s, last_s))
-                for at in range(0, len(ids), IDS_MAX)
+                partial(self._history, own, ids[at : at + most], start_s, min(end_s, last_s))
+                for at in range(0, len(ids), most)
             )
 
     def _history(

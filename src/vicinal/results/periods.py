@@ -7,12 +7,14 @@ from datetime import UTC, datetime, timedelta, tzinfo
 import numpy as np
 
 from vicinal.core.arrays import Ints
-from vicinal.core.timing import HOUR_S, Timing
+from vicinal.core.timing import DAY_S, HOUR_S, Timing
 from vicinal.results.rollup import Rolled
 from vicinal.results.table import REASONS, Status, Values
 
 QUARTER_S = 900
 """Every time zone's offset is a multiple of this."""
+STEP_S = {"hour": HOUR_S, "day": DAY_S, "month": 31 * DAY_S, "year": 366 * DAY_S}
+"""The longest period of each kind, unless the clocks go back in it."""
 PERIOD_REASONS = (*REASONS, "gaps")
 GAPS = PERIOD_REASONS.index("gaps")
 """Why an hour or a day is unknown: too many of its windows are unknown or missing."""

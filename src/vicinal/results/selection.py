@@ -5,11 +5,14 @@ from functools import lru_cache
 import msgspec
 
 from vicinal.core.channels import leq_channel
+from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.spread import CONFIDENCE_DEFAULT
 from vicinal.results.block import View
-from vicinal.results.table import PLAIN
+from vicinal.results.extremes import EXTREMES
+from vicinal.results.table import PLAIN, STATS
 
+HISTORY_STATS = (*STATS, *EXTREMES)
 Box = tuple[float, float, float, float]
 """West, south, east, north. A box whose west is past its east crosses the 180th meridian."""
 
@@ -27,6 +30,21 @@ class Selection(msgspec.Struct, array_like=True, frozen=True, cache_hash=True):
 
     def channels(self, table: Kinds) -> list[int]:
         return _channels(self.kinds, self.stats, table)
+
+    @property
+    def extremes(self) -> list[str]:
+        return [stat for stat in self.stats if stat in EXTREMES]
+
+    def of_windows(self) -> "Selection":
+        """With each of the `extremes` replaced by the statistic that it is taken of."""
+        stats = {EXTREMES[stat][0] if stat in EXTREMES else stat for stat in self.stats}
+        return msgspec.structs.replace(self, stats=tuple(stat for stat in STATS if stat in stats))
+
+    def check_step(self, step: str) -> None:
+        if self.extremes and step in ("window", "hour"):
+            raise InputError(
+                f"{self.extremes[0]} is taken of a period's hours; use a step of day, month or year"
+            )
 
 
 @lru_cache(maxsize=256)

@@ -3,6 +3,8 @@
 WAIT_S_MAX = 30.0
 IDS_MAX = 200
 """In one subscription, or one request for history."""
+EXTREME_HOURS_MAX = 500_000
+"""Ids times the hours of one period, in a request for the lowest or the highest hour."""
 BLOCKS_MAX = 30
 SUMMARIES_MAX = 360
 REST = "Vicinal-Rest"

@@ -2,9 +2,10 @@
 
 import itertools
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from datetime import UTC, tzinfo
 from functools import partial
 from operator import itemgetter
 from zoneinfo import ZoneInfo
@@ -17,15 +18,31 @@ from vicinal.api.rollups import periods
 from vicinal.api.rollups.periods import Subject
 from vicinal.api.rows import joined
 from vicinal.core.errors import Unavailable
-from vicinal.core.timing import DAY_S, HOUR_S, time_text
+from vicinal.core.timing import HOUR_S, time_text
 from vicinal.replication.store import FOREVER, SPAN
-from vicinal.results.periods import Period, days_from, hours_from, windows_of
+from vicinal.results.periods import (
+    STEP_S,
+    Period,
+    days_from,
+    hours_from,
+    months_from,
+    starting_before,
+    windows_of,
+)
 from vicinal.results.selection import Selection
 from vicinal.schema.errors import Unconfirmed
 
-PAGE = {"window": 360, "hour": 744, "day": 31}
+PAGE = {"window": 360, "hour": 744, "day": 31, "month": 12, "year": 1}
 PAGE_PIECES = 15_000
 """Ids times windows, or times hours, that a page covers. A page has at least one period."""
+BATCH_HOURS = 75_000
+"""Ids times hours that are summed at once. Only a page of one long period has more."""
+_PERIODS: dict[str, Callable[[float, ZoneInfo], Iterator[Period]]] = {
+    "hour": hours_from,
+    "day": days_from,
+    "month": months_from,
+    "year": partial(months_from, length=12),
+}
 
 
 @dataclass(frozen=True)
@@ -68,7 +85,7 @@ async def published_until(node: ReadNode, subject: Subject) -> int:
 
 def periods_from(node: ReadNode, step: str, zone: ZoneInfo, start_s: float) -> Iterator[Period]:
     if step != "window":
-        return (hours_from if step == "hour" else days_from)(start_s, zone)
+        return _PERIODS[step](start_s, zone)
     timing = node.site.settings.timing
     return itertools.pairwise(map(timing.start_s, itertools.count(timing.window_at(start_s))))
 
@@ -78,8 +95,8 @@ async def page(node: ReadNode, query: Query) -> tuple[bytes, int | None]:
     subject, step, start_s = query.subject, query.step, query.start_s
     if start_s >= query.end_s:
         return b"", None
-    step_s = {"window": node.site.settings.timing.window_s, "hour": HOUR_S, "day": DAY_S}[step]
-    length = min(PAGE[step], max(PAGE_PIECES // (len(subject.ids) * (24 if step == "day" else 1)), 1))
+    step_s = STEP_S.get(step, node.site.settings.timing.window_s)
+    length = min(PAGE[step], max(PAGE_PIECES // (len(subject.ids) * STEP_S.get(step, HOUR_S) // HOUR_S), 1))
     if query.end_s - start_s > length * step_s:
         start_s = await _skip_empty(node, subject, start_s)
     until_s, coming = min(query.end_s, query.published_s), periods_from(node, step, query.zone, start_s)
@@ -87,7 +104,7 @@ async def page(node: ReadNode, query: Query) -> tuple[bytes, int | None]:
         itertools.islice(itertools.takewhile(lambda period: period[0] < until_s, coming), length + 1)
     )
     rest_s = chosen.pop()[0] if len(chosen) > length else None
-    read = partial(_windows, query) if step == "window" else period_rows
+    read = partial(_windows, query) if step == "window" else partial(period_rows, zone=query.zone)
     return await read(node, subject, chosen) if chosen else b"", rest_s
 
 
@@ -178,6 +195,16 @@ async def _windows(query: Query, node: ReadNode, subject: Subject, chosen: list[
     return (b"".join if query.arrow else joined)([rows for _, rows in sorted(fragments, key=itemgetter(0))])
 
 
-async def period_rows(node: ReadNode, subject: Subject, chosen: list[Period]) -> bytes:
-    tallies = await periods.collect(node, subject, chosen)
-    return await node.workers.run(periods.render, subject, chosen, tallies)
+async def period_rows(node: ReadNode, subject: Subject, chosen: list[Period], zone: tzinfo = UTC) -> bytes:
+    size, fragments = max(BATCH_HOURS * HOUR_S // max(chosen[-1][1] - chosen[0][0], 1), 1), []
+    for at in range(0, len(subject.ids), size):
+        some = subject.only(range(at, at + size))
+        parts = [
+            starting_before(end_s, hours_from(start_s, zone))
+            if some.selection.extremes
+            else [(start_s, end_s)]
+            for start_s, end_s in chosen
+        ]
+        tallies = await periods.collect(node, some, parts)
+        fragments.append(await node.workers.run(periods.render, some, parts, tallies))
+    return joined(fragments)

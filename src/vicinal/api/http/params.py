@@ -47,8 +47,8 @@ SELECTION = (
 )
 
 
-def selection_of(request: web.Request, kinds: Kinds) -> Selection:
-    return parse_selection(kinds, *map(request.query.get, SELECTORS))
+def selection_of(request: web.Request, kinds: Kinds, stats: tuple[str, ...] = STATS) -> Selection:
+    return parse_selection(kinds, *map(request.query.get, SELECTORS), stats)
 
 
 @lru_cache(maxsize=256)
@@ -59,11 +59,12 @@ def parse_selection(
     stat: str | None,
     view: str | None,
     likely: str | None,
+    stats: tuple[str, ...] = STATS,
 ) -> Selection:
     return Selection(
         _confidence(confidence),
         () if kind is None else some_of("kind", kind, list(kinds.by_name)),
-        PLAIN if stat is None else some_of("stat", stat, STATS),
+        PLAIN if stat is None else some_of("stat", stat, stats),
         View(one_of("view", view, VIEWS)),
         _flag("likely", likely),
     )

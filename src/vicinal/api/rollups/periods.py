@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 from operator import eq
 
@@ -13,12 +14,13 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.requests import Tallied, Tallies
 from vicinal.api.rollups.loader import UNCACHED_MAX, pieces_of
-from vicinal.api.rows import items, results_of
+from vicinal.api.rows import Result, items, results_of
 from vicinal.api.workers import WORKERS
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import CHANNELS
 from vicinal.core.timing import DAY_S, HOUR_S, Timing, time_text
+from vicinal.results.extremes import EXTREMES, extreme_hour
 from vicinal.results.periods import Period, period_values, windows_of
 from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.selection import Selection
@@ -53,30 +55,29 @@ class Subject:
     homes: dict[str, dict[int, str]]
     """For each cell that has had any of them, newest first: their ids, by place in `ids`."""
 
+    def only(self, places: range) -> "Subject":
+        homes = ((cell, {at: ids[at] for at in ids if at in places}) for cell, ids in self.homes.items())
+        return Subject(self.scope, self.ids, self.selection, {cell: ids for cell, ids in homes if ids})
 
-async def collect(
-    node: ReadNode, subject: Subject, periods: list[Period], joint: bool = False
-) -> list[list[Tallied]]:
-    """The tallies that make up each period. All of a period's held at one instant; with `joint`, all did.
 
-    The states of a period then form a chain, so the sum of its rows' versions can be its version.
+async def collect(node: ReadNode, subject: Subject, runs: list[list[Period]]) -> list[list[Tallied]]:
+    """The tallies that make up each period of each run. All of a run's held at one instant.
+
+    The states of a run then form a chain, so the sum of its rows' versions can be its version.
     """
     timing, oldest_s = node.site.settings.timing, await _oldest_s(node)
-    whole = [(periods[0] if joint else period)[0] >= oldest_s for period in periods]
-    ranges = [windows_of(timing, p) if kept else (0, 0) for p, kept in zip(periods, whole, strict=True)]
+    ranges = [[windows_of(timing, each) if run[0][0] >= oldest_s else (0, 0) for each in run] for run in runs]
     asked = []
     for cell, ids in subject.homes.items():
         start, stop = node.site.span(cell)
-        pieces = [pieces_of(max(first, start), min(end, stop)) for first, end in ranges]
-        groups = [group for group in ([list(itertools.chain(*pieces))] if joint else pieces) if group]
-        if groups:
-            asked.append((cell, pieces, Tallies(groups, subject.scope, ids, subject.selection)))
+        cut = [[pieces_of(max(first, start), min(end, stop)) for first, end in run] for run in ranges]
+        if groups := [group for run in cut if (group := list(itertools.chain(*run)))]:
+            request = Tallies(groups, subject.scope, ids, subject.selection.of_windows())
+            asked.append((cell, list(itertools.chain(*cut)), request))
     if not asked:
-        return [[] for _ in periods]
+        return [[] for run in runs for _ in run]
     recuts = [plan.first_window for plan in node.site.plans[1:]]
-    shared = [any(first < recut < end for recut in recuts) for first, end in ranges]
-    if joint:
-        shared = [any(ranges[0][0] < recut < ranges[-1][1] for recut in recuts)] * len(ranges)
+    shared = [any(run[0][0] < recut < run[-1][1] for recut in recuts) for run in ranges for _ in run]
     # No one claim covers two cells, so they are asked in turn. Once all but one have repeated themselves in
     # a row, their states all held when that one answered.
     latest: dict[str, list[list[Tallied]]] = {}
@@ -120,13 +121,38 @@ def rolled_of(
     return period, key, tally.roll(lengths[period], key % CHANNELS, timing.readings), tally
 
 
-def render(catalog: Catalog, subject: Subject, periods: list[Period], tallies: list[list[Tallied]]) -> bytes:
-    """A JSON fragment. A period with no published window has no rows. Runs in a worker."""
-    timing, confidence, stats = (
-        catalog.site.settings.timing,
-        subject.selection.confidence,
-        subject.selection.stats,
-    )
+def render(
+    catalog: Catalog, subject: Subject, runs: list[list[Period]], tallies: list[list[Tallied]]
+) -> bytes:
+    """A JSON fragment, with rows for each run that has a published window. Runs in a worker.
+
+    For the lowest or the highest hour, a run's periods must be its hours.
+    """
+    remaining = iter(tallies)
+    own = [list(itertools.islice(remaining, len(run))) for run in runs]
+    periods, timing = [(run[0][0], run[-1][1]) for run in runs], catalog.site.settings.timing
+    results = _averages(catalog, subject, periods, [list(itertools.chain(*each)) for each in own])
+    if subject.selection.extremes:
+        for hours, each in zip(runs, own, strict=True):
+            results += _extremes(catalog, subject, hours, each)
+        place = {name: at for at, name in enumerate(subject.ids)}
+        results.sort(key=lambda row: (row.window_start, place[row.id]))
+    # Earlier releases let a kind change its unit once its sensors were retired.
+    tables = {
+        time_text(timing.start_s(end)): catalog.site.shared_settings(catalog.site.due(end - 1)).kinds
+        for _, end in (windows_of(timing, each) for each in periods)
+    }
+    for row in results:
+        row.unit = tables[row.window_end].by_name.get(row.kind, row).unit
+    return items(results)
+
+
+def _averages(
+    catalog: Catalog, subject: Subject, periods: list[Period], tallies: list[list[Tallied]]
+) -> list[Result]:
+    timing, confidence = catalog.site.settings.timing, subject.selection.confidence
+    if not (stats := [stat for stat in subject.selection.stats if stat not in EXTREMES]):
+        return []
     period, key, rolled, tally = rolled_of(timing, periods, tallies)
     sums = tally.sums(rolled, key % CHANNELS, timing.readings, confidence) if "sum" in stats else ()
     values = period_values(subject.scope, confidence, key // CHANNELS, key % CHANNELS, rolled)
@@ -139,12 +165,27 @@ def render(catalog: Catalog, subject: Subject, periods: list[Period], tallies: l
     held = [windows_of(timing, each) for each in periods]
     spans = [(timing.start_s(first), timing.start_s(end)) for first, end in held]
     each = [spans[at] for at in period.tolist()]
-    results = results_of(subject.ids, catalog.kinds, each, values, stats, sums)
-    # Earlier releases let a kind change its unit once its sensors were retired.
-    tables = {
-        time_text(timing.start_s(end)): catalog.site.shared_settings(catalog.site.due(end - 1)).kinds
-        for _, end in held
-    }
-    for row in results:
-        row.unit = tables[row.window_end].by_name.get(row.kind, row).unit
-    return items(results)
+    return results_of(subject.ids, catalog.kinds, each, values, stats, sums)
+
+
+def _extremes(
+    catalog: Catalog, subject: Subject, hours: list[Period], tallies: list[list[Tallied]]
+) -> Iterator[Result]:
+    timing, selection = catalog.site.settings.timing, subject.selection
+    if not (keys := sorted({key for each in tallies for part in each for key in part.keys})):
+        return
+    nothing = Tallied(keys, Tally.empty(len(keys)).to_bytes())  # So that every hour has every row.
+    tallies = [[nothing, *each] for each in tallies]
+    hourly = rolled_of(timing, hours, tallies)[2]
+    likely = rolled_of(timing, hours, tallies, likely=True)[2] if selection.likely else None
+    owner, channel = np.divmod(np.array(keys), CHANNELS)
+    first, end = windows_of(timing, (hours[0][0], hours[-1][1]))
+    extents = [(timing.start_s(first), timing.start_s(end))] * len(keys)
+    for stat in selection.extremes:
+        taken_of, highest = EXTREMES[stat]
+        rolled = extreme_hour(hourly, channel, highest)
+        values = period_values(subject.scope, selection.confidence, owner, channel, rolled)
+        if likely:
+            values = values.with_likely(*extreme_hour(likely, channel, highest).bound(selection.confidence))
+        rows = results_of(subject.ids, catalog.kinds, extents, values, [taken_of])
+        yield from (replace(row, stat=stat) for row in rows)

@@ -1,4 +1,4 @@
-"""The past of sensors and districts: by window, hour or day."""
+"""The past of sensors and districts: by window, hour, day, month or year."""
 
 import math
 from collections.abc import AsyncIterator
@@ -19,7 +19,7 @@ from vicinal.api.history.pages import (
     published_until,
     subject_of,
 )
-from vicinal.api.http.params import PARTIAL, SELECTION, flag_of, format_of, omissions_of, selection_of
+from vicinal.api.http.params import PARTIAL, SELECTION, STAT, flag_of, format_of, omissions_of, selection_of
 from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice
 from vicinal.api.http.streaming import send, stream
 from vicinal.api.node import ReadNode
@@ -31,14 +31,15 @@ from vicinal.api.rows import CityResults
 from vicinal.core import levels
 from vicinal.core.errors import InputError
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S
-from vicinal.results.periods import windows_of
+from vicinal.results.periods import STEP_S, windows_of
+from vicinal.results.selection import HISTORY_STATS, Selection
 from vicinal.results.table import schema_of
 from vicinal.schema.arrow import arrow_fragment, table_of_fragment, table_of_json
 from vicinal.schema.csv import csv_head, csv_rows
-from vicinal.schema.limits import IDS_MAX, MINIMAL, REST
+from vicinal.schema.limits import EXTREME_HOURS_MAX, IDS_MAX, MINIMAL, REST
 from vicinal.schema.text import one_of, time_s, zone_of
 
-STEPS = {"window": HOUR_S, "hour": DAY_S, "day": 30 * DAY_S}
+STEPS = {"window": HOUR_S, "hour": DAY_S, "day": 30 * DAY_S, "month": 365 * DAY_S, "year": 5 * 365 * DAY_S}
 """With how far back `from` lies by default."""
 ARROW_IDS = 16
 """With fewer, a window's rows are smaller than the head of an Arrow message, so they are gathered as JSON."""
@@ -82,7 +83,7 @@ async def _query_of(
     query, timing = request.query, node.site.settings.timing
     step, zone = one_of("step", query.get("step"), list(STEPS)), zone_of(query.get("tz", "UTC"))
     if step != "window":
-        check_length(timing, step, HOUR_S if step == "hour" else DAY_S)
+        check_length(timing, step, STEP_S[step])
     start_s, end_s = (time_s(query[side], side, zone) if side in query else None for side in ("from", "to"))
     if start_s is not None and end_s is not None and start_s > end_s:
         raise InputError("from must not be later than to")
@@ -94,7 +95,7 @@ async def _query_of(
         )
     last = (node.site.last_of(plan) for plan in node.site.plans)
     names = names or sorted({district for each in last for cell in each.cells for district in cell.districts})
-    subject = await subject_of(node, scope, names, selection_of(request, node.catalog.kinds))
+    subject = await subject_of(node, scope, names, _selection_of(node, request, step, len(names)))
     if subject.selection.likely:  # Another node may make these rows, and one at level 1 would leave it out.
         levels.require(node.site.level, 2, "the likely range in history")
     floors = (
@@ -122,6 +123,14 @@ async def _query_of(
     )
 
 
+def _selection_of(node: ReadNode, request: web.Request, step: str, ids: int) -> Selection:
+    selection = selection_of(request, node.catalog.kinds, HISTORY_STATS)
+    selection.check_step(step)
+    if selection.extremes and ids > (most := EXTREME_HOURS_MAX * HOUR_S // STEP_S[step]):
+        raise InputError(f"for {selection.extremes[0]} by the {step}, name at most {most} ids, not {ids}")
+    return selection
+
+
 async def _csv_pages(node: ReadNode, query: Query, rows: bytes, rest_s: int | None) -> AsyncIterator[bytes]:
     """A spreadsheet follows no link, so every page goes into one answer."""
     yield csv_head(schema_of(query.subject.selection.likely)) + await _in_form(node, query, rows, "csv")
@@ -144,11 +153,16 @@ def converted(_: Catalog, rows: bytes, form: str, likely: bool, from_arrow: bool
 
 
 HISTORY = (
-    *SELECTION,
-    Param("from", "A time, or a date in `tz`. By default an hour, a day or 30 days before `to`, by step"),
+    *(each for each in SELECTION if each is not STAT),
+    Param(
+        "stat",
+        f"{STAT.description}. Days, months and years also have their lowest and highest hour: min and max of "
+        "avg, and leq_min and leq_max of leq",
+    ),
+    Param("from", "A time, or a date in `tz`. By default an hour to five years before `to`, by step"),
     Param("to", "RFC 3339, or Unix seconds or milliseconds. By default the close of the newest window"),
     Param("step", "The length of each result's period", choice(*STEPS)),
-    Param("tz", "The IANA time zone whose clock bounds hours and days", {"type": "string", "default": "UTC"}),
+    Param("tz", "The IANA time zone whose clock bounds the periods", {"type": "string", "default": "UTC"}),
     Param("raw", "For sensors by window: undo their gain and offset", {"type": "boolean"}),
     format_param("json", "arrow", "csv"),
 )
@@ -156,7 +170,7 @@ ROUTES = [
     Route(
         "/v1/history",
         partial(history, None),
-        "The results of many districts or sensors by window, hour or day",
+        "The results of many districts or sensors by window, hour, day, month or year",
         (
             *HISTORY,
             PARTIAL,
@@ -174,7 +188,7 @@ ROUTES = [
         Route(
             f"/v1/{scope}s/{{id}}/history",
             partial(history, scope),
-            f"A {scope}'s results by window, hour or day",
+            f"A {scope}'s results by window, hour, day, month or year",
             HISTORY,
             answer=Page,
             media=(JSON, ARROW, CSV),

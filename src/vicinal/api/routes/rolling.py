@@ -87,7 +87,7 @@ async def district_nowcast(node: ReadNode, request: web.Request) -> web.StreamRe
     periods.check_length(node.site.settings.timing, "hour", HOUR_S)
     end_s = await _end_of(node, request, subject, HOUR_S)
     hours = list(itertools.islice(hours_from(end_s - NOWCAST_HOURS * HOUR_S), NOWCAST_HOURS))
-    tallies = await periods.collect(node, subject, hours, joint=True)
+    tallies = await periods.collect(node, subject, [hours])
     return json_response(await node.workers.run(_nowcast, name, selection, hours, tallies))
 
 

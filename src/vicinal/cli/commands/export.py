@@ -11,6 +11,7 @@ from vicinal.cli.progress import progress_bars
 from vicinal.core.errors import InputError
 
 TIME_HELP = "A date, a time such as 2027-01-05T13:50, or a Unix time."
+STAT_HELP = "avg, sum or leq; of a period's hours, min, max, leq_min or leq_max. Separated by commas."
 START_S, OUTAGE_S = 10, 30
 """How long to wait for any node to answer: at the start, and once there is work to lose."""
 
@@ -31,12 +32,12 @@ def command(
         str | None, typer.Option(help="Any of sensor, district and place. By default the first two.")
     ] = None,
     kind: Annotated[str | None, typer.Option(help="Separated by commas. By default all.")] = None,
-    stat: Annotated[str, typer.Option(help="avg, sum or leq, separated by commas.")] = "avg,sum",
+    stat: Annotated[str, typer.Option(help=STAT_HELP)] = "avg,sum",
     ids: Annotated[
         list[str] | None, typer.Option("--id", metavar="ID", help="Only this one. May be repeated.")
     ] = None,
     confidence: Annotated[float, typer.Option(help="Of the bounds, from 0.5 to 0.999.")] = 0.95,
-    step: Annotated[str, typer.Option(help="window, hour or day.")] = "window",
+    step: Annotated[str, typer.Option(help="window, hour, day, month or year.")] = "window",
     view: Annotated[
         str,
         typer.Option(help="read; screened, with suspect sensors estimated; or first, as first published."),
@@ -58,8 +59,8 @@ def command(
     from vicinal.core.timing import time_text
     from vicinal.results.block import View
     from vicinal.results.parquet import write_results
-    from vicinal.results.selection import Selection
-    from vicinal.results.table import ALL_SCOPES, STATS
+    from vicinal.results.selection import HISTORY_STATS, Selection
+    from vicinal.results.table import ALL_SCOPES
     from vicinal.schema.text import one_of, some_of, time_s, zone_of
 
     if out.suffix.lower() not in (".parquet", ".csv") or out.is_dir() or not out.parent.is_dir():
@@ -71,8 +72,10 @@ def command(
         raise InputError("--from must be before --to; for one whole day, give the next day as --to")
     kinds = () if kind is None else tuple(name.strip() for name in kind.split(","))
     viewed = View(one_of("--view", view, list(View)))
-    selection = Selection(check_confidence(confidence), kinds, some_of("--stat", stat, STATS), viewed, likely)
+    stats = some_of("--stat", stat, HISTORY_STATS)
+    selection = Selection(check_confidence(confidence), kinds, stats, viewed, likely)
     stepped = cast(Step, one_of("--step", step, get_args(Step)))
+    selection.check_step(stepped)
     scopes = some_of("--scope", scope or ("sensor" if raw else "sensor,district"), ALL_SCOPES)
     if raw and (scopes != ("sensor",) or stepped != "window"):
         raise InputError("--raw is for sensors, with --step window")
