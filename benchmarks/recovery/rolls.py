@@ -3,39 +3,15 @@
 python -m benchmarks.recovery.rolls --gateways 400
 """
 
-import subprocess
 import sys
-import sysconfig
 import tempfile
-import venv
 from pathlib import Path
 
 import typer
 
+from benchmarks.recovery.level_before import LEVEL_BEFORE, install_level_before
 from vicinal.live.signals import interrupt_on_termination
 from vicinal.testing.chaos.run import Trial, run
-
-ROOT = Path(__file__).parents[2]
-LEVEL_BEFORE = "85dca58e2641427bcedb370b9e71e9253a582618"
-"""The last commit of the level before this checkout's."""
-
-
-def install_level_before(folder: Path) -> list[str] | None:
-    """Its `vicinal` command, in a virtual environment that shares our libraries. None if Git lacks it."""
-    try:
-        archive = subprocess.run(
-            ["git", "-C", ROOT, "archive", LEVEL_BEFORE, "src"], capture_output=True, check=True
-        )
-    except (OSError, subprocess.CalledProcessError):
-        return None
-    venv.create(folder, symlinks=True)
-    subprocess.run(["tar", "-xC", folder], input=archive.stdout, check=True)
-    packages = Path(sysconfig.get_path("purelib", "venv", {"base": folder}))
-    libraries = [path for path in sys.path if path.endswith("-packages")]
-    (packages / "vicinal.pth").write_text("\n".join([str(folder / "src"), *libraries]))
-    python = str(folder / "bin" / "python")
-    subprocess.run([python, "-m", "compileall", "-q", folder / "src"], check=True)
-    return [python, "-Pm", "vicinal"]
 
 
 def main(gateways: int = 400, minutes: float = 5, seed: int = 0, keep: Path | None = None) -> None:

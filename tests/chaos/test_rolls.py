@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from benchmarks.recovery.rolls import LEVEL_BEFORE, install_level_before
+from benchmarks.recovery.level_before import LEVEL_BEFORE, install_level_before
 from vicinal.testing.chaos.run import Trial, run
 
 pytestmark = [pytest.mark.live, pytest.mark.loaded, pytest.mark.alone]

@@ -131,7 +131,7 @@ class Trial:
 
 def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None) -> Verdict:
     """`folder` is new or empty, and is left holding the site, its logs and the record."""
-    prepare(trial, folder)
+    prepare(trial, folder, levels.SPOKEN[0] if trial.old_release else levels.NEWEST)
     store = Minio(folder / paths.DATA / "store" / "minio") if trial.has_store else None
     if store:
         archive.configure(folder, store)
@@ -141,7 +141,7 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
     return judge(folder, [cluster.records], cluster.records / FAULTS, ended)
 
 
-def prepare(trial: Trial, folder: Path) -> None:
+def prepare(trial: Trial, folder: Path, level: int) -> None:
     city.prepare(
         folder,
         trial.gateways,
@@ -151,7 +151,7 @@ def prepare(trial: Trial, folder: Path) -> None:
         trial.nodes + trial.spare_count,
         max(trial.history or 0, archive.HISTORY) if trial.has_store else trial.history,
         trial.gateways * SENSORS_PER_GATEWAY // trial.cells + 1 if trial.cells > 1 else None,
-        level=levels.SPOKEN[0] if trial.old_release else levels.NEWEST,
+        level=level,
         **trial.pool(),
     )
 

@@ -1,0 +1,164 @@
+"""The faults of `vicinal chaos`, and those that only the simulation has."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from msgspec.structs import replace
+
+from vicinal.core import levels
+from vicinal.testing.chaos import fault_shim, run
+from vicinal.testing.chaos.cluster import SIDES, between
+from vicinal.testing.chaos.faults import catalog, operations
+from vicinal.testing.chaos.history import Fault
+from vicinal.testing.chaos.network import CUT, Condition
+
+OVERLAP_S = 15, 45
+"""The least and the most that overlapping faults go on."""
+OVERLAP_SHARE, FEATURE_SHARE = 0.2, 0.3
+"""Of the faults: those that overlap, and those of the site's spares, zones, recuts and archive."""
+
+
+def kinds(shape, chance, end_s):
+    """An endless order of faults. A storm is left out, since computing takes no time here."""
+    common = [kind for kind in catalog.DECK if kind != "storm"] + ["roll", "reimage"]
+    features = [
+        *run.REPLACEMENTS * 2 * bool(shape.spares),
+        *["zone"] * 3 * shape.zones,
+        *run.RECUTS * shape.recuts,
+        *catalog.STORE_KINDS * shape.archive,
+    ]
+    if shape.old_release:
+        yield "upgrade"
+    until_finish = chance.randrange(4) if shape.upgrade else -1
+    while True:
+        if until_finish == 0:
+            yield "finish-upgrade"
+        until_finish, draw = until_finish - 1, chance.random()
+        if draw < OVERLAP_SHARE and time.time() + 2 * OVERLAP_S[1] < end_s:
+            yield "overlap"
+        else:
+            yield chance.choice(features if features and draw > 1 - FEATURE_SHARE else common)
+
+
+def finish_upgrade(s):
+    """It returns at once, so the next faults strike around the first window of the new level."""
+    start_s = time.time()
+    if s.cluster.site.level == levels.NEWEST:
+        return Fault("", start_s, start_s)
+    operations._await_plan(s)
+    failure = operations.run_command("upgrade", s.cluster.site.path, "--finish")
+    s.cluster.follow_site()
+    return Fault(s.kind, start_s, time.time(), stuck=failure, note=f"level {s.cluster.site.level}")
+
+
+class Overlap:
+    """Faults begin and end at random, none waiting for another, and an edit may be made meanwhile.
+
+    They stay within the fault model: only one node loses its disk, and only one has a wrong clock. Where
+    spares may replace a node, that counts as the lost disk.
+    """
+
+    def __init__(self, nemesis):
+        self._nemesis, self._cluster, self._random = nemesis, nemesis.cluster, nemesis.random
+        self._forgetful, self._mistimed = self._random.choices(self._cluster.nodes, k=2)
+
+    def run(self):
+        s, cluster, chance = self._nemesis, self._cluster, self._random
+        steps = [self._kill, self._stop, self._restart, self._pause, self._impair, self._slow_disk]
+        steps += [self._set_clock, self._restart_gateways, self._kill_child]
+        steps += [self._lose_disk] * (not cluster.site.newest.pool.spares) + [self._fail_store] * bool(
+            s.store
+        )
+        steps = chance.choices(steps, k=6) + [self._revive] * 3 + [self._heal]
+        start_s, gap_s, editing = operations._await_plan(s), chance.choice((0.3, 1, 3)), None
+        until_s = start_s + chance.uniform(*OVERLAP_S)
+        edit_s = chance.uniform(start_s, start_s + 2 * (until_s - start_s))
+        with ThreadPoolExecutor() as operator:
+            while time.time() < until_s:
+                step, node = chance.choice(steps), chance.choice(cluster.nodes)
+                print(f"{time.time():.3f} {step.__name__.strip('_')}", step(node) or node)
+                if time.time() > edit_s and not editing:
+                    editing = operator.submit(operations._apply, s, *operations._edited_list(s))
+                time.sleep(min(chance.expovariate(1 / gap_s), 5))
+            for node in cluster.nodes:
+                self._revive(node)
+            self._heal(None)
+            facts = {"majority": False, "may_acknowledge": True}
+            fault = Fault(s.kind, start_s, time.time(), tuple(cluster.nodes), **facts)
+            self._await_stops()
+        if not editing:
+            return fault
+        while (failure := operations._apply(s)) and time.time() < fault.end_s + operations.START_S:
+            time.sleep(1)
+        cluster.follow_site()
+        return replace(fault, confirmed_s=time.time(), stuck=failure, note=editing.result() or "applied")
+
+    def _await_stops(self):
+        """A node that was told to stop may only now be doing so."""
+        for _ in range(20):
+            time.sleep(0.5)
+            for node in self._cluster.nodes:
+                self._cluster.start_node(node)
+
+    def _kill(self, node):
+        self._cluster.kill_node(node)
+
+    def _stop(self, node):
+        for process in self._cluster.processes(node)[:1]:
+            process.send_signal(signal.SIGTERM)
+
+    def _restart(self, node):
+        self._cluster.restart_node(node)
+
+    def _pause(self, node):
+        self._cluster.pause_node(node)
+
+    def _kill_child(self, node):
+        if children := self._cluster.processes(node)[1:]:
+            self._random.choice(children).kill()
+
+    def _impair(self, node):
+        chance, ways = self._random, between([node], [*self._cluster.nodes, *SIDES])
+        ways = chance.sample(ways, chance.randint(1, len(ways)))
+        condition = chance.choice((CUT, CUT, Condition(loss=0.2), Condition(delay_s=0.5)))
+        self._cluster.network.impair(ways, condition)
+        return f"{ways} {condition}"
+
+    def _slow_disk(self, node):
+        self._cluster.dials[node][fault_shim.SYNC_S] = self._random.choice((0.1, 0.5, 3))
+
+    def _set_clock(self, _):
+        error_s = self._random.choice((0, self._nemesis.clock_error_s()))
+        self._cluster.dials[self._mistimed][fault_shim.CLOCK_S] = error_s
+        return f"{self._mistimed} by {error_s:+} s"
+
+    def _restart_gateways(self, _):
+        self._cluster.restart_gateways(self._cluster.few)
+        return " ".join(self._cluster.few)
+
+    def _lose_disk(self, _):
+        cluster, node, copies = self._cluster, self._forgetful, self._nemesis.copies
+        cluster.kill_node(node)
+        old, copies[node] = self._random.choice((copies.get(node), None)), cluster.copy_disk(node)
+        cluster.replace_disk(node, old)
+        cluster.start_node(node)
+        return f"{node}, for an {'old' if old else 'empty'} one"
+
+    def _fail_store(self, _):
+        self._nemesis.store.kill()
+        return "down"
+
+    def _revive(self, node):
+        self._cluster.dials[node][fault_shim.SYNC_S] = self._cluster.dials[node][fault_shim.CLOCK_S] = 0
+        self._cluster.resume_node(node)
+        self._cluster.start_node(node)
+
+    def _heal(self, _):
+        self._cluster.network.heal(reset=self._random.random() < 0.3)
+        if self._nemesis.store:
+            self._nemesis.store.start()
+        return "all links"
+
+
+STRIKES = catalog.STRIKES | {"finish-upgrade": finish_upgrade, "overlap": lambda s: Overlap(s).run()}

@@ -1,0 +1,92 @@
+"""One seed's run of `vicinal chaos` on the simulated system, and its verdict."""
+
+import hashlib
+import itertools
+import re
+import resource
+import time
+from random import Random
+
+import msgspec
+
+from verification.simulation.whole import faults, outcome
+from verification.simulation.whole.cluster import SimulatedCluster
+from verification.simulation.whole.shape import Shape
+from verification.simulation.whole.store import FolderStore
+from vicinal.core import levels
+from vicinal.core.timing import DAY_S, HOUR_S
+from vicinal.node.messages.worker import WARM_WINDOWS
+from vicinal.testing.chaos import run as chaos
+from vicinal.testing.chaos.checkers.checker import judge
+from vicinal.testing.chaos.faults import archive
+from vicinal.testing.chaos.history import FAULTS, RECEIVED, SENT
+from vicinal.testing.chaos.nemesis import Nemesis
+from vicinal.testing.readers.log import load_body, load_reads
+
+GATEWAYS, MINUTES, READS_PER_S = 8, 4, 2
+HISTORY, EVICTED_WINDOWS = 20, 10
+
+
+def run(seed, kinds, folder, kernel, network, old_package):
+    """`kinds` are faults to take in turn, in place of those that the seed draws."""
+    shape, chance, site = Shape.of(seed), Random(f"schedule {seed}"), folder / "site"
+    print(f"Seed {seed}: {shape}.")
+    store = _prepare(seed, shape, chance, site)
+    began_s = time.time()
+    with SimulatedCluster(site, kernel, network, old_package) as cluster:
+        print(f"The faults' times count from {cluster.story.start_s}.")
+        order = itertools.cycle(kinds) if kinds else faults.kinds(shape, chance, cluster.story.end_s)
+        ended = chaos.play(Nemesis(cluster, seed, store), order, faults.STRIKES, READS_PER_S, print)
+    simulated_s = time.time() - max(began_s, cluster.boot_s)
+    verdict = judge(site, [cluster.records], cluster.records / FAULTS, ended)
+    print(verdict.describe())
+    found = outcome.Outcome(
+        seed,
+        [f"{each.promise}: {each.examples[0]}" for each in verdict.broken] + _exceptions(cluster.logs),
+        verdict.doubts,
+        _digest(kernel, cluster.records),
+        {kind: each.faults for kind, each in verdict.kinds.items() if each.faults},
+        verdict.evidence | {"power cuts": cluster.power_cuts, "files that lost writes": cluster.files_lost},
+        simulated_s,
+        sum(resource.getrusage(resource.RUSAGE_SELF)[:2]),
+    )
+    (folder / outcome.FILE).write_bytes(msgspec.json.encode(found))
+
+
+def _prepare(seed, shape, chance, site):
+    """Writes the site, and returns its store.
+
+    An hour ends in the history if that is to be evicted, and else during every other run.
+    """
+    history = 2 * WARM_WINDOWS + EVICTED_WINDOWS if shape.archive else HISTORY
+    pool = {"nodes": shape.nodes, "cells": shape.cells, "zones": shape.zones, "spares": shape.spares}
+    trial = chaos.Trial(GATEWAYS, MINUTES, seed, history=history, **pool)
+    after_hour_s = (
+        (2 * WARM_WINDOWS - 3) * trial.window_s if shape.archive else -120 * MINUTES * chance.random()
+    )
+    time.sleep(
+        DAY_S - time.time() % DAY_S + HOUR_S * chance.choice((24, chance.randint(1, 23))) + after_hour_s
+    )
+    chaos.prepare(trial, site, levels.SPOKEN[0] if shape.upgrade else levels.NEWEST)
+    if not shape.archive:
+        return None
+    archive.configure(site, store := FolderStore(site / "data/store"))
+    return store
+
+
+def _exceptions(logs):
+    """No fault excuses a traceback in a log."""
+    traceback = re.compile(r"^Traceback .*\n(?: .*\n)+(.*)", re.MULTILINE)
+    texts = {path.stem: path.read_text() for path in sorted(logs.glob("*.log"))}
+    return [f"{name} logged {found[1]}" for name, text in texts.items() if (found := traceback.search(text))]
+
+
+def _digest(kernel, records):
+    """A refusal's text is left out, since it may name the run's folder."""
+    digest = hashlib.blake2b(kernel.trace.digest(), digest_size=8)
+    for read in load_reads(records):
+        digest.update(repr((read.node, read.path, read.asked_s, read.status)).encode())
+        digest.update(load_body(records, read) if read.status == 200 else b"")
+    for path in (records / RECEIVED, *records.glob(f"*.{SENT}")):
+        digest.update(path.read_bytes())
+    return digest.hexdigest()

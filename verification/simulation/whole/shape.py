@@ -1,0 +1,33 @@
+"""What site a seed runs, and with which faults. The features are drawn apart, so that they meet."""
+
+from dataclasses import dataclass
+from random import Random
+
+
+@dataclass(frozen=True)
+class Shape:
+    nodes: int = 3
+    spares: int = 0
+    zones: bool = False
+    recuts: bool = False
+    """Whether nodes are added and retired, and the city is cut anew."""
+    cells: int = 1
+    archive: bool = False
+    upgrade: bool = False
+    """Whether the site begins at the level before, and is upgraded between two faults."""
+    old_release: bool = False
+    """Whether its nodes begin on that level's own code."""
+
+    @classmethod
+    def of(cls, seed):
+        chance = Random(f"shape {seed}")
+        pools = [{}, {"spares": 1}, {"recuts": True}, {"nodes": 4}, {"spares": 3, "zones": True}]
+        pool = chance.choices(pools, (45, 30, 15, 7, 3))[0]
+        upgrade = chance.random() < 0.4 and "spares" not in pool
+        old_release = upgrade and chance.random() < 0.4
+        cells, archive = chance.choice((1, 1, 2)), chance.random() < 0.3 and not old_release
+        return cls(**pool, cells=cells, archive=archive, upgrade=upgrade, old_release=old_release)
+
+    def __str__(self):
+        features = ((name.replace("_", " "), value) for name, value in vars(self).items() if value)
+        return ", ".join(name if value is True else f"{value} {name}" for name, value in features)
