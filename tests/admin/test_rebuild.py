@@ -43,7 +43,7 @@ def test_added_nodes_take_the_zones_and_a_cell_that_lost_one_replica_only_moves(
     header = lose(site, "n1", "n3", "n6", added=3)
     assert zones_of_cells(site) == {"abc"}
     for cell in site.newest.cells:
-        floors = [site.newest.pool.serial_floor(cell.id, NOW_S + after_s) for after_s in (0, 60)]
+        floors = [site.serial_floor(cell.id, site.timing.window_at(NOW_S + after_s)) for after_s in (0, 60)]
         assert floors == [rebuild.SERIAL_GAP * ("n5" in cell.replicas), 0]
         assert (cell.id in header.reassigned) == ("n5" in cell.replicas)
 
@@ -53,7 +53,7 @@ def test_a_second_rebuild_outranks_all_that_followed_the_first(tmp_path):
     lose(site, "n1", "n2", added=1)
     lose(site, "n3", "n4", added=2)
     assert set(site.registrars) == {"n5", "n6", "n7"}
-    assert site.newest.pool.serial_floor("p1-c1", NOW_S) > 2 * rebuild.SERIAL_GAP
+    assert site.serial_floor("p1-c1", site.timing.window_at(NOW_S)) > 2 * rebuild.SERIAL_GAP
 
 
 def test_it_needs_a_survivor(tmp_path):

@@ -1,14 +1,19 @@
 """Two of a cell's three replicas are destroyed, after they have published what the third never saw."""
 
 import shutil
+from contextlib import suppress
 
 import pytest
 
+from tests.archive.past import configure, sql
+from tests.archive.test_live import record
 from tests.node.changing import exact_throughout, history, now
 from tests.node.test_healing import holders, links
-from tests.node.tier import until
+from tests.node.tier import Tier, until
 from tests.site.cities import vicinal
 from vicinal.admin.rebuild import SERIAL_GAP
+from vicinal.client import Client
+from vicinal.core.timing import SPAN
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 
 pytestmark = pytest.mark.live
@@ -43,3 +48,35 @@ def test_one_command_rebuilds_the_cell_and_gateways_bring_back_what_the_survivor
     assert "Nothing to change" in vicinal(*command)
     tier.kill("n3")
     exact_throughout(tier.client("n4"), sensor, began, now() + 2)
+
+
+def test_no_version_goes_back_in_reads_or_the_archive_when_a_revision_is_lost_for_good(tmp_path, request):
+    tier = Tier(tmp_path / "site", nodes=5, spares=2, gateways=4)
+    request.addfinalizer(tier.kill)
+    site = configure(tier.site, url=str(tmp_path / "archive"), quiet_s=0.5)
+    city, first = site.newest.city, (now() - 7200) // SPAN * SPAN
+    sensor, gateway = city.sensor_ids[-1], city.gateway_ids[city.gateway[-1]]
+
+    def archived():
+        query = f"SELECT version FROM windows WHERE id = '{sensor}' AND stat = 'avg' ORDER BY window_start"
+        with suppress(AssertionError):
+            return [int(row["version"]) for row in sql(site, query)][:90]
+
+    def served(node):
+        with Client(site.reader_urls()[node - 1]) as client:
+            return [row["version"] for row in history(client, sensor, first, first + 90).values()]
+
+    tier.start()
+    until(lambda: all(tier.block(node, "p1-c1", now() - 5) for node in ("n1", "n2", "n3")))
+    vicinal("load", site.path, record(tmp_path / "past", city, range(first, first + 90)))
+    until(lambda: tier.block("n3", "p1-c1", first + 89))
+    tier.kill("n3")
+    tier.deliver("n1", gateway, tier.report(gateway, first + 50))
+    before = until(lambda: (found := served(1))[50:51] == [2] and archived() == found and found)
+    tier.kill("n1", "n2")
+    tier.start("n3")
+    command = "rebuild", site.path, "--lost", "n1", "--lost", "n2"
+    until(lambda: "is rebuilt from n3" in vicinal(*command, code=None))
+    after = until(lambda: served(3))
+    assert after[50] == SERIAL_GAP + 1 and min(after) > max(before)
+    until(lambda: archived() == served(4) == after)

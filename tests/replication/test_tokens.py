@@ -158,4 +158,5 @@ def test_windows_behave_as_sets(ours, theirs, first, count):
 
     shared = Windows.of(ours) & Windows.of(theirs)
     assert as_set(shared.ranges) == as_set(ours) & as_set(theirs)
+    assert as_set((Windows.of(ours) - Windows.of(theirs)).ranges) == as_set(ours) - as_set(theirs)
     assert shared.covers(first, first + count) == (set(range(first, first + count)) <= as_set(shared.ranges))

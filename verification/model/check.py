@@ -77,6 +77,8 @@ RULES = {
     233: "the lost replicas are shut out by the epoch",
     234: "the heirs wait until the survivor has the entry",
     235: "they catch up before they vote on older windows",
+    236: "readers add the floor to a block that has not been raised",
+    237: "a window that the survivor lacks is not read as unpublished",
 }
 PROGRESS = 999
 """In place of a rule: a violation then shows that the model does get as far as it should."""
@@ -93,7 +95,7 @@ MODELS = {
     "moves": (180, 181, 182, 183, 184, 185, 186, 187, 188),
     "votes": (191, 192, 193),
     "joint": (201, 202, 203, 204),
-    "rebuild": (231, 232, 233, 234, 235),
+    "rebuild": tuple(range(231, 238)),
     "stop": tuple(range(211, 221)),
 }
 """Each model, and the rules that it can do without."""

@@ -8,7 +8,8 @@
    cannot hear of can stop them.
 
    No serial may get two values, each must be above all before it, and none may lack a report that the survivor's
-   copy has. */
+   copy has. Two trusted replicas that agree confirm a read, which must show no lower a serial than an earlier one,
+   and the same value for the same. */
 
 #include "sets.h"
 
@@ -16,7 +17,7 @@
 #define FLOOR (REPORTS + 1)
 
 byte serial[5], absorbed[5], installed;   /* on disk */
-byte owed[5], opened = 7, trusted = 7, highest, restarts;
+byte owed[5], opened = 7, trusted = 7, highest, restarts, read, read_value;
 bool closed, rebuilt, raised;
 
 #define REPLICAS(n) (HAS(installed, n) -> 25 : 7)
@@ -31,12 +32,21 @@ inline open(n) { SET(opened, n); owed[n] = PEERS(n); PUT(trusted, n, !closed) }
 #define PUBLISH(m, report) \
     :: d_step { WITH(n, m) && MAY(n) && MAY(m) && !HAS(absorbed[n] | absorbed[m], report) -> \
             FETCH(n, m); SET(absorbed[n], report); \
-            serial[n] = MAX(serial[n], (raised && HAS(installed, n) -> FLOOR : 0)) + 1; \
+            serial[n] = MAX(serial[n], (FLOORED(n) -> FLOOR : 0)) + 1; \
             assert(serial[n] > highest && !(absorbed[0] & ~absorbed[n])); \
             assert(WITHOUT != PROGRESS || n + m != 7 || !highest); \
             highest = serial[n]; FETCH(m, n) }
 
-#define FOR_PEER(m) PUBLISH(m, 0) PUBLISH(m, 1) PUBLISH(m, 2) \
+#define FLOORED(n) (raised && HAS(installed, n))
+#define SHOWN(n) (serial[n] && FLOORED(n) && WITHOUT != 236 -> MAX(serial[n], FLOOR) : serial[n])
+
+#define READ(m) \
+    :: d_step { WITH(n, m) && MAY(n) && MAY(m) && serial[n] == serial[m] && \
+                (serial[n] || !FLOORED(n) || WITHOUT == 237) -> \
+            assert(SHOWN(n) > read || (SHOWN(n) == read && absorbed[n] == read_value)); \
+            read = SHOWN(n); read_value = absorbed[n] }
+
+#define FOR_PEER(m) PUBLISH(m, 0) PUBLISH(m, 1) PUBLISH(m, 2) READ(m) \
     :: d_step { WITH(n, m) -> FETCH(n, m); CLEAR(owed[n], m); if :: !owed[n] -> SET(trusted, n) :: else fi }
 
 active [5] proctype node() {

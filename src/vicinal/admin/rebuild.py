@@ -1,8 +1,8 @@
 """The way out when nodes are gone for good, and have taken a cell's or the registrars' quorum with them.
 
 One edit retires them, and gives each cell that has a single replica left two heirs under a new epoch. The
-lost nodes may have published more than the survivor has. So gateways send their reports again, and whatever
-the cell then publishes of earlier windows has versions far above any that they can have reached.
+lost nodes may have published more than the survivor has. So gateways send their reports again, and all the
+cell's earlier windows get versions far above any that they can have reached. See `vicinal.results.versions`.
 
 If too few registrars are left to carry it out, the operator decides the edit alone. Every other node must
 then answer, since any of them may have learned a configuration that only the lost ones had decided.
@@ -144,8 +144,8 @@ def _describe(site: Site, header: Header, say: Say) -> None:
     if header.reassigned:
         say(
             "Readings and alerts that only the lost nodes had may be gone. Gateways send again what they "
-            "still have, which is up to 6 hours of reports. A result that the survivor had missed stays at "
-            f"its earlier version until then, and gets a version above {header.pool.rebuilds[-1].serial:,}."
+            "still have, which is up to 6 hours of reports. So that no version goes back, those of all "
+            f"earlier results rise by {header.pool.rebuilds[-1].serial:,}."
         )
 
 

@@ -2,7 +2,8 @@
 
 Safety rests on these rules:
 
-1. Upload only a state of a span that a majority has confirmed.
+1. Upload only a state of a span that a majority has confirmed. After a rebuild, first raise its versions,
+   since those who read the archive know of no floor.
 2. Evict only after this replica has itself matched the stores' objects to its blocks, and only if the span
    still has those serials when the stub is written.
 3. Delete an object only when every replica has answered that it holds a later state, and has no stub that
@@ -282,7 +283,12 @@ class Archiver:
             self._uploaded |= {claim.first // SPAN: found.get(claim.first // SPAN) for claim in some}
 
     async def _upload(self, span: int) -> Pointer | None:
-        claim = self._unchanged[span][0]
+        claim, replica = self._unchanged[span][0], self._replica
+        if replica.services.serial_floor(claim.first) and not self._is_uploaded(span):
+            try:
+                await replica.proposer.raise_above_floors(claim.first, claim.end, replica.scheduler.give_way)
+            except Unavailable:  # Evicted blocks are being brought back, or the cell has no majority.
+                return None
         pointer = await self._jobs.upload(claim) if await self._confirmed(claim) else None
         if pointer:
             self._uploaded[span] = Uploaded(pointer, claim.end)

@@ -194,7 +194,8 @@ class Node:
             retention=self._member.retention,
             marks=self._losses.marks(name),
             raise_versions=raised,
-            serial_floor=lambda window: site.newest.pool.serial_floor(name, site.timing.close_s(window)),
+            serial_floor=partial(site.serial_floor, name),
+            rebuilt_before=partial(site.rebuilt_before, name),
         )
         return HeldCell(
             self._context, config, services, self._pool, self._committed, self._ask, self._archiving

@@ -87,6 +87,8 @@ class ParentUpstream:
     async def confirm(self, claims: Sequence[Claim]) -> list[bool]:
         ask = reader.Confirm(list(claims), len(self._site.plans))
         confirmed: reader.Confirmed = await self.connection.call(ask, CONFIRM_S)
+        if self.configured.is_set():  # The replicas that confirmed may be those of a rebuilt cell.
+            self._site.take_up_edits()
         return confirmed.holds
 
     def check(self, node: str, claims: list[Claim], then: Callable[[list[bool]], None]) -> None:

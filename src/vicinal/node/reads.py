@@ -158,7 +158,8 @@ class ReadProcess:
             case asks.AskStatus():
                 return asks.Status(self._status())
             case asks.AskDecidable(cell):
-                return asks.Decidable(self._cell(cell).replica.decidable())
+                replica = self._cell(cell).replica
+                return asks.Decidable(replica.decidable() & replica.gaps.readable)
             case AskToStop():
                 return Obstacles(await self._obstacles())
             case asks.Listening():
@@ -194,7 +195,8 @@ class ReadProcess:
                 theirs = (
                     peer.regained.and_from(peer.trusted_from) for peer in cell.replica.peers.heard().values()
                 )
-                found[name] = [each.unbroken_from for each in (cell.replica.voting.trusted, *theirs)]
+                own, readable = cell.replica.voting.trusted, cell.replica.gaps.readable
+                found[name] = [(each & readable).unbroken_from for each in (own, *theirs)]
         return found
 
     def _cell(self, cell: str) -> HeldCell:

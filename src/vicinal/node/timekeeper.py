@@ -78,7 +78,12 @@ class Timekeeper:
                 self.clock.accept(each.number, each.time)
 
     async def answer(self, asked: AskTime) -> TimeView:
-        return await acceptance.view(self.clock, self._states(), asked)
+        rebuilt = {cell for each in self._site.newest.pool.rebuilds for cell in each.cells}
+
+        def floor(window: int) -> int:
+            return max((self._site.serial_floor(cell, window) for cell in rebuilt), default=0)
+
+        return await acceptance.view(self.clock, self._states(), asked, floor)
 
     async def run(self) -> None:
         """Keeps the timeline on disk. Raises `Restart` when there are new retractions."""

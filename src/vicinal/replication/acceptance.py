@@ -1,6 +1,6 @@
 """What the nodes tell the operator about the time, and the entry of the chain that accepts it."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -72,11 +72,18 @@ def newest_window(states: Iterable[DurableState]) -> int:
     return max((max([each.newest_window, *each.votes]) for each in states), default=-1)
 
 
-async def view(clock: AgreedClock, states: Collection[DurableState], asked: AskTime) -> TimeView:
+async def view(
+    clock: AgreedClock,
+    states: Collection[DurableState],
+    asked: AskTime,
+    floor: Callable[[int], int] = lambda _: 0,
+) -> TimeView:
+    """`floor` gives a window's highest `serial_floor` in any cell."""
     weight = 0
     for state in states:
         with suppress(Unavailable):  # The cell's other replicas weigh it too.
-            weight = max(weight, sum((await state.read(state.store.serials(asked.first, FOREVER))).values()))
+            serials = await state.read(state.store.serials(asked.first, FOREVER))
+            weight = max(weight, sum(max(serial, floor(window)) for window, serial in serials.items()))
     at_s = monotonic_s()
     step, gateways = refused_step(clock, at_s), clock.gateway_time(at_s)
     return TimeView(

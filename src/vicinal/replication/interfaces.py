@@ -130,6 +130,8 @@ class NodeServices:
     """Adds to every version in a block's summary and detail."""
     serial_floor: Callable[[int], int] = lambda _: 0
     """A window's next serial must be above this, since replicas that are lost may have used any up to it."""
+    rebuilt_before: Callable[[], int] = lambda: 0
+    """The first window that has no such floor."""
 
 
 class Network(Protocol):

@@ -152,6 +152,16 @@ class Proposer:
             summary, detail = self._services.raise_versions(summary, detail, serial - 1)
         await self.propose(Value(window, serial, ids, summary, detail), due)
 
+    async def raise_above_floors(self, first: int, end: int, give_way: Callable[[], Awaitable[None]]) -> None:
+        """Publishes again each of these windows that is not yet above its floor, with the same values."""
+        state = self._state
+        for window, serial in (await state.read(state.store.serials(first, end))).items():
+            if serial <= (floor := self._services.serial_floor(window)):
+                await give_way()
+                if (old := await state.read(state.store.value(window))) and old.serial <= floor:
+                    parts = self._services.raise_versions(old.summary, old.detail, floor)
+                    await self.propose(Value(window, floor + 1, old.used, *parts))
+
     async def propose(self, value: Value, due: int | None = None) -> None:
         """Returns once its serial is decided, for it or for a rival. It must follow the committed value."""
         for attempt in range(TRIES):

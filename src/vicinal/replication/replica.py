@@ -37,6 +37,7 @@ from vicinal.replication.peers import IDLE_S, Peers
 from vicinal.replication.permissions import SERVE, STORE, VOTE, ReplicaPermissions
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery import anti_entropy
+from vicinal.replication.recovery.gaps import RebuildGaps
 from vicinal.replication.recovery.loss import LossFinder
 from vicinal.replication.recovery.outage import OutageFinder
 from vicinal.replication.recovery.tokens import PartlyAcknowledged, StopTokens
@@ -108,6 +109,7 @@ class Replica:
         self._backfill = Backfill(
             config, services.intake, clock, state, peers, voting, proposer, scheduler, gatherer, self.able
         )
+        self.gaps = RebuildGaps(config, clock, state, voting, services.rebuilt_before)
         self._intake: Batcher[tuple[StoredReport, str]] = Batcher(background, self._replicate, self._linger_s)
         self._direct_senders = DirectSenders()
         self._peers_changed = Signal()
@@ -142,7 +144,7 @@ class Replica:
     async def keep_up(self) -> None:
         """All that it does unasked. Without it, a replica still answers its peers."""
         seats = [at for at, node in enumerate(self.config.replicas) if node != self.config.node]
-        loops = [self.scheduler.run(), self._backfill.run(), self.repair.keep_history()]
+        loops = [self.scheduler.run(), self._backfill.run(), self.repair.keep_history(), self.gaps.run()]
         await together(*loops, *map(self._follow_seat, seats))
 
     def change_peers(self) -> None:
@@ -218,7 +220,7 @@ class Replica:
         than an earlier one, and the states that are served for one range form a chain.
         """
         if any(not self._can_serve(claim) for claim in claims):
-            raise Unavailable(self.voting.describe_gap())
+            raise self._refusal()
         self.peers.check_reachable()
         holds = list(map(self.holds, claims))
         if not self.config.peers or not any(holds):
@@ -352,7 +354,7 @@ class Replica:
 
     async def _check(self, claims: list[Claim]) -> Checked:
         if not any(map(self._can_serve, claims)):
-            raise Unavailable(self.voting.describe_gap())
+            raise self._refusal()
         holds = list(map(self.holds, claims))
         if any(not held and not self._is_past(claim) for held, claim in zip(holds, claims, strict=True)):
             await self.state.changed.wait(CHECK_PATIENCE_S)
@@ -385,7 +387,15 @@ class Replica:
 
     def _can_serve(self, claim: Claim) -> bool:
         first = max(claim.first, self.config.first_window)
-        return not self._permissions.refusal(SERVE, first) and self.voting.trusts(first, claim.end)
+        trusted = not self._permissions.refusal(SERVE, first) and self.voting.trusts(first, claim.end)
+        return trusted and self.gaps.allow(first, claim.end)
+
+    def _refusal(self) -> Unavailable:
+        if self.voting.caught_up and self.gaps.readable.unbroken_from:
+            return Unavailable(
+                f"cell {self.config.cell} was rebuilt, and is filling in the windows that it lacks"
+            )
+        return Unavailable(self.voting.describe_gap())
 
     def _repair_where_false(self, claims: list[Claim], holds: list[bool]) -> None:
         if false := [claim.first for claim, held in zip(claims, holds, strict=True) if not held]:

@@ -38,5 +38,9 @@ class Windows(msgspec.Struct, array_like=True, frozen=True):
     def __contains__(self, window: int) -> bool:
         return self.covers(window, window + 1)
 
+    def __sub__(self, other: "Windows") -> "Windows":
+        edges = [0, *(edge for each in other.ranges for edge in each), FOREVER]
+        return self & Windows.of(zip(edges[::2], edges[1::2], strict=True))
+
     def __and__(self, other: "Windows") -> "Windows":
         return Windows.of((max(a, c), min(b, d)) for a, b in self.ranges for c, d in other.ranges)

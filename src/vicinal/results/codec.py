@@ -108,9 +108,8 @@ _PLAIN_FIELDS: dict[type, int] = {_Summary: 9, _Detail: 11}
 """How many of a part's fields `PLAIN_FORMAT` has."""
 
 
-def encode(block: Block) -> tuple[bytes, bytes]:
-    """The summary and the detail."""
-    head, districts = block.summary, _pack_fields(block.summary.districts)
+def encode_summary(head: Summary) -> bytes:
+    districts = _pack_fields(head.districts)
     summary = _Summary(
         head.window,
         districts,
@@ -124,6 +123,11 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         head.outages,
         (head.watched.ids, _pack_fields(head.watched, ("mean", "offsets"))) if head.watched else None,
     )
+    return _wrap(summary, likely=any(head.view(view).likely_offsets is not None for view in View))
+
+
+def encode(block: Block) -> tuple[bytes, bytes]:
+    """The summary and the detail."""
     holes = block.holes + block.screened_holes + block.first_holes
     present = len(holes) - len(block.first_holes)
     triangles = [hole.covariance[_lower(len(hole.gateways))] for hole in holes]
@@ -151,10 +155,7 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         stored_holes[present:],
         _pack_fields(block.means) if block.means else None,
     )
-    return (
-        _wrap(summary, likely=any(head.view(view).likely_offsets is not None for view in View)),
-        _wrap(detail, likely=block.sensors.likely_curves is not None),
-    )
+    return encode_summary(block.summary), _wrap(detail, likely=block.sensors.likely_curves is not None)
 
 
 def decode_summary(summary: bytes) -> Summary:

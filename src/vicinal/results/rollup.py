@@ -234,6 +234,12 @@ class Tally:
         tally.extremes[:, 2:] = np.inf if limits is None else limits[channel] * SIDES
         return tally
 
+    def raised(self, by: int) -> "Tally":
+        """With that much more in each row's sum of versions."""
+        limbs = self.limbs.copy()
+        limbs[0, :, VERSION] += by
+        return Tally(limbs, self.extremes)
+
     @classmethod
     def of_districts(
         cls, layout: Layout, windows: Sequence[DistrictRows], rows: Ints | None = None

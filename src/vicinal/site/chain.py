@@ -238,6 +238,19 @@ class Chain:
         """The cells of every plan that have a replica on the node."""
         return [cell for _, cell in self._cells.values() if node in cell.replicas]
 
+    def serial_floor(self, cell_id: str, window: int) -> int:
+        """The highest serial or version that lost replicas can have given to the window, or else zero."""
+        close_s, rebuilds = self.timing.close_s(window), self.newest.pool.rebuilds
+        if not rebuilds:
+            return 0
+        return max((r.serial for r in rebuilds if cell_id in r.cells and close_s <= r.until_s), default=0)
+
+    def rebuilt_before(self, cell_id: str) -> int:
+        """The cell's first window with no `serial_floor`."""
+        if not (rebuilds := self.newest.pool.rebuilds):
+            return 0
+        return max((self.timing.window_at(r.until_s) for r in rebuilds if cell_id in r.cells), default=0)
+
     def is_alone(self, node: str) -> bool:
         """Whether the newest plan has only this node, whichever others are waiting to join."""
         return self.plans[-1].cells[0].replicas == (node,)

@@ -35,7 +35,7 @@ class Rebuild(msgspec.Struct, frozen=True):
     cells: tuple[str, ...]
     until_s: float
     serial: int
-    """New blocks of the windows that had closed by then have serials and versions above this."""
+    """The floor of the windows that had closed by then. See `vicinal.results.versions`."""
 
 
 class Pool(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -67,10 +67,6 @@ class Pool(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def sources(self, cell: str) -> tuple[str, ...]:
         return self.moves[cell].sources if cell in self.moves else ()
-
-    def serial_floor(self, cell: str, close_s: float) -> int:
-        """The highest serial that lost replicas can have given to the window that closes then."""
-        return max((r.serial for r in self.rebuilds if cell in r.cells and close_s <= r.until_s), default=0)
 
     def drawing_on(self, node: str) -> list[str]:
         """The cells of which the node is a source."""

@@ -123,7 +123,7 @@ async def pointer(node: ReadNode, request: web.Request) -> web.StreamResponse:
     ) is None:
         raise NotPublished("no such window has been published")
     start_s = node.site.settings.timing.start_s(entry.window)
-    body = msgspec.json.encode({"start_s": start_s, "serial": entry.serial, "name": entry.content_name})
+    body = msgspec.json.encode({"start_s": start_s, "serial": entry.shown_serial, "name": entry.content_name})
     return await send(request, JSON, [body], cacheable(node, immutable.POINTER_LIFETIME))
 
 

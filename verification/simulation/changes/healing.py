@@ -21,6 +21,8 @@ TWO_SPARES = Shape(5, spares=2, replace_after_s=DELAY_S)
 THREE_ZONES = Shape(6, tuple("abcabc"), spares=3, replace_after_s=DELAY_S)
 NO_SPARE = Shape(5)
 CELL = "p1-c1"
+AGES = 2, 3, 10, 30
+"""Of the windows that are read."""
 STORM_S = 80.0
 HEALS_S = DELAY_S + 30.0
 
@@ -41,7 +43,7 @@ def run(seed):
 def play(seed, story, shape):
     async def with_reader(world):
         async with Background() as readers:
-            readers.spawn(_read(world))
+            readers.spawn(keep_reading(world, lambda: TIMING.window_at(true_s()) - world.random.choice(AGES)))
             await until(world, world.none_lost, "the site did not start")
             await story(world)
 
@@ -73,19 +75,20 @@ async def until(world, condition, failure, seconds=HEALS_S, poll_s=0.2):
         await asyncio.sleep(poll_s)
 
 
-async def _read(world):
+async def keep_reading(world, choose_first):
     async def read(member, replica, first):
         seen = dict(world.judges[CELL].seen)
         claim = Claim(CELL, first, first + 2, replica.state.digest(first, first + 2))
         serials = await replica.state.store.serials(first, first + 2)
         if await replica.confirm([claim]) == [True]:
             member.check_read(1)
-            world.judges[CELL].read(first, first + 2, serials, seen)
+            shown = {w: max(serial, member.node.site.serial_floor(CELL, w)) for w, serial in serials.items()}
+            world.judges[CELL].read(first, first + 2, shown, seen)
 
     while True:
         await asyncio.sleep(world.random.expovariate(3))
         host = world.hosts[world.random.choice(list(world.hosts))]
-        first = TIMING.window_at(true_s()) - world.random.choice([2, 3, 10, 30])
+        first = choose_first()
         if host.tasks and CELL in host.cells:
             with suppress(Unavailable):
                 host.tasks.spawn(read(host.member, host.cells[CELL].replica, first))

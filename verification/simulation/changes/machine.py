@@ -200,7 +200,8 @@ class Machine:
             NodeServices(
                 member.admit,
                 lambda window: site.due(window).number,
-                serial_floor=lambda window: site.newest.pool.serial_floor(name, TIMING.close_s(window)),
+                serial_floor=partial(site.serial_floor, name),
+                rebuilt_before=partial(site.rebuilt_before, name),
             ),
             self,
             lambda _, value: member.epochs.note_window(value.window),

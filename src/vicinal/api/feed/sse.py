@@ -262,7 +262,9 @@ async def _interest_of(node: ReadNode, request: web.Request) -> Interest:
 
 async def _event(node: ReadNode, entry: Entry, interest: Interest, more: dict[str, list[str]]) -> list[bytes]:
     start = time_text(node.site.settings.timing.start_s(entry.window))
-    head = msgspec.json.encode({"cell": entry.cell, "window_start": start, "serial": entry.serial, **more})
+    head = msgspec.json.encode(
+        {"cell": entry.cell, "window_start": start, "serial": entry.shown_serial, **more}
+    )
     parts = [b"event: results\ndata: ", head[:-1]]
     if interest.form == "notice":
         return [*parts, b"}"]

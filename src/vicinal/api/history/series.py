@@ -13,6 +13,7 @@ from vicinal.core.arrays import Ints
 from vicinal.results.block import SensorRows
 from vicinal.results.index import Index
 from vicinal.results.table import Values, district_values, place_values, places_of, raw_values, sensor_values
+from vicinal.results.versions import above
 from vicinal.schema.arrow import arrow_fragment
 
 JOB_BLOCKS = 120
@@ -43,6 +44,8 @@ def load(catalog: Catalog, cell: str, request: Series, windows: list[int]) -> di
             values = district_values(
                 layout, run.part, selection.confidence, rows, taken=True, likely=selection.likely
             )
+        if any(floors := [catalog.site.serial_floor(cell, window) for window in run.serials]):
+            values = above(values, np.repeat(floors, len(run.rows)))
         fragments = (_as_arrow if request.arrow else _as_json)(run, values, request)
         loaded.update(zip(run.serials, zip(run.serials.values(), fragments, strict=True), strict=True))
     return loaded

@@ -298,7 +298,7 @@ class Connection(asyncio.Protocol):
     ) -> None:
         if self._reading is not holds:
             return
-        if holds.result():
+        if holds.result() and entry.has_its_floor():
             self._send(fastpath.success(self._port.node, read, body, self._began_s))
         else:
             self._port.node.reads.doubt(entry)

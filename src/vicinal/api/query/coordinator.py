@@ -169,7 +169,7 @@ class Coordinator:
 
     async def newest(self, cell: str, detail: bool = False) -> Entry | None:
         if likely := self.likely.get((cell, detail)):
-            if await self.quorum.confirm(likely.is_newest):
+            if await self.quorum.confirm(likely.is_newest) and likely.has_its_floor():
                 return likely
             self.doubt(likely)
         return await self._join(cell, None, detail)
@@ -179,7 +179,11 @@ class Coordinator:
         entries: list[Entry | None] = [self.likely.get((cell, detail)) for cell in cells]
         verdicts = [self.quorum.confirm(entry.is_newest) if entry else None for entry in entries]
         try:
-            changed = [at for at, holds in enumerate(verdicts) if holds is None or not await holds]
+            changed = [
+                at
+                for at, (entry, holds) in enumerate(zip(entries, verdicts, strict=True))
+                if not (entry and holds and await holds and entry.has_its_floor())
+            ]
         finally:
             for holds in filter(None, verdicts):
                 holds.cancel()
@@ -440,6 +444,8 @@ class Coordinator:
             held = self._entries.get(key)
             if held is None or held.serial != stored.serial:
                 held = self._entries[key] = Entry(self._catalog, cell, stored)
+        if not held.has_its_floor():
+            held = self._entries[cell, held.window, detail] = Entry(self._catalog, cell, held.stored)
         if window is None or (held.window, held.serial) == self._hinted.get(cell):
             self._newest[cell, detail] = self.likely[cell, detail] = held
             if detail:

@@ -103,8 +103,9 @@ class LocalReplica:
         self._claims.close()
 
     async def answer(self, request: AnyRequest) -> Any:
+        floor = self._highest_floor()
         try:
-            return await self._answers[type(request)](self, request)
+            answer = await self._answers[type(request)](self, request)
         except Damaged as damage:
             if self._repair is None or self._repair.done():
                 window = damage.window if isinstance(damage, DamagedWindow) else self._newest[0]
@@ -112,6 +113,12 @@ class LocalReplica:
             raise Unavailable(
                 f"what is stored is damaged, and is repaired if a sound copy exists: {damage}"
             ) from damage
+        if floor != self._highest_floor():
+            raise Unavailable(f"cell {self.cell} has just been rebuilt; try again")
+        return answer
+
+    def _highest_floor(self) -> int:
+        return self._catalog.site.serial_floor(self.cell, 0)
 
     async def _ask_repair(self, window: int) -> None:
         with contextlib.suppress(Unavailable):
@@ -301,7 +308,7 @@ class LocalReplica:
             return loaded
 
         first, end = request.first, request.end
-        key = (self.cell, replace(request, first=0, end=0))
+        key = (self.cell, self._highest_floor(), replace(request, first=0, end=0))
         known = {w: rows for w, rows in self._series_seen.get(key, {}).items() if first <= w < end}
         self._series_seen[key] = held = await self._each(first, end, load, known)
         return {window: rows for window, (_, rows) in held.items() if rows}

@@ -3,7 +3,7 @@
 import itertools
 import threading
 import time
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import cache as remembered
@@ -33,9 +33,10 @@ ARCHIVE_READS = 16
 """At once."""
 
 _threads = ThreadPoolExecutor(ARCHIVE_READS)
-Found = list[tuple[Index, Tally]]
+Found = list[tuple[Index, Tally, Sequence[int]]]
+"""Each tally is of the published ones among its windows."""
 _recent: LRUCache[Hashable, Found] = LRUCache(
-    40_000, lambda found: 8 + sum(len(t.extremes) for _, t in found)
+    40_000, lambda found: 8 + sum(len(t.extremes) for _, t, _ in found)
 )
 
 
@@ -93,18 +94,24 @@ class _Loader:
         """Several spans are read at once, to overlap the waits for a store."""
         summed = (_threads.map if len(pieces) > 1 else map)(self._from_tallies, pieces, pieces.values())
         return {
-            piece: self._answer(*known.get(piece) or self._from_blocks(*piece))
+            piece: self._answer(piece, *known.get(piece) or self._from_blocks(*piece))
             for own, known in zip(pieces.values(), list(summed), strict=True)
             for piece in own
         }
 
-    def _answer(self, digest: int, found: Found) -> tuple[int, Tallied | None]:
+    def _answer(self, piece: Piece, digest: int, found: Found) -> tuple[int, Tallied | None]:
         if not found:
             return digest, None
+        if (floor_of := partial(self._catalog.site.serial_floor, self._cell))(piece[0]):
+            serials = self._blocks.serials(*piece)
+            if digest_of(serials.items()) != digest:
+                return 0, None  # It has just been revised. This claim is false, so it is loaded again.
+            floors = {w: floor for w, serial in serials.items() if serial <= (floor := floor_of(w))}
+            found = [(i, t.raised(sum(floors.get(w, 0) for w in own)), own) for i, t, own in found]
         keys, tally = self._chosen(found[0][0])[1], found[0][1]
         if len(found) > 1:
-            keys = np.concatenate([self._chosen(index)[1] for index, _ in found])
-            keys, tally = Tally.concatenate([each for _, each in found]).merged_by(keys)
+            keys = np.concatenate([self._chosen(index)[1] for index, _, _ in found])
+            keys, tally = Tally.concatenate([each for _, each, _ in found]).merged_by(keys)
         return digest, Tallied(keys.tolist(), tally.to_bytes())
 
     def _choose(self, index: Index) -> tuple[Ints, Ints]:
@@ -153,7 +160,8 @@ class _Loader:
                         if len(groups) > 1
                         else tally
                     )
-                    known[piece] = digest ^ part.digest(own), [*found, (index, share)]
+                    windows = range(part.pieces[own.start].first, part.pieces[own.stop - 1].last + 1)
+                    known[piece] = digest ^ part.digest(own), [*found, (index, share, windows)]
         return known
 
     def _from_blocks(self, first: int, end: int) -> tuple[int, Found]:
@@ -176,7 +184,9 @@ class _Loader:
                 windows = [window for window, _ in pairs]
                 runs = list(scan(self._catalog, self._cell, self._scope, self._view, windows, self._rows))
                 pairs = tuple(sorted(pair for run in runs for pair in run.serials.items()))
-                known = _recent[whose, pairs] = [(run.index, _tally_of(run, self._scope)) for run in runs]
+                known = _recent[whose, pairs] = [
+                    (run.index, _tally_of(run, self._scope), list(run.serials)) for run in runs
+                ]
             digest ^= digest_of(pairs)
             found += known
         return digest, found

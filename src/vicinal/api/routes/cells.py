@@ -11,10 +11,12 @@ from vicinal.api.http.params import flag_of
 from vicinal.api.http.routing import JSON, MSGPACK, Param, Route, json_response
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
-from vicinal.api.query.requests import Blocks
+from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.requests import Blocks, Stored
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.places import NO_PLACES
 from vicinal.replication.store import FOREVER
+from vicinal.results.versions import raised
 from vicinal.schema.cells import CellInfo, Cells, CellSensors, Sensors
 from vicinal.schema.errors import NotFound
 from vicinal.schema.limits import BLOCKS_MAX, SUMMARIES_MAX
@@ -115,7 +117,17 @@ async def blocks(node: ReadNode, request: web.Request) -> web.StreamResponse:
         raise InputError(f"from and to must span 1 to {most} windows, not {end - first}")
     with node.limits.renders:
         stored = await node.reads.ask(cell, Blocks(first, end, detail))
+        if node.site.serial_floor(cell, first):
+            stored = await node.workers.run(_above_floors, cell, stored)
     return await send(request, MSGPACK, [msgspec.msgpack.encode(stored)])
+
+
+def _above_floors(catalog: Catalog, cell: str, blocks: list[Stored]) -> list[Stored]:
+    floors = (catalog.site.serial_floor(cell, each.window) for each in blocks)
+    return [
+        each if each.serial > floor else Stored(each.window, floor, *raised(each.summary, each.detail, floor))
+        for each, floor in zip(blocks, floors, strict=True)
+    ]
 
 
 async def spans(node: ReadNode, request: web.Request) -> web.StreamResponse:

@@ -92,12 +92,14 @@ async def excerpt_fragment(node: ReadNode, entry: Entry, scope: str, excerpt: Ex
     if excerpt.form in ("arrow", "csv"):
         return await node.render(key, lambda: asyncio.to_thread(make))
     return await node.render(
-        key, lambda: node.workers.run(_in_worker, entry.cell, entry.stored, scope, excerpt)
+        key, lambda: node.workers.run(_in_worker, entry.cell, entry.stored, entry.floor, scope, excerpt)
     )
 
 
-def _in_worker(catalog: Catalog, cell: str, stored: Stored, scope: str, excerpt: Excerpt) -> bytes:
-    entry = Entry(catalog, cell, stored)
+def _in_worker(
+    catalog: Catalog, cell: str, stored: Stored, floor: int, scope: str, excerpt: Excerpt
+) -> bytes:
+    entry = Entry(catalog, cell, stored, floor)
     return _fragment(catalog, entry, scope, excerpt, excerpt.rows(entry.index, scope))
 
 

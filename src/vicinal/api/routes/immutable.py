@@ -35,7 +35,12 @@ async def pointer(node: ReadNode, request: web.Request) -> web.StreamResponse:
     plan, entries = await _newest_of_one_plan(node, omissions)
     unavailable = await omissions.named(omissions.districts_of(cell.id for cell in plan.cells))
     cells = [
-        Newest(e.cell, time_text(timing.start_s(e.window)), e.serial, f"/v1/blocks/{e.cell}/{e.content_name}")
+        Newest(
+            e.cell,
+            time_text(timing.start_s(e.window)),
+            e.shown_serial,
+            f"/v1/blocks/{e.cell}/{e.content_name}",
+        )
         for e in entries
     ]
     body = msgspec.json.encode(Pointer(plan.number, cells, unavailable))

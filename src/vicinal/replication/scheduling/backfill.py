@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from itertools import chain, islice
 
 from vicinal.aio import Background, Signal, monotonic_s, until_tick_s
@@ -15,10 +15,11 @@ from vicinal.replication.interfaces import Intake, ReplicaConfig
 from vicinal.replication.messages import AskLate, Numbers
 from vicinal.replication.peers import IDLE_S, Peers
 from vicinal.replication.proposer import Proposer
+from vicinal.replication.recovery.gaps import missing_windows
 from vicinal.replication.recovery.voting_floor import VotingFloor
 from vicinal.replication.scheduling.gathering import Gatherer
 from vicinal.replication.scheduling.live import LiveScheduler
-from vicinal.replication.store import SPAN, NotOnDisk
+from vicinal.replication.store import NotOnDisk
 from vicinal.replication.trust import Windows
 
 log = logging.getLogger(__name__)
@@ -145,7 +146,7 @@ class Backfill:
         end = min(self._config.timing.window_at(now_s), self._config.end_window)
         open_ = (self._voting.trusted & self._peers.trusted()).between(self._voting.floor(), end)
         if monotonic_s() - self._scanned_s > GAP_SCAN_S:
-            await self._find_gaps(open_.between(end - self._config.lateness_windows, end), end)
+            await self._find_gaps(open_, end)
         windows = [] if self.idle else self._due(open_.between(self._held_before(end), end), end)
         if paused := monotonic_s() - self._shifted_s < self._pause_s():
             windows = [
@@ -243,7 +244,6 @@ class Backfill:
         self._state.requeue(window)
 
     async def _find_gaps(self, open_: Windows, end: int) -> None:
-        """The first plan's history begins when the site first ran, and a later plan's where it applies."""
         state = self._state
         self._scanned_s = monotonic_s()
         held_before, gaps = self._held_before(end), list[int]()
@@ -253,16 +253,11 @@ class Backfill:
             and any(w < held_before for w in state.waiting)
         ):
             gaps.append(end - 1)  # The next close may be an hour away.
-        extent = await state.read(state.store.extent())
-        started = self._config.timing.window_at(self._clock.timeline.start_s or 0)
-        first = self._config.first_window or max(started, extent[0] if extent else end)
-        spans = await state.read(state.store.spans())
-        for span, windows in _by_span(open_.between(first, end)):
-            if spans.get(span, (0, 0))[0] < SPAN and len(gaps) < GAPS_MAX:
-                held = await state.read(state.store.serials(windows.start, windows.stop))
-                gaps += [
-                    window for window in windows if window not in held and window not in self._scheduler.live
-                ]
+        async with aclosing(missing_windows(self._config, self._clock, state, open_, end)) as missing:
+            async for windows in missing:
+                gaps += [window for window in windows if window not in self._scheduler.live]
+                if len(gaps) >= GAPS_MAX:
+                    break
         slots = {(window, serial) for window, votes in state.votes.items() for serial in votes}
         gaps += sorted(window for window, _ in slots & self._slots)
         self._slots = slots
@@ -270,10 +265,3 @@ class Backfill:
             window for window in self._gaps if window in state.waiting and not await state.serial(window)
         ]
         self._gaps = {window: self._gaps.get(window, self._scanned_s) for window in gaps}
-
-
-def _by_span(windows: Windows) -> Iterator[tuple[int, range]]:
-    """The newest first."""
-    for first, end in reversed(windows.ranges):
-        for span in range((end - 1) // SPAN, first // SPAN - 1, -1):
-            yield span, range(max(first, span * SPAN), min(end, (span + 1) * SPAN))
