@@ -113,11 +113,13 @@ async def first_good(
     stagger_s: float = 0.0,
     patience_s: float | None = None,
     failure: str = "no majority: ",
+    settle_s: float | None = None,
 ) -> T:
     """A hedged call: the first good result, or else the last poor one, or else `Unavailable`.
 
     Each attempt starts `stagger_s` after the one before, or as soon as that one fails. Once all have
     started, it gives up when none has ended for `patience_s`. The losers run on until `background` stops.
+    Once it has a poor result, `settle_s` takes the place of `patience_s`.
     The error's text is `failure`, then the attempts' own.
     """
     waiting = list(attempts)
@@ -128,9 +130,8 @@ async def first_good(
         starting = 1 if stagger_s else len(waiting)
         running += [background.spawn(attempt()) for attempt in waiting[:starting]]
         del waiting[:starting]
-        ended, _ = await asyncio.wait(
-            running, timeout=stagger_s if waiting else patience_s, return_when=asyncio.FIRST_COMPLETED
-        )
+        timeout_s = stagger_s if waiting else settle_s if poor and settle_s is not None else patience_s
+        ended, _ = await asyncio.wait(running, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
         if not ended and not waiting:
             failures.append("no answer in time")
             break

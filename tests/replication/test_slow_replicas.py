@@ -3,13 +3,14 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from tests.replication.test_recovery import play
 from verification.simulation import clients
 from verification.simulation.world import TIMING, true_s
 from vicinal.aio import monotonic_s, outcome
 from vicinal.core.errors import Unavailable
-from vicinal.replication.store import StoredReport
+from vicinal.replication.store import Claim, StoredReport, digest_of
 
 GATEWAYS = [f"g{number}" for number in range(12)]
 
@@ -160,5 +161,24 @@ def test_a_cold_replica_turns_gateways_away_only_while_both_peers_can_publish():
                 host.ready = at >= cold
             await asyncio.sleep(3)
             assert [host.replica.stands_aside() for host in hosts] == [at < aside for at in range(3)]
+
+    after_a_calm_start(story, 0)
+
+
+def test_a_peer_that_is_cut_off_holds_up_no_read_that_the_other_has_denied():
+    async def story(city, reader, ahead, away):
+        city.world.cut.update([(reader.name, away.name), (ahead.name, away.name)])
+        old = reader.platter.values[TIMING.window_at(true_s()) - 3]
+        claim = Claim("cell", old.window, old.window + 1, digest_of([(old.window, old.serial)]))
+        city.world.deaf.add((reader.name, "Values"))
+        ahead.platter.values[old.window] = replace(old, serial=old.serial + 1)
+        for _ in range(8):
+            asked_s = monotonic_s()
+            assert await reader.replica.confirm([claim]) == [False]
+            assert monotonic_s() - asked_s < 0.5
+            await asyncio.sleep(1)
+        ahead.platter.values[old.window] = old
+        city.world.cut.clear()
+        city.world.deaf.clear()
 
     after_a_calm_start(story, 0)

@@ -59,11 +59,15 @@ class Peers:
         stagger_s: float = 0.0,
         timeout_s: float = TIMEOUT_S,
     ) -> Reply:
-        """One peer's reply. With this replica's own, that is a majority."""
+        """One peer's reply. With this replica's own, that is a majority.
+
+        After a poor one it waits for a better only briefly, since the other peer may be cut off.
+        """
         prompt = self.prompt()
         order = sorted(self._config.peers, key=lambda peer: not (peer in prompt and prompt[peer].able))
         calls = [partial(self._call, peer, request, timeout_s) for peer in order]
-        return await first_good(self._background, calls, good, stagger_s)
+        settle_s = max(map(self._prompt_s, order), default=0.0) if len(prompt) == len(order) else 0.0
+        return await first_good(self._background, calls, good, stagger_s, settle_s=settle_s)
 
     def change(self, peers: Collection[str]) -> None:
         """From now on only these count, even in the answers to what has already been asked."""
@@ -156,9 +160,11 @@ class Peers:
         return {
             peer: said
             for peer, said in self.heard().items()
-            if (waited_s := now_s - self._greeted_s.get(peer, now_s)) < PROMPT_S
-            or waited_s < PROMPT_ROUND_TRIPS * self.round_trip_s(peer)
+            if now_s - self._greeted_s.get(peer, now_s) < self._prompt_s(peer)
         }
+
+    def _prompt_s(self, peer: str) -> float:
+        return max(PROMPT_S, PROMPT_ROUND_TRIPS * self.round_trip_s(peer))
 
     def able_count(self) -> int:
         return sum(heartbeat.able for heartbeat in self.heard().values())
