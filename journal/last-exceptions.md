@@ -66,7 +66,19 @@ Waiting for the old cell's *last* windows then had to go. It broke the test that
 and a new cell cannot tell that from one that is cut off. So that case is a limit. Only a hole before the newest inherited block holds up all-clears, for at most 30 windows.
 I had called this closed before the whole suite had run, and before [a second reader](checks/changed-tests.md) found seed 1001.
 
-[A second reader](checks/changed-tests.md) fixed two faults in the asking, and found one more failure in 130 fresh seeds, which is open.
+[A second reader](checks/changed-tests.md) fixed two faults in the asking, and found one more failure in 130 fresh seeds, since fixed.
+
+### 400 more seeds
+
+Seeds 3000 to 3050 failed four times. The two that I traced were the limit at a recut, which the schedules reach often. So they gained
+`cut_off_for`, and seeds 3000 to 3399 ran with an old cell out of reach for at most two windows. Four failed, each with a block that stayed
+decided but unconfirmed for three windows or more, which real repair ends in seconds.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 3089 | An alert began between two endings of its predecessor, and was taken for one that had ended | It is closed as a twin |
+| 3350 | A reader could not read the second of two endings, and a fork led it to the first | A track's walk stops at its first unread window |
+| 3129, 3191 | A reader without the checkpoint listed an alert that the checkpoint had gone on without | A limit. Both answers named the district `unavailable`, and hiding such alerts would hide real hazards |
 
 With that wait gone, 3 of the fresh seeds 2000 to 2099 failed. Traced, 2007 and 2075 are that limit. In 2078 twins from two epochs had both been carried into one,
 where readers did not look for twins. They now always do. No fresh seeds were run after that, and each fresh hundred has so far shown something.

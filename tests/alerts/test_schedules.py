@@ -5,6 +5,7 @@ being a checkpoint or by calling it void, is not shown to readers before that ot
 """
 
 import asyncio
+import math
 import os
 import random
 from collections import Counter, defaultdict
@@ -30,9 +31,12 @@ SEEDS = int(os.environ.get("ALERT_SCHEDULES", "40"))
 
 
 class Schedule:
-    def __init__(self, path, seed, timing=None, asks_majority=False):
-        """A builder that `asks_majority`, as a real one does, has all that its own cell can confirm."""
-        self.asks_majority = asks_majority
+    def __init__(self, path, seed, timing=None, asks_majority=False, cut_off_for=math.inf):
+        """A builder that `asks_majority`, as a real one does, has all that its own cell can confirm.
+
+        It can be `cut_off_for` so many windows from what an earlier cell has confirmed.
+        """
+        self.asks_majority, self.cut_off_for = asks_majority, cut_off_for
         self.rng = rng = random.Random(seed)
         site, cells = make_site(
             path, DISTRICTS, RULES, start=180_000_000, sensors_max=rng.choice([12, 24, 48]), timing=timing
@@ -81,7 +85,8 @@ class Schedule:
         begins, districts = self.site.span(name)[0], set(self.site.cell(name).districts)
         for cell, at in rng.sample(list(self.decided), len(self.decided)):
             ours = cell == name or (at < begins and districts.intersection(self.site.cell(cell).districts))
-            fetched = self.asks_majority and cell == name and at in self.cells[cell].summaries
+            in_reach = self.asks_majority if cell == name else window - at > self.cut_off_for
+            fetched = in_reach and at in self.cells[cell].summaries
             if ours and (cell, at) not in noted and (cell not in cut_off or fetched):
                 noted.add((cell, at))
                 evaluator.note(self.decided[cell, at], None if cell == name else self.cells[cell].layout)
@@ -148,6 +153,30 @@ def test_on_long_windows_no_alert_leaves_the_list_and_no_ending_changes(tmp_path
     asyncio.run(schedule.run())
     alerts_tell_one_story(schedule.answers, findings)
     assert not findings.examples and findings.evidence["alerts"] >= 5
+
+
+@pytest.mark.parametrize("seed", [3089, 3350], ids=["another began between", "the second cannot be read"])
+def test_it_is_one_story_when_two_blocks_end_one_alert(tmp_path, seed):
+    schedule, findings = Schedule(tmp_path, seed, Timing(120, 12), True, cut_off_for=2), Findings()
+    asyncio.run(schedule.run())
+    alerts_tell_one_story(schedule.answers, findings)
+    assert not findings.examples and findings.evidence["alerts"] >= 5
+
+
+@pytest.mark.parametrize("seed", [3129, 3191])
+def test_limit_an_alert_from_a_block_that_no_majority_had_is_listed_only_as_unavailable(tmp_path, seed):
+    schedule, as_read, sure = Schedule(tmp_path, seed, Timing(120, 12), True, 2), Findings(), Findings()
+    asyncio.run(schedule.run())
+    alerts_tell_one_story(schedule.answers, as_read)
+    answers = [(read, msgspec.json.decode(body)) for read, body in schedule.answers]
+    confirmed = {
+        a["id"] for _, each in answers for a in each["open"] if a["district"] not in each["unavailable"]
+    }
+    confirmed |= {alert["id"] for _, each in answers for alert in each["past"]}
+    for _, answer in answers:
+        answer["open"] = [alert for alert in answer["open"] if alert["id"] in confirmed]
+    alerts_tell_one_story([(read, msgspec.json.encode(answer)) for read, answer in answers], sure)
+    assert as_read.examples and not sure.examples
 
 
 # The later ones each once listed an ended alert as open again, or lost one from the list.

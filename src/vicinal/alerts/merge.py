@@ -69,8 +69,10 @@ def left_out(states: Iterable[State], tracks: Mapping[Key, Track]) -> list[Alert
     """
     chain, found = since_checkpoint(states), dict[str, Alert]()
     for state in chain if len(chain) > 1 else ():
-        for alert in (track.alert for track in state.tracks if track.alert):
-            ours = tracks.get(key := (alert.rule, alert.district)) or Track(*key)
+        for theirs, alert in ((track, track.alert) for track in state.tracks if track.alert):
+            ours = tracks.get(theirs.key) or Track(*theirs.key)
+            if theirs.closings == ours.closings:  # It may have begun between two endings of its predecessor.
+                ours = replace(ours, closed_at=theirs.closed_at)
             if alert.steps[0].window > ours.last_ending and alert.id != (ours.alert and ours.alert.id):
                 found[alert.id] = alert
     return list(found.values())

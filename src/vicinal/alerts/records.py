@@ -76,7 +76,7 @@ class RecordReader:
         }
         page.unread |= {district for (_, district), _ in unsure}
         walks = {window: starts - unsure for window, starts in walks.items() if starts - unsure}
-        count, failed = 0, set[tuple[str, int]]()
+        count, failed, stopped = 0, set[tuple[str, int]](), set[Walk]()
         while walks and count < limit:
             window = max(walks)
             if self._places(walks, window) - failed - self._records.keys():
@@ -84,7 +84,8 @@ class RecordReader:
                 await asyncio.gather(*(self._load(place, status.newest, failed) for place in ahead - failed))
             links = [link for place in self._places(walks, window) for link in self._records.get(place, ())]
             starts = walks.pop(window)
-            page.unread |= {name for (_, name), _ in starts if (self.cell_of(name, window), window) in failed}
+            stopped |= {walk for walk in starts if (self.cell_of(walk[0][1], window), window) in failed}
+            starts -= stopped  # A fork may lead to an ending that the unread window has replaced.
             for link in (link for link in links if _walk_of(link) in starts):
                 if link.previous is not None and first <= link.previous < window:
                     walks.setdefault(link.previous, set()).add(_walk_of(link))
@@ -92,6 +93,7 @@ class RecordReader:
                     found.append(link)
                     count += end is None or window < end
             page.following = window if walks else None
+        page.unread |= {district for (_, district), _ in stopped}
         low, high = page.following or first, math.inf if end is None else end
         # A block that turned up behind a checkpoint may end an alert again. The later has the higher version.
         newest = {link.record.id: link for link in sorted(found, key=lambda link: link.window)}
