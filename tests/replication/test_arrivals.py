@@ -1,7 +1,9 @@
 from random import Random
 
+import pytest
+
 from vicinal.core.timing import Timing
-from vicinal.replication.scheduling.watermark import GRACE_S_MIN, Arrivals
+from vicinal.replication.scheduling.watermark import GRACE_S_MIN, Arrivals, stands_out
 
 TIMING = Timing()
 GATEWAYS = [f"g{number}" for number in range(800)]
@@ -110,3 +112,12 @@ def test_a_straggler_in_most_windows_does_not_slow_the_next_outage():
         held = {random.choice(GATEWAYS[60:]): random.uniform(1, 4)} if window % 3 else {}
         play(arrivals, window, dict.fromkeys(GATEWAYS, 0.3) | held)
     assert play(arrivals, 40, dict.fromkeys(GATEWAYS[60:], 0.3))[0] < 0.5
+
+
+@pytest.mark.parametrize(
+    ("own", "lost", "broken"), [(10, 1, False), (22, 2, False), (22, 5, True), (2, 2, True), (1, 1, True)]
+)
+def test_a_gateway_or_two_that_fall_silent_are_not_blamed_on_a_restarted_replica(own, lost, broken):
+    names = [f"g{number}" for number in range(66)]
+    paths = {"n1": set(names[:own]), "n2": set(names[own:])}
+    assert stands_out(set(names[:lost]), paths, {"n1"}) == broken

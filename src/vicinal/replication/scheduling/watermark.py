@@ -167,7 +167,8 @@ class Arrivals:
 def stands_out(missing: Set[str], paths: Mapping[str, Set[str]], suspects: Set[str]) -> bool:
     """Whether more of some replica's gateways are missing than the others' losses explain.
 
-    It is a two-proportion z-test, with a lower bar for the replicas that are `suspects` already.
+    It is a two-proportion z-test, with a lower bar for the replicas that are `suspects` already. Without
+    Yates's correction, one or two gateways that had just fallen silent would often pass it.
     """
     lost = {replica: len(gateways & missing) for replica, gateways in paths.items()}
     all_lost, total = sum(lost.values()), sum(map(len, paths.values()))
@@ -175,9 +176,10 @@ def stands_out(missing: Set[str], paths: Mapping[str, Set[str]], suspects: Set[s
         own, others, pooled = len(gateways), max(total - len(gateways), 1), all_lost / total
         excess = lost[replica] / own - (all_lost - lost[replica]) / others
         error = math.sqrt(pooled * (1 - pooled) * (1 / own + 1 / others))
-        if replica in suspects and excess > min(max(SUSPECT_EXCESS, SUSPECT_Z * error), 0.5):
+        yates = (1 / own + 1 / others) / 2
+        if replica in suspects and excess > min(max(SUSPECT_EXCESS, SUSPECT_Z * error + yates), 0.5):
             return True
-        if own < total and excess > max(EXCESS, Z * error):
+        if own < total and excess > max(EXCESS, Z * error + yates):
             return True
     return False
 
