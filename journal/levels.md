@@ -37,7 +37,14 @@ Seeds 0, 1 and 2 at commit f6285c8, with 400 gateways on six nodes, and ten core
 - **No message repeated.** Seeds 0 and 2 repeated 3 and 8 messages. The six that were printed came 4.0 s after a close, and some told of
   windows a minute or two old. One guess is that a stop left a window's messages to a peer, whose turn came as the node returned. So a stop
   now first gives them 1.5 s. That would not explain old messages, which point to receipts lost in the roll onto empty disks. Three nodes
-  with 60 gateways repeated nothing in 18 restarts without the change, or in 15 with it. **The cause is not confirmed.**
+  with 60 gateways repeated nothing in 18 restarts without the change, or in 15 with it. The cause was not confirmed.
+
+Seed 0 repeated none of 377 messages at 9208892, on busy cores. Reading the code still showed a race: a returning first replica sends at once,
+though the second's turn may just have come, and neither knows of a post in flight. A test now shows that repeat. So for its first 8 s a node
+waits a turn and a half more, and the stop's 1.5 s is deleted.
+
+The test that blames missing gateways on a restarted node used a normal approximation on counts of one or two. One silent gateway passed it, if
+the node had served 10 of 66. It now has Yates's correction.
 
 ## Python
 

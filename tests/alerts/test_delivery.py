@@ -23,6 +23,7 @@ from tests.alerts.site import Reads, just_after, make_site, replan
 from tests.alerts.town import HEAT, NORTH, UNKNOWN, WARY, broken, open_alerts
 from tests.storage.contract import BASE, value_of
 from tests.storage.test_disk import use
+from vicinal.aio import monotonic_s
 from vicinal.alerts.notify import dispatcher
 from vicinal.alerts.notify.alertmanager import post_of
 from vicinal.alerts.notify.context import Intervals
@@ -87,7 +88,7 @@ class Nodes:
         """The keys that a peer which is not run here says that it has delivered."""
         self.cell.on_commit = lambda: [each.wake() for each, _ in self.running.values()]
 
-    def start(self, *ranks):
+    def start(self, *ranks, **fields):
         async def ask(peer, receiver, keys):
             found = self.running.get(self.names.index(peer))
             return (
@@ -101,7 +102,7 @@ class Nodes:
             host = Host(
                 self.site, self.names[rank], data_dir, Reads(self.cells), self.now_s, ask, self.newest
             )
-            host = replace(host, lost_s=(backed_up_s(data_dir), restored_s(data_dir)))
+            host = replace(host, lost_s=(backed_up_s(data_dir), restored_s(data_dir)), **fields)
             each = Dispatcher(host, self.settings, self.intervals)
             self.running[rank] = each, asyncio.create_task(each.run())
 
@@ -162,6 +163,20 @@ async def test_each_step_reaches_the_webhook_once_through_failovers(hook, nodes)
     assert all(headers["Idempotency-Key"] == message["key"] for headers, message in hook.tries)
     for told in ("is over 35 °C", "36.0 °C (exact)", "100% of readings", "/#district=north&kind=temperature"):
         assert told in hook.accepted[1]["text"]
+
+
+@with_webhook
+async def test_a_node_that_returns_as_its_peer_is_sending_repeats_nothing(hook, nodes):
+    nodes.intervals = replace(INTERVALS, rank_s=2, post_s_max=30)
+    hook.answering.clear()
+    nodes.start(1)
+    nodes.cell.run(3, mean=36)
+    await until(lambda: hook.tries)
+    nodes.start(0, started_s=monotonic_s())
+    await until(lambda: nodes.running[0][0].receivers[0].pending)
+    hook.answering.set()
+    await nodes.all_know(hook, 2)
+    assert [message["event"] for _, message in hook.tries] == ["warned", "opened"]
 
 
 @with_webhook

@@ -1,6 +1,7 @@
 """What the senders of one node share."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from datetime import datetime
@@ -10,10 +11,14 @@ from typing import Any
 import aiohttp
 import msgspec
 
+from vicinal.aio import monotonic_s
 from vicinal.alerts.notify.progress import Progress
 from vicinal.alerts.notify.receiver import DeliveryLog
 from vicinal.alerts.notify.snapshot import Snapshot, is_behind
 from vicinal.site.alerts_file import AlertSettings
+
+NEWCOMER_S = 8.0
+"""By then a node that has started hears its peers, and has the blocks of the last few seconds."""
 
 
 @dataclass(frozen=True)
@@ -63,6 +68,15 @@ class SenderContext:
     """The times of the backup and of the restore, if this disk was restored. Otherwise zeros."""
     outages: Callable[[list[str]], Awaitable[list[OutageNews]]] = no_outages
     """Those that are open, or ended in the last day. It takes the ids that need their order of repair."""
+    started_s: float = -math.inf
+    """When this node started, by the monotonic clock."""
+
+    def newcomer_turns(self) -> float:
+        """How many more turns to leave a new message to the others.
+
+        A node that has just started sees messages late, when the next replica may already be sending them.
+        """
+        return 1.5 if monotonic_s() < self.started_s + NEWCOMER_S else 0.0
 
     async def ask_all(self, nodes: Iterable[str], receiver: str, keys: list[str]) -> list[Progress]:
         peers = sorted(set(nodes) - {self.node})

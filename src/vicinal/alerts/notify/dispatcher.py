@@ -46,6 +46,8 @@ class Host:
     """As `SenderContext.lost_s`."""
     outages: Callable[[list[str]], Awaitable[list[OutageNews]]] = no_outages
     """As `SenderContext.outages`."""
+    started_s: float = -math.inf
+    """As `SenderContext.started_s`."""
 
 
 class Dispatcher:
@@ -106,6 +108,7 @@ class Dispatcher:
                 host.ask,
                 host.lost_s,
                 host.outages,
+                host.started_s,
             )
             for receiver, waker in zip(self.receivers, self._wakers, strict=True):
                 sender: WebhookSender | AlertmanagerSender | OutageWebhookSender | OutageAlertmanagerSender

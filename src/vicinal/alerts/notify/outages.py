@@ -99,7 +99,7 @@ class OutageWebhookSender:
         """Each node needs a moment for the order of repair, so a turn is longer than for an alert."""
         context = self._context
         rank = [*context.replicas(None), context.node].index(context.node)
-        return monotonic_s() + 3 * rank * context.intervals.rank_s
+        return monotonic_s() + 3 * (rank + context.newcomer_turns()) * context.intervals.rank_s
 
     async def _left_to_us(self, keys: list[str]) -> list[str]:
         """Takes over the peers' receipts. One that is getting through its share has another turn."""

@@ -265,7 +265,7 @@ class WebhookSender:
         rank_s = self._context.intervals.rank_s
         most_s = rank_s if item.track[1] else self._context.settings.webhook_watchdog_s / 4
         turns = 4 if item.event == RESTORED else 1  # It follows a warning and an opening, in a later round.
-        return self._rank(item) * min(rank_s, most_s) * turns
+        return (self._rank(item) * turns + self._context.newcomer_turns()) * min(rank_s, most_s)
 
     async def _left_to_us(self, due: list[_Item], snapshot: Snapshot) -> list[_Item]:
         """A replica that is ahead of us and is getting through its share has another turn.

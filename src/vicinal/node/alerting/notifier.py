@@ -10,6 +10,7 @@ import hashlib
 from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -43,8 +44,6 @@ if TYPE_CHECKING:
 
 ASK_S = 1.0
 HAND_OVER_S = 5.0
-SENDING_S = 1.5
-"""For a window's messages. Any that a stop left would fall to a peer just as this node came back to them."""
 FILE_POLL_S = 2.0
 SURVEY_S = 10.0
 _LOCAL_SETTINGS = (*alerts_file.RECEIVERS, "webhook_watchdog_s", "sender", "map_url")
@@ -77,7 +76,6 @@ class Notifier:
         self._own: dict[str, int] = {}
         self._theirs: dict[str, int] = {}
         """Each cell's newest window, here and on other nodes. The thread reads them: replace them whole."""
-        self._published_s = float("-inf")
         self._silent_until_s: dict[str, float] = {}
         self._differing: dict[str, list[str]] = {}
         self._running: tuple[asyncio.AbstractEventLoop, Dispatcher] | None = None
@@ -85,7 +83,6 @@ class Notifier:
     def committed(self, cell: str, value: Value) -> None:
         """A revision changes no alert, but a window that was missing may."""
         own, self._own = self._own, self._newest()
-        self._published_s = monotonic_s() if own != self._own else self._published_s
         if value.serial > 1 or value.window < max(self._own.values(), default=0) - 1:
             self._departed.revised(cell, value.window)
         if (running := self._running) and (value.serial == 1 or own != self._own):
@@ -116,7 +113,6 @@ class Notifier:
                 await self._call(peer, SITE, receipts, ASK_S)
 
         peers = {peer for cell in self._site.cells_of(self._name) for peer in cell.replicas} - {self._name}
-        await asyncio.sleep(max(self._published_s + SENDING_S - monotonic_s(), 0))
         with suppress(TimeoutError):
             async with asyncio.timeout(HAND_OVER_S):
                 finished = asyncio.run_coroutine_threadsafe(running[1].finish(), running[0])
@@ -191,7 +187,7 @@ class Notifier:
                 host = Host(
                     self._site, self._name, folder, reads, self._now_s, ask, self._heard, lost_s, outages
                 )
-                self._running = loop, Dispatcher(host, self._settings)
+                self._running = loop, Dispatcher(replace(host, started_s=monotonic_s()), self._settings)
                 await self._running[1].run()
 
         task, thread = loop.create_task(dispatch()), ThreadPoolExecutor(1, "alerts")
