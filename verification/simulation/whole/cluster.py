@@ -4,21 +4,22 @@ import asyncio
 import pkgutil
 import signal
 import time
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 from verification.simulation.whole.system.disk import Disk
 from verification.simulation.whole.system.kernel import Machine, Process
+from vicinal.live import warm
 from vicinal.live.supervisor import Census, Job
 from vicinal.testing.chaos import fault_shim, gateways
 from vicinal.testing.chaos.cluster import FEW, MOST, Cluster
 from vicinal.testing.chaos.history import ACKNOWLEDGED, POSTED
 from vicinal.testing.chaos.network import CUT
-from vicinal.testing.readers.http import FAILURES, node_urls, open_session
+from vicinal.testing.readers import http
 
 POWER_CUT_SHARE = 0.6
 """Of the kills of a node."""
-PROBE_S = 2.0
+PROBE_S, WARMING_S = 2.0, 6.0
 
 
 class Supervisor:
@@ -84,6 +85,8 @@ class SimulatedCluster(Cluster):
         self._rewritten = set()
         """The nodes whose folders have been written from outside since they last ran."""
         self.power_cuts = self.files_lost = 0
+        warm.time_needed_s = lambda *_: WARMING_S
+        http.client_context = cache(http.client_context)
         super().__init__(site_path)
         self.outdated = set(self.nodes if old_package else ())
         # The gateways share this interpreter, and their machines have the clocks.
@@ -117,9 +120,9 @@ class SimulatedCluster(Cluster):
     def passes(self, node, probe):
         async def ask():
             try:
-                async with asyncio.timeout(PROBE_S), open_session(self.site, 0) as session:
-                    return (await session.get(node_urls(self.site)[node] + probe)).ok
-            except FAILURES:
+                async with asyncio.timeout(PROBE_S), http.open_session(self.site, 0) as session:
+                    return (await session.get(http.node_urls(self.site)[node] + probe)).ok
+            except http.FAILURES:
                 return False
 
         return asyncio.run(ask())

@@ -7,38 +7,50 @@ from concurrent.futures import ThreadPoolExecutor
 from msgspec.structs import replace
 
 from vicinal.core import levels
+from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.testing.chaos import fault_shim, run
 from vicinal.testing.chaos.cluster import SIDES, between
-from vicinal.testing.chaos.faults import catalog, operations
+from vicinal.testing.chaos.faults import catalog, healing, operations
 from vicinal.testing.chaos.history import Fault
 from vicinal.testing.chaos.network import CUT, Condition
 
 OVERLAP_S = 15, 45
 """The least and the most that overlapping faults go on."""
-OVERLAP_SHARE, FEATURE_SHARE = 0.2, 0.3
+OVERLAP_SHARE, FEATURE_SHARE = 0.2, 0.4
 """Of the faults: those that overlap, and those of the site's spares, zones, recuts and archive."""
 
 
 def kinds(shape, chance, end_s):
     """An endless order of faults. A storm is left out, since computing takes no time here."""
     common = [kind for kind in catalog.DECK if kind != "storm"] + ["roll", "reimage"]
-    features = [
+    of_level_1 = list(run.RECUTS * shape.recuts)
+    of_level_2 = [
         *run.REPLACEMENTS * 2 * bool(shape.spares),
         *["zone"] * 3 * shape.zones,
-        *run.RECUTS * shape.recuts,
         *catalog.STORE_KINDS * shape.archive,
     ]
+
+    def draw(features):
+        share = chance.random()
+        if share < OVERLAP_SHARE and time.time() + 2 * OVERLAP_S[1] < end_s:
+            return "overlap"
+        return chance.choice(features if features and share > 1 - FEATURE_SHARE else common)
+
     if shape.old_release:
         yield "upgrade"
-    until_finish = chance.randrange(4) if shape.upgrade else -1
+    elif shape.upgrade:
+        yield from (draw(of_level_1) for _ in range(chance.randrange(3)))
+        yield "finish-upgrade"
+    if shape.upgrade and shape.spares:
+        yield "add-spare"
     while True:
-        if until_finish == 0:
-            yield "finish-upgrade"
-        until_finish, draw = until_finish - 1, chance.random()
-        if draw < OVERLAP_SHARE and time.time() + 2 * OVERLAP_S[1] < end_s:
-            yield "overlap"
-        else:
-            yield chance.choice(features if features and draw > 1 - FEATURE_SHARE else common)
+        yield draw(of_level_1 + of_level_2)
+
+
+def add_spare(s):
+    start_s = operations._await_plan(s)
+    options = ("--add-spare", *loopback_addresses(1), "--replace-after", healing.REPLACE_AFTER_S)
+    return operations._changed(s, start_s, operations.run_command("apply", s.cluster.site.path, *options))
 
 
 def finish_upgrade(s):

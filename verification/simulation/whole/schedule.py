@@ -16,6 +16,7 @@ from verification.simulation.whole.store import FolderStore
 from vicinal.core import levels
 from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.node.messages.worker import WARM_WINDOWS
+from vicinal.site.settings import read_settings, write_settings
 from vicinal.testing.chaos import run as chaos
 from vicinal.testing.chaos.checkers.checker import judge
 from vicinal.testing.chaos.faults import archive
@@ -59,7 +60,12 @@ def _prepare(seed, shape, chance, site):
     An hour ends in the history if that is to be evicted, and else during every other run.
     """
     history = 2 * WARM_WINDOWS + EVICTED_WINDOWS if shape.archive else HISTORY
-    pool = {"nodes": shape.nodes, "cells": shape.cells, "zones": shape.zones, "spares": shape.spares}
+    pool = {
+        "nodes": shape.nodes,
+        "cells": shape.cells,
+        "zones": shape.zones,
+        "spares": shape.spares * (not shape.upgrade),
+    }
     trial = chaos.Trial(GATEWAYS, MINUTES, seed, history=history, **pool)
     after_hour_s = (
         (2 * WARM_WINDOWS - 3) * trial.window_s if shape.archive else -120 * MINUTES * chance.random()
@@ -68,6 +74,7 @@ def _prepare(seed, shape, chance, site):
         DAY_S - time.time() % DAY_S + HOUR_S * chance.choice((24, chance.randint(1, 23))) + after_hour_s
     )
     chaos.prepare(trial, site, levels.SPOKEN[0] if shape.upgrade else levels.NEWEST)
+    write_settings(site, msgspec.structs.replace(read_settings(site), reader_tls=shape.reader_tls))
     if not shape.archive:
         return None
     archive.configure(site, store := FolderStore(site / "data/store"))

@@ -17,16 +17,18 @@ class Shape:
     """Whether the site begins at the level before, and is upgraded between two faults."""
     old_release: bool = False
     """Whether its nodes begin on that level's own code."""
+    reader_tls: bool = False
 
     @classmethod
     def of(cls, seed):
         chance = Random(f"shape {seed}")
         pools = [{}, {"spares": 1}, {"recuts": True}, {"nodes": 4}, {"spares": 3, "zones": True}]
         pool = chance.choices(pools, (45, 30, 15, 7, 3))[0]
-        upgrade = chance.random() < 0.4 and "spares" not in pool
+        upgrade = chance.random() < 0.3 and "zones" not in pool
         old_release = upgrade and chance.random() < 0.4
         cells, archive = chance.choice((1, 1, 2)), chance.random() < 0.3 and not old_release
-        return cls(**pool, cells=cells, archive=archive, upgrade=upgrade, old_release=old_release)
+        levels = {"upgrade": upgrade, "old_release": old_release}
+        return cls(**pool, **levels, cells=cells, archive=archive, reader_tls=chance.random() < 0.2)
 
     def __str__(self):
         features = ((name.replace("_", " "), value) for name, value in vars(self).items() if value)

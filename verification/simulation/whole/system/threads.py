@@ -96,29 +96,29 @@ class ThreadPool(Executor):
 class _Selector(selectors.EpollSelector):
     def __init__(self, kernel):
         super().__init__()
-        self._kernel, self._sleeper, self._stirred = kernel, None, False
+        self._kernel, self._sleeper = kernel, None
+        self._woken = self._may_be_ready = False
         kernel.watch(self.fileno(), self._on_ready)
 
     def select(self, timeout=None):
-        self._kernel.take_turn()
-        if timeout == 0 or self._stirred:
-            self._stirred = False
-            return super().select(0)
-        if ready := super().select(0):
-            return ready
-        self._sleeper = getcurrent()
-        self._kernel.block(timeout)
-        self._sleeper, self._stirred = None, False
-        return super().select(0)
+        if timeout == 0 or self._woken or self._may_be_ready:
+            self._kernel.take_turn()
+        else:
+            self._sleeper = getcurrent()
+            self._kernel.block(timeout)
+        self._sleeper, self._woken = None, False
+        ready = super().select(0) if self._may_be_ready else []
+        self._may_be_ready = bool(ready)
+        return ready
 
     def wake(self):
-        self._stirred = True
-        self._on_ready()
-
-    def _on_ready(self):
-        sleeper, self._sleeper = self._sleeper, None
+        sleeper, self._sleeper, self._woken = self._sleeper, None, True
         if sleeper is not None:
             self._kernel.wake(sleeper)
+
+    def _on_ready(self):
+        self._may_be_ready = True
+        self.wake()
 
     def close(self):
         self._kernel.unwatch(self.fileno())
