@@ -37,3 +37,11 @@ It has since been made to fail closed: while a block is missing, such a district
 
 The live tests of healing wait for this in place of `healthy`. Another model than its author compared the two. It has every condition, with
 `under_replicated` for catching up, and excuses only a node's report that it is overloaded or slow. Those tests are not about speed.
+
+## Later readings
+
+Each is by a model tester who did not write the change.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| e31d7bd2 | A cliff excuses at most twelve microphones, and a late successor has 5 s after its predecessor's ending | Stricter than its parent: each edit only narrows an excuse, and three cases fail without it. Against c7dd648, a lone microphone needs 11.6 dB in place of 8. Two excuses remain that c7dd648 lacked: up to twelve microphones atop a cliff of 23.2 dB, and a successor while the receiver still holds its predecessor |
