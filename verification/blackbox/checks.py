@@ -279,7 +279,7 @@ class Judge:
                 sure = [each for each in range(start, start + CYCLE) if (each, name) in self._exact_at_first]
                 live = [each for each in sure if self._due_s(each) == close_s(each) + DEADLINE_S]
                 if over := [each for each in live if each < start + SPELL]:
-                    kept = bool(_open_at(told, self._due_s(over[0])))
+                    kept = any(_open_at(told, close_s(over[0]) + wait_s) for wait_s in range(DEADLINE_S + 1))
                     self.expect("An alert comes within 15 s", kept, name, clock(close_s(over[0])))
                 if set(live) >= set(range(start + CYCLE - 5, start + CYCLE)):
                     left = _open_at(told, close_s(start + CYCLE) - 1)
