@@ -17,7 +17,6 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from benchmarks.accuracy.cases import TIMING, Case, in_parallel
-from vicinal.alerts.judging.samples import row_keys
 from vicinal.alerts.state import LEVELS, Event, decode
 from vicinal.core.layout import Layout
 from vicinal.replay.run import Replay
@@ -43,7 +42,7 @@ def tape(case, path):
     """Saves (windows, lines) arrays."""
     source = case.source()
     layout, catalogue = Layout(source.city, len(source.city), TIMING), Catalogue(source.city, TIMING)
-    row_of, columns = {key: row for row, key in enumerate(row_keys(layout))}, defaultdict(list)
+    row_of, columns = layout.published.row_of, defaultdict(list)
     for publication in (each for each in Replay(source, TIMING, layouts=[layout]) if each.frame):
         sensors, state = publication.block.sensors, decode(publication.block.summary.alerts)
         keys = state.index.keys(state.rules)

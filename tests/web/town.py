@@ -22,8 +22,8 @@ class Clock:
         self.set(W)
         monkeypatch.setattr(time, "time", lambda: self._real() + self._ahead_s)
 
-    def set(self, window):
-        self._ahead_s = 10 * (window + 1) + 1 - self._real()
+    def set(self, window, window_s=10):
+        self._ahead_s = window_s * (window + 1) + 1 - self._real()
 
 
 def grid_city(side, per_gateway, per_district, name=lambda text: text):

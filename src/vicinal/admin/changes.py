@@ -16,7 +16,7 @@ from vicinal.core.configuration import SensorCalibration, SharedSettings
 from vicinal.core.errors import InputError
 from vicinal.core.labels import Labels
 from vicinal.core.places import NO_PLACES, Places
-from vicinal.core.rules import check_districts, check_places
+from vicinal.core.rules import check_derived, check_districts, check_places
 from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS, NeedsRecut, cut_cells, edited_cells, retired_after
 from vicinal.site.list_edit import ListEdit
@@ -26,6 +26,7 @@ from vicinal.site.pool import Pool
 from vicinal.site.provisioning.create import check_city, check_contents
 from vicinal.site.sensor_file import Patch
 from vicinal.site.settings import Node
+from vicinal.site.shared import check_level
 from vicinal.site.site import Site
 
 
@@ -95,6 +96,8 @@ def work_out(
     touched = (rule for rule in settings.rules if rule not in in_force.rules or ending & set(rule.districts))
     check_districts(touched, district_ids)
     _check_settings(site, request, in_force, settings)
+    check_level(settings, site.level)
+    check_derived((rule for rule in settings.rules if rule not in in_force.rules), settings.kinds, city)
 
     names, relisted = [node.name for node in nodes], any(listed.values())
     found = listed | differences.of_members("Nodes", [node.name for node in site.placed_on()], names)

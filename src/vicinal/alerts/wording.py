@@ -18,7 +18,13 @@ from vicinal.alerts.state import (
 )
 from vicinal.core.channels import is_leq
 
-_SUBJECTS = {"temperature": "air temperature", "pm25": "PM2.5", "pm10": "PM10", "no2": "NO2"}
+_SUBJECTS = {
+    "temperature": "air temperature",
+    "heat_index": "heat index",
+    "pm25": "PM2.5",
+    "pm10": "PM10",
+    "no2": "NO2",
+}
 _TOLD = {
     Level.NONE: "No alert was open",
     Level.WARNING: "Only a warning was given",

@@ -116,7 +116,7 @@ def _results(entry: Entry, rows: SensorRows, asked: list[Question]) -> list[list
     period = layout.timing.start_s(entry.window), layout.timing.close_s(entry.window)
     numbers, found = np.arange(len(rows.mean)).reshape(-1, len(asked)), defaultdict(list)
     for selection in {selection for _, selection in asked}:
-        channels = np.isin(layout.channels, selection.channels(layout.kinds))
+        channels = np.isin(layout.place_channels, selection.channels(layout.kinds))
         chosen = numbers[channels][:, [each == selection for _, each in asked]].ravel()
         values = place_values(layout, rows, selection.confidence, chosen, likely=selection.likely)
         for row in results_of(

@@ -84,6 +84,8 @@ def results_of(
         why = PERIOD_REASONS[reason] if status == Status.UNKNOWN else None
         for stat in leq if is_leq(channel) else plain:
             numbers = figures[:count]
+            if stat == "sum" and kind.derived:
+                continue
             if stat == "sum":
                 numbers = figures[count:] or [each * readings for each in numbers]
             fields: tuple[Any, ...] = (

@@ -7,7 +7,7 @@ a kind's plain average has the kind's code, and its energy average (Leq) has `ch
 import math
 import re
 import tomllib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from enum import IntEnum
 from functools import cached_property, lru_cache
 from pathlib import Path
@@ -28,6 +28,13 @@ Averaging = Literal["plain", "energy"]
 _SOURCES = {"temperature": 3.5, "pm25": 150.0, "humidity": 10.0, "pm10": 200.0, "no2": 150.0, "ozone": 30.0}
 SOURCE_OF_RANGE = 0.02
 """The default for a site's own kind, but at most twice its `margin`. Most built-in kinds are near that."""
+
+DERIVED = ("heat_index", "humidex")
+"""The kinds that a site may have worked out, by the formulas in `core.heat`."""
+DERIVED_FROM = (0, 4)
+"""The codes of temperature and humidity."""
+DERIVED_RANGE = (-70.0, 600.0)
+"""It takes in what either formula makes of any possible readings."""
 
 KIND_NAME = re.compile(r"[a-z][a-z0-9_]{0,31}")
 
@@ -73,6 +80,8 @@ class KindSpec(msgspec.Struct, frozen=True):
     """The standard deviation of its profile, where it starts."""
     sourceless: bool = False
     """Whether its settings say `source = 0`. A zero that 0.3.3 stored may only mean that they name none."""
+    derived: bool | msgspec.UnsetType = msgspec.UNSET
+    """Whether it is one of `DERIVED`, and so has no sensors. Level 1 lacks the field."""
 
     def __post_init__(self) -> None:
         if not KIND_NAME.fullmatch(self.name):
@@ -95,7 +104,10 @@ class KindSpec(msgspec.Struct, frozen=True):
 
 
 class KindSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """A `[kinds.NAME]` table. It changes a known kind, or with a unit and a range defines a new one."""
+    """A `[kinds.NAME]` table. It changes a known kind, or with a unit and a range defines a new one.
+
+    An empty one asks for a derived kind.
+    """
 
     unit: str | None = None
     range: tuple[float, float] | None = None
@@ -136,10 +148,18 @@ class Kinds(msgspec.Struct, frozen=True, dict=True, cache_hash=True):
     def by_name(self) -> dict[str, KindSpec]:
         return {spec.name: spec for spec in self.specs}
 
+    @cached_property
+    def derived(self) -> tuple[KindSpec, ...]:
+        return tuple(spec for spec in self.specs if spec.derived)
+
     def named(self, name: str) -> KindSpec:
         if name not in self.by_name:
             raise InputError(f"kind {name!r} is not one of {', '.join(self.by_name)}")
         return self.by_name[name]
+
+    def measuring(self, name: str) -> list[KindSpec]:
+        """The kinds whose sensors give this one's results."""
+        return [self[code] for code in DERIVED_FROM] if self.named(name).derived else [self.named(name)]
 
     def of(self, channel: int) -> tuple[float, float]:
         """The lowest and highest possible reading."""
@@ -153,13 +173,28 @@ class Kinds(msgspec.Struct, frozen=True, dict=True, cache_hash=True):
             given |= dict(zip(("low", "high"), given.pop("range", ()), strict=False))
             if wanted.source is not None:
                 given["sourceless"] = wanted.source == 0
-            if name in specs:
+            if name in DERIVED and (specs[name].derived if name in specs else not given):
+                if given:
+                    raise InputError(
+                        f"{name} is derived from temperature and humidity, and takes no settings"
+                    )
+                code = specs[name].code if name in specs else max(spec.code for spec in specs.values()) + 1
+                specs[name] = KindSpec(code, name, "°C", *DERIVED_RANGE, sourceless=True, derived=True)
+            elif name in specs:
                 specs[name] = KindSpec(**msgspec.structs.asdict(specs[name]) | given)
             elif wanted.unit is None or wanted.range is None:
                 raise InputError(f"the new kind {name} needs a unit and a range")
             else:
                 specs[name] = KindSpec(max(spec.code for spec in specs.values()) + 1, name, **given)
-        return Kinds(tuple(specs.values()))
+        kinds = Kinds(tuple(specs.values()))
+        if kinds.derived and [kinds[code].unit for code in DERIVED_FROM] != ["°C", "%"]:
+            raise InputError(f"{kinds.derived[0].name} needs temperature in °C and humidity in %")
+        return kinds
+
+    def deriving(self, names: Iterable[str]) -> "Kinds":
+        """The table with those of these kinds that it lacks, and that can be derived."""
+        lacking = set(names).intersection(DERIVED).difference(self.by_name)
+        return self.changed(dict.fromkeys(lacking, KindSettings())) if lacking else self
 
 
 DEFAULT_KINDS = Kinds()

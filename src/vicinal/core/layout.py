@@ -10,7 +10,8 @@ from numpy.typing import NDArray
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import has_leq, leq_channel
 from vicinal.core.city import City
-from vicinal.core.kinds import CHANNELS, Kinds
+from vicinal.core.district_rows import PublishedRows
+from vicinal.core.kinds import CHANNELS, DERIVED_FROM, Kinds
 from vicinal.core.roster import roster_digest
 from vicinal.core.timing import Timing
 
@@ -65,8 +66,14 @@ class Layout:
 
     @cached_property
     def channels(self) -> Ints:
-        """Those that the cell has, rising. A place has a row for each."""
+        """Those that the cell has, rising."""
         return np.unique(self.row_channel)
+
+    @cached_property
+    def place_channels(self) -> Ints:
+        """A place has a row for each of `channels`, and then for each kind that is derived from those."""
+        derived = self.kinds.derived if np.isin(DERIVED_FROM, self.channels).all() else ()
+        return np.array([*self.channels, *(spec.code for spec in derived)], self.channels.dtype)
 
     @cached_property
     def row_is_member(self) -> Bools:
@@ -107,3 +114,9 @@ class Layout:
     def total_size(self) -> Ints:
         """How many sensors each district row covers."""
         return np.bincount(self.row_total[self.row_is_member])
+
+    @cached_property
+    def published(self) -> PublishedRows:
+        """The district rows of a finished block: those above, which have sensors, and then the derived."""
+        columns = self.total_district, self.total_channel, self.total_size
+        return PublishedRows.of(self.city.district_ids, *columns, self.kinds)

@@ -1,13 +1,15 @@
 """Alert rules: what is watched, against which threshold, and for how long."""
 
 import re
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Literal
 
 import msgspec
 
+from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
+from vicinal.core.kinds import DERIVED, DERIVED_FROM, Kinds
+from vicinal.core.layout import Layout
 from vicinal.core.places import Places
 from vicinal.core.spread import CONFIDENCE_DEFAULT, check_confidence
 
@@ -82,13 +84,26 @@ DEFAULT_RULES = (
 def check_kinds(rules: Iterable[Rule], kinds: Kinds) -> None:
     """Raises unless each rule names a kind, and a threshold that its readings can cross."""
     for rule in rules:
-        if rule.kind not in kinds.by_name:
-            raise InputError(f"rule {rule.name}: kind {rule.kind!r} is not one of {', '.join(kinds.by_name)}")
-        spec = kinds.by_name[rule.kind]
+        if rule.kind not in (names := dict.fromkeys([*kinds.by_name, *DERIVED])):
+            raise InputError(f"rule {rule.name}: kind {rule.kind!r} is not one of {', '.join(names)}")
+        if (spec := kinds.deriving([rule.kind]).named(rule.kind)).derived:
+            spec = kinds[DERIVED_FROM[0]]  # Its own range would let a threshold in °F through.
         if not spec.low < rule.threshold < spec.high:
             raise InputError(
                 f"rule {rule.name}: no reading can cross {rule.threshold:g} {spec.unit}, "
                 f"since they run from {spec.low:g} to {spec.high:g}"
+            )
+
+
+def check_derived(rules: Iterable[Rule], kinds: Kinds, city: Callable[[], City]) -> None:
+    """Raises for a rule on a derived kind that would watch nothing, or not a district that it names."""
+    for rule in (rule for rule in rules if kinds.named(rule.kind).derived):
+        rows, code = Layout(city(), len(city()), kinds=kinds).published, kinds.named(rule.kind).code
+        lacking = [name for name in rule.districts if (name, code) not in rows.row_of]
+        if lacking or code not in rows.channel:
+            raise InputError(
+                f"rule {rule.name}: {rule.kind} needs sensors of both temperature and humidity, "
+                + (f"which district {lacking[0]!r} lacks" if lacking else "which no district has")
             )
 
 

@@ -3,13 +3,12 @@
 Kinds have different units, so each counts for the share of its own districts' summed width that goes.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from vicinal.alerts.judging.samples import row_keys
 from vicinal.alerts.state import Key, Verdict, decode
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq
@@ -20,6 +19,7 @@ from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
 from vicinal.estimator.plume.room import strength
 from vicinal.outages.narrowing import Narrowing, SilentSensors
 from vicinal.results.block import Block, View
+from vicinal.results.derived import measured
 
 
 class Repair(NamedTuple):
@@ -44,7 +44,7 @@ class _Row:
 
     def __init__(self, channel: int, narrowing: Narrowing, ranked: Ints, undecided: list[_Undecided]) -> None:
         """`ranked` has the place of each of the narrowing's gateways among those, or -1."""
-        self.channel, self.ranked, self._narrowing, self._undecided = channel, ranked, narrowing, undecided
+        self.channel, self.ranked, self._narrowing, self.undecided = channel, ranked, narrowing, undecided
 
     @property
     def width(self) -> float:
@@ -57,8 +57,8 @@ class _Row:
     def repair(self, ranked: int) -> list[Key]:
         """Returns the verdicts that this settles."""
         self._narrowing.repair(self.ranked.tolist().index(ranked))
-        settled = [each for each in self._undecided if self._narrowing.offsets[each.side] <= each.offset]
-        self._undecided = [each for each in self._undecided if each not in settled]
+        settled = [each for each in self.undecided if self._narrowing.offsets[each.side] <= each.offset]
+        self.undecided = [each for each in self.undecided if each not in settled]
         return [each.key for each in settled]
 
 
@@ -111,7 +111,7 @@ def order_of_repair(cells: Sequence[CellWindow], gateways: Collection[str]) -> l
         gains[row.ranked] += weights[row.channel] * row.gains()
         for ranked in row.ranked.tolist():
             touching[ranked].append(row)
-    order = []
+    order, awaited = [], Counter(each.key for row in rows for each in row.undecided)
     for _ in names:
         # Rounding keeps ties in the order of the ids, on any processor.
         best = int(gains[:-1].round(9).argmax())
@@ -121,7 +121,8 @@ def order_of_repair(cells: Sequence[CellWindow], gateways: Collection[str]) -> l
             settles += row.repair(best)
             gains[row.ranked] += weights[row.channel] * (row.gains() - before)
         gains[best] = -np.inf
-        order.append(Repair(names[best], gain, sorted(settles)))
+        awaited.subtract(settles)
+        order.append(Repair(names[best], gain, sorted({key for key in settles if not awaited[key]})))
     return order
 
 
@@ -135,7 +136,7 @@ def _weights(rows: list[_Row]) -> defaultdict[int, float]:
 
 def _offsets(layout: Layout, block: Block, silent: Bools) -> Floats:
     """(district rows, 2). An unknown row counts as if each silent sensor could be a whole source off."""
-    districts = block.summary.view(View.FIRST)
+    districts = measured(block.summary, layout).view(View.FIRST)
     offsets = offsets_at(districts.offsets, CONFIDENCE_DEFAULT)
     silent_share = layout.total_sums(silent) / layout.total_size
     for total in np.flatnonzero(districts.reason != Reason.KNOWN).tolist():
@@ -145,20 +146,20 @@ def _offsets(layout: Layout, block: Block, silent: Bools) -> Floats:
 
 
 def _undecided(layout: Layout, block: Block, offsets: Floats) -> Iterator[_Undecided]:
-    """A rule's rolling bound is taken to narrow in step with the window's. That of a place would not."""
+    """A rule's rolling bound is taken to narrow in step with the window's. That of a place would not.
+
+    A rule on a derived kind comes once for each of its sources.
+    """
     if (state := decode(block.summary.alerts)) is None or state.index is None:
         return
-    totals = {key: total for total, key in enumerate(row_keys(layout))}
     for (terms, district), judged in zip(state.index.keys(state.rules), state.judged, strict=True):
         if judged["verdict"] != Verdict.UNDECIDED or AT in terms.name:
             continue
-        key, total, side = (
-            (terms.name, district),
-            totals[district, terms.channel],
-            int(judged["mean"] < terms.threshold),
-        )
+        key, side = (terms.name, district), int(judged["mean"] < terms.threshold)
         gap, reach = (abs(end - judged["mean"]) for end in (terms.threshold, judged[("lo", "hi")[side]]))
-        if np.isnan(gap):
-            yield _Undecided(key, total, side, 0.0)
-        elif gap < reach:  # Or else it is undecided for another reason than its bound.
-            yield _Undecided(key, total, side, offsets[total, side] * gap / reach)
+        rows = layout.published
+        for total in set(rows.sources_of(rows.row_of[district, terms.channel]).tolist()):
+            if np.isnan(gap):
+                yield _Undecided(key, total, side, 0.0)
+            elif gap < reach:  # Or else it is undecided for another reason than its bound.
+                yield _Undecided(key, total, side, offsets[total, side] * gap / reach)

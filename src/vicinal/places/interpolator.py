@@ -20,6 +20,7 @@ from vicinal.places.kriging import Neighbourhoods
 from vicinal.places.surface import RESOLUTION, Network, Surface, summed
 from vicinal.results.block import SensorRows
 from vicinal.results.columns import rounded_up
+from vicinal.results.derived import derived_spots
 
 STEP, STEPS = 1.2, 64
 """What shapes a curve is rounded up to a power of the first, so that rows share curves."""
@@ -69,8 +70,9 @@ class Interpolator:
         return fields
 
     def rows(self, fields: list[Field], spots: Spots) -> SensorRows:
-        """Each spot's row for the first of `Layout.channels`, then for the second, and so on."""
+        """Each spot's row for the first of `Layout.place_channels`, then for the second, and so on."""
         parts = [_rows(field, spots[field.spec.code]) for field in fields]
+        parts += derived_spots(self._layout, parts)
         return replace(SensorRows.joined(parts), limits=limits_of(self._layout.kinds))
 
 

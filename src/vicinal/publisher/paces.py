@@ -23,8 +23,8 @@ def undecidable(layout: Layout, rules: Sequence[Rule], memory: Memory) -> Iterat
     pace_s, known = pace * layout.timing.window_s, (pace > 0) & (pace < -NEVER)
     if not (stale := known & (pace > 1) & (pace_s + pace_s // 4 > STANDS_S_MAX)).any():
         return
-    for rule in rules:
-        ours = ((city.kind == layout.kinds.named(rule.kind).code) & ~city.is_evidence)[: layout.owned]
+    for rule, spec in ((each, spec) for each in rules for spec in layout.kinds.measuring(each.kind)):
+        ours = ((city.kind == spec.code) & ~city.is_evidence)[: layout.owned]
         slow = ours & stale & (pace_s > rule.average_s)
         size, too_slow, quick = (
             np.bincount(city.district[: layout.owned], each) for each in (ours, slow, ours & (pace == 1))
@@ -37,7 +37,7 @@ def undecidable(layout: Layout, rules: Sequence[Rule], memory: Memory) -> Iterat
             named = ", ".join(names[:NAMED_MAX]) + f" and {more} more" * (more > 0)
             yield (
                 f"the rule {rule.name} can warn, but may never open or clear an alert, in district "
-                f"{named}: the {rule.kind} sensors there are too slow, at a reading every {every_s} s. "
+                f"{named}: the {spec.name} sensors there are too slow, at a reading every {every_s} s. "
                 f"Set its average_s to {every_s} or more and run `vicinal apply`, "
                 "or have the sensors send at least every half hour"
             )

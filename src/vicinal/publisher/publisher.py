@@ -40,6 +40,7 @@ from vicinal.publisher.steps import allow_for_steps, steps_in
 from vicinal.results import codec
 from vicinal.results.block import NO_STANDING, Block, Cause, SensorRows, Standing, Summary, View
 from vicinal.results.columns import Column
+from vicinal.results.derived import measured, with_derived
 from vicinal.screening.memory import NEVER, Memory
 from vicinal.screening.screen import Screen
 from vicinal.screening.variances import absurd_errors
@@ -159,8 +160,8 @@ class Publisher:
             summary = replace(block.summary, watched=watched(self.configuration.places, rows, self._rules))
             block = replace(block, summary=summary, places=rows)
         with self._guard("alerts", window):
-            return self._with_heard(block, received)
-        return block
+            block = self._with_heard(block, received)
+        return replace(block, summary=with_derived(block.summary, self.layout))
 
     def rebuilt(self, block: Block, values: Floats, silent: Ints) -> Block:
         """The block's results and verdicts, afresh without the `silent` sensors. `values` has the halo's."""
@@ -172,7 +173,8 @@ class Publisher:
         _mark(received, block.standing)
         estimated = self._estimate(window, received, block.standing, overloaded=False)
         new = first_block(window, received, block.standing, *estimated, block.outside)
-        new = replace(new, summary=replace(new.summary, configuration=block.summary.configuration))
+        summary = replace(new.summary, configuration=block.summary.configuration)
+        new = replace(new, summary=with_derived(summary, self.layout))
         return _with_alerts(new, self.alerts.decide(new.summary))
 
     def _place_rows(self, block: Block, overloaded: bool) -> SensorRows:
@@ -182,7 +184,7 @@ class Publisher:
                 return self.places.rows(places, block.view(View.SCREENED))
         reason = Reason.OVERLOADED if overloaded else Reason.FAILED
         return SensorRows.unknown(
-            len(places) * len(self.layout.channels), reason, limits_of(self.layout.kinds)
+            len(places) * len(self.layout.place_channels), reason, limits_of(self.layout.kinds)
         )
 
     def revise(self, block: Block, reports: list[bytes]) -> Block:
@@ -190,7 +192,8 @@ class Publisher:
 
         Only rows that gain readings, or whose `suspect` is overturned, get a new version.
         """
-        window, before = block.summary.window, block.summary
+        window, whole = block.summary.window, block.summary
+        block = replace(block, summary=(before := measured(whole, self.layout)))
         received = Received.in_block(self._indices, block)
         held = received.rank()
         self.skipped_reports += received.add(window, reports, self.configuration.calibration(window))
@@ -203,7 +206,7 @@ class Publisher:
         if block.summary.districts is not before.districts:
             with self._guard("alerts", window):
                 block = _with_alerts(self._with_heard(block, received), self.alerts.revised(before.alerts))
-        return block
+        return replace(block, summary=with_derived(block.summary, self.layout, whole))
 
     def absorb_block(self, block: Block, halo: list[bytes]) -> None:
         window = block.summary.window

@@ -89,7 +89,9 @@ def city_of(sensors: list[SensorRow]) -> City:
 
 def parse_kind(label: str, kinds: Kinds) -> KindSpec:
     name = label.lower()
-    return kinds.named(_KIND_SPELLINGS.get(name, name))
+    if (spec := kinds.named(_KIND_SPELLINGS.get(name, name))).derived:
+        raise InputError(f"{name} is derived from temperature and humidity, so list sensors of those")
+    return spec
 
 
 def parse_sensor(cells: list[str], kinds: Kinds = DEFAULT_KINDS) -> SensorRow:

@@ -40,7 +40,7 @@ def changed_values(
     sensors, districts = block.sensors, block.summary.districts
     rows = changed(layout.row_channel, sensors, previous.sensors if previous else None)
     yield sensor_values(layout, sensors, confidence, rows, likely=likely)
-    rows = changed(layout.total_channel, districts, previous.summary.districts if previous else None)
+    rows = changed(layout.published.channel, districts, previous.summary.districts if previous else None)
     yield district_values(layout, districts, confidence, rows, likely=likely)
 
 
@@ -90,7 +90,7 @@ def writing_places(
         for publication in replay:
             layout, places = replay.layouts[publication.cell], publication.block.places
             if places and publication.previous is None:
-                plain = ~is_leq(layout.channels).repeat(len(places.mean) // len(layout.channels))
+                plain = ~is_leq(layout.place_channels).repeat(len(places.mean) // len(layout.place_channels))
                 values = place_values(layout, places, confidence, np.flatnonzero(plain), likely=likely)
                 for table in grouper.add(publication, [values]):
                     write(table)

@@ -72,7 +72,8 @@ class Replay:
         city = source.city
         if layouts is None:
             cells = cut_cells(city, ["replay"], 1, cell_sensors)
-            layouts = [layout_of(city, cell, timing, kinds_of(source)) for cell in cells]
+            kinds = kinds_of(source).deriving(rule.kind for rule in rules)
+            layouts = [layout_of(city, cell, timing, kinds) for cell in cells]
         self.source, self.timing, self.layouts = source, timing, list(layouts)
         self.publishers: list[Publisher] = []
         for layout in layouts:

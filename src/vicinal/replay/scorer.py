@@ -1,11 +1,14 @@
 """Judges published results against a source's truth: every promise that results alone can show."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import DERIVED, Kinds
 from vicinal.core.spread import CONFIDENCES
 from vicinal.core.timing import Timing
 from vicinal.recording.delivery import Delivery
@@ -39,11 +42,13 @@ class Scorer:
         self.windows = window_range(source, timing) if windows is None else windows
         self.collected = 0
         """How many results lie in `windows`."""
-        self._catalogue = catalogue = Catalogue(source.city, timing, kinds_of(source))
+        self._catalogue = catalogue = Catalogue(source.city, timing, _with_derived(kinds_of(source)))
         self._delivery = Delivery(source.city, source.outages, timing)
         self._maker, self._spill = RecordMaker(catalogue), Spill(2 * len(catalogue))
         self._board = Scoreboard(catalogue, source.phases)
-        self._expected = np.column_stack([~catalogue.is_leq, np.zeros(len(catalogue), bool)])
+        self._expected = np.column_stack(
+            [~catalogue.is_leq & ~catalogue.is_derived, np.zeros(len(catalogue), bool)]
+        )
         self._broken: dict[str, Broken] = {}
         self._checked = self._results = self._without_first = 0
 
@@ -63,7 +68,7 @@ class Scorer:
         kept = inside & (records["slot"] >= 0)
         records = records if kept.all() else records[kept]
         if (records["slot"] & 1).any():
-            self._expected[:, 1] = self._expected[:, 0]
+            self._expected[:, 1] = self._expected[:, 0] & ~self._catalogue.is_derived
         self._spill.add(records)
 
     def check_all(self, frames: Iterable[Frame] | None = None) -> ScoreReport:
@@ -201,6 +206,13 @@ class Scorer:
     def _name(self, window: int, slot: int) -> str:
         stat = "leq" if self._catalogue.is_leq[slot >> 1] else ("avg", "sum")[slot & 1]
         return f"{self._catalogue.name(slot >> 1)} {stat} at {format_time(self._timing.start_s(window))}"
+
+
+def _with_derived(kinds: Kinds) -> Kinds:
+    """The results may be those of a site that derives more kinds than the recording names."""
+    with suppress(InputError):
+        return kinds.deriving(DERIVED)
+    return kinds
 
 
 def _same(one: Floats | Ints, other: Floats | Ints) -> Bools:

@@ -333,7 +333,7 @@ class Block:
     steps: Floats | None = None
     """For each district row, the sudden step that a late report may have missed. None if there was none."""
     places: SensorRows | None = None
-    """Each listed place's row for the first of `Layout.channels`, then for the second, and so on.
+    """Each listed place's row for the first of `Layout.place_channels`, then for the second, and so on.
 
     They are never revised, and are the same in every view. None if the cell has no places.
     """

@@ -19,12 +19,16 @@ class Index:
 
     def __init__(self, layout: Layout, places: Places = NO_PLACES) -> None:
         self.layout, self.places, city = layout, places, layout.city
-        channel, owner = np.meshgrid(layout.channels, np.arange(len(places)), indexing="ij")
+        channel, owner = np.meshgrid(layout.place_channels, np.arange(len(places)), indexing="ij")
         self.ids = {"sensor": city.sensor_ids, "district": city.district_ids, "place": list(places.ids)}
-        self.owner = {"sensor": layout.row_sensor, "district": layout.total_district, "place": owner.ravel()}
+        self.owner = {
+            "sensor": layout.row_sensor,
+            "district": layout.published.district,
+            "place": owner.ravel(),
+        }
         self.channel = {
             "sensor": layout.row_channel,
-            "district": layout.total_channel,
+            "district": layout.published.channel,
             "place": channel.ravel(),
         }
         self._by_hash: dict[str, tuple[Ints, Ints]] = {}

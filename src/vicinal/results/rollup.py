@@ -248,7 +248,9 @@ class Tally:
         if not windows:
             return cls.empty(len(rows))
         samples = Samples.stack([Samples.of_districts(window, rows) for window in windows])
-        return cls.of(samples, layout.total_channel[rows], layout.total_size[rows], layout.timing.readings)
+        return cls.of(
+            samples, layout.published.channel[rows], layout.published.size[rows], layout.timing.readings
+        )
 
     @classmethod
     def of_sensors(cls, layout: Layout, windows: Sequence[SensorRows], rows: Ints) -> "Tally":

@@ -13,7 +13,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq, kind_of
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.estimates import Reason
-from vicinal.core.kinds import CHANNELS, CODES
+from vicinal.core.kinds import CHANNELS, CODES, Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.places import NO_PLACES, Places
 from vicinal.core.spread import offsets_at
@@ -127,8 +127,14 @@ def place_values(
 ) -> Values:
     """`rows` are by default all. Given how many places are `listed`, `places` holds just those rows."""
     rows = np.arange(len(places.mean)) if rows is None else rows
-    channel, owner = np.divmod(rows, listed or len(places.mean) // len(layout.channels) or 1)
-    about = ("place", confidence, owner, layout.channels[channel], np.full(len(rows), layout.timing.readings))
+    channel, owner = np.divmod(rows, listed or len(places.mean) // len(layout.place_channels) or 1)
+    about = (
+        "place",
+        confidence,
+        owner,
+        layout.place_channels[channel],
+        np.full(len(rows), layout.timing.readings),
+    )
     return _curved_values(about, places, slice(None) if listed else rows, likely)
 
 
@@ -152,8 +158,14 @@ def district_values(
     """`rows` are the layout's district rows, by default all. With `taken`, `districts` holds just those."""
     pick = slice(None) if rows is None else rows
     held = slice(None) if taken else pick
-    readings = layout.total_size[pick] * layout.timing.readings
-    about = ("district", confidence, layout.total_district[pick], layout.total_channel[pick], readings)
+    readings = layout.published.size[pick] * layout.timing.readings
+    about = (
+        "district",
+        confidence,
+        layout.published.district[pick],
+        layout.published.channel[pick],
+        readings,
+    )
     bound = list(offsets_at(districts.offsets[held], confidence).T)
     inner = list(offsets_at(districts.likely().offsets[held], confidence).T) if likely else []
     return _values(about, districts, held, districts.fleeting_sd[held], bound, inner)
@@ -196,10 +208,11 @@ def raw_values(values: Values, configuration: CellConfiguration, windows: list[i
     return values.with_likely(*likely) if likely else values
 
 
-def places_of(values: Values, stats: Sequence[str]) -> list[Ints]:
+def places_of(values: Values, stats: Sequence[str], kinds: Kinds) -> list[Ints]:
     """For each statistic, the values that have it."""
     leq = is_leq(values.channel)
-    return [np.flatnonzero(leq == (stat == "leq")) for stat in stats]
+    derived = np.isin(values.channel, [spec.code for spec in kinds.derived])
+    return [np.flatnonzero({"avg": ~leq, "sum": ~leq & ~derived, "leq": leq}[stat]) for stat in stats]
 
 
 class ResultTable:
@@ -235,7 +248,7 @@ class ResultTable:
 
     def arrow(self, window: int | Ints, values: Values, stats: Sequence[str] = PLAIN) -> pa.Table:
         """A row for each value and each of `stats` that it has. `window` may have an entry for each value."""
-        chosen = places_of(values, stats)
+        chosen = places_of(values, stats, self.layout.kinds)
         parts, sizes = list(map(_sliced, chosen)), list(map(len, chosen))
         size, window_ms = sum(sizes), self.layout.timing.window_s * 1000
 

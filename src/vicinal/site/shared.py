@@ -9,6 +9,7 @@ from typing import TypeVar
 
 import msgspec
 
+from vicinal.core import levels
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Damaged
 from vicinal.core.rules import DEFAULT_RULES
@@ -46,15 +47,22 @@ def wanted_settings(site_path: Path, settings: Settings, old: SharedSettings) ->
     earlier = zip(DEFAULT_RULES, EARLIER_CHANCES, strict=True)
     defaults = tuple(msgspec.structs.replace(rule, chance=chance) for rule, chance in earlier)
     reads_rules = (site_path / paths.ALERTS).exists() or old.rules == defaults
+    rules = alerts_file.load(site_path, kinds).rules_in_force if reads_rules else old.rules
     return SharedSettings(
-        kinds=kinds,
-        rules=alerts_file.load(site_path, kinds).rules_in_force if reads_rules else old.rules,
+        kinds=kinds.deriving(rule.kind for rule in rules),
+        rules=rules,
         lateness_days=settings.lateness_days,
         retention_days=settings.retention_days,
         simulated=settings.simulated,
         mutes=old.mutes,
         archive=old.archive and (settings.archive or msgspec.UNSET),
     )
+
+
+def check_level(settings: SharedSettings, level: int) -> None:
+    """Refuses the kinds and rules that nodes at this level may not know."""
+    for spec in settings.kinds.derived:
+        levels.require(level, 2, f"the kind {spec.name}")
 
 
 def keep_started(data_dir: Path, started: Started) -> None:

@@ -9,13 +9,20 @@ from vicinal.core.configuration import CellConfiguration, Name, SharedSettings
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.layout import Layout
-from vicinal.core.rules import check_districts, check_places
+from vicinal.core.rules import check_derived, check_districts, check_places
 from vicinal.site import paths
 from vicinal.site.cell_lists import CellLists
 from vicinal.site.chain import Chain
 from vicinal.site.plan import Configuration, read_configurations
 from vicinal.site.settings import Node, Settings, read_settings
-from vicinal.site.shared import Started, keep_started, read_founding, read_started, wanted_settings
+from vicinal.site.shared import (
+    Started,
+    check_level,
+    keep_started,
+    read_founding,
+    read_started,
+    wanted_settings,
+)
 
 
 class Site(Chain):
@@ -123,6 +130,8 @@ class Site(Chain):
         wanted = wanted_settings(self.path, self.settings, made_with)
         check_districts(wanted.rules, {name for _, cell in self._cells.values() for name in cell.districts})
         check_places(wanted.rules, self.newest.places)
+        check_level(wanted, self.level)
+        check_derived(wanted.rules, wanted.kinds, lambda: self.newest.city)
         return wanted
 
     def placed_on(self) -> list[Node]:

@@ -25,6 +25,15 @@ _USUAL: dict[str, dict[float, str]] = {
     },
     "noise": {30: "Quiet", 45: "Moderate", 55: "Noisy", 65: "Loud", 75: "Very loud", 85: "Harmful"},
     "humidity": {0: "Dry", 30: "Comfortable", 60: "Humid", 80: "Very humid"},
+    # The US National Weather Service's, from 80, 90, 103 and 125 °F; and Environment Canada's.
+    "heat_index": {
+        15: "Low risk",
+        26.7: "Caution",
+        32.2: "Extreme caution",
+        39.4: "Danger",
+        51.7: "Extreme danger",
+    },
+    "humidex": {20: "Little discomfort", 30: "Some discomfort", 40: "Great discomfort", 46: "Dangerous"},
 }
 _PLAIN = ("Very low", "Low", "Medium", "High", "Very high")
 
@@ -42,7 +51,7 @@ def bands_of(kind: KindSpec, rules: Iterable[Rule]) -> list[Band]:
     """Each rule's threshold begins one, so that the colour changes where its verdict would."""
     own = [rule for rule in rules if rule.kind == kind.name]
     highs = [rule.threshold for rule in own if not rule.below]
-    is_usual = kind.name in _USUAL and kind.unit == DEFAULT_KINDS.named(kind.name).unit
+    is_usual = kind.name in _USUAL and kind.unit == DEFAULT_KINDS.deriving([kind.name]).named(kind.name).unit
     words = _USUAL[kind.name] if is_usual else _plain(kind, highs)
     starts = sorted({*words, *(rule.threshold for rule in own)})
     if any(rule.threshold == starts[0] for rule in own):

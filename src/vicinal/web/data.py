@@ -88,7 +88,7 @@ async def shapes(node: ReadNode, request: web.Request) -> web.StreamResponse:
         from vicinal.web.shapes import shapes_of
 
         layout = node.catalog.index(cell, configuration.name).layout
-        kinds = [layout.kinds[code] for code in np.unique(layout.city.kind[: layout.owned]).tolist()]
+        kinds = [layout.kinds[code] for code in layout.place_channels.tolist() if not is_leq(code)]
         rules = node.site.shared_settings(configuration).rules
         return {
             "sensors": layout.owned,
@@ -96,6 +96,7 @@ async def shapes(node: ReadNode, request: web.Request) -> web.StreamResponse:
                 {
                     "name": kind.name,
                     "unit": kind.unit,
+                    "derived": bool(kind.derived),
                     "digits": _digits(kind),
                     "bands": bands_of(kind, rules),
                 }

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from vicinal.core.city import City
-from vicinal.core.kinds import Kinds
+from vicinal.core.kinds import DERIVED_FROM, Kinds
 from vicinal.site.plan import Configuration
 from vicinal.site.sensor_file import Sensors
 from vicinal.site.sensor_table import folded
@@ -47,6 +47,8 @@ def _located(city: City, kinds: Kinds, scope: str, name: str, kind: str | None) 
     """An id may have sensors of several kinds, far apart. It is where that of `kind` is, or its first."""
     codes = {kinds[code].name: code for code in np.unique(city.kind).tolist()}
     chosen = (city.kind == codes.get(kind or "", min(codes.values()))) | (scope != "sensor")
+    if scope == "district" and set(DERIVED_FROM) <= set(codes.values()):
+        codes |= {spec.name: spec.code for spec in kinds.derived}
     return Found(scope, name, list(codes), (float(city.lat[chosen].mean()), float(city.lon[chosen].mean())))
 
 

@@ -39,7 +39,7 @@ class Assessment:
         self._proposed, self._trial = proposed, trial
         self._judge, self._recent, self._tracks, self._window = judge, recent, tracks, summary.window
         self._sample = sample = judge.sampler.sample(summary, judge.layout)
-        self._simulated = sample.terms[judge.series_row, SIMULATED] > 0
+        self._simulated = sample.terms[judge.sources, SIMULATED].max(0) > 0
         self._suspects = SuspectSensors(summary, judge.layout)
         self._visible = recent.visibility(summary.window, sample)
         self._recede, self._relapse = windows_in(judge.layout, RECEDE_S), windows_in(judge.layout, RELAPSE_S)
@@ -86,7 +86,7 @@ class Assessment:
     def _marks(self) -> Ints:
         judge, judgement = self._judge, self.judgement
         verdict, mean = judgement.judged["verdict"], judgement.judged["mean"]
-        lacking = self._visible.lacking[judge.series_row] | np.isnan(mean)
+        lacking = self._visible.lacking | np.isnan(mean)
         clear = (
             (verdict == Verdict.UNDER.value) & (judge.excess(judgement.worst) + judgement.pull < 0) & ~lacking
         )
@@ -179,17 +179,17 @@ class Assessment:
 
     def _hazard(self, track: Track, series: int) -> Evidence:
         judge, sight, runs = self._judge, self._visible, self._runs
-        terms, row, judged = judge.keys[series][0], judge.series_row[series], self.judgement.judged[series]
+        terms, judged = judge.keys[series][0], self.judgement.judged[series]
         held = runs["over"][series] >= windows_in(judge.layout, terms.duration_s)
         sure, likely = (
             held and judged["verdict"] == Verdict.OVER.value,
             judged["probability"] >= judge.chance[series],
         )
-        to_clear, unread = windows_in(judge.layout, terms.clear_s or 0), int(sight.unread[row])
+        to_clear, unread = windows_in(judge.layout, terms.clear_s or 0), int(sight.unread[series])
         began = track.alert.steps[0].known.window if track.alert else self._window
         relapsed = track.closed_at is not None and began - track.closed_at <= self._relapse
         to_recede = to_clear if relapsed else min(self._recede, to_clear)
-        if not sight.lacking[row]:  # Between slow readings, the one that warned may merely have aged.
+        if not sight.lacking[series]:  # Between slow readings, the one that warned may merely have aged.
             to_recede = max(to_recede, unread + 1)
         return Evidence(
             terms,
@@ -201,7 +201,7 @@ class Assessment:
             clearing=runs["clear"][series] > 0,
             # Only windows with readings finish the count.
             clear=runs["clear"][series] >= to_clear + unread,
-            lacking=bool(sight.lacking[row]),
+            lacking=bool(sight.lacking[series]),
             restored=runs["heard"][series] >= self._recede,
         )
 

@@ -51,12 +51,12 @@ class Visibility:
     """How well the cell sees at the close of a window."""
 
     lacking: Bools
-    """For each watched row."""
+    """For each series."""
     dark: Bools
     bright: Bools
     """For each district: whether it has been out of sight for a minute, and whether in sight for one."""
     unread: Ints
-    """For each watched row, how many windows have passed since one had a reading."""
+    """For each series, how many windows have passed since one had a reading."""
 
 
 class Told(NamedTuple):
@@ -97,7 +97,7 @@ class Recent:
         self._cadence = max(windows_in(layout, CADENCE_S_MAX), 3)
         names = judge.sampler.districts
         place = {layout.city.district_index[name]: i for i, name in enumerate(names)}
-        self._row_district = np.array([place[d] for d in layout.total_district[judge.rows].tolist()], int)
+        self._row_district = np.array([place[d] for d in layout.published.district[judge.rows].tolist()], int)
         self.series_district = self._row_district[judge.series_row]
         self._since = np.array([since.get(name, 0) for name in names])
         self.oldest = FOREVER
@@ -142,7 +142,7 @@ class Recent:
         """What was told of a window, or None if it has not been noted or has been forgotten."""
         if self._windows[slot := window % self.length] != window:
             return None
-        simulated = _has(self._rows[slot, self.judge.series_row], Seen.SIMULATED)
+        simulated = _has(np.bitwise_or(*self._rows[slot, self.judge.sources]), Seen.SIMULATED)
         return Told(
             self._verdicts[slot], self._filled[slot], simulated, bool(self._changed[slot]), self._others[slot]
         )
@@ -196,10 +196,9 @@ class Recent:
         read = _has(rows, Seen.READINGS)
         for sign in (Seen.READINGS, Seen.ATTENDED):
             rows, districts = (_on_their_way(flags, self.judge.lag, sign) for flags in (rows, districts))
-        return Visibility(
-            *self._darkness(rows, districts),
-            unread=np.where(read.any(0), read.argmax(0), self.length),
-        )
+        (lacking, dark, bright), sources = self._darkness(rows, districts), self.judge.sources
+        unread = np.where(read.any(0), read.argmax(0), self.length)
+        return Visibility(np.logical_or(*lacking[sources]), dark, bright, unread[sources].max(0))
 
     def _darkness(self, rows: Ints, districts: Ints) -> tuple[Bools, Bools, Bools]:
         """`Visibility.lacking`, `dark` and `bright`, from flags that go back from the present window."""
@@ -218,7 +217,7 @@ class Recent:
         # Where only slow sensors have been heard so far, a district may not have had its turn yet.
         awaited = ~reported.any(0) & (_has(rows, Seen.READINGS).any() and not rapid.any())
         dark = (silent >= np.where(awaited, self._cadence, minute)) | (deserted >= minute)
-        own = ~self.judge.is_place  # A place that is unknown does not make its district dark.
+        own = self.judge.has_sensors  # A place that is unknown does not make its district dark.
         dark[district_of[own & (unseen >= patience)]] = True
         dark &= len(rows) > 1  # A site's first window began before its gateways did.
 

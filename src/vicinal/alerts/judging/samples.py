@@ -17,6 +17,7 @@ from vicinal.core.layout import Layout
 from vicinal.core.spread import KNOT_Z
 from vicinal.results import rollup
 from vicinal.results.block import Cause, Heard, Summary, View
+from vicinal.results.derived import measured
 
 HEARD_SHARE_MIN = 0.75
 """Of a row's sensors. With fewer, their mean can warn, but decides nothing."""
@@ -94,12 +95,13 @@ class _Match:
 class Sampler:
     def __init__(self, layout: Layout, rows: Ints) -> None:
         """`rows` are the layout's district rows that some rule watches."""
-        keys = row_keys(layout)
+        keys = layout.published.keys
         self.districts = tuple(dict.fromkeys(district for district, _ in keys))
         self._keys = [keys[row] for row in rows.tolist()]
         self._matches: WeakKeyDictionary[Layout, _Match] = WeakKeyDictionary()
 
     def sample(self, summary: Summary, layout: Layout) -> Sample:
+        summary = measured(summary, layout)
         match, read = self._match(layout), summary.districts
         silent = np.zeros(len(layout.city.gateway_ids), bool)
         silent[summary.silent_gateways] = True
@@ -147,7 +149,7 @@ class Sampler:
 
     def _match(self, layout: Layout) -> _Match:
         if layout not in self._matches:
-            theirs = {key: row for row, key in enumerate(row_keys(layout))}
+            theirs = layout.published.row_of
             held = {district: layout.city.district_index[district] for district, _ in theirs}
             gateways = len(layout.city.gateway_ids)
             pairs = layout.row_total * gateways + layout.city.gateway[layout.row_sensor]
@@ -299,13 +301,6 @@ def linear(values: Floats, leq: Bools | bool) -> Floats:
 
 def level(values: Floats, leq: Bools | bool) -> Floats:
     return np.where(leq, 10 * np.log10(np.maximum(values, 1e-30)), values)
-
-
-def row_keys(layout: Layout) -> list[tuple[str, int]]:
-    """The district id and channel of each district row."""
-    ids = layout.city.district_ids
-    rows = zip(layout.total_district.tolist(), layout.total_channel.tolist(), strict=True)
-    return [(ids[district], channel) for district, channel in rows]
 
 
 def shared_places(found: list[int]) -> tuple[Ints, Ints]:

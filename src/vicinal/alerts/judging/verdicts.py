@@ -10,7 +10,6 @@ sensors a poll of their readings, the newest of those, and the district's own re
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,8 +17,9 @@ from scipy.special import ndtr
 
 from vicinal.alerts.judging import samples
 from vicinal.alerts.judging.average import Average
-from vicinal.alerts.judging.places import PlaceSampler, Watch
-from vicinal.alerts.judging.samples import Sample, row_keys, shared_places
+from vicinal.alerts.judging.samples import Sample, shared_places
+from vicinal.alerts.judging.spans import Spans, derived_spans
+from vicinal.alerts.judging.watches import Watch, WatchSampler
 from vicinal.alerts.state import JUDGED, SeriesIndex, State, Terms, Verdict
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq, leq_channel, limits_of
@@ -60,7 +60,7 @@ def terms_of(rule: Rule, layout: Layout) -> Terms:
 
 def index_of(layout: Layout, rules: Sequence[Terms], named: Sequence[Sequence[str]] = ()) -> SeriesIndex:
     """Lists the series. A rule watches the districts that have its kind: all, or its entry of `named`."""
-    keys = row_keys(layout)
+    keys = layout.published.keys
     place = {name: i for i, name in enumerate(dict.fromkeys(name for name, _ in keys))}
     places = (
         tuple(
@@ -102,24 +102,6 @@ class Judgement:
     """Whether its suspects alone keep it from being under, or would make its value over."""
 
 
-class _Rolled(NamedTuple):
-    """What the spans say. Each array has an entry for each row, or each series."""
-
-    mean: Floats
-    offsets: Floats
-    observed: Floats
-    as_read: Floats
-    may_be_under: Bools
-    may_be_over: Bools
-    results: Floats
-    results_offsets: Floats
-    """With `results`: the average of the district's results, which a poll may have replaced as `mean`."""
-    suspects_room: Floats
-    """(rows, 2)"""
-    newest: Floats
-    """The mean of the span's readings, where `mean` mostly rests on older ones. Otherwise NaN."""
-
-
 class Judge:
     """Rules that average over the same span share one `Average`."""
 
@@ -127,19 +109,8 @@ class Judge:
         self.layout, self.rules, self.index = layout, rules, index
         self.keys = index.keys(rules)
         self.series_of = {(terms.name, name): series for series, (terms, name) in enumerate(self.keys)}
-        row_of = {key: row for row, key in enumerate(row_keys(layout))}
-        rows = np.array([row_of[name, terms.channel] for terms, name in self.keys], dtype=np.int64)
-        totals, self.series_row = np.unique(rows, return_inverse=True)
-        watches: dict[Watch, int] = {}
-        for series, (terms, _) in enumerate(self.keys):
-            if place := terms.name.partition(AT)[2]:
-                self.series_row[series] = watches.setdefault(
-                    (place, rows[series]), len(totals) + len(watches)
-                )
-        self.rows = np.array([*totals, *(row for _, row in watches)], np.int64)
-        """What `series_row` indexes: the district rows that are watched, and then that of each place."""
-        self.is_place = np.arange(len(self.rows)) >= len(totals)
-        self.sampler = PlaceSampler(layout, totals, list(watches))
+        rows = np.array([layout.published.row_of[name, terms.channel] for terms, name in self.keys], np.int64)
+        self._watch(rows)
         self.threshold = np.array([terms.threshold for terms, _ in self.keys])
         self.chance = np.array([terms.chance or np.nan for terms, _ in self.keys])
         self.side = np.array([-1.0 if terms.below else 1.0 for terms, _ in self.keys])
@@ -149,31 +120,53 @@ class Judge:
         holds = np.array([windows_in(layout, terms.duration_s) for terms, _ in self.keys])
         self.lag = windows_in(layout, LAG_S) if layout.timing.window_s <= LAG_S else 0
         """How many windows may be without readings because those come late."""
-        self._limits = limits_of(layout.kinds)[layout.total_channel[rows]].T
-        self._averages: list[tuple[Average, Ints, Ints]] = []
+        self.channel = layout.published.channel[rows]
+        self._limits = limits_of(layout.kinds)[self.channel].T
+        self._averages: list[tuple[Average, Ints]] = []
         for span in np.unique(spans).tolist():
             chosen = np.flatnonzero(spans == span)
-            summed, places = np.unique(self.series_row[chosen], return_inverse=True)
+            summed = np.union1d(self.series_row[chosen], self.sources[:, chosen])
             average = Average(summed, len(self.rows), span, self.lag, int(holds[chosen].max()))
-            self._averages.append((average, chosen, places))
+            self._averages.append((average, chosen))
         self.hold = int(holds.max(initial=0))
         self.span = int(spans.max(initial=1))
-        self.reach = max((average.reach for average, _, _ in self._averages), default=1)
+        self.reach = max((average.reach for average, _ in self._averages), default=1)
         """How many windows a verdict can depend on."""
 
+    def _watch(self, rows: Ints) -> None:
+        """Lists the rows to sample, given each series' district row."""
+        places = [terms.name.partition(AT)[2] for terms, _ in self.keys]
+        sources = self.layout.published.sources_of(rows)
+        totals = np.unique(sources)
+        listed: dict[Watch, int] = {("", row): at for at, row in enumerate(totals.tolist())}
+        found = [
+            [listed.setdefault(watch, len(listed)) for watch in zip(places, each.tolist(), strict=True)]
+            for each in (rows, *sources)
+        ]
+        self.rows = np.array([row for _, row in listed], np.int64)
+        """The district row of each that is sampled: first those with sensors, and then each watch's."""
+        self.has_sensors = np.arange(len(listed)) < len(totals)
+        self.series_row, self.sources = np.array(found[0], np.int64), np.array(found[1:], np.int64)
+        """Places in `rows`: each series' own, and the two that it is derived from, or else its own twice."""
+        self.sampler = WatchSampler(self.layout, totals, list(listed)[len(totals) :])
+
     def note(self, window: int, sample: Sample) -> None:
-        for average, _, _ in self._averages:
+        for average, _ in self._averages:
             average.note(window, sample)
 
     def remembers(self, window: int) -> bool:
         """Whether it has kept all that was noted of the windows that this one's verdicts depend on."""
-        return all(average.remembers(window) for average, _, _ in self._averages)
+        return all(average.remembers(window) for average, _ in self._averages)
 
     def judge(self, window: int, sample: Sample | None = None) -> Judgement:
         """Judges a window by those that were noted. `sample` stands for this one, and is not kept."""
-        spans = [average.ending_with(window, sample) for average, _, _ in self._averages]
-        present = self._judgement([each[0] for each in spans]) if any(each[1:] for each in spans) else None
-        arrived = self._judgement([each[-1] for each in spans])
+        spans = [average.ending_with(window, sample) for average, _ in self._averages]
+        present = (
+            self._judgement(self._spans([each[0] for each in spans]))
+            if any(each[1:] for each in spans)
+            else None
+        )
+        arrived = self._judgement(self._spans([each[-1] for each in spans]))
         if present:
             chance = present.judged["probability"]
             ahead = (chance >= AHEAD_CHANCE) & (arrived.judged["verdict"] != Verdict.OVER.value)
@@ -181,23 +174,27 @@ class Judge:
                 column[ahead] = vars(present)[name][ahead]
         return arrived
 
-    def _judgement(self, spans: list[tuple[Floats, Floats]]) -> Judgement:
-        count = len(self.keys)
-        judged, (gapped, simulated) = np.empty(count, JUDGED), np.empty((2, count), bool)
-        bounds, flags = np.empty((2, count, 2, KNOTS)), np.empty((2, count), bool)
-        (mean, observed, as_read, results, newest), room = np.empty((5, count)), np.empty((count, 2))
-        whole = _Rolled(
-            mean, bounds[0], observed, as_read, flags[0], flags[1], results, bounds[1], room, newest
-        )
-        for (average, series, places), (sums, extremes) in zip(self._averages, spans, strict=True):
-            gapped[series] = sums[places, rollup.WINDOWS] < average.windows
-            simulated[series] = sums[places, samples.SIMULATED] > 0
-            for column, values in zip(whole, self._roll(average, sums.copy(), extremes), strict=True):
-                column[series] = values[places]
+    def _spans(self, summed: list[tuple[Floats, Floats]]) -> Spans:
+        """Of each series, from the sums and extremes of each average."""
+        whole = Spans.blank(len(self.keys))
+        for (average, series), (sums, extremes) in zip(self._averages, summed, strict=True):
+            rolled = self._roll(average, sums.copy(), extremes)
+            whole.put(series, rolled.take(average.rows.searchsorted(self.series_row[series])))
+            if len(derived := series[self.sources[0, series] != self.series_row[series]]):
+                own, pair = (
+                    average.rows.searchsorted(r[..., derived]) for r in (self.series_row, self.sources)
+                )
+                is_whole = sums[own, rollup.KNOWN_WINDOWS] == average.windows
+                given = self.channel[derived], rolled.take(own), rolled.take(pair), is_whole
+                whole.put(derived, derived_spans(self.layout.kinds, *given))
+        return whole
+
+    def _judgement(self, whole: Spans) -> Judgement:
+        judged, newest = np.empty(len(self.keys), JUDGED), whole.newest
         value, offsets = self._led_by_results(whole)
         room = whole.suspects_room * (self.side[:, None] == rollup.SIDES)
         down, up = ((offsets * self._weights).sum(-1) + room).T
-        judged["mean"], judged["observed"] = value, observed
+        judged["mean"], judged["observed"] = value, whole.observed
         judged["lo"] = np.maximum(value - down, np.minimum(value, self._limits[0]))
         judged["hi"] = np.minimum(value + up, np.maximum(value, self._limits[1]))
         # From here on, up is toward the hazard.
@@ -213,9 +210,9 @@ class Judge:
         even = (self.excess(newest) >= 0) & ~disputed
         judged["probability"] = np.maximum(probability_over(excess, offsets), even / 2)
         worst = value + self.side * (offsets * self._clear_weights).sum(-1)[:, 1]
-        return Judgement(judged, as_read, worst, pull, gapped, simulated, disputed)
+        return Judgement(judged, whole.as_read, worst, pull, whole.gapped, whole.simulated, disputed)
 
-    def _led_by_results(self, rolled: _Rolled) -> tuple[Floats, Floats]:
+    def _led_by_results(self, rolled: Spans) -> tuple[Floats, Floats]:
         """The mean and offsets. Results that are over are not overridden by a poll that is not.
 
         They may lag behind it, or be the first to show a hazard. So they warn, and their bound takes in its.
@@ -238,10 +235,10 @@ class Judge:
         theirs = {(terms.question, name): series for series, (terms, name) in enumerate(keys)}
         return shared_places([theirs.get((terms.question, name), -1) for terms, name in self.keys])
 
-    def _roll(self, average: Average, sums: Floats, extremes: Floats) -> _Rolled:
+    def _roll(self, average: Average, sums: Floats, extremes: Floats) -> Spans:
         layout, span = self.layout, average.windows
-        channel = layout.total_channel[self.rows[average.rows]]
-        size, readings = layout.total_size[self.rows[average.rows]], layout.timing.readings
+        channel = layout.published.channel[self.rows[average.rows]]
+        size, readings = layout.published.size[self.rows[average.rows]], layout.timing.readings
         windows = np.maximum(span, sums[:, rollup.WINDOWS])
         observed = sums[:, rollup.COUNT] / (windows * size * readings)
         rolled = rollup.roll(sums[:, : rollup.TERMS], extremes, windows, channel, readings, 1 - 1e-9)
@@ -266,7 +263,7 @@ class Judge:
             void[poll], may_be_under[poll], may_be_over[poll], newest[poll] = False, True, True, np.nan
         room = _room(mean, samples.suspects_pull(sums, size), channel)
         mean = np.where(void, np.nan, mean)
-        return _Rolled(
+        return Spans(
             mean,
             offsets,
             observed,
@@ -277,6 +274,9 @@ class Judge:
             results_offsets,
             room,
             newest,
+            sums[:, rollup.WINDOWS] < span,
+            sums[:, samples.SIMULATED] > 0,
+            sums[:, rollup.VERSION],
         )
 
     def _possible(self, rolled: rollup.Rolled, sums: Floats, windows: Floats, channel: Ints) -> Floats:

@@ -12,12 +12,13 @@ from vicinal.alerts import wording
 from vicinal.alerts.notify.areas import Shape, shapes_of
 from vicinal.alerts.state import Alert, Event, Known, Link, Terms
 from vicinal.alerts.views import AlertView, Views, WarningView
+from vicinal.core.kinds import DERIVED
 from vicinal.site.site import Site
 
 CAP = "urn:oasis:names:tc:emergency:cap:1.2"
 ATOM = "http://www.w3.org/2005/Atom"
 UNAVAILABLE = "urn:vicinal:unavailable"
-WEATHER = ("temperature", "humidity")
+WEATHER = ("temperature", "humidity", *DERIVED)
 _NOT_XML = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")
 
 

@@ -63,7 +63,7 @@ def _as_json(run: Run, values: Values, request: Series) -> Iterator[bytes]:
 def _as_arrow(run: Run, values: Values, request: Series) -> Iterator[bytes]:
     """Encodes each window's rows in the order of the JSON, where a value's statistics follow one another."""
     stats, windows = request.selection.stats, np.repeat(list(run.serials), len(run.rows))
-    places = np.concatenate(places_of(values, stats))
+    places = np.concatenate(places_of(values, stats, run.index.layout.kinds))
     table = table_of_values(run.index, windows, values, stats).take(np.argsort(places, kind="stable"))
     each = len(table) // len(run.serials)
     for at in range(len(run.serials)):

@@ -27,7 +27,7 @@ SELECT window_start, window_end, scope, id, kind, 'sum', unit, status,
     coalesce(sum_lo, coalesce(lo, mean) * readings),
     coalesce(sum_hi, coalesce(hi, mean) * readings),
     {confidence}::DOUBLE, observed, version, suspect, reason
-FROM stored_{view} WHERE stat = 'avg'
+FROM stored_{view} WHERE stat = 'avg' AND readings > 0
 """
 
 

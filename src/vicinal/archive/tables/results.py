@@ -1,7 +1,8 @@
 """Results at 95% as a plain table: districts' windows, all hours, and the rows of the SQL views.
 
 A row is an `avg` or an `leq`. To save room, what follows from other columns is null: `lo` and `hi` where they
-equal `mean`, and each figure of the `sum` where it is the average's times `readings`.
+equal `mean`, and each figure of the `sum` where it is the average's times `readings`. A derived kind has no
+sum, and its `readings` are zero.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -96,7 +97,7 @@ def table_of(
         "version": values.version.astype(np.int64),
         "suspect": values.suspect,
         "reason": _coded(np.ma.masked_array(values.reason, ~unknown), PERIOD_REASONS),
-        "readings": values.readings.astype(np.int64),
+        "readings": values.readings.astype(np.int64) * (not index.layout.kinds[values.channel[0]].derived),
         **dict.fromkeys(SUM, pa.nulls(size, pa.float64())),
     }
     for name, total, figure in zip(SUM, sums, average, strict=False):

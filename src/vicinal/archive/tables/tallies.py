@@ -145,7 +145,7 @@ def summed(
     if isinstance(taken, SensorRows):
         samples, sizes = Samples.of_sensors(taken, at), np.ones_like(rows)
     else:
-        samples, sizes = Samples.of_districts(taken, at), index.layout.total_size[rows]
+        samples, sizes = Samples.of_districts(taken, at), index.layout.published.size[rows]
     channel, readings = index.channel[scope][rows], index.layout.timing.readings
     return Tally.of(samples.cut(windows), channel, sizes, readings, taken.limits)
 

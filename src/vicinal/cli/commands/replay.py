@@ -1,7 +1,8 @@
 """`vicinal replay`"""
 
 from collections.abc import Iterable
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -35,7 +36,7 @@ def command(
     """Run a recording through the gateway and central logic, and write every version of every result."""
 
     from vicinal.core.places import NO_PLACES
-    from vicinal.core.rules import check_districts, check_places
+    from vicinal.core.rules import check_derived, check_districts, check_places
     from vicinal.core.spread import check_confidence
     from vicinal.core.timing import Timing
     from vicinal.recording.folder import Recording
@@ -62,6 +63,10 @@ def command(
     check_density(recording, timing)
     listed = located(read_places(places), recording.city) if places else NO_PLACES
     rules = alerts_file.load(folder, kinds_of(recording)).rules_in_force if alerts else ()
+    with suppress(InputError):  # Without --alerts, a mistake in the rules is no reason to stop.
+        named = (rule.kind for rule in alerts_file.load(folder).rules)
+        recording = replace(recording, kinds=recording.kinds.deriving(named))
+    check_derived(rules, recording.kinds, lambda: recording.city)
     check_districts(rules, recording.city.district_ids)
     check_places(rules, listed)
     order = RepairsWriter(repairs, repairs_at, recording, timing) if repairs or repairs_at else None

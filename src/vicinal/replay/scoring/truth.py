@@ -1,4 +1,7 @@
-"""The true value of every result, by arithmetic that shares no code with the gateway or the publisher."""
+"""The true value of every result, by arithmetic that shares no code with the gateway or the publisher.
+
+The one exception is the formulas of derived kinds, which tests hold to other libraries' values.
+"""
 
 from dataclasses import dataclass
 
@@ -7,10 +10,11 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq, limits_of
 from vicinal.core.city import City
-from vicinal.core.kinds import CHANNELS, DEFAULT_KINDS, Kinds
+from vicinal.core.kinds import CHANNELS, DEFAULT_KINDS, DERIVED_FROM, Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Frame
+from vicinal.results.derived import derived_value
 
 
 @dataclass(frozen=True)
@@ -35,19 +39,20 @@ class Catalogue:
         self.city, self.timing = city, timing
         self.layout = layout = Layout(city, len(city), timing, kinds)
         self.sensor_rows = len(layout.row_sensor)
-        self.channel = np.concatenate([layout.row_channel, layout.total_channel]).astype(np.int64)
-        self.owner = np.concatenate([layout.row_sensor, layout.total_district])
-        self.size = np.concatenate([np.ones(self.sensor_rows, np.int64), layout.total_size])
+        self.channel = np.concatenate([layout.row_channel, layout.published.channel]).astype(np.int64)
+        self.owner = np.concatenate([layout.row_sensor, layout.published.district])
+        self.size = np.concatenate([np.ones(self.sensor_rows, np.int64), layout.published.size])
         self.readings = self.size * timing.readings
         self.scope = (np.arange(len(self.channel)) >= self.sensor_rows).astype(np.int64)
         self.is_leq = is_leq(self.channel)
+        self.is_derived = np.isin(self.channel, [spec.code for spec in kinds.derived])
         channels = np.unique(self.channel)
         self._column = np.full(CHANNELS, -1)
         self._column[channels] = np.arange(len(channels))
         self._rows = np.full((2, max(len(city), len(city.district_ids)), len(channels) + 1), -1, np.int32)
         firsts: dict[str, int] = {}
         device = np.array([firsts.setdefault(name, place) for place, name in enumerate(city.sensor_ids)])
-        named = np.concatenate([device[layout.row_sensor], layout.total_district])
+        named = np.concatenate([device[layout.row_sensor], layout.published.district])
         self._rows[self.scope, named, self._column[self.channel]] = np.arange(len(self.channel))
         self._by_channel = [np.flatnonzero(layout.row_channel == channel) for channel in range(CHANNELS)]
         limits = limits_of(layout.kinds)[city.kind]
@@ -72,7 +77,7 @@ class Catalogue:
         districts = np.array([self.city.district_index[name] for name in layout.city.district_ids])
         return (
             self.row_of(0, sensors[layout.row_sensor], layout.row_channel),
-            self.row_of(1, districts[layout.total_district], layout.total_channel),
+            self.row_of(1, districts[layout.published.district], layout.published.channel),
         )
 
     def totals(self, by_sensor: Ints | Floats | Bools) -> Floats:
@@ -91,13 +96,18 @@ class Catalogue:
         )
         value[self.is_leq] = 10 * np.log10(value[self.is_leq])
         known = [each[~np.isnan(each)] for each in map(value.take, self._by_channel)]
+        city_range = np.array([np.ptp(each) if len(each) else 0.0 for each in known])
+        sources = value[self.sensor_rows + self.layout.published.sources]
+        value[self.is_derived] = derived_value(self.layout.kinds, self.channel[self.is_derived], *sources)
+        city_range[self.channel[self.is_derived]] = city_range[DERIVED_FROM[0]]
         return Truth(
             frame.window,
             value,
             self.totals(possible.sum(axis=1)).astype(np.int64),
             self.totals(np.abs(readings).sum(axis=1)) / self.readings,
-            np.array([np.ptp(each) if len(each) else 0.0 for each in known]),
+            city_range,
         )
 
     def _with_districts(self, by_row: Floats) -> Floats:
-        return np.concatenate([by_row, self.layout.total_sums(by_row)])
+        totals = self.layout.total_sums(by_row)
+        return np.concatenate([by_row, totals, totals[self.layout.published.sources].sum(0)])

@@ -2,7 +2,7 @@
 
 import { addressOf } from "./address.js";
 
-/** The kinds that the site has sensors of, by name: {unit, digits, scale}. */
+/** The kinds that the site has results of, by name: {unit, derived, digits, scale}. */
 export const KINDS = new Map();
 const NAMES = new Map([["pm25", "PM2.5"], ["pm10", "PM10"], ["no2", "NO₂"]]);
 export const REASONS = {

@@ -117,7 +117,7 @@ export class View {
       this.#outlines.delete(district);
       this.map.removeLayer(ground).removeLayer(border);
     }
-    const faint = this.#city.shown.length > 0;
+    const faint = this.#city.shown.length > 0 && (mode === "status" || !KINDS.get(state.kind).derived);
     for (const district of districts) {
       if (!this.#outlines.has(district)) this.#outlines.set(district, this.#outline(district));
       const { ground, border } = this.#outlines.get(district);
@@ -252,13 +252,14 @@ function legend(city, kind, mode, scale, tally) {
     swatch.style.borderImage = `linear-gradient(90deg, ${colours[0]}, ${colours.at(-1)}) 1`;
     return swatch;
   });
-  const name = kindName(kind), { unit } = KINDS.get(kind), shown = city.shown.length;
+  const name = kindName(kind), { unit, derived } = KINDS.get(kind), shown = city.shown.length;
   const statuses = Object.entries(STATUSES).map(([status, label]) => entry(status, tally[status], label));
   const missed = entry("missed", tally.missed, `of ${count(tally.partial)} bounds miss the truth`);
   return [
     element("b", mode === "status" ? "All kinds" : `${name}${mode === "truth" ? " in truth" : ""}, ${unit}`),
     mode !== "status" && element("div.ramp", swatches),
-    ...(!shown ? [] : mode === "truth" ? [missed] : statuses),
+    derived && mode !== "status" && element("span.quiet", "From each district's temperature and humidity."),
+    ...(!shown || (derived && mode !== "status") ? [] : mode === "truth" ? [missed] : statuses),
     tally.suspect && entry("suspect", tally.suspect, "suspect"),
     tally.places && entry("place", tally.places, tally.places === 1 ? "place" : "places"),
     entry("silent", city.silentGateways.length, `silent gateway${city.silentGateways.length === 1 ? "" : "s"}`),
