@@ -70,6 +70,7 @@ def test_a_password_goes_by_tls_or_loopback_or_on_request(settings):
         ('[mqtt]\nurl = "mqtts://pole:sesame@broker.invalid/t"', "password_file"),
         ('[mqtt]\nurl = "mqtts://broker.invalid/t"\ncert_file = "inputs/pole.pem"', "cert_file"),
         ('[udp]\nhost = "0.0.0.0"\nkey_file = "inputs/key"', "key_file"),
+        ('[sources.a]\nurl = "mqtts://broker.invalid/t"\npassword = "sesame"', "password_file"),
     ],
 )
 def test_gateways_get_the_same_secret_only_on_request(site, tmp_path, text, remedy):
@@ -102,6 +103,17 @@ def test_each_gateways_bundle_has_its_own_secrets_and_no_others(site, tmp_path):
 
     assert secrets("first", "g0") == secrets("again", "g0") >= {"broker/g0/password"}
     assert len(secrets("first", "g0") | secrets("first", "g1")) == 6
+
+
+def test_a_sources_secrets_go_only_to_its_gateways(site, tmp_path):
+    text = '[http]\n[sources.agency]\nprotocol = "http"\ngateways = ["g1"]\n'
+    (site.path / paths.INPUTS).write_text(text)
+    bundle_gateways(site, tmp_path / "all")
+    assert files_in(tmp_path / "all/g0/inputs") == {"g0.token"}
+    assert files_in(tmp_path / "all/g1/inputs") == {"g1.token", "g1.agency.token"}
+    (site.path / paths.INPUTS).write_text(text.replace("g1", "g11"))
+    with pytest.raises(InputError, match="the gateway 'g11', which the site lacks"):
+        bundle(site, Role.GATEWAY, "g0", tmp_path / "one")
 
 
 def test_a_gateways_secret_stays_out_of_other_bundles_once_the_settings_no_longer_name_it(site, tmp_path):

@@ -21,7 +21,7 @@ from vicinal.gateway import control, datagram, recovery
 from vicinal.gateway.config import FORMAT, Kept, current_file, read_kept
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.receiver import Receiver
-from vicinal.gateway.inputs.settings import Inputs, read_inputs, read_secret
+from vicinal.gateway.inputs.settings import Inputs, MqttSettings, PostSettings, read_inputs, read_secret
 from vicinal.gateway.intake import TIDY_S, Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Entry, Spool, sync
@@ -149,16 +149,16 @@ class Gateway(asyncio.DatagramProtocol):
             )
             transport, _ = await loop.create_datagram_endpoint(lambda: self, sock=udp)
             stack.callback(transport.close)
-        if inputs.mqtt:
+        for name, broker in inputs.all_of(MqttSettings).items():
             from vicinal.gateway.inputs.mqtt import Subscriber
 
             await stack.enter_async_context(
-                Subscriber(inputs.mqtt, Receiver(intake, inputs.mqtt), self._tasks)
+                Subscriber(broker, Receiver(intake, broker, "mqtt", name), self._tasks)
             )
         if inputs.http:
             from vicinal.gateway.inputs.http import serving
 
-            await stack.enter_async_context(serving(inputs.http, Receiver(intake, inputs.http, "http")))
+            await stack.enter_async_context(serving(inputs.http, inputs.all_of(PostSettings), intake))
 
     def _held(self) -> bool:
         return control.is_held(self._data_dir)

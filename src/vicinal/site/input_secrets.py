@@ -1,10 +1,11 @@
 """The files that `inputs.toml` names, and the rule that no two gateways hold the same secret."""
 
 import glob
+import re
 import secrets
 import tomllib
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 from vicinal.core.errors import InputError
@@ -15,8 +16,7 @@ from vicinal.site.settings import is_loopback
 GATEWAY = "{gateway}"
 """In a broker's host, user name or topic, and in any path, it stands for the gateway's id."""
 FILE_KEYS = {"ca_file", "cert_file", "key_file", "password_file", "token_file"}
-OWN_TOKEN = f"{paths.INPUT_FILES}/{GATEWAY}.token"
-_MADE_UP = ("http", "token_file"), ("udp", "key_file")
+_MADE_UP = {"http": "token_file", "udp": "key_file"}
 """The secrets that are the site's to choose."""
 _SECRETS = {
     "http": {"token": "token_file", "token_file": "token_file"},
@@ -24,7 +24,22 @@ _SECRETS = {
     "udp": {"key_file": "key_file"},
 }
 """For each input's secrets, the setting that can name one for each gateway."""
-Sections = dict[str, dict[str, Any]]
+SOURCE_NAME = re.compile(r"[a-z0-9][a-z0-9_-]{0,31}")
+SOURCES_MAX = 16
+"""For one gateway. Each has its own buffers, and one with a broker its own thread."""
+
+
+class Section(NamedTuple):
+    """The table of one input."""
+
+    protocol: str
+    source: str
+    """Its name under `sources`, or empty."""
+    settings: dict[str, Any]
+
+    @property
+    def heading(self) -> str:
+        return f"[sources.{self.source}]" if self.source else f"[{self.protocol}]"
 
 
 def read_table(site_path: Path) -> dict[str, Any]:
@@ -34,13 +49,43 @@ def read_table(site_path: Path) -> dict[str, Any]:
         table = tomllib.loads(path.read_text(encoding="utf-8-sig")) if path.exists() else {}
     except ValueError as error:
         raise InputError(f"{path}: {error}") from None
-    if (http := sections_of(table).get("http")) is not None and "token" not in http:
-        http.setdefault("token_file", OWN_TOKEN)
+    _check_sources(path, table)
+    for protocol, source, settings in sections_of(table):
+        if protocol == "http" and "token" not in settings:
+            settings.setdefault("token_file", _own_file(source, "token"))
     return table
 
 
-def sections_of(table: dict[str, Any]) -> Sections:
-    return {name: section for name, section in table.items() if isinstance(section, dict)}
+def _check_sources(path: Path, table: dict[str, Any]) -> None:
+    sources = table.get("sources", {})
+    tables = [
+        table.get("mqtt", {}),
+        table.get("http", {}),
+        *(sources.values() if isinstance(sources, dict) else [None]),
+    ]
+    if not all(isinstance(each, dict) for each in tables):
+        raise InputError(
+            f"{path}: give each further source a table with its own name, as in [sources.purpleair]"
+        )
+    for name, settings in sources.items():
+        gateways = settings.get("gateways", [""])
+        if not SOURCE_NAME.fullmatch(name):
+            raise InputError(f"{path}: a source's name is up to 32 of a-z, 0-9, - and _, so not {name!r}")
+        if settings.setdefault("protocol", "mqtt") not in ("mqtt", "http"):
+            raise InputError(f'{path}: under [sources.{name}], protocol must be "mqtt" or "http"')
+        if not (gateways and isinstance(gateways, list) and all(isinstance(each, str) for each in gateways)):
+            raise InputError(
+                f'{path}: under [sources.{name}], gateways must be a list of ids, as in ["quay"]'
+            )
+
+
+def sections_of(table: dict[str, Any]) -> list[Section]:
+    plain = (Section(name, "", table[name]) for name in _SECRETS if isinstance(table.get(name), dict))
+    return [*plain, *(Section(own["protocol"], name, own) for name, own in table.get("sources", {}).items())]
+
+
+def _own_file(source: str, ending: str) -> str:
+    return ".".join(filter(None, (f"{paths.INPUT_FILES}/{GATEWAY}", source, ending)))
 
 
 def own_path(pattern: str, gateway: str) -> str:
@@ -48,12 +93,17 @@ def own_path(pattern: str, gateway: str) -> str:
 
 
 def make_secrets(site_path: Path, gateway: str) -> None:
-    """In the operator's folder, makes up the gateway's own token and key if they are named and missing."""
-    sections = sections_of(read_table(site_path))
-    for name, key in _MADE_UP:
-        pattern = str(sections.get(name, {}).get(key, ""))
+    """In the operator's folder, makes up the gateway's own tokens and key if they are named and missing."""
+    for section in sections_of(read_table(site_path)) if (site_path / paths.AUTHORITY_KEY).exists() else ():
+        gateways = section.settings.get("gateways", [])
+        if unknown := [name for name in gateways if not paths.gateway_file(site_path, name).exists()]:
+            raise InputError(
+                f"{site_path / paths.INPUTS}: {section.heading} is for the gateway {unknown[0]!r}, which the "
+                "site lacks; correct that, or first add its sensors with `vicinal apply`"
+            )
+        pattern = str(section.settings.get(_MADE_UP.get(section.protocol, ""), ""))
         path = site_path / own_path(pattern, gateway)
-        if _is_own_in_site(pattern) and (site_path / paths.AUTHORITY_KEY).exists() and not path.exists():
+        if _is_own_in_site(pattern) and gateway in (gateways or [gateway]) and not path.exists():
             make_folder(path.parent)
             write_new(path, f"{secrets.token_hex(24)}\n".encode(), SECRET)
 
@@ -62,8 +112,8 @@ class InputFiles:
     """Which of them go into each gateway's bundle: all of the folder `inputs/` but other gateways' own."""
 
     def __init__(self, site_path: Path) -> None:
-        self._site_path, sections = site_path, sections_of(read_table(site_path)).values()
-        named = [str(section[key]) for section in sections for key in section.keys() & FILE_KEYS]
+        self._site_path, sections = site_path, sections_of(read_table(site_path))
+        named = [str(own[key]) for *_, own in sections for key in own.keys() & FILE_KEYS]
         self._own = [_own_part(pattern) for pattern in named if _is_own_in_site(pattern)]
         wildcards = (glob.escape(pattern).replace(GATEWAY, "*") for pattern in self._own)
         anyones = {file for each in wildcards for path in site_path.glob(each) for file in _files(path)}
@@ -88,7 +138,8 @@ class InputFiles:
 
 def refuse_shared_secrets(site_path: Path) -> None:
     """For a site with several gateways. A secret that works only on a gateway's own machine does no harm."""
-    for name, section in sections_of(read_table(site_path)).items():
+    for each in sections_of(read_table(site_path)):
+        name, source, section = each
         host, given = str(section.get("host", "127.0.0.1" if name == "http" else "")), dict(section)
         if name == "mqtt":
             try:
@@ -101,9 +152,10 @@ def refuse_shared_secrets(site_path: Path) -> None:
                 continue
             if key != remedy or not (GATEWAY in str(given[key]) or Path(str(given[key])).is_absolute()):
                 raise InputError(
-                    f"{site_path / paths.INPUTS} gives every gateway the same {key} under [{name}], so one "
-                    f'stolen gateway could pose as any; use {remedy} = "inputs/{GATEWAY}.'
-                    f'{remedy.removesuffix("_file")}" in its place, or add shared_secret = true'
+                    f"{site_path / paths.INPUTS} gives every gateway the same {key} under {each.heading}, "
+                    f"so one stolen gateway could pose as any; use {remedy} = "
+                    f'"{_own_file(source, remedy.removesuffix("_file"))}" in its place, '
+                    "or add shared_secret = true"
                 )
 
 

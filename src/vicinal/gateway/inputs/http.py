@@ -16,7 +16,8 @@ from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.readings import MESSAGE_BYTES_MAX, Message, Parsed
 from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
-from vicinal.gateway.inputs.settings import HttpSettings, read_secret
+from vicinal.gateway.inputs.settings import HttpSettings, PostSettings, read_secret
+from vicinal.gateway.intake import Intake
 from vicinal.site.auth.bearer import bearer_proof, token_proof
 from vicinal.site.settings import authority
 
@@ -28,7 +29,7 @@ BEAT_S = 0.5
 
 
 class _Endpoint:
-    def __init__(self, settings: HttpSettings, receiver: Receiver) -> None:
+    def __init__(self, settings: PostSettings, receiver: Receiver) -> None:
         token = read_secret(settings.token_file) if settings.token_file else settings.token
         self._expected, self._shared = token_proof(token.strip()), bool(settings.shared)
         self._receiver, self._withholds = receiver, settings.undated == "withhold"
@@ -111,15 +112,25 @@ def _inflated(body: bytes, encoding: str) -> bytes:
 
 
 @contextlib.asynccontextmanager
-async def serving(settings: HttpSettings, receiver: Receiver) -> AsyncIterator[None]:
-    """Serves `POST /v1/readings`. A 202 or 422 means that the message's sound readings are on disk."""
-    core, endpoint = receiver.intake.core, _Endpoint(settings, receiver)
+async def serving(
+    settings: HttpSettings, sources: dict[str, PostSettings], intake: Intake
+) -> AsyncIterator[None]:
+    """Serves `POST /v1/readings`, and `/v1/readings/NAME` for each source that has a name.
+
+    A 202 or 422 means that the message's sound readings are on disk.
+    """
+    core, receivers = (
+        intake.core,
+        {name: Receiver(intake, each, "http", name) for name, each in sources.items()},
+    )
+    endpoints = {name: _Endpoint(each, receivers[name]) for name, each in sources.items()}
     port, tls = settings.port or core.file.udp_port, None
     if settings.cert_file:
         files, complain = [settings.cert_file, settings.key_file], partial(core.notices.tell, "certificate")
         tls = RenewingContext(files, partial(_tls_context, settings.cert_file, settings.key_file), complain)
     app = web.Application(client_max_size=MESSAGE_BYTES_MAX)
-    app.router.add_post("/v1/readings", endpoint.take)
+    for name, endpoint in endpoints.items():
+        app.router.add_post(f"/v1/readings/{name}".rstrip("/"), endpoint.take)
     # Otherwise even a refused body is inflated, whatever its size.
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0, auto_decompress=False)
     await runner.setup()
@@ -129,8 +140,9 @@ async def serving(settings: HttpSettings, receiver: Receiver) -> AsyncIterator[N
         except OSError as error:
             raise InputError(f"cannot serve HTTP on {authority(settings.host, port)}: {error}") from None
         async with Background() as background:
-            background.spawn(endpoint.beat())
-            background.spawn(receiver.keep_taking_held())
+            for name, endpoint in endpoints.items():
+                background.spawn(endpoint.beat())
+                background.spawn(receivers[name].keep_taking_held())
             yield
     finally:
         await runner.cleanup()

@@ -108,11 +108,11 @@ class Subscriber:
         self._newest: Taken | None = None
         self._behind, self._attempted = asyncio.Event(), asyncio.Event()
         # A new topic gets a new session, as the old one would keep its subscription.
-        name = hashlib.sha256(f"{core.site} {core.gateway} {broker.topic}".encode()).hexdigest()
+        name = hashlib.sha256(f"{receiver.own(core.site)} {core.gateway} {broker.topic}".encode()).hexdigest()
         self._name, self._tls = f"vicinal{name[:16]}", None
         self._session = f"{boot_id()} {broker.host} {broker.port} {self._name}"
         self._stop: Memo[dict[str, float]] = Memo(
-            core.spool.data_dir / "mqtt", dict[str, float], core.notices
+            core.spool.data_dir / receiver.own("mqtt"), dict[str, float], core.notices
         )
         self._stopped_s = (self._stop.read() or {}).get(self._session, -math.inf)
         if broker.tls:
@@ -329,7 +329,7 @@ class Subscriber:
             self._loop.call_soon_threadsafe(self._events.put_nowait, event)
 
     def _notify(self, topic: str, text: str) -> None:
-        self._pass(partial(self._notices.tell, topic, text))
+        self._pass(partial(self._receiver.tell, topic, text))
 
     def _tell(self, trouble: str) -> None:
         self._notify(
@@ -368,7 +368,7 @@ class Subscriber:
         if reasons[0].is_failure:
             self._tell(f"refuses the topic {self._broker.topic!r}")
         elif self._drops < DROPS_MAX:
-            self._pass(partial(self._notices.withdraw, "broker"))
+            self._pass(partial(self._notices.withdraw, self._receiver.own("broker")))
         self._pass(partial(self._subscribed, self._connection))
 
     def _on_answer(self, _client: Client, _data: Any, packet: int, *_: Any) -> None:

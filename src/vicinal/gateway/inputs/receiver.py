@@ -28,8 +28,10 @@ _DIGIT = re.compile(rb"\d")
 
 
 class Receiver:
-    def __init__(self, intake: Intake, settings: PayloadSettings, source: str = "mqtt") -> None:
-        self.intake, self.core = intake, intake.core
+    def __init__(
+        self, intake: Intake, settings: PayloadSettings, protocol: str = "mqtt", source: str = ""
+    ) -> None:
+        self.intake, self.core, self._source = intake, intake.core, source
         self._file, self._sensors = self.core.file, Sensors(self.core.file)
         self._parse = (
             parse_senml
@@ -37,14 +39,21 @@ class Receiver:
             else MappedParser(settings, self._file.kind_table, intake.frames, self.core.timing.period_s)
         )
         self._stamper, self._delay_s = BY_SETTING[settings.stamped_by], settings.delay_s
-        self._heard_own, self._missing = False, MissingKinds()
+        self._heard_own, self._missing, self._bad = False, MissingKinds(), 0
         self._came_ms: dict[str, int] = {}
         """By sensor, the arrival that its last message with no time was given."""
-        self.strangers: Strangers[Sensors] = Strangers(self.core, source)
+        self.strangers: Strangers[Sensors] = Strangers(self.core, self.own(protocol))
         """Messages with unknown sensors or unlisted kinds, whose senders are not told of those."""
-        self._unread: Strangers[Sensors] = Strangers(self.core, f"{source}-fields")
+        self._unread: Strangers[Sensors] = Strangers(self.core, self.own(f"{protocol}-fields"))
         """Messages with other fields. Most only have a battery's voltage, and must not crowd out the rest."""
         intake.held += [self.strangers, self._unread]
+
+    def own(self, name: str) -> str:
+        """The name of a file or of a notice's topic, made distinct from other sources'."""
+        return f"{name}@{self._source}" if self._source else name
+
+    def tell(self, topic: str, text: str) -> None:
+        self.core.notices.tell(self.own(topic), f"source {self._source}: {text}" if self._source else text)
 
     def parse(self, message: Message, shared: bool = False) -> Parsed:
         """Parses a message, and counts what is wrong with it.
@@ -94,8 +103,8 @@ class Receiver:
             return
         core, where = self.core, f" on {message.topic[:80]!r}" if message.topic else ""
         core.counters["bad_messages"] += 1
-        count, worst = core.counters["bad_messages"], (parsed.lost or parsed.problems)[0]
-        core.notices.tell("message", f"{count:,} bad messages, the last{where}: {worst}")
+        self._bad, worst = self._bad + 1, (parsed.lost or parsed.problems)[0]
+        self.tell("message", f"{self._bad:,} bad messages, the last{where}: {worst}")
         if parsed.lost:
             core.tally.losses.add(REFUSED, worst)
         # Without a digit it held no reading. Many devices publish words such as `online`.

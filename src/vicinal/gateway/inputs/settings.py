@@ -1,14 +1,22 @@
 """`inputs.toml`: where gateways listen for readings, and how they read JSON. docs/connect.md describes it."""
 
 from pathlib import Path
-from typing import Annotated, Any, Literal, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple, TypeVar
 from urllib.parse import unquote, urlsplit
 
 import msgspec
 
 from vicinal.core.errors import InputError
 from vicinal.site import paths
-from vicinal.site.input_secrets import FILE_KEYS, GATEWAY, own_path, read_table, sections_of
+from vicinal.site.input_secrets import (
+    FILE_KEYS,
+    GATEWAY,
+    SOURCES_MAX,
+    Section,
+    own_path,
+    read_table,
+    sections_of,
+)
 from vicinal.site.settings import is_loopback
 
 SECRET_CHARACTERS_MIN = 16
@@ -75,9 +83,28 @@ class MqttSettings(PayloadSettings, frozen=True):
     key_file: str | None = None
 
 
-class HttpSettings(PayloadSettings, frozen=True):
+class MqttSource(MqttSettings, frozen=True):
+    gateways: tuple[str, ...] = ()
+    """Those that take readings from it. By default, all."""
+
+
+class PostSettings(PayloadSettings, frozen=True):
     token: str = ""
     token_file: str | None = None
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if bool(self.token_file) == (len(self.token) >= SECRET_CHARACTERS_MIN):
+            raise InputError("HTTP takes either a token of 16 characters or more, or a token_file")
+
+
+class HttpSource(PostSettings, frozen=True):
+    """It has a path of its own, at the address of `[http]`."""
+
+    gateways: tuple[str, ...] = ()
+
+
+class HttpSettings(PostSettings, frozen=True):
     host: str = "127.0.0.1"
     port: Port | None = None
     """By default, the number of the gateway's UDP port."""
@@ -86,8 +113,6 @@ class HttpSettings(PayloadSettings, frozen=True):
 
     def __post_init__(self) -> None:
         super().__post_init__()
-        if bool(self.token_file) == (len(self.token) >= SECRET_CHARACTERS_MIN):
-            raise InputError("[http] takes either a token of 16 characters or more, or a token_file")
         if not (self.cert_file or is_loopback(self.host)):
             raise InputError(
                 f"[http] needs a cert_file on {self.host}, or its token would travel in the clear"
@@ -114,14 +139,28 @@ class UdpSettings(TimeSettings, frozen=True):
         return host
 
 
+Settings = TypeVar("Settings", bound=PayloadSettings)
+
+
 class Inputs(_Table, frozen=True):
     udp: UdpSettings = UdpSettings()
     mqtt: MqttSettings | None = None
     http: HttpSettings | None = None
+    sources: dict[str, Any] = {}
+    """Each `MqttSource` and `HttpSource`, by name."""
 
     def of(self, gateway: str) -> "Inputs":
-        """A copy with the paths of this gateway's own files."""
-        return Inputs(*(_with_own_paths(each, gateway) for each in (self.udp, self.mqtt, self.http)))
+        """A copy with only this gateway's sources, and the paths of its own files."""
+        udp, mqtt, http = (_with_own_paths(each, gateway) for each in (self.udp, self.mqtt, self.http))
+        own = {name: each for name, each in self.sources.items() if gateway in (each.gateways or [gateway])}
+        if len(own) > SOURCES_MAX:
+            raise InputError(f"gateway {gateway!r} has {len(own)} sources, and the most is {SOURCES_MAX}")
+        return Inputs(udp, mqtt, http, {name: _with_own_paths(each, gateway) for name, each in own.items()})
+
+    def all_of(self, protocol: type[Settings]) -> dict[str, Settings]:
+        """By the source's name, which is empty for `[mqtt]` and `[http]`."""
+        inputs = [("", self.mqtt), ("", self.http), *self.sources.items()]
+        return {name: each for name, each in inputs if isinstance(each, protocol)}
 
 
 def _with_own_paths(settings: Any, gateway: str) -> Any:
@@ -176,7 +215,7 @@ def broker_of(settings: MqttSettings, gateway: str) -> Broker:
     if password and scheme == "mqtt" and not (is_loopback(host) or settings.cleartext_password):
         raise InputError(
             f"the password for the broker at {host} would travel in the clear; use mqtts://, "
-            "or add cleartext_password = true under [mqtt] in inputs.toml"
+            "or add cleartext_password = true to its table in inputs.toml"
         )
     return Broker(
         host, port or (8883 if scheme == "mqtts" else 1883), scheme == "mqtts", topic, username, password
@@ -186,17 +225,37 @@ def broker_of(settings: MqttSettings, gateway: str) -> Broker:
 def read_inputs(site_path: Path, mqtt_url: str = "", udp_host: str = "") -> Inputs:
     """The options win over the file, which need not exist. Its paths are relative to the site's folder."""
     path, table = site_path / paths.INPUTS, read_table(site_path)
-    for section in sections_of(table).values():
-        for key in section.keys() & FILE_KEYS:
-            section[key] = str(site_path / str(section[key]))
+    for *_, settings in (sections := sections_of(table)):
+        for key in settings.keys() & FILE_KEYS:
+            settings[key] = str(site_path / str(settings[key]))
     try:
         inputs = msgspec.convert(table, Inputs)
+        sources = {each.source: _source(each, inputs) for each in sections if each.source}
     except (ValueError, msgspec.ValidationError, InputError) as error:
         raise InputError(f"{path}: {error}") from None
     mqtt = inputs.mqtt or MqttSettings()
-    shared = not mqtt_url and GATEWAY not in mqtt.url.split("/", 3)[-1] and bool({"+", "#"} & set(mqtt.url))
+    shared = not mqtt_url and _is_common_wildcard(mqtt.url)
     mqtt = msgspec.structs.replace(
         mqtt, url=mqtt_url or mqtt.url, shared=shared if mqtt.shared is None else mqtt.shared
     )
     udp = msgspec.structs.replace(inputs.udp, host=udp_host or inputs.udp.host)
-    return Inputs(udp, mqtt if mqtt.url else None, inputs.http)
+    return Inputs(udp, mqtt if mqtt.url else None, inputs.http, sources)
+
+
+def _source(section: Section, inputs: Inputs) -> MqttSource | HttpSource:
+    given = {key: value for key, value in section.settings.items() if key != "protocol"}
+    try:
+        if section.protocol == "http":
+            if inputs.http is None:
+                raise InputError("it is served at the address of [http], so add that table")
+            return msgspec.convert(given, HttpSource)
+        if not (source := msgspec.convert(given, MqttSource)).url:
+            raise InputError('give the url of its broker, or protocol = "http"')
+    except (msgspec.ValidationError, InputError) as error:
+        raise InputError(f"under {section.heading}: {error}") from None
+    shared = _is_common_wildcard(source.url) if source.shared is None else source.shared
+    return msgspec.structs.replace(source, shared=shared)
+
+
+def _is_common_wildcard(url: str) -> bool:
+    return GATEWAY not in url.split("/", 3)[-1] and bool({"+", "#"} & set(url))
