@@ -226,7 +226,8 @@ class Gateway(asyncio.DatagramProtocol):
             else:
                 pause_s = 0.0
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._placeable.wait(), max(pause_s, CHORES_S))
+                async with asyncio.timeout(max(pause_s, CHORES_S)):
+                    await self._placeable.wait()
 
     async def _place_withheld(self, core: GatewayCore) -> bool:
         """Returns False if the disk cut it short."""

@@ -162,7 +162,8 @@ class Subscriber:
             self._notices.tell("slow_disk", f"{text}: unless it allows more by MQTT 5, it may drop some")
             await self._reconnect(wide=True)
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._attempted.wait(), 2 * KEEP_ALIVE_S)
+                async with asyncio.timeout(2 * KEEP_ALIVE_S):
+                    await self._attempted.wait()
             if not self._connection.open:
                 await self._reconnect(wide=False)
                 await asyncio.sleep(WIDEN_GAP_S)
