@@ -28,6 +28,7 @@ LAYERS = [
     "api",
     "web",
     "client",
+    "report",
     "node",
     "admin",
     "replay",

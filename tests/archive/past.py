@@ -79,6 +79,12 @@ def sql(site, query):
     return list(csv.DictReader(io.StringIO(done.stdout)))
 
 
+def jobs_of(site, cell, node="n1"):
+    catalog = Catalog(site, site.data_dir(node), reads_archive=True)
+    about = cell, catalog.blocks(cell), partial(catalog.index, cell), cells_of(site)
+    return CellJobs(catalog.archive, site.settings.archive, catalog.data_dir, *about)
+
+
 class Past(Rig):
     def __init__(self, folder, windows, timing=None, **archive):
         listed = Contents(replayed()[0], places=places_in(replayed()[0]))
@@ -99,9 +105,7 @@ class Past(Rig):
             await self.stores[name, cell].commit(values)
 
     def jobs(self, node="n1"):
-        catalog = Catalog(self.site, self.site.data_dir(node), reads_archive=True)
-        about = self.cell, catalog.blocks(self.cell), partial(catalog.index, self.cell), cells_of(self.site)
-        return CellJobs(catalog.archive, self.site.settings.archive, catalog.data_dir, *about)
+        return jobs_of(self.site, self.cell, node)
 
     def claim(self, span):
         first, end = span * SPAN, (span + 1) * SPAN

@@ -2,10 +2,11 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+import msgspec
 from cachetools import LRUCache
 
 from vicinal.alerts.state import Alert, Key, Link, State, Step, Track, decode
@@ -22,6 +23,17 @@ Walk = tuple[Key, bool]
 """A track's ended alerts if true, else its corrections."""
 
 
+class WindowRecords(msgspec.Struct, array_like=True, frozen=True):
+    """The fields of a `Summary` that outlive its window. A state is kept only if it has records."""
+
+    alerts: bytes
+    outages: bytes
+
+
+ExpiredRecords = Callable[[str, int], Awaitable[WindowRecords | None]]
+"""Takes a cell and a window."""
+
+
 @dataclass
 class Page:
     links: list[Link] = field(default_factory=list)
@@ -33,8 +45,8 @@ class Page:
 
 
 class RecordReader:
-    def __init__(self, site: Callable[[], Site], reads: Reads) -> None:
-        self._site, self._reads = site, reads
+    def __init__(self, site: Callable[[], Site], reads: Reads, expired: ExpiredRecords | None = None) -> None:
+        self._site, self._reads, self._expired = site, reads, expired
         self._records: LRUCache[tuple[str, int], tuple[Link, ...]] = LRUCache(RECORDS_CACHED_MAX)
         self._steps: LRUCache[tuple[str, int], dict[str, Step]] = LRUCache(RECORDS_CACHED_MAX)
         self._cells: dict[int, dict[str, str]] = {}
@@ -132,7 +144,8 @@ class RecordReader:
 
     async def _state(self, cell: str, window: int) -> State | None:
         entry = await self._reads.window(cell, window)
-        return decode(entry.summary.alerts) if entry else None
+        kept = entry.summary if entry else self._expired and await self._expired(cell, window)
+        return decode(kept.alerts) if kept else None
 
     async def _starts(
         self, tracks: list[Track], end: int | None, unavailable: set[str]

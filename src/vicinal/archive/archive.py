@@ -16,7 +16,7 @@ from vicinal.archive.store import PATIENT, ObjectStore, Patience, open_stores
 from vicinal.archive.tables import layouts
 from vicinal.archive.tables.blocks import Fingerprint
 from vicinal.core.errors import Damaged, InputError, Unavailable
-from vicinal.core.timing import Timing
+from vicinal.core.timing import SPAN, Timing
 from vicinal.results.index import Index
 from vicinal.site import paths
 from vicinal.site.site import Site
@@ -138,6 +138,21 @@ class Archive:
             for name in sorted(store.list(folder)):
                 if f"{folder}/{name}" < first_kept:
                     store.delete_folder(f"{folder}/{name}")
+        self._delete_days(cell, manifest.stamp(0), manifest.stamp(self.timing.start_s(span * SPAN)))
+
+    def keep_day(self, cell: str, name: str, data: bytes) -> None:
+        """Stores a file of a compacted day, and deletes those of its lower generations."""
+        self.claim()
+        self.copies.keep(f"{manifest.days_folder(cell)}/{name}", data)
+        self._delete_days(cell, name.partition(".")[0], name.partition("-")[0])
+
+    def _delete_days(self, cell: str, first: str, end: str) -> None:
+        """Those whose names sort from the one up to the other."""
+        folder = manifest.days_folder(cell)
+        for store in self.copies.stores:
+            for name in store.list(folder):
+                if first <= name < end:
+                    store.delete(f"{folder}/{name}")
 
     def _manifest_in(self, store: ObjectStore, span: ArchivedSpan) -> bytes:
         span.parse_manifest(data := store.get(span.manifest_name))

@@ -10,7 +10,7 @@ import numpy as np
 
 from vicinal.archive import hours, manifest
 from vicinal.archive.manifest import File, Generation, Manifest, Part
-from vicinal.archive.tables import blocks, layouts, results, tallies, windows
+from vicinal.archive.tables import blocks, layouts, records, results, tallies, windows
 from vicinal.archive.tables.parquet import Encoded
 from vicinal.archive.tables.runs import Run, runs_of
 from vicinal.core.configuration import Name
@@ -64,6 +64,7 @@ def encode(
     files[manifest.HOURS] = results.write(
         table for scope, source in sources.items() for table in hours.tables([source], scope, *hours_s)
     )
+    files[manifest.RECORDS] = Encoded(records.write(each.summary for each in rests), [])
     files |= _window_files(runs, rests)
     listed = {n: File(len(f.data), hashlib.sha256(f.data).hexdigest(), f.ranges) for n, f in files.items()}
     lists = [layouts.encode(run.index) for run in runs]

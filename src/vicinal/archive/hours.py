@@ -25,6 +25,17 @@ class Source(NamedTuple):
     """Of each of its parts."""
 
 
+class Summed(NamedTuple):
+    layout: Index
+    """The newest of those that have the channel."""
+    channel: int
+    ids: pa.Array
+    owner: Ints
+    period: Ints
+    """For each row of the tally: its place among the ids, and among the extents."""
+    tally: Tally
+
+
 class _Share(NamedTuple):
     """What one run of blocks adds to some hours."""
 
@@ -46,19 +57,29 @@ def tables(
     timing = sources[0].indexes[0].layout.timing
     if timing.window_s > HOUR_S:
         return
-    extents = [windows_of(timing, (at_s, at_s + HOUR_S)) for at_s in range(start_s, end_s, HOUR_S)]
+    extents = np.array([windows_of(timing, (at_s, at_s + HOUR_S)) for at_s in range(start_s, end_s, HOUR_S)])
+    for index, channel, ids, owner, hour, tally in summed(
+        sources, scope, extents, lambda index, channel: wanted(results.labels_of(index, scope, channel))
+    ):
+        yield results.periods_table(index, ids, scope, channel, owner, extents[hour], tally)
+
+
+def summed(
+    sources: Sequence[Source], scope: str, extents: Ints, wanted: Callable[[Index, int], bool]
+) -> Iterator[Summed]:
+    """Each `wanted` channel's rows over each extent of windows, a slice of the ids at a time."""
     by_channel = defaultdict(list)
     for file, indexes in sources:
         for part, index in zip(file.parts, indexes, strict=True):
-            if pieces := {at: found for at, extent in enumerate(extents) if (found := part.within(*extent))}:
+            if pieces := {at: own for at, each in enumerate(extents.tolist()) if (own := part.within(*each))}:
                 for channel in results.rows_by_channel(index, scope):
                     by_channel[channel].append(_Share(file, part, index, pieces))
     for channel, shares in sorted(by_channel.items()):
-        if wanted(results.labels_of(shares[-1].layout, scope, channel)):
-            yield from _of_channel(shares, scope, channel, np.array(extents))
+        if wanted(shares[-1].layout, channel):
+            yield from _of_channel(shares, scope, channel, extents)
 
 
-def _of_channel(shares: list[_Share], scope: str, channel: int, extents: Ints) -> Iterator[pa.Table]:
+def _of_channel(shares: list[_Share], scope: str, channel: int, extents: Ints) -> Iterator[Summed]:
     """Rows are matched by id, since an hour may have blocks of several layouts, and even cells."""
     rows = {each.layout: np.sort(results.rows_by_channel(each.layout, scope)[channel]) for each in shares}
     names = {index: index.id_arrays[scope].take(index.owner[scope][own]) for index, own in rows.items()}
@@ -72,5 +93,5 @@ def _of_channel(shares: list[_Share], scope: str, channel: int, extents: Ints) -
             keys.append((numbers[index][chosen, None] * len(extents) + list(pieces)).ravel())
             parts.append(file.tally(part, View.READ, rows[index][chosen], list(pieces.values())))
         key, tally = Tally.concatenate(parts).merged_by(np.concatenate(keys))
-        owner, hour = np.divmod(key, len(extents))
-        yield results.periods_table(shares[-1].layout, ids, scope, channel, owner, extents[hour], tally)
+        owner, period = np.divmod(key, len(extents))
+        yield Summed(shares[-1].layout, channel, ids, owner, period, tally)

@@ -4,8 +4,12 @@ A span's folder holds `GENERATION.FILE` for each file. Objects never change: a s
 is written again, under a higher generation.
 """
 
+import hashlib
 import re
+from collections.abc import Sequence
 from datetime import UTC, datetime
+from functools import reduce
+from operator import xor
 from typing import NamedTuple
 
 import msgspec
@@ -17,6 +21,7 @@ MANIFEST, HOURS_MANIFEST = "manifest.json", "hours-only.json"
 """The second takes the place of the first when the windows are to be deleted."""
 SENSORS, CURVES, BLOCKS = "sensors.parquet", "curves.parquet", "blocks.parquet"
 SUMMARIES, DISTRICTS, HOURS = "summaries.parquet", "districts.parquet", "hours.parquet"
+RECORDS = "records"
 WINDOW_FILES = (SENSORS, CURVES, BLOCKS, SUMMARIES, DISTRICTS)
 SCOPES = ("sensor", "district", "place")
 _OBJECT = re.compile(r"(\d{10,})-([0-9a-f]{16})-([0-9a-f]{12})\.(.+)")
@@ -45,6 +50,14 @@ class Generation(NamedTuple):
         number, digest, tag = text.split("-")
         return cls(int(number), int(digest, 16), tag)
 
+    @classmethod
+    def of_all(cls, texts: Sequence[str]) -> "Generation":
+        """That of a file which is made from several spans."""
+        numbers, digests, _ = zip(*map(cls.parse, texts), strict=True)
+        return cls(
+            sum(numbers), reduce(xor, digests), hashlib.sha256("".join(texts).encode()).hexdigest()[:12]
+        )
+
 
 def parse_object(name: str) -> tuple[Generation, str] | None:
     """The generation and the file that an object in a span's folder is, if it is one."""
@@ -57,7 +70,19 @@ def cell_folder(cell: str) -> str:
 
 
 def span_folder(cell: str, span: int, timing: Timing) -> str:
-    return f"{cell_folder(cell)}/{datetime.fromtimestamp(timing.start_s(span * SPAN), UTC):%Y%m%dT%H%M%SZ}"
+    return f"{cell_folder(cell)}/{stamp(timing.start_s(span * SPAN))}"
+
+
+def days_folder(cell: str) -> str:
+    return f"days/{cell}"
+
+
+def day_object(start_s: int, generation: Generation, table: str) -> str:
+    return f"{stamp(start_s)}.{generation}.{table}"
+
+
+def stamp(time_s: int) -> str:
+    return f"{datetime.fromtimestamp(time_s, UTC):%Y%m%dT%H%M%SZ}"
 
 
 class File(msgspec.Struct, frozen=True):

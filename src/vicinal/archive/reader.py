@@ -5,10 +5,12 @@ from pathlib import Path
 
 from cachetools import LRUCache
 
+from vicinal.alerts.records import WindowRecords
 from vicinal.archive.archive import Archive
-from vicinal.archive.manifest import Generation
+from vicinal.archive.manifest import RECORDS, Generation
 from vicinal.archive.span import ArchivedSpan
-from vicinal.replication.store import Value
+from vicinal.archive.tables import records
+from vicinal.replication.store import SPAN, Value
 from vicinal.storage.reader import BlockReader
 from vicinal.storage.stubs import Evicted
 
@@ -18,6 +20,7 @@ _rebuilt: LRUCache[tuple[str, str, int], Value] = LRUCache(
     REBUILT_BYTES_MAX, lambda value: len(value.summary) + len(value.detail) + 500
 )
 """Blocks are rebuilt in batches, and readers mostly ask for the next window next."""
+_records: LRUCache[tuple[str, str], dict[int, WindowRecords]] = LRUCache(8)
 
 
 class ArchiveReader(BlockReader):
@@ -31,6 +34,14 @@ class ArchiveReader(BlockReader):
         """Only the generation that the stub names, since only that is known to have the stub's serials."""
         generation, has_windows = Generation.parse(evicted.pointer.generation), not evicted.pointer.expired
         return self._archive().open(self._cell, evicted.span.number, generation, has_windows)
+
+    def records(self, window: int) -> WindowRecords | None:
+        """What the archive has of an evicted window's alerts and outages."""
+        if (evicted := self.evicted().get(window // SPAN)) is None:
+            return None
+        if (key := (self._cell, evicted.pointer.generation)) not in _records:
+            _records[key] = records.read(self.open(evicted).fetch(RECORDS))
+        return _records[key].get(window)
 
     def _archived_value(self, evicted: Evicted, window: int) -> Value:
         whose = self._cell, evicted.pointer.generation

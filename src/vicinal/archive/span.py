@@ -7,7 +7,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from vicinal.archive import documents, hours, manifest
+from vicinal.archive import documents, manifest
 from vicinal.archive.copies import Copies
 from vicinal.archive.encoding import BYTES_GROUP_WINDOWS
 from vicinal.archive.manifest import Generation, Manifest, Range
@@ -97,10 +97,8 @@ class ArchivedSpan:
         name, label = self.name_of(manifest.tallies_file(scope)), self._label(scope)
         return self._copies.read(lambda store: use(tallies.Reader(partial(store.get, name), label)))
 
-    def all_tallies(self, scope: str) -> hours.Source:
-        return hours.Source(
-            tallies.Reader.of(self.fetch(manifest.tallies_file(scope)), self._label(scope)), self.indexes
-        )
+    def all_tallies(self, scope: str) -> tallies.Reader:
+        return tallies.Reader.of(self.fetch(manifest.tallies_file(scope)), self._label(scope))
 
     def _label(self, scope: str) -> str:
         return tallies.label_of(*self._owner, scope, self.generation.digest)

@@ -82,7 +82,7 @@ class Export:
         self._client, self._choice = client, choice
         self._index = cache(self._fetch_index)
         self._calibrations = cache(self._fetch_calibrations)
-        site = msgspec.json.decode(client.transport.get("/v1/cells", _check_confirmed).body, type=Cells)
+        site = confirmed_cells(client)
         self.timing = Timing(site.window_s, site.period_s)
         for kind in choice.selection.kinds:
             some_of("--kind", kind, [spec.name for spec in site.kinds])
@@ -324,6 +324,10 @@ def _nearest_first(lists: list[tuple[int, Index]], window: int) -> list[Index]:
     """The lists that begin at `window`, then later ones for what was added since, then earlier ones."""
     ordered = sorted(lists, key=lambda each: (each[0] >= window, -abs(each[0] - window)))
     return [index for _, index in reversed(ordered)]
+
+
+def confirmed_cells(client: Client) -> Cells:
+    return msgspec.json.decode(client.transport.get("/v1/cells", _check_confirmed).body, type=Cells)
 
 
 def _check_confirmed(answer: Answer) -> None:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from cachetools import LRUCache
 
+from vicinal.alerts.records import ExpiredRecords
 from vicinal.alerts.status import Reads
 from vicinal.core.errors import VicinalError
 from vicinal.core.timing import FOREVER
@@ -44,8 +45,8 @@ class _Walk:
 
 
 class PageReader:
-    def __init__(self, site: Callable[[], Site], reads: Reads) -> None:
-        self._site, self._reads = site, reads
+    def __init__(self, site: Callable[[], Site], reads: Reads, expired: ExpiredRecords) -> None:
+        self._site, self._reads, self._expired = site, reads, expired
         self._newest: dict[str, Record] = {}
         self._before: LRUCache[tuple[str, int], Record | None] = LRUCache(PAGES_CACHED_MAX)
         self._grouped: LRUCache[tuple[object, ...], list[Incident]] = LRUCache(8)
@@ -131,4 +132,5 @@ class PageReader:
 
     async def _record(self, cell: str, window: int) -> Record | None:
         entry = await self._reads.window(cell, window)
-        return decode(entry.summary.outages) if entry else None
+        kept = entry.summary if entry else await self._expired(cell, window)
+        return decode(kept.outages) if kept else None

@@ -66,7 +66,10 @@ LASTING = slice(11, 11 + 2 * KNOTS)
 TERMS = LASTING.stop
 ROOM = slice(TERMS, TERMS + 2 * KNOTS)
 """The part of `LASTING` that the likely range leaves out. Only a tally has these columns."""
-TALLY_TERMS = ROOM.stop
+UNHEARD, UNHEARD_TOTAL = ROOM.stop, ROOM.stop + 1
+"""The readings that were estimated, and their part of `TOTAL`. Nodes do not send these to one another."""
+TALLY_TERMS = UNHEARD_TOTAL + 1
+_SENT_TERMS = {FORMAT: ROOM.stop, PLAIN_FORMAT: TERMS}
 SIDES = np.array([-1.0, 1.0])
 
 
@@ -156,11 +159,13 @@ class Samples:
         fleeting *= sensors
         return np.column_stack([fleeting, fleeting**2, lasting.reshape(-1, 2 * KNOTS) * sensors[:, None]])
 
-    def tally_error_terms(self, channel: Ints, sensors: Ints) -> Floats:
-        """`error_terms`, and then `ROOM`."""
+    def tally_error_terms(self, channel: Ints, sensors: Ints, readings: int, total: Floats) -> Floats:
+        """`error_terms`, and those that only a tally has."""
         bound = self.error_terms(channel, sensors)
         room = bound - replace(self, offsets=self.likely_offsets).error_terms(channel, sensors)
-        return np.column_stack([bound, room[:, LASTING.start - FLEETING :]])
+        unheard = sensors * readings - self.count[self.unsure]
+        unheard_total = total * (unheard / (sensors * readings))
+        return np.column_stack([bound, room[:, LASTING.start - FLEETING :], unheard, unheard_total])
 
     def extremes(self) -> Floats:
         """(..., rows, 2): minus the mean, and the mean, so a maximum finds both ends. -inf if unknown."""
@@ -218,7 +223,7 @@ class Tally:
         *counts, total = samples.value_terms(channel, sensors, readings)
         small, row = np.abs(total) < SMALL * sensors, np.nonzero(samples.unsure)[1]
         totals, order = limbs_of(total, small).sum(1), np.argsort(row, kind="stable")
-        errors = samples.tally_error_terms(channel[row], sensors[row])
+        errors = samples.tally_error_terms(channel[row], sensors[row], readings, total[samples.unsure])
         errors = limbs_of(errors[order], small[samples.unsure][order, None])
         tally = cls(
             np.zeros((max(len(totals), len(errors)), len(channel), TALLY_TERMS)), np.empty((len(channel), 4))
@@ -329,15 +334,24 @@ class Tally:
         ends = [end * np.rint(each.readings) for each in (held, rolled) for end in each.bound(confidence)]
         return rolled.mean * np.rint(held.readings), np.min(ends, 0), np.max(ends, 0)
 
+    def heard(self, channel: Ints, readings: int) -> tuple[Floats, Floats]:
+        """For rows of sensors: the mean of their windows, weighted by the readings received, and those."""
+        sums = self.limbs[..., [KNOWN, TOTAL, UNHEARD, UNHEARD_TOTAL]].sum(0).T
+        count = sums[0] * readings - sums[2]
+        mean = (sums[1] - sums[3]) * readings / np.maximum(count, 1)
+        mean[is_leq(channel)] = decibels(mean[is_leq(channel)])
+        return np.where(count > 0, mean, np.nan), count
+
     def to_bytes(self) -> bytes:
         limbs = trimmed(self.limbs) + 0.0  # No minus zero.
-        head, limbs = (FORMAT, limbs) if limbs[..., ROOM].any() else (PLAIN_FORMAT, limbs[..., :TERMS])
+        head = FORMAT if limbs[..., ROOM].any() else PLAIN_FORMAT
+        limbs = limbs[..., : _SENT_TERMS[head]]
         return head + np.concatenate([[len(limbs)], limbs, self.extremes], axis=None).astype("<f8").tobytes()
 
     @classmethod
     def from_bytes(cls, data: bytes) -> "Tally":
         try:
-            terms = {FORMAT: TALLY_TERMS, PLAIN_FORMAT: TERMS}[bytes(data[: len(FORMAT)])]
+            terms = _SENT_TERMS[bytes(data[: len(FORMAT)])]
             numbers = np.frombuffer(data, "<f8", offset=len(FORMAT))
             count = int(numbers[0])
             rows = (len(numbers) - 1) // (count * terms + 4)

@@ -34,6 +34,16 @@ class Cells(msgspec.Struct):
     """False if the node has no majority, and so may have missed a change."""
     labels: tuple[str, ...] = ()
     """The names of the sensors' labels."""
+    district_names: dict[str, str] = {}
+    time_zone: str = "UTC"
+    """The zone whose days are quickest to read."""
+
+
+class HourPage(msgspec.Struct):
+    tables: list[bytes]
+    """Each as `results.hour_table` encodes them. They may have more hours than were asked for."""
+    next: int | None
+    """The `from` of the next page."""
 
 
 class Sensors(msgspec.Struct):

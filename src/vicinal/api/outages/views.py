@@ -26,7 +26,7 @@ async def find(node: ReadNode, first: int, at: int | None = None) -> Findings:
     """As `PageReader.find`."""
     if node not in _readers:
         catalog = node.catalog
-        _readers[node] = PageReader(lambda: catalog.site, node.reads)
+        _readers[node] = PageReader(lambda: catalog.site, node.reads, node.reads.expired_records)
     return await _readers[node].find(first, at)
 
 

@@ -36,7 +36,7 @@ class AlertReader:
         self._catalog, self._reads, self._data_dir = catalog, node.reads, node.data_dir
         self._access = node.access
         self._statuses = StatusReader(lambda: catalog.site, node.reads)
-        self.past = RecordReader(lambda: catalog.site, node.reads)
+        self.past = RecordReader(lambda: catalog.site, node.reads, node.reads.expired_records)
         self._verdicts: WeakKeyDictionary[Head, Verdicts] = WeakKeyDictionary()
         self._settings, self._loaded_s = AlertSettings(), float("-inf")
         self._stoppage_alerts: list[StoppageAlert] = []

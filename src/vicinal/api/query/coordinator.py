@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 from cachetools import LRUCache
 
 from vicinal.aio import Background, first_good, monotonic_s
+from vicinal.alerts.records import WindowRecords
 from vicinal.api.http.admission import Limits
 from vicinal.api.query import remote
 from vicinal.api.query.breaker import Breaker
@@ -29,6 +30,7 @@ from vicinal.api.query.requests import (
     Heavy,
     Mark,
     Pulse,
+    Records,
     Serials,
     Spans,
     Stored,
@@ -209,6 +211,14 @@ class Coordinator:
             return None
         return await self._join(cell, window, detail)
 
+    async def expired_records(self, cell: str, window: int) -> WindowRecords | None:
+        """The alerts and outages of a window that reads as not published."""
+        site = self._catalog.site
+        kept: WindowRecords | None = (
+            await self.ask(cell, Records(window)) if site.archive and site.level >= 2 else None
+        )
+        return kept
+
     def remembered(self, cell: str, window: int, detail: bool) -> Entry | None:
         """An entry that was confirmed earlier. It may have been revised since."""
         return self._entries.get((cell, window, True)) or self._entries.get((cell, window, detail))
@@ -333,7 +343,7 @@ class Coordinator:
             raise refusal from None
         if request.is_confirmed():
             breaker.succeeded()
-        if not isinstance(request, Pulse | Heavy | FetchEvicted):
+        if not isinstance(request, Pulse | Heavy | FetchEvicted | Records):
             self._pace.note(asked_s, time.monotonic())
             if source != sources[0]:
                 self._first_choice[cell] = (source, time.monotonic())

@@ -15,9 +15,10 @@ from typing import Any, ClassVar, TypeVar
 from cachetools import LRUCache
 from msgspec.structs import replace
 
+from vicinal.alerts.records import WindowRecords
 from vicinal.api.history import series
 from vicinal.api.outages.whatif import ModelCopy, suppose
-from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.catalog import Catalog, locating
 from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.requests import (
     AnyRequest,
@@ -25,10 +26,12 @@ from vicinal.api.query.requests import (
     Fetch,
     FetchEvicted,
     Floor,
+    HourTables,
     Mark,
     Piece,
     Pulse,
     Reach,
+    Records,
     Serials,
     Series,
     Spans,
@@ -37,10 +40,11 @@ from vicinal.api.query.requests import (
     Tallied,
     Tallies,
 )
-from vicinal.api.rollups import loader
+from vicinal.api.rollups import hour_pages, loader
 from vicinal.api.workers import Workers
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication.store import FOREVER, SPAN, Claim, NotOnDisk, digest_of
+from vicinal.results.codec import decode_summary
 from vicinal.schema.errors import DamagedWindow
 from vicinal.schema.upstream import Upstream
 from vicinal.schema.whatif import DistrictIf
@@ -320,7 +324,7 @@ class LocalReplica:
             while pieces:
                 loaded = await self.workers.run(loader.load, self.cell, request, pieces)
                 held.update(loaded)
-                pieces = pieces[len(loaded) :]
+                pieces = [piece for piece in pieces if piece not in loaded]
 
         def confirm(pieces: list[Piece]) -> Awaitable[bool]:
             digest = reduce(xor, (held[piece][0] for piece in pieces))
@@ -336,6 +340,24 @@ class LocalReplica:
             if not (groups := [group for group, true in zip(groups, verdicts, strict=True) if not true]):
                 break
         return [held[piece][1] for piece in every]
+
+    async def _hour_tables(self, request: HourTables) -> tuple[list[bytes], int]:
+        async for _ in self.attempts():
+            page = await self.workers.run(hour_pages.load, self.cell, request)
+            verdicts = await asyncio.gather(*(self.confirm(*each.claim) for each in page))
+            if (held := page[: [*verdicts, False].index(False)]) or not page:
+                return [each.tables for each in held if each.tables], sum(each.hours for each in held)
+        raise AssertionError
+
+    async def _records(self, request: Records) -> WindowRecords | None:
+        """They are the same in every version of a block, so they need no claim."""
+        first, end = request.window, request.window + 1
+        for stored in await self._stored(first, end, detail=False):  # It may have expired only on a peer.
+            summary = decode_summary(stored.summary)
+            return WindowRecords(summary.alerts, summary.outages)
+        if await self.read(lambda reader: reader.expired(first, end)):
+            return await self.workers.for_archive.run(_expired_records, self.cell, first)
+        return None
 
     async def _confirmed_spans(self, request: Spans) -> dict[int, tuple[int, int]]:
         """Spans that are changing are claimed alone, and if need be window by window."""
@@ -381,6 +403,8 @@ class LocalReplica:
         Blocks: _blocks,
         Series: _series,
         Tallies: _tallies,
+        HourTables: _hour_tables,
+        Records: _records,
         Suppose: _suppose,
     }
 
@@ -399,6 +423,11 @@ def _within(spans: dict[int, tuple[int, int]], first: int, end: int) -> list[int
 
 def _groups(windows: list[int], size: int) -> list[list[int]]:
     return [windows[at : at + size] for at in range(0, len(windows), size)]
+
+
+def _expired_records(catalog: Catalog, cell: str, window: int) -> WindowRecords | None:
+    with locating(window):
+        return catalog.blocks(cell).records(window)
 
 
 def _stored_anywhere(catalog: Catalog, cell: str, first: int, end: int, detail: bool) -> list[Stored]:

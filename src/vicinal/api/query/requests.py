@@ -7,6 +7,7 @@ from typing import Any, ClassVar
 
 import msgspec
 
+from vicinal.alerts.records import WindowRecords
 from vicinal.core.timing import FOREVER, SPAN
 from vicinal.results.selection import Selection
 from vicinal.schema.whatif import DistrictIf
@@ -60,6 +61,21 @@ class FetchEvicted(Fetch, frozen=True, tag="FetchEvicted"):
 
     patience_s: ClassVar[float] = 3.0
     deadline_s: ClassVar[float] = 15.0
+
+
+class Records(Request, frozen=True, tag="Records"):
+    """A window's alerts and outages, which the archive keeps once it has expired. From level 2."""
+
+    answer: ClassVar[Any] = WindowRecords | None
+    patience_s: ClassVar[float] = FetchEvicted.patience_s
+    deadline_s: ClassVar[float] = FetchEvicted.deadline_s
+    window: int
+
+    def before_any(self) -> None:
+        return None
+
+    def is_confirmed(self) -> bool:
+        return False
 
 
 class Floor(Request, frozen=True, tag="Floor"):
@@ -151,9 +167,27 @@ class Tallies(Heavy, frozen=True, tag="Tallies"):
     selection: Selection
     cached: bool = False
     """Refuse if many hours are not in the cache, as another replica may have them."""
+    merged: bool = False
+    """Whether the asker only adds up each group, so that one piece may have the tally of the next few too."""
 
     def before_any(self) -> list[None]:
         return [None] * sum(map(len, self.groups))
+
+
+class HourTables(Heavy, frozen=True, tag="HourTables"):
+    """Encoded `HourTable`s of the first few of these hours, and how many those are. From level 2."""
+
+    answer: ClassVar[Any] = tuple[list[bytes], int]
+    hours: list[tuple[int, int]]
+    confidence: float
+    cached: bool = False
+    """Stop at the first day that is not compacted, as another replica may have it."""
+
+    def before_any(self) -> tuple[list[bytes], int]:
+        return [], len(self.hours)
+
+    def is_confirmed(self) -> bool:
+        return not self.cached
 
 
 class Suppose(Heavy, frozen=True, tag="Suppose"):
@@ -166,5 +200,17 @@ class Suppose(Heavy, frozen=True, tag="Suppose"):
 
 
 AnyRequest = (
-    Suppose | Fetch | FetchEvicted | Floor | Reach | Pulse | Serials | Spans | Blocks | Series | Tallies
+    Suppose
+    | Fetch
+    | FetchEvicted
+    | Floor
+    | Reach
+    | Pulse
+    | Serials
+    | Spans
+    | Blocks
+    | Series
+    | Tallies
+    | HourTables
+    | Records
 )

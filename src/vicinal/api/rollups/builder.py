@@ -1,20 +1,26 @@
-"""Builds the hourly cache in the background, the spans that readers are likeliest to want first."""
+"""Builds the hourly cache and compacts days in the background, what readers are likeliest to want first."""
 
 import asyncio
+import itertools
 import logging
+import math
 import os
 import shutil
 import time
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
+
+from cachetools import TTLCache
 
 from vicinal.api.node import ReadNode
-from vicinal.api.rollups import cache
+from vicinal.api.rollups import cache, days
 from vicinal.api.workers import Worker
 from vicinal.core.errors import VicinalError
 from vicinal.storage import space
 from vicinal.storage.reader import BlockReader
+from vicinal.storage.stubs import Evicted
 
 CHECK_S = 30.0
 RETRY_S = 900.0
@@ -28,29 +34,31 @@ SERIES_SPANS = 75
 """So many of the newest spans are kept by sensor too. Each takes over half as much room as its blocks."""
 
 Spans = dict[int, tuple[int, int]]
-Job = tuple[str, cache.Key]
 
 log = logging.getLogger(__name__)
 
 
+class Job(NamedTuple):
+    cell: str
+    key: cache.Key
+    day: days.Day | None = None
+    """If that is to be compacted."""
+
+
 async def keep_built(node: ReadNode) -> None:
     worker = Worker(node.site.path, node.data_dir, NICENESS, reads_archive=True)
-    seen: dict[str, Spans] = {}
+    seen, archived = dict[str, Spans](), _Archived(worker)
     tries: dict[Job, list[float]] = {}
     await asyncio.to_thread(_remove_old_formats, node.data_dir / cache.FOLDER)
     try:
         while True:
             until_s = time.monotonic() + CHECK_S
             tries = {job: times for job, times in tries.items() if times[-1] > until_s - RETRY_S}
-            jobs = [job for job in await _wanted(node, seen) if len(tries.get(job, ())) < 2]
-            newest = max((key.span for _, key in jobs), default=0)
-            for cell, key in sorted(jobs, key=lambda job: _urgency(job[1], newest)):
-                tries.setdefault((cell, key), []).append(time.monotonic())
-                try:
-                    await worker.run(cache.build, cell, key.table, key.span)
-                except VicinalError as error:
-                    log.warning("cannot tally span %d of cell %s: %s", key.span, cell, error)
-                    await asyncio.sleep(FAILURE_PAUSE_S)
+            jobs = [job for job in await _wanted(node, seen, archived) if len(tries.get(job, ())) < 2]
+            newest = max((job.key.span for job in jobs), default=0)
+            for job in sorted(jobs, key=lambda job: _urgency(job, newest)):
+                tries.setdefault(job, []).append(time.monotonic())
+                await _build(worker, *job)
                 if time.monotonic() > until_s:
                     break
             else:
@@ -60,41 +68,81 @@ async def keep_built(node: ReadNode) -> None:
         await worker.stop()
 
 
-def _urgency(key: cache.Key, newest: int) -> tuple[object, ...]:
-    age = newest - key.span
-    return age // USUAL_SPANS[key.table], key.table, age
+async def _build(worker: Worker, cell: str, key: cache.Key, day: days.Day | None) -> None:
+    try:
+        await (
+            worker.run(days.build, cell, day) if day else worker.run(cache.build, cell, key.table, key.span)
+        )
+    except VicinalError as error:
+        log.warning("cannot build %s of cell %s: %s", key.file_name, cell, error)
+        await asyncio.sleep(FAILURE_PAUSE_S)
 
 
-async def _wanted(node: ReadNode, seen: dict[str, Spans]) -> list[Job]:
-    """The spans to cache: those that stood still between two checks, so that a backlog wastes no work.
+def _urgency(job: Job, newest: int) -> tuple[object, ...]:
+    """A day comes after its spans, since it is made from their tallies."""
+    age = newest - job.key.span
+    return age // USUAL_SPANS["sensor" if job.day else job.key.table], job.day is not None, job.key.table, age
 
-    The newest is left out, as it is still growing.
+
+class _Archived:
+    """Finds the evicted days that the archive lacks. While it lacks none, the store is seldom asked."""
+
+    def __init__(self, worker: Worker) -> None:
+        self._worker = worker
+        self._whole: TTLCache[str, list[days.Day]] = TTLCache(math.inf, RETRY_S)
+
+    async def lacking(self, cell: str, evicted: list[days.Day]) -> list[days.Day]:
+        lacking = []
+        if evicted and self._whole.get(cell) != evicted:
+            with suppress(VicinalError):  # The node's status says if the store is down.
+                if not (lacking := await self._worker.run(days.unarchived, cell)):
+                    self._whole[cell] = evicted
+        return lacking
+
+
+async def _wanted(node: ReadNode, seen: dict[str, Spans], archived: _Archived) -> list[Job]:
+    """The spans and days that stood still between two checks, so that a backlog wastes no work.
+
+    The newest span is left out, as it is still growing.
     """
     jobs: list[Job] = []
-    for cell in node.site.cells_of(node.name):
+    for cell in (each.id for each in node.site.cells_of(node.name)):
         try:
-            spans = await node.replica(cell.id).read(BlockReader.spans)
-            evicted = await node.replica(cell.id).read(BlockReader.evicted)
+            spans = await node.replica(cell).read(BlockReader.spans)
+            evicted = await node.replica(cell).read(BlockReader.evicted)
         except VicinalError as error:
-            log.warning("cannot check the hourly cache of cell %s: %s", cell.id, error)
+            log.warning("cannot check the hourly cache of cell %s: %s", cell, error)
             continue
-        before, seen[cell.id] = seen.get(cell.id, spans), spans
+        before, seen[cell] = seen.get(cell, spans), spans
         if len(spans) > 1:
-            missing = await asyncio.to_thread(
-                _tidy, cache.folder_of(node.catalog, cell.id), _keys(node, spans, evicted)
+            finished = await asyncio.to_thread(days.finished_days, node.site, spans, evicted)
+            tables, newest = days.tables_of(node.site), max(spans)
+            of_days = {day.key(table): day for day in finished if not day.is_evicted for table in tables}
+            keys = itertools.chain(_keys(node, spans, evicted), of_days)
+            missing = await asyncio.to_thread(_tidy, cache.folder_of(node.catalog, cell), keys)
+            jobs += (
+                Job(cell, key)
+                for key in missing
+                if key not in of_days and key.span < newest and before.get(key.span) == spans[key.span]
             )
-            newest = max(spans)
-            jobs += [(cell.id, k) for k in missing if k.span < newest and before.get(k.span) == spans[k.span]]
+            lacking = await archived.lacking(cell, [day for day in finished if day.is_evicted])
+            jobs += (
+                Job(cell, day.key(days.HOURS), day)
+                for day in {*lacking, *filter(None, map(of_days.get, missing))}
+                if all(before.get(span) == spans.get(span) for span in day.spans)
+            )
     return jobs
 
 
-def _keys(node: ReadNode, spans: Spans, evicted: Collection[int]) -> Iterator[cache.Key]:
-    """Of an evicted span it keeps only the districts, so that the disk hardly grows."""
-    tables = ["sensor", *["place"] * bool(node.site.newest.places)]
-    by_sensor = set() if space.warning(node.data_dir) else set(list(spans)[-SERIES_SPANS:])
+def _keys(node: ReadNode, spans: Spans, evicted: Mapping[int, Evicted]) -> Iterator[cache.Key]:
+    """Of an evicted span it keeps only the districts, and only for a week, so that the disk does not grow."""
+    tables, numbers = ["sensor", *["place"] * bool(node.site.newest.places)], list(spans)
+    by_sensor = set() if space.warning(node.data_dir) else set(numbers[-SERIES_SPANS:])
+    recent = set(numbers[-USUAL_SPANS["district"] :])
     for span, (_, digest) in spans.items():
-        own = [] if span in evicted else tables + [cache.SERIES] * (span in by_sensor)
-        yield from (cache.Key(table, span, digest) for table in ("district", *own))
+        if span in recent or span not in evicted:
+            own = [] if span in evicted else tables + [cache.SERIES] * (span in by_sensor)
+            yield from (cache.Key(table, span, digest) for table in ("district", *own))
 
 
 def _tidy(folder: Path, keys: Iterable[cache.Key]) -> list[cache.Key]:

@@ -8,7 +8,7 @@ import logging
 import os
 import struct
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -22,14 +22,17 @@ from vicinal.archive.manifest import CURVES, SENSORS, Part, Range, tallies_file
 from vicinal.archive.tables import parquet, tallies, windows
 from vicinal.archive.tables.runs import Run, runs_of
 from vicinal.archive.tables.series import SensorSeries
-from vicinal.core.errors import Damaged
+from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.replication.store import SPAN, Value, digest_of
 from vicinal.site.files import safe_name
+from vicinal.storage.stubs import Evicted
 
-FORMAT = 5
+FORMAT = 6
 FOLDER = "hourly"
 SERIES = "series"
 """The table of sensors' windows. Each other table has the tallies of the scope that it is named after."""
+WHOLE = 1 << 40
+"""A size that reads a file to its end."""
 _PREFIX = struct.Struct("<II")
 """A file of series begins with the size and checksum of its `_Contents`."""
 
@@ -70,7 +73,12 @@ class Cache:
         return (self._folder / key.file_name).exists()
 
     def with_tallies(self, key: Key, use: Callable[[tallies.Reader], T]) -> T | None:
-        return self._with_file(key, lambda read: use(tallies.Reader(read, self._label(key))))
+        return self.with_file(key, lambda read: use(tallies.Reader(read, self._label(key))))
+
+    def all_tallies(self, key: Key) -> tallies.Reader | None:
+        return self.with_file(
+            key, lambda read: tallies.Reader.of(read(0, WHOLE), self._label(key)).verified()
+        )
 
     def with_series(self, key: Key, use: Callable[[SensorSeries], T]) -> T | None:
         def opened(read: Read) -> T:
@@ -90,7 +98,7 @@ class Cache:
             indexes = [self._catalog.index(self._cell, part.configuration) for part in contents.parts]
             return use(SensorSeries(contents.parts, indexes, table))
 
-        return self._with_file(key, opened)
+        return self.with_file(key, opened)
 
     def build(self, table: str, span: int) -> None:
         """An evicted span's tallies are copied from the archive."""
@@ -98,30 +106,31 @@ class Cache:
         for held in blocks.held(span * SPAN, (span + 1) * SPAN):
             key = Key(table, span, held.span.digest)
             if held.evicted and held.evicted.pointer.digest == key.digest and table != SERIES:
-                self._keep(key, blocks.open(held.evicted).fetch(tallies_file(table)))
-            elif runs := runs_of(
-                self._values(table, span), partial(self._catalog.index, self._cell), _scopes(table)
-            ):
+                self.keep(key, blocks.open(held.evicted).fetch(tallies_file(table)))
+            elif runs := self.runs(["sensor" if table == SERIES else table], span * SPAN, (span + 1) * SPAN):
                 key = Key(table, span, digest_of(pair for run in runs for pair in run.serials.items()))
                 label, cuts = self._label(key), encoding.cuts_of(span, site.settings.timing)
-                self._keep(
+                self.keep(
                     key,
                     _series_file(label, runs) if table == SERIES else tallies.write(label, table, runs, cuts),
                 )
 
-    def _values(self, table: str, span: int) -> Iterator[Value]:
-        blocks, first, end = self._catalog.blocks(self._cell), span * SPAN, (span + 1) * SPAN
-        if table == "district":
-            return (
-                Value(window, serial, b"", summary, b"")
-                for window, serial, summary in blocks.summaries(first, end)
+    def runs(self, scopes: Sequence[str], first: int, end: int) -> list[Run]:
+        """The blocks that a file is made from."""
+        blocks = self._catalog.blocks(self._cell)
+        if list(scopes) == ["district"]:
+            summaries = blocks.summaries(first, end)
+            values: Iterator[Value] = (
+                Value(w, serial, b"", summary, b"") for w, serial, summary in summaries
             )
-        return filter(None, (blocks.value(*listed) for listed in blocks.serials(first, end).items()))
+        else:
+            values = filter(None, (blocks.value(*listed) for listed in blocks.serials(first, end).items()))
+        return runs_of(values, partial(self._catalog.index, self._cell), scopes)
 
     def _label(self, key: Key) -> str:
         return tallies.label_of(self._catalog.site.id, self._cell, key.table, key.digest)
 
-    def _with_file(self, key: Key, use: Callable[[Read], T]) -> T | None:
+    def with_file(self, key: Key, use: Callable[[Read], T]) -> T | None:
         path = self._folder / key.file_name
         try:
             with path.open("rb", buffering=0) as file:
@@ -135,7 +144,7 @@ class Cache:
                 path.unlink()
             return None
 
-    def _keep(self, key: Key, data: bytes) -> None:
+    def keep(self, key: Key, data: bytes) -> None:
         try:
             self._folder.mkdir(parents=True, exist_ok=True)
             draft = self._folder / f"draft-{os.getpid()}"
@@ -150,8 +159,14 @@ def build(catalog: Catalog, cell: str, table: str, span: int) -> None:
     Cache(catalog, cell).build(table, span)
 
 
-def _scopes(table: str) -> list[str]:
-    return ["sensor" if table == SERIES else table]
+def require_windows(evicted: Evicted | None, digest: int) -> None:
+    """Raises if a span that has no tallies to suit a read has no blocks either. `digest` is the span's."""
+    if evicted and evicted.pointer.expired:
+        if evicted.pointer.digest != digest:
+            raise Unavailable("this replica lacks the newest sums of a period whose windows have expired")
+        raise InputError(
+            "the windows of this period have expired, and the archive kept no hours of this time zone"
+        )
 
 
 def _series_file(label: str, runs: list[Run]) -> bytes:

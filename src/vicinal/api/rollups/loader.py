@@ -3,11 +3,13 @@
 import itertools
 import threading
 import time
+from bisect import bisect_left, bisect_right
 from collections.abc import Hashable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import cache as remembered
 from functools import partial
+from operator import itemgetter
 
 import numpy as np
 from cachetools import LRUCache
@@ -15,10 +17,11 @@ from cachetools import LRUCache
 from vicinal.api.history.scan import Run, scan
 from vicinal.api.query.catalog import Catalog, locating
 from vicinal.api.query.requests import Piece, Tallied, Tallies
-from vicinal.api.rollups.cache import Cache, Key
+from vicinal.api.rollups.cache import Cache, Key, require_windows
+from vicinal.api.rollups.days import Day, DayFiles, tables_of
 from vicinal.archive.tables import tallies
 from vicinal.core.arrays import Ints
-from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.errors import Unavailable
 from vicinal.core.kinds import CHANNELS
 from vicinal.replication.store import SPAN, digest_of
 from vicinal.results.index import Index
@@ -27,6 +30,8 @@ from vicinal.results.rollup import Tally
 JOB_S = 0.25
 UNCACHED_MAX = 3
 """So many finished hours may be missing from the cache before another replica is worth trying."""
+FEW_PIECES = 2
+"""So many are read as quickly from their spans as from a compacted day, which has no more for a sensor."""
 BLOCK = 30
 """Windows whose tally is remembered together, so that tallying a piece again costs only what has changed."""
 ARCHIVE_READS = 16
@@ -51,7 +56,12 @@ def load(
 ) -> dict[Piece, tuple[int, Tallied | None]]:
     """The digest and tally of as many of the pieces as `JOB_S` allows."""
     loader, until_s = _Loader(catalog, cell, request), time.monotonic() + JOB_S
-    loaded: dict[Piece, tuple[int, Tallied | None]] = {}
+    loaded = dict[Piece, tuple[int, Tallied | None]]()
+    for some_days in loader.from_days(pieces):
+        loaded |= some_days
+        if loaded and time.monotonic() > until_s:
+            return loaded
+    pieces = [piece for piece in pieces if piece not in loaded]
     if request.cached and loader.uncached(pieces) > UNCACHED_MAX:
         raise Unavailable("this node has yet to build its hourly sums")
     for evicted, alike in itertools.groupby(pieces, loader.needs_archive):
@@ -78,6 +88,7 @@ class _Loader:
         self._spans, self._evicted = self._blocks.spans(), self._blocks.evicted()
         self._chosen = remembered(self._choose)
         self._indexing = threading.Lock()
+        self._group_starts = [group[0] for group in request.groups]
 
     def uncached(self, pieces: list[Piece]) -> int:
         spans = {first // SPAN for first, _ in pieces}
@@ -89,6 +100,48 @@ class _Loader:
     def needs_archive(self, piece: Piece) -> bool:
         span = piece[0] // SPAN
         return span in self._evicted and span in self._spans and not self._cache.has(self._key(span))
+
+    def from_days(self, pieces: list[Piece]) -> Iterator[dict[Piece, tuple[int, Tallied | None]]]:
+        """Those of the pieces that compacted days have sums for, a few days at a time.
+
+        It stops at the first few that have none, so that a long read does not look for them again and again.
+        """
+        if len(pieces) <= FEW_PIECES or self._scope not in tables_of(self._catalog.site):
+            return
+        files = DayFiles(self._catalog, self._cell)
+        asked = (
+            (day, self._sums_in(day, pieces)) for day in files.over(pieces[0][0], pieces[-1][1]) if day.digest
+        )
+        useful = (each for each in asked if each[1])
+
+        def read(day: Day, sums: dict[Piece, list[Piece]]) -> dict[Piece, tuple[int, Found]]:
+            return files.with_tallies(day, self._scope, partial(self._summed, list(sums))) or {}
+
+        for some in iter(lambda: dict(itertools.islice(useful, ARCHIVE_READS)), {}):
+            loaded = dict[Piece, tuple[int, Tallied | None]]()
+            is_remote = any(day.is_evicted for day in some)
+            for sums, known in zip(
+                some.values(),
+                list((_threads.map if is_remote else map)(read, some, some.values())),
+                strict=True,
+            ):
+                for whole, summed in known.items():
+                    loaded |= dict.fromkeys(sums[whole], (0, None)) | {
+                        sums[whole][0]: self._answer(whole, *summed)
+                    }
+            if not loaded:
+                return
+            yield loaded
+
+    def _sums_in(self, day: Day, pieces: list[Piece]) -> dict[Piece, list[Piece]]:
+        """What to ask of a day's file, and the pieces of each. Nothing if the spans' own files are better."""
+        own = pieces[bisect_left(pieces, (day.first,)) : bisect_right(pieces, day.end, key=itemgetter(1))]
+        if day.is_evicted and not any(map(self.needs_archive, own)):
+            return {}
+        group_of = partial(bisect_right, self._group_starts) if self._request.merged else None
+        runs = [list(run) for _, run in itertools.groupby(own, group_of)]
+        fits = self._scope == "district" or len(runs) <= FEW_PIECES < len(own)
+        return {(run[0][0], run[-1][1]): run for run in runs} if fits else {}
 
     def load(self, pieces: dict[int, list[Piece]]) -> dict[Piece, tuple[int, Tallied | None]]:
         """Several spans are read at once, to overlap the waits for a store."""
@@ -166,12 +219,8 @@ class _Loader:
 
     def _from_blocks(self, first: int, end: int) -> tuple[int, Found]:
         serials, request = self._blocks.serials(first, end), self._request
-        if (evicted := self._evicted.get(first // SPAN)) and evicted.pointer.expired:
-            if evicted.pointer.digest != self._key(first // SPAN).digest:
-                raise Unavailable("this replica lacks the newest sums of a period whose windows have expired")
-            raise InputError(
-                "the windows of this period have expired, and the archive kept no hours of this time zone"
-            )
+        if evicted := self._evicted.get(first // SPAN):
+            require_windows(evicted, self._key(first // SPAN).digest)
         whose = (self._cell, self._scope, tuple(request.ids.values()), request.selection)
         digest, found, step = (
             0,

@@ -33,7 +33,7 @@ def check_length(timing: Timing, name: str, length_s: int) -> None:
         raise InputError(f"this site's windows last {timing.window_s} s, so it has no results by the {name}")
 
 
-async def _oldest_s(node: ReadNode) -> float:
+async def oldest_served_s(node: ReadNode) -> float:
     """The oldest time to serve.
 
     A period goes a little before retention cuts it and its version would fall.
@@ -65,14 +65,14 @@ async def collect(node: ReadNode, subject: Subject, runs: list[list[Period]]) ->
 
     The states of a run then form a chain, so the sum of its rows' versions can be its version.
     """
-    timing, oldest_s = node.site.settings.timing, await _oldest_s(node)
+    timing, oldest_s = node.site.settings.timing, await oldest_served_s(node)
     ranges = [[windows_of(timing, each) if run[0][0] >= oldest_s else (0, 0) for each in run] for run in runs]
-    asked = []
+    asked, merged = [], all(len(run) == 1 for run in runs)
     for cell, ids in subject.homes.items():
         start, stop = node.site.span(cell)
         cut = [[pieces_of(max(first, start), min(end, stop)) for first, end in run] for run in ranges]
         if groups := [group for run in cut if (group := list(itertools.chain(*run)))]:
-            request = Tallies(groups, subject.scope, ids, subject.selection.of_windows())
+            request = Tallies(groups, subject.scope, ids, subject.selection.of_windows(), merged=merged)
             asked.append((cell, list(itertools.chain(*cut)), request))
     if not asked:
         return [[] for run in runs for _ in run]

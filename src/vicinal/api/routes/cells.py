@@ -13,6 +13,7 @@ from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Blocks, Stored
+from vicinal.api.rollups import days
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.places import NO_PLACES
 from vicinal.replication.store import FOREVER
@@ -49,6 +50,8 @@ async def cells(node: ReadNode, request: web.Request) -> web.StreamResponse:
             kinds,
             confirmed,
             node.due().labels.names,
+            {key: each.name for key, each in node.due().districts.items() if each.name},
+            days.zone_of(site).key,
         )
     )
 

@@ -8,9 +8,9 @@ from vicinal.archive import documents, manifest, progress
 from vicinal.archive.archive import Archive
 from vicinal.archive.progress import CellProgress, Interval, Progress
 from vicinal.archive.span import ArchivedSpan
-from vicinal.archive.sql.source import ahead
 from vicinal.archive.store import Missing, ObjectStore
 from vicinal.core.errors import Damaged, InputError
+from vicinal.core.threads import ahead
 from vicinal.core.timing import FOREVER, SPAN
 
 

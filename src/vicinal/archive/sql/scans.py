@@ -13,10 +13,11 @@ import pyarrow.compute as pc
 from vicinal.archive import hours, manifest
 from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.sql.contents import CellSpan, Contents
-from vicinal.archive.sql.source import Wanted, ahead, between, during, having
+from vicinal.archive.sql.source import Wanted, between, during, having
 from vicinal.archive.tables import results
 from vicinal.core.arrays import Ints
 from vicinal.core.spread import CONFIDENCE_DEFAULT
+from vicinal.core.threads import ahead
 from vicinal.core.timing import HOUR_S, SPAN
 from vicinal.results.periods import windows_of
 from vicinal.results.table import sensor_values
@@ -70,7 +71,8 @@ def scan_hours(contents: Contents, wanted: Wanted) -> Iterator[pa.Table]:
     def summed(hour_s: int, places: list[CellSpan]) -> Iterator[pa.Table]:
         spans = list(map(contents.open, sorted(places)))
         for scope in filter(lambda each: wanted.admits({"scope": each}), manifest.SCOPES):
-            sources = list(ahead(partial(span.all_tallies, scope) for span in spans))
+            files = ahead(partial(span.all_tallies, scope) for span in spans)
+            sources = [hours.Source(file, span.indexes) for file, span in zip(files, spans, strict=True)]
             yield from hours.tables(sources, scope, hour_s, hour_s + HOUR_S, wanted.admits)
 
     if timing.window_s <= HOUR_S:

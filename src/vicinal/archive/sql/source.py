@@ -1,8 +1,6 @@
 """A table that DuckDB scans by calling back, so that only what a query needs is fetched and checked."""
 
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
 from functools import reduce
 from operator import and_
 from typing import Any, NamedTuple, TypeVar
@@ -14,8 +12,6 @@ import pyarrow.fs
 
 from vicinal.archive.tables.parquet import TIME
 from vicinal.core.errors import VicinalError
-
-THREADS = 8
 
 T = TypeVar("T")
 
@@ -62,18 +58,6 @@ def between(column: str, least: object, most: object) -> pc.Expression:
 def during(start_s: int, end_s: int) -> pc.Expression:
     start, last, end = (pa.scalar(each * 1_000_000, TIME) for each in (start_s, end_s - 1, end_s))
     return between("window_start", start, last) & between("window_end", start, end)
-
-
-def ahead(jobs: Iterable[Callable[[], T]]) -> Iterator[T]:
-    """The jobs' results in order, with the next few under way in threads."""
-    with ThreadPoolExecutor(THREADS) as pool:
-        running: deque[Future[T]] = deque()
-        for job in jobs:
-            running.append(pool.submit(job))
-            if len(running) > THREADS:
-                yield running.popleft().result()
-        while running:
-            yield running.popleft().result()
 
 
 class _Scanner(NamedTuple):

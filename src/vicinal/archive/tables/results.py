@@ -22,7 +22,7 @@ from vicinal.results.block import DistrictRows
 from vicinal.results.index import Index
 from vicinal.results.periods import PERIOD_REASONS, period_values
 from vicinal.results.rollup import Tally
-from vicinal.results.table import STATUSES, Status, Values, district_values, place_values
+from vicinal.results.table import STATUSES, Status, Values, district_values, place_values, sensor_values
 
 GROUP_ROWS = 100_000
 AVERAGE, SUM = ("mean", "lo", "hi"), ("sum", "sum_lo", "sum_hi")
@@ -107,18 +107,23 @@ def table_of(
 
 def plain_windows(run: Run) -> Iterator[pa.Table]:
     """Those of districts and places."""
-    index, confidence = run.index, CONFIDENCE_DEFAULT
-    step = max(GROUP_ROWS // len(run.serials), 1)
+    index, step = run.index, max(GROUP_ROWS // len(run.serials), 1)
     for scope in ("district", "place"):
         channels = rows_by_channel(index, scope).values()
         for rows in (own[at : at + step] for own in channels for at in range(0, len(own), step)):
-            taken, each = run.take(scope, rows), np.tile(rows, len(run.serials))
-            if isinstance(taken, DistrictRows):
-                values = district_values(index.layout, taken, confidence, each, taken=True)
-            else:
-                values = place_values(index.layout, taken, confidence, each, len(index.places))
-            windows, by_id = run.windows.repeat(len(rows)), np.arange(len(each)).reshape(-1, len(rows)).T
+            values, windows = values_of(run, scope, rows, CONFIDENCE_DEFAULT), run.windows.repeat(len(rows))
+            by_id = np.arange(len(windows)).reshape(-1, len(rows)).T
             yield table_of(index, index.id_arrays[scope], windows, windows + 1, values).take(by_id.ravel())
+
+
+def values_of(run: Run, scope: str, rows: Ints, confidence: float) -> Values:
+    """These rows of the first window, then those of the second, and so on."""
+    layout, taken, each = run.index.layout, run.take(scope, rows), np.tile(rows, len(run.serials))
+    if isinstance(taken, DistrictRows):
+        return district_values(layout, taken, confidence, each, taken=True)
+    if scope == "place":
+        return place_values(layout, taken, confidence, each, len(run.index.places))
+    return sensor_values(layout, taken, confidence, each, taken=True)
 
 
 def periods_table(

@@ -9,9 +9,9 @@ import struct
 import zlib
 from bisect import bisect_left
 from collections.abc import Callable, Iterator, Sequence
-from functools import reduce
+from functools import partial, reduce
 from operator import attrgetter, xor
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -86,26 +86,49 @@ def label_of(site: str, cell: str, scope: str, digest: int) -> str:
     return f"{site} {cell} {scope} {digest:x}"
 
 
+class Draft(NamedTuple):
+    """A part that is yet to be written."""
+
+    configuration: Name | None
+    pieces: list[Piece]
+    views: list[View]
+    """What was read comes first."""
+    slices: Callable[[int], Iterator[Tally]]
+    """Given the rows of a chunk: the tallies of a few whole chunks at a time, by view, row and piece."""
+
+
 def write(label: str, scope: str, runs: Sequence[Run], cuts: Sequence[int]) -> bytes:
     """`cuts` are the windows with which a piece begins, rising."""
+    return file_of(label, [_draft(run, scope, cuts) for run in runs])
+
+
+def file_of(label: str, drafts: Sequence[Draft]) -> bytes:
     body, parts = bytearray(), []
-    for run in runs:
-        windows = run.windows
-        places: list[Ints] = np.split(np.arange(len(windows)), np.searchsorted(windows, cuts))
-        places = [each for each in places if len(each)]
-        chunk_rows = max(CHUNK_TALLIES // len(places), 1)
-        chunks = {view: bytearray() for view in run.views(scope)}
-        for view, chunk in _chunks(run, scope, places, chunk_rows):
-            chunks[view] += _RANGE.pack(len(body), len(chunk), zlib.crc32(chunk))
-            body += chunk
-        held = (windows[each].tolist() for each in places)
-        pieces = [Piece(own[0], own[-1], digest_of((w, run.serials[w]) for w in own)) for own in held]
-        parts.append(Part(run.configuration, pieces, chunk_rows, {v: bytes(c) for v, c in chunks.items()}))
+    for configuration, pieces, views, slices in drafts:
+        chunk_rows, chunks = max(CHUNK_TALLIES // len(pieces), 1), {view: bytearray() for view in views}
+        for tally in slices(chunk_rows):
+            flat = _flat(tally).view(np.uint64)
+            bits = flat.reshape(len(views), -1, len(pieces), flat.shape[1])
+            bits[1:] ^= bits[0]
+            for view, each in zip(views, bits, strict=True):
+                for chunk in (_packed(each[at : at + chunk_rows]) for at in range(0, len(each), chunk_rows)):
+                    chunks[view] += _RANGE.pack(len(body), len(chunk), zlib.crc32(chunk))
+                    body += chunk
+        parts.append(Part(configuration, pieces, chunk_rows, {v: bytes(c) for v, c in chunks.items()}))
     header = msgspec.msgpack.encode(_Header(label, TALLY_TERMS, parts))
     return _PREFIX.pack(_MAGIC, len(header), zlib.crc32(header)) + header + body
 
 
-def _chunks(run: Run, scope: str, places: list[Ints], chunk_rows: int) -> Iterator[tuple[View, bytes]]:
+def _draft(run: Run, scope: str, cuts: Sequence[int]) -> Draft:
+    windows = run.windows
+    places: list[Ints] = np.split(np.arange(len(windows)), np.searchsorted(windows, cuts))
+    places = [each for each in places if len(each)]
+    held = (windows[each].tolist() for each in places)
+    pieces = [Piece(own[0], own[-1], digest_of((w, run.serials[w]) for w in own)) for own in held]
+    return Draft(run.configuration, pieces, run.views(scope), partial(_slices, run, scope, places))
+
+
+def _slices(run: Run, scope: str, places: list[Ints], chunk_rows: int) -> Iterator[Tally]:
     def whole_chunks(rows: int) -> int:
         return max(rows // chunk_rows, 1) * chunk_rows
 
@@ -115,13 +138,7 @@ def _chunks(run: Run, scope: str, places: list[Ints], chunk_rows: int) -> Iterat
     for rows in (every[at : at + wide] for at in range(0, len(every), wide)):
         taken = [run.take(scope, rows, view) for view in views]
         for some in (np.arange(at, min(at + step, len(rows))) for at in range(0, len(rows), step)):
-            tally = Tally.concatenate([_tally(run, scope, each, rows, some, places) for each in taken])
-            bits = _flat(tally).view(np.uint64).reshape(len(views), len(some), len(places), -1)
-            bits[1:] ^= bits[0]
-            for view, each in zip(views, bits, strict=True):
-                yield from (
-                    (view, _packed(each[at : at + chunk_rows])) for at in some[::chunk_rows] - some[0]
-                )
+            yield Tally.concatenate([_tally(run, scope, each, rows, some, places) for each in taken])
 
 
 def _tally(
@@ -170,7 +187,7 @@ class Reader:
 
     def __init__(self, read: Callable[[int, int], bytes], label: str) -> None:
         """`read` takes a start and a size."""
-        self._read, self._first = read, read(0, FIRST_READ_BYTES)
+        self.read, self.label, self._first = read, label, read(0, FIRST_READ_BYTES)
         magic, size, checksum = _PREFIX.unpack(self._first[: _PREFIX.size].ljust(_PREFIX.size))
         if magic != _MAGIC or not size:
             raise Damaged("a file of tallies is not one")
@@ -182,6 +199,13 @@ class Reader:
     @classmethod
     def of(cls, data: bytes, label: str) -> "Reader":
         return cls(lambda start, size: data[start : start + size], label)
+
+    def verified(self) -> "Reader":
+        """Itself, once every chunk has passed its checksum."""
+        for ranges in (each for part in self.parts for each in part.chunks.values()):
+            for start, size, checksum in _RANGE.iter_unpack(ranges):
+                self._checked(self._body + start, size, checksum)
+        return self
 
     def tally(self, part: Part, view: View, rows: Ints, groups: Sequence[slice]) -> Tally:
         """The first row summed over each of the groups of pieces, then the second. `rows` must rise."""
@@ -224,7 +248,7 @@ class Reader:
 
     def _checked(self, start: int, size: int, checksum: int) -> bytes:
         data = (
-            self._first[start : start + size] if start + size <= len(self._first) else self._read(start, size)
+            self._first[start : start + size] if start + size <= len(self._first) else self.read(start, size)
         )
         if zlib.crc32(data) != checksum:
             raise Damaged("a file of tallies fails its checksum")

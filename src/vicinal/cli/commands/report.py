@@ -1,0 +1,56 @@
+"""`vicinal report`"""
+
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from vicinal.cli.commands.export import OUTAGE_S, TIME_HELP
+from vicinal.cli.progress import progress_bars
+from vicinal.core.errors import InputError
+
+
+def command(
+    site: Annotated[Path, typer.Argument(metavar="SITE", help="The site's folder, or a reader's bundle.")],
+    start: Annotated[str, typer.Option("--from", metavar="T", help=TIME_HELP)],
+    end: Annotated[str, typer.Option("--to", metavar="T", help="Not included. A later time means now.")],
+    out: Annotated[Path, typer.Option(metavar="DIR", help="A folder. An earlier report in it is replaced.")],
+    tz: Annotated[
+        str, typer.Option(metavar="ZONE", help="The time zone of days, and of a time that has no offset.")
+    ] = "UTC",
+    limits: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="FILE", help="A CSV table. By default SITE/limits.csv, or else the EU's limits."
+        ),
+    ] = None,
+    confidence: Annotated[float, typer.Option(help="Of each hour's bound, from 0.5 to 0.999.")] = 0.95,
+    lden_hours: Annotated[
+        str, typer.Option(metavar="D,E,N", help="When the day, the evening and the night begin.")
+    ] = "7,19,23",
+) -> None:
+    """Write a period's means, exceedances, noise levels, alerts and outages, as CSV files and one page."""
+    from vicinal.client import Client
+    from vicinal.core.spread import check_confidence
+    from vicinal.report.calendar import Calendar, DayParts
+    from vicinal.report.limits import FILE
+    from vicinal.report.page import period_text
+    from vicinal.report.report import PAGE, make_report
+    from vicinal.schema.text import time_s, zone_of
+
+    zone = zone_of(tz, "--tz")
+    start_s, end_s = time_s(start, "--from", zone), time_s(end, "--to", zone)
+    if start_s >= end_s:
+        raise InputError("--from must be before --to; for one whole day, give the next day as --to")
+    if not next(each for each in (out, *out.absolute().parents) if each.exists()).is_dir():
+        raise InputError(f"--out must name a folder, and {out} is a file or lies under one")
+    calendar = Calendar(start_s, min(end_s, time.time()), zone, DayParts.parse(lden_hours, "--lden-hours"))
+    limits = limits or (site / FILE if (site / FILE).exists() else None)
+    with Client.for_site(site, timeout_s=OUTAGE_S) as client, progress_bars() as progress:
+        task = progress.add_task("Reading days", total=len(calendar.days))
+        report = make_report(
+            client, calendar, check_confidence(confidence), limits, lambda: progress.advance(task)
+        )
+    report.write(out)
+    print(*report.notes, f"Wrote {out / PAGE} and its CSV files, for {period_text(calendar)}.", sep="\n")

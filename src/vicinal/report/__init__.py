@@ -1,0 +1,1 @@
+"""`vicinal report`: a period's figures for every sensor, place and district, as CSV files and a page."""

@@ -1,0 +1,113 @@
+"""Fetches every hour of a period from the nodes, and works out each kind's figures."""
+
+import itertools
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from zoneinfo import ZoneInfo
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from vicinal.client.client import Client, path_with
+from vicinal.core.kinds import KindSpec
+from vicinal.core.threads import ahead
+from vicinal.core.timing import FOREVER, Timing
+from vicinal.report.calendar import Calendar, Day
+from vicinal.report.figures import Figures
+from vicinal.report.limits import Limit
+from vicinal.results import hour_table
+from vicinal.results.hour_table import HourTable
+from vicinal.results.periods import Period, days_from, starting_before, windows_of
+from vicinal.schema.cells import CellInfo, Cells, HourPage
+from vicinal.schema.limits import IDS_MAX
+
+STRETCH_SENSOR_DAYS, STRETCH_DAYS_MAX = 40_000, 14
+REQUESTS_AT_ONCE = 6
+
+
+class HourReader:
+    def __init__(self, client: Client, site: Cells, calendar: Calendar, confidence: float) -> None:
+        self._client, self._site, self._calendar, self._confidence = client, site, calendar, confidence
+        self._timing = Timing(site.window_s, site.period_s)
+
+    def figures(self, limits: Sequence[Limit], advance: Callable[[], object]) -> list[Figures]:
+        """Those of each kind that has any results. `advance` is called for each day."""
+        calendar, days = self._calendar, list(self._calendar.days)
+        kinds = {kind.name: Figures(kind, calendar, limits, self._confidence) for kind in self._site.kinds}
+
+        def add(day: Day, figures: Figures) -> None:
+            figures.add(day)
+
+        with ThreadPoolExecutor() as pool:
+            for end, tables in self._stretches():
+                for table in tables:
+                    if table.kind in kinds:
+                        kinds[table.kind].take(table)
+                while days and days[0].hours.stop <= end:
+                    list(pool.map(partial(add, days.pop(0)), kinds.values()))
+                    advance()
+        return [each for each in kinds.values() if each.series]
+
+    def _stretches(self) -> Iterator[tuple[int, list[HourTable]]]:
+        """The tables of a few days at a time, and the place of the next hour.
+
+        They are cut where the nodes' own days end, so that each table is fetched once.
+        """
+        calendar, largest = self._calendar, max(cell.sensors for cell in self._site.cells)
+        days = starting_before(calendar.end_s, days_from(calendar.start_s, ZoneInfo(self._site.time_zone)))
+        step = min(STRETCH_SENSOR_DAYS // (largest + 1) + 1, STRETCH_DAYS_MAX)
+        cuts = sorted({*(calendar.place(start_s) for start_s, _ in days[::step]), len(calendar.hours)})
+        stretches = [(end, calendar.hours[first:end]) for first, end in itertools.pairwise(cuts)]
+        jobs = (partial(self._fetch, cell, hours) for _, hours in stretches for cell in self._cells_in(hours))
+        answers = ahead(jobs, REQUESTS_AT_ONCE)
+        for end, hours in stretches:
+            tables = list(itertools.chain(*itertools.islice(answers, len(self._cells_in(hours)))))
+            yield end, [*tables, *(each for hour in hours for each in self._across_recut(hour, tables))]
+
+    def _cells_in(self, hours: list[Period]) -> list[CellInfo]:
+        first, end = windows_of(self._timing, (hours[0][0], hours[-1][1]))
+        cells = self._site.cells
+        return [
+            each for each in cells if max(first, each.first_window) < min(end, each.end_window or FOREVER)
+        ]
+
+    def _fetch(self, cell: CellInfo, hours: list[Period]) -> list[HourTable]:
+        query = {"to": hours[-1][1], "tz": self._calendar.zone.key, "confidence": self._confidence}
+        tables, page = list[HourTable](), HourPage([], hours[0][0])
+        while page.next is not None:
+            path = path_with(f"/v1/cells/{cell.id}/hours", **query | {"from": page.next})
+            page = msgspec.msgpack.decode(self._client.transport.get(path).body, type=HourPage)
+            tables += itertools.chain(*map(hour_table.decode, page.tables))
+        return tables
+
+    def _across_recut(self, hour: Period, tables: list[HourTable]) -> Iterator[HourTable]:
+        """No cell has all of an hour in which the city was cut again, so that one is read as history."""
+        if len({cell.first_window for cell in self._cells_in([hour])}) < 2:
+            return
+        own = [table for table in tables if hour[0] in table.starts_s]
+        for table in own:
+            table.suspect[table.starts_s.index(hour[0])] = False
+        for scope in {table.scope for table in own}:
+            lists = (msgspec.msgpack.decode(table.ids) for table in own if table.scope == scope)
+            ids = sorted(set[str]().union(*lists))
+            query = {"from": hour[0], "to": hour[1], "step": "hour", "stat": "avg,leq"}
+            query |= {"tz": self._calendar.zone.key, "confidence": self._confidence}
+            batches = (ids[at : at + IDS_MAX] for at in range(0, len(ids), IDS_MAX))
+            rows = pa.concat_tables(
+                page for batch in batches for page in self._client.history_pages(scope, batch, **query)
+            )
+            yield from filter(None, (_table_of(rows, scope, kind, hour[0]) for kind in self._site.kinds))
+
+
+def _table_of(rows: pa.Table, scope: str, kind: KindSpec, start_s: int) -> HourTable | None:
+    """History does not say what was measured of an hour, unless that is exact."""
+    stat = "leq" if kind.has_leq else "avg"
+    if not (rows := rows.filter((pc.field("kind") == kind.name) & (pc.field("stat") == stat))):
+        return None
+    mean, low, high, suspect = (rows[name].to_numpy()[None] for name in ("mean", "lo", "hi", "suspect"))
+    measured = np.where(pc.equal(rows["status"], "exact").to_numpy(), mean, np.nan)
+    ids = msgspec.msgpack.encode(rows["id"].to_pylist())
+    return HourTable(scope, kind.name, ids, [start_s], measured, mean, mean - low, high - mean, suspect)

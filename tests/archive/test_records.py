@@ -1,0 +1,55 @@
+"""Past alerts and outages outlive their windows."""
+
+from tests.api.rig import START_S, Rig, W
+from tests.archive.past import configure, jobs_of
+from tests.outages import grid
+from tests.report.test_command import report
+from tests.web.town import Clock
+from vicinal.core.rules import Rule
+from vicinal.core.timing import SPAN
+from vicinal.outages import tracker
+from vicinal.replication.store import Claim
+
+
+def test_they_are_listed_and_reported_as_before(tmp_path, monkeypatch):
+    monkeypatch.setattr(grid, "RULES", (Rule("smoke", "pm25", 50, average_s=10, clear_s=10),))
+    monkeypatch.setattr(tracker, "PAGE_ENTRIES", 1)
+    clock, rig = Clock(monkeypatch), Rig(tmp_path / "site", city=(city := grid.grid_city(3)))
+    rig.site = configure(rig.site, url=str(tmp_path / "store"), hot_days=0)
+
+    def past():
+        outages = rig.get(f"/v1/outages?from={START_S}")
+        files = report(rig, tmp_path / "out", 1)
+        return (
+            rig.get(f"/v1/alerts?to={START_S + 3000}")["past"],
+            [(each["id"], each["end"], outages["unavailable"]) for each in outages["past"]],
+            files["alerts"],
+            [(row["gateway_ids"], row["start"], row["end"]) for row in files["outages"]],
+        )
+
+    with rig:
+        town = grid.Town(rig, clock)
+        for silent in (["g00"], [], ["g22"], []):
+            town.publish(10, silent)
+        town.publish(6, faulty=city.sensor_ids[1::3])
+        town.publish(SPAN - 40)
+        before = past()
+        assert all(before) and [row[0] for row in before[3]] == ["g00", "g22"]
+
+        jobs, span = jobs_of(rig.site, rig.cell), W // SPAN
+        pointer = jobs.upload(Claim(rig.cell, W, W + SPAN, rig.stores["n1", rig.cell].digest(W, W + SPAN)))
+        stub = jobs.stub(span, pointer, summaries=False, expired=True)
+        rig.stop(*rig.names)
+        for name in rig.names:
+            rig.run(rig.stores[name, rig.cell].evict(stub))
+        jobs.delete_superseded(span, stub.pointer, [])
+        rig.start(*rig.names)
+        assert rig.raw(f"/v1/windows/{START_S}")[0] == 404
+        assert past() == before
+
+        next(tmp_path.rglob("*.records")).unlink()
+        rig.stop(*rig.names)
+        rig.start(*rig.names)
+        assert (
+            rig.get("/v1/alerts")["unavailable"] == rig.get("/v1/outages")["unavailable"] == ["east", "west"]
+        )
