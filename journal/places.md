@@ -26,8 +26,35 @@ sensors hidden. Each cell has the splits that held 93%, and the score over that 
 
 A slack of (6 / n)² was then added for networks like Dublin's, of seven stations. It does little from 30 up.
 
-No honest width holds in every split. With nine sensors hidden, one that is unlike all the others is 11% of the run, and its error lasts.
-[Accuracy](../docs/accuracy.md#places) has the part of each recording that was kept back.
+## Spots unlike any sensor
+
+That rule then held only 91% in one of six runs on the part of `intel-lab` that had been kept back. It was no fluke: 17 of 400 hidings missed, down to 83%.
+One wall of the lab is colder and patchier than the rest. When the two or three thermometers that show it are hidden, those that are left agree, so both
+the local scatter and the quantile are small. Their error lasts, and one of nine places is 11% of a run.
+
+Each cell has the hidings that missed 93%, the worst coverage, and the score over kriging's. Both parts of each recording were used, so none is now unseen.
+
+| Rule | `aqi36`, 160 | `intel-lab`, 400 | 24 of its sensors, 200 | 12 of them, 200 |
+|---|---|---|---|---|
+| As above | 2, 91%, 1.00 | 17, 83%, 1.21 | 41, 76%, 1.35 | 10, 76%, 1.69 |
+| × 1.3 | 0, 96%, 1.18 | 9, 87%, 1.47 | 18, 79%, 1.59 | 4, 85%, 2.13 |
+| × 1.6 | 0, 98%, 1.42 | 2, 89%, 1.77 | 10, 88%, 1.88 | 1, 87%, 2.59 |
+| Wider where the neighbours lie on one side | 0, 95%, 1.32 | 10, 86%, 1.43 | 18, 82%, 1.65 | 2, 87%, 2.26 |
+| Wider with the distance to a sensor | 1, 91%, 1.61 | 13, 84%, 1.31 | 34, 76%, 1.56 | 4, 83%, 2.05 |
+| At least 1.5 times what the neighbours' own errors ask | 0, 96%, 1.16 | 8, 87%, 1.43 | 12, 78%, 1.65 | 7, 77%, 1.84 |
+| A: 1.5 times as far as the lowest and highest of six neighbours | 0, 94%, 1.05 | 4, 86%, 1.35 | 18, 80%, 1.54 | 9, 77%, 1.90 |
+| B: 3 / n − 2% of spots may read a third of the `margin` apart | 0, 95%, 1.07 | 1, 93%, 1.57 | 3, 92%, 1.79 | 0, 95%, 2.78 |
+| **A and B, with Student's quantile alone under 80 sensors** | 0, 95%, 1.12 | 0, 94%, 1.60 | 0, 94%, 1.95 | 0, 93%, 2.80 |
+
+**A wrong guess:** that the misses were spots at the edge or far from a sensor, which could be called unknown. They were not, and no multiple of the
+sensors' own errors mends them either, since those are what is too small. It takes a scale from outside the window, and the kind's `margin` is one. B is the rule of
+three less the promise's two points, and has no fitted constant. A's 1.5 was chosen among 1, 1.25, 1.5 and 2. The price is `intel-lab`'s score, whose target was 1.1.
+That peer knows which sensors were hidden when it picks its width, so we see no way to meet both targets, and coverage comes first.
+
+Cities of 16 gateways also missed, in 5 of 64 runs at 0.8. So the slack now goes as a quantile's standard error does, and is greater at low confidences.
+
+No width holds for every single place: with this rule, up to 3% of the hidden stations were still inside their bounds for under 93% of the time, where it had been 8% to 11%.
+[Accuracy](../docs/accuracy.md#places) has fresh hidings.
 
 ## Alerts
 

@@ -88,3 +88,25 @@ def test_sensors_that_all_read_the_same_give_that_value():
     found = at(TOWN, heard(np.full(TOWN.owned, 7.0)), [(1500, 1500)])
     assert found.lo <= 7 <= found.hi
     assert found.hi - found.lo < 0.01
+
+
+def few_thermometers():
+    whole = town(kind=Kind.TEMPERATURE)
+    return Layout(whole.city.take(np.arange(40) * whole.owned // 40), 40)
+
+
+def test_a_few_sensors_that_happen_to_agree_do_not_vouch_for_every_spot_but_many_do():
+    few, many = few_thermometers(), town(kind=Kind.TEMPERATURE)
+    values = 20 + np.random.default_rng(0).normal(0, 0.1, many.owned)
+    among_few, among_many = (at(each, heard(values[: each.owned]), [(1500, 1500)]) for each in (few, many))
+    assert 18 < among_few.lo < 19 and 21 < among_few.hi < 22
+    assert among_many.hi - among_many.lo < 0.6
+
+
+def test_among_few_sensors_a_bound_reaches_past_a_sunlit_neighbour_on_that_side_alone():
+    layout, values = few_thermometers(), np.full(40, 20.0)
+    sensors_m = np.column_stack([layout.city.lon, layout.city.lat]) * METRES_PER_DEGREE
+    values[np.hypot(*(sensors_m - 1500).T).argsort()[4]] = 26
+    found = at(layout, heard(values), [(1500, 1500)])
+    assert found.hi > 28
+    assert found.lo > 15

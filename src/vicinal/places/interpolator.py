@@ -16,6 +16,7 @@ from vicinal.core.layout import Layout
 from vicinal.core.places import geocentric_m
 from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
 from vicinal.estimator.covariance.transforms import ROOT, RootScale, scale_of
+from vicinal.places import unsampled
 from vicinal.places.kriging import Neighbourhoods
 from vicinal.places.surface import RESOLUTION, Network, Surface, summed
 from vicinal.results.block import SensorRows
@@ -88,13 +89,21 @@ def _rows(field: Field, spots: Neighbourhoods) -> SensorRows:
     if not len(at := np.flatnonzero(spots.nearest <= surface.reach)):
         return rows
     scaled, sd = kriged.mean[at].astype(np.float64), sd[at].clip(RESOLUTION)
-    slope = scale.slope(scaled)
+    slope, skew = scale.slope(scaled), np.zeros(len(at), np.int64)
+    if unsampled.share(surface):
+        down, up = unsampled.widened(surface, spots, at, scaled, sd, spec.margin / slope)
+        sd, skew = (
+            np.maximum(down, up),
+            (np.log(up / down) / np.log(STEP)).astype(np.int64).clip(-STEPS, STEPS),
+        )
     # On the root scale, the curve leans upward by the deviation over the base of the root.
     lean = scale.relative(scaled, sd) if isinstance(scale, RootScale) else np.zeros(len(at))
     sd = rounded_up(sd * slope)
     passed, source = _passed_on(field.sensors, spots, kriged.weights)
     away = spots.nearest[at] * field.network.spacing_m / spec.source_width_m
-    bound, likely, shape = _curves(field.sensors, surface.quantiles, lean, passed[at] / sd, source[at], away)
+    bound, likely, shape = _curves(
+        field.sensors, surface.quantiles, lean, skew, passed[at] / sd, source[at], away
+    )
     grid = np.ldexp(1.0, np.frexp(sd / MEAN_STEPS)[1] - 1)
     rows.mean[at] = (np.rint(scale.backward(scaled) / grid) * grid).clip(spec.low, spec.high)
     rows.reason[at], rows.sd[at], rows.shape[at] = Reason.KNOWN, sd, shape
@@ -113,19 +122,27 @@ def _passed_on(sensors: SensorRows, spots: Neighbourhoods, weights: Floats) -> t
 
 
 def _curves(
-    sensors: SensorRows, quantiles: Floats, lean: Floats, passed: Floats, source: Ints, away: Floats
+    sensors: SensorRows,
+    quantiles: Floats,
+    lean: Floats,
+    skew: Ints,
+    passed: Floats,
+    source: Ints,
+    away: Floats,
 ) -> tuple[Floats, Floats, Ints]:
     """The curves of the bound and of the likely range, and each spot's shape.
 
+    `skew` is the steps by which the lower side is shorter than the upper.
     `passed` is in units of the spot's sd, and `away` from the nearest sensor in widths of a source.
     """
     counted = passed > NEGLIGIBLE * _widths(quantiles)
     halves = (4 - away).clip(0, 2).astype(np.int64)  # Of the room: all within two widths, none beyond three.
-    traits = _steps(lean), counted * _steps(passed), counted * halves, counted * source
-    sizes = 2 * STEPS + 1, 2 * STEPS + 1, 3, len(sensors.curves)
+    traits = _steps(lean), skew + STEPS, counted * _steps(passed), counted * halves, counted * source
+    sizes = *[2 * STEPS + 1] * 3, 3, len(sensors.curves)
     keys, shape = np.unique(np.ravel_multi_index(traits, sizes), return_inverse=True)
-    leans, amounts, halves, source = np.unravel_index(keys, sizes)
+    leans, skews, amounts, halves, source = np.unravel_index(keys, sizes)
     lean, passed = (STEP ** (each[:, None, None] - float(STEPS)) for each in (leans, amounts))
+    quantiles = quantiles * STEP ** np.minimum(SIDES * (skews[:, None, None] - STEPS), 0)
     own = np.abs((1 + SIDES * quantiles * lean).clip(0) ** (1 / ROOT) - 1) * ROOT / lean
     bound, likely = sensors.curves[source], sensors.likely().curves[source]
     passed *= ((amounts > 0) / _widths(bound).clip(1e-9))[:, None, None]

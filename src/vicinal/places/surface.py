@@ -22,18 +22,22 @@ SAME_SPOT = 0.02
 TEMPER, BLEND_BUDGET = 0.4, 1200
 """Variograms are averaged by this power of their likelihood, since a few sensors cannot tell them apart.
 Many can, so the number averaged is at most the second over the number hidden."""
-REACH_MIN, REACH_QUANTILE, REACH_SLACK = 2.0, 0.98, 1.25
-"""A spot may be this many spacings from a sensor, or a little further than nearly all hidden ones were."""
+REACH_MIN, REACH_QUANTILE, REACH_SLACK = 2.0, 0.98, 1.5
+"""A spot may be this many spacings from a sensor, or half as far again as nearly all hidden ones were."""
 POOLED = (0.1, 0.5, 2.0, 10.0)
 """How much the usual scatter of neighbours may count, beside that of a spot's own."""
-SLACK, FEW_SLACK, FEW = 1.08, 0.5, 6
-"""Quantiles are times SLACK + FEW_SLACK / √n + (FEW / n)², for n hidden sensors.
+SLACKS, SLACK_COUNT_MIN, FEW = np.array([5, 4.2, 3.5, 3, 3, 3]), 280, 6
+"""Each confidence's quantile is times 1 + its slack / √n + (FEW / n)², for n hidden sensors.
 
-A spot's error lasts, so a run holds few independent ones. And a few sensors may all be of one sort.
+A spot's error lasts, so a run holds few independent ones. A quantile of n has a standard error of about
+1 / √n of itself, and the promise's two points absorb less of that at a low confidence. The first term
+grows no further below `SLACK_COUNT_MIN`, where Student's quantiles and then `unsampled` take over.
 """
 TAILS = (1 - np.array(CONFIDENCES)) / 2
-TAIL_ERRORS_MIN, TAIL_FREEDOM, RARE = 5, 8, 0.01
+TAIL_ERRORS_MIN, TAIL_FREEDOM = 5, 8
 """A quantile with fewer errors beyond it is at least that of Student's distribution."""
+WILD_ERRORS, RARE = 2, 0.01
+"""With fewer still it is Student's alone: the furthest errors are a wild guide to all but rare misses."""
 RESOLUTION = 1e-4
 
 
@@ -71,10 +75,14 @@ class Surface:
     """The share of each variogram."""
     pooled: float
     """What is added to each spot's scatter."""
+    unit: float
+    """The factor that makes `sd` the deviation of the hidden sensors' errors."""
     quantiles: Floats
     """(2, KNOTS), in units of `sd`."""
     reach: float
     """In spacings: no bound is vouched for further from a sensor."""
+    hidden: int
+    """How many sensors' errors it rests on."""
 
     @classmethod
     def fit(cls, network: Network, values: Floats, heard: Bools) -> "Surface | None":
@@ -97,13 +105,15 @@ class Surface:
         scores = (truth - mean) / sds
         best = np.argmin(np.log(sds).mean(axis=1) + np.log(np.abs(scores).mean(axis=1) + 1e-9))
         reach = max(REACH_MIN, REACH_SLACK * float(np.quantile(hidden.nearest[chosen], REACH_QUANTILE)))
-        return cls(values, known, blend, float(pooled[best]), _quantiles(scores[best]), reach)
+        unit = max(float(np.sqrt(np.mean(scores[best] ** 2))), RESOLUTION)
+        quantiles = _quantiles(scores[best] / unit)
+        return cls(values, known, blend, float(pooled[best]), unit, quantiles, reach, len(chosen))
 
     def at(self, spots: Neighbourhoods) -> tuple[Kriged, Floats]:
         """The spots' estimates, and the `sd` of each."""
         spots.use(self.known)
         kriged = _kriged(spots, self.values, self.blend)
-        return kriged, np.sqrt(kriged.variance * (kriged.scatter + self.pooled))
+        return kriged, self.unit * np.sqrt(kriged.variance * (kriged.scatter + self.pooled))
 
 
 def _spacing_m(xyz_m: Floats) -> float:
@@ -145,13 +155,13 @@ def summed(terms: Floats) -> Floats:
 
 
 def _quantiles(scores: Floats) -> Floats:
+    """`scores` have a mean square of one."""
     count, ranked = len(scores), np.sort(scores)
     ranks = np.array([TAILS, 1 - TAILS]) * (count + 1)
     found = np.interp(ranks, np.arange(1, count + 1), ranked) * [[-1], [1]]
     freedom = min(count, TAIL_FREEDOM)
-    student = stdtrit(freedom, 1 - TAILS) * np.sqrt(np.mean(scores**2) * (1 - 2 / TAIL_FREEDOM + 2 / count))
-    # Where not one error should lie beyond, the furthest is too wild a guide, except for the rarest misses.
-    found = np.where((TAILS * count < 1) & (TAILS > RARE), 0, found)
+    student = stdtrit(freedom, 1 - TAILS) * np.sqrt(1 - 2 / TAIL_FREEDOM + 2 / count)
+    found = np.where((TAILS * count < WILD_ERRORS) & (TAILS > RARE), 0, found)
     least = np.where(TAILS * count < TAIL_ERRORS_MIN, student, found.mean(axis=0) / 2)
-    slack = SLACK + FEW_SLACK / np.sqrt(count) + (FEW / count) ** 2
-    return np.asarray(slack * np.maximum.accumulate(np.maximum(found, least), axis=1))
+    slack = 1 + SLACKS / np.sqrt(max(count, SLACK_COUNT_MIN)) + (FEW / count) ** 2
+    return np.asarray(np.maximum.accumulate(slack * np.maximum(found, least), axis=1))

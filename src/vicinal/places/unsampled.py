@@ -1,0 +1,41 @@
+"""Room for the sorts of spot at which none of a small network's sensors stands.
+
+By the rule of three, a sort that none of n sensors shows can still be 3 in n of all spots. What a spot has of
+its own lasts, so such a spot would lie outside its bound for good. `journal/places.md` has the trials.
+"""
+
+import numpy as np
+from scipy.special import stdtrit
+
+from vicinal.core.arrays import Floats, Ints
+from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
+from vicinal.places.kriging import Neighbourhoods
+from vicinal.places.surface import TAIL_FREEDOM, Surface
+
+TOLERATED = 0.02
+"""The promise lets so many more miss than were asked for. So 150 sensors need no room."""
+NEAREST, STRETCH = 6, 1.5
+"""A bound reaches this much further than the lowest and the highest of so many neighbours."""
+HALF_WIDTH = float(stdtrit(TAIL_FREEDOM, (1 + CONFIDENCE_DEFAULT) / 2))
+"""In deviations."""
+
+
+def share(surface: Surface) -> float:
+    """Of all spots, those that may be unlike any sensor, beyond what the promise tolerates."""
+    return max(3 / surface.hidden - TOLERATED, 0)
+
+
+def widened(
+    surface: Surface, spots: Neighbourhoods, at: Ints, mean: Floats, sd: Floats, margin: Floats
+) -> Floats:
+    """(2, at): the spots' `sd` downward and upward. All figures are on the model's scale.
+
+    Such a spot may read a third of the kind's `margin` from its neighbours, as a sound sensor may. And where
+    they differ, it may have more of what sets one of them apart.
+    """
+    unlike, half = share(surface), offsets_at(surface.quantiles, CONFIDENCE_DEFAULT)[:, None]
+    known = surface.known[near := spots.near[:, at]]
+    apart = (surface.values[near] - mean) * (known & (known.cumsum(axis=0) <= NEAREST))
+    stretch = STRETCH * min(np.sqrt(unlike / (1 - CONFIDENCE_DEFAULT)), 1)
+    own = np.hypot(sd * half, HALF_WIDTH * np.sqrt(unlike) * margin / 3)
+    return np.asarray(np.maximum(own, stretch * np.array([-apart.min(axis=0), apart.max(axis=0)])) / half)
