@@ -61,8 +61,9 @@ def test_only_readings_that_came_are_measured(morning, tmp_path):
         found = numbers(files[f"{scope}s"], name, "pm25", *columns)
         assert found[:3] == pytest.approx(expected[:3]) and found[3:] == pytest.approx(expected[3:], abs=0.02)
         assert found[3] <= expected[3] < expected[4] <= found[4]
-    capture, low, high = numbers(files["places"], "<b>school", "pm25", columns[0], *columns[3:])
-    assert capture == 0 and low < high
+    served = client.place_history("<b>school", START_S, step="hour", kind="pm25", stat="avg")
+    found = numbers(files["places"], "<b>school", "pm25", "capture_percent", "hours_unknown")
+    assert found == [0, served["mean"].null_count]
     assert (len(files["sensors"]), len(files["districts"])) == (36, 9)
 
 
