@@ -194,7 +194,8 @@ async def follow_plans(site: Site, node: str, upstream: ParentUpstream) -> None:
         upstream.configured.clear()
         if not (plans := site.unread()):
             with suppress(TimeoutError):
-                await asyncio.wait_for(upstream.configured.wait(), PLAN_POLL_S)
+                async with asyncio.timeout(PLAN_POLL_S):
+                    await upstream.configured.wait()
         elif plans[0].edit:
             site.take_up_edits()
             await asyncio.to_thread(site.prepared, [], node)

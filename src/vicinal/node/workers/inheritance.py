@@ -69,7 +69,8 @@ class InheritingBuilder:
         self._wanted.fire()
         if self.worker.running and not self._inherited.is_set():
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._inherited.wait(), PATIENCE_S)
+                async with asyncio.timeout(PATIENCE_S):
+                    await self._inherited.wait()
             self._inherited.set()
         return await self.worker.build(window, previous, reports)
 

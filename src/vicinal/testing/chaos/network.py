@@ -123,7 +123,8 @@ class Network:
         early = b""
         while self._blocked(way, way) or self._blocked(way[::-1], way):
             with contextlib.suppress(TimeoutError):
-                chunk = await asyncio.wait_for(near.read(CHUNK_BYTES), RETRANSMIT_S)
+                async with asyncio.timeout(RETRANSMIT_S):
+                    chunk = await near.read(CHUNK_BYTES)
                 if not chunk:
                     raise ConnectionAbortedError
                 early += chunk
