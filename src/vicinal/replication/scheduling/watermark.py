@@ -168,7 +168,7 @@ def stands_out(missing: Set[str], paths: Mapping[str, Set[str]], suspects: Set[s
     """Whether more of some replica's gateways are missing than the others' losses explain.
 
     It is a two-proportion z-test, with a lower bar for the replicas that are `suspects` already. Without
-    Yates's correction, one or two gateways that had just fallen silent would often pass it.
+    Yates's correction, one or two gateways that had just fallen silent would often pass that.
     """
     lost = {replica: len(gateways & missing) for replica, gateways in paths.items()}
     all_lost, total = sum(lost.values()), sum(map(len, paths.values()))
@@ -179,7 +179,7 @@ def stands_out(missing: Set[str], paths: Mapping[str, Set[str]], suspects: Set[s
         yates = (1 / own + 1 / others) / 2
         if replica in suspects and excess > min(max(SUSPECT_EXCESS, SUSPECT_Z * error + yates), 0.5):
             return True
-        if own < total and excess > max(EXCESS, Z * error + yates):
+        if own < total and excess > max(EXCESS, Z * error):
             return True
     return False
 
