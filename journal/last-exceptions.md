@@ -78,7 +78,7 @@ decided but unconfirmed for three windows or more, which real repair ends in sec
 |---|---|---|
 | 3089 | An alert began between two endings of its predecessor, and was taken for one that had ended | It is closed as a twin |
 | 3350 | A reader could not read the second of two endings, and a fork led it to the first | A track's walk stops at its first unread window |
-| 3129, 3191 | A reader without the checkpoint listed an alert that the checkpoint had gone on without | A limit. Both answers named the district `unavailable`, and hiding such alerts would hide real hazards |
+| 3129, 3191 | A reader without the checkpoint listed an alert that the checkpoint had gone on without | Open, as an expected failure. Both answers named the district `unavailable`, and hiding such alerts would hide real hazards |
 
 With that wait gone, 3 of the fresh seeds 2000 to 2099 failed. Traced, 2007 and 2075 are that limit. In 2078 twins from two epochs had both been carried into one,
 where readers did not look for twins. They now always do. No fresh seeds were run after that, and each fresh hundred has so far shown something.

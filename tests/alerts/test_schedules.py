@@ -163,20 +163,13 @@ def test_it_is_one_story_when_two_blocks_end_one_alert(tmp_path, seed):
     assert not findings.examples and findings.evidence["alerts"] >= 5
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is left to a correction")
 @pytest.mark.parametrize("seed", [3129, 3191])
-def test_limit_an_alert_from_a_block_that_no_majority_had_is_listed_only_as_unavailable(tmp_path, seed):
-    schedule, as_read, sure = Schedule(tmp_path, seed, Timing(120, 12), True, 2), Findings(), Findings()
+def test_an_alert_that_was_listed_only_for_an_unavailable_district_gets_an_ending(tmp_path, seed):
+    schedule, findings = Schedule(tmp_path, seed, Timing(120, 12), True, cut_off_for=2), Findings()
     asyncio.run(schedule.run())
-    alerts_tell_one_story(schedule.answers, as_read)
-    answers = [(read, msgspec.json.decode(body)) for read, body in schedule.answers]
-    confirmed = {
-        a["id"] for _, each in answers for a in each["open"] if a["district"] not in each["unavailable"]
-    }
-    confirmed |= {alert["id"] for _, each in answers for alert in each["past"]}
-    for _, answer in answers:
-        answer["open"] = [alert for alert in answer["open"] if alert["id"] in confirmed]
-    alerts_tell_one_story([(read, msgspec.json.encode(answer)) for read, answer in answers], sure)
-    assert as_read.examples and not sure.examples
+    alerts_tell_one_story(schedule.answers, findings)
+    assert not findings.examples
 
 
 # The later ones each once listed an ended alert as open again, or lost one from the list.
