@@ -1,6 +1,6 @@
 """Times a worker's jobs on one cell of a large city, with its halo, radio loss and an outage.
 
-    python benchmarks/worker.py prepare DIR [--gateways 20000]
+    python benchmarks/worker.py prepare DIR [--gateways 20000] [--sensors-per-gateway 50]
     python benchmarks/worker.py run DIR CELL [--profile JOB]
 
 `prepare` makes the bench's site, and records two cells' reports: `outage` has the most dead gateways, and
@@ -37,8 +37,9 @@ HISTORY, MINUTES, LOSS = 40, 5, 0.02
 Tape = list[tuple[int, dict[str, bytes]]]
 
 
-def prepare(folder: Path, gateways: int) -> None:
-    story = prepare_site(folder / "site", gateways, MINUTES, history=HISTORY, loss=LOSS).starting(1.8e9)
+def prepare(folder: Path, gateways: int, sensors_per_gateway: int) -> None:
+    options = {"history": HISTORY, "loss": LOSS, "sensors_per_gateway": sensors_per_gateway, "light": True}
+    story = prepare_site(folder / "site", gateways, MINUTES, **options).starting(1.8e9)
     story.save(folder / "site")
     site = Site.open(folder / "site")
     cells = sorted(site.plans[0].cells, key=lambda cell: len(set(story.dark) & {*cell.gateways, *cell.halo}))
@@ -164,10 +165,11 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("cell", nargs="?", default="usual", choices=["usual", "outage"])
     parser.add_argument("--gateways", type=int, default=20_000)
+    parser.add_argument("--sensors-per-gateway", type=int, default=50)
     parser.add_argument("--profile", metavar="JOB")
     asked = parser.parse_args()
     if asked.action == "prepare":
-        prepare(asked.folder, asked.gateways)
+        prepare(asked.folder, asked.gateways, asked.sensors_per_gateway)
     else:
         with tempfile.TemporaryDirectory() as data_dir:
             asyncio.run(run(asked.folder, asked.cell, Path(data_dir), asked.profile))

@@ -37,10 +37,12 @@ def main(
     scratch: Annotated[Path, typer.Option(help="Where the recorded reports are kept.")],
     minutes: float = 1.5,
     gateways: Annotated[int | None, typer.Option(help="In place of the trial's own number.")] = None,
+    cores: Annotated[int, typer.Option(help="For each node.")] = 2,
     keep: Annotated[Path | None, typer.Option(help="Run in this new folder, and keep it.")] = None,
 ) -> None:
     interrupt_on_termination()
-    trial = replace(TRIALS[name], gateways=gateways or TRIALS[name].gateways, minutes=minutes, light=True)
+    trial = TRIALS[name]
+    trial = replace(trial, gateways=gateways or trial.gateways, minutes=minutes, cores=cores, light=True)
     with tempfile.TemporaryDirectory() as folder:
         result = run(
             trial, keep or Path(folder), tapes=scratch / f"{trial.gateways}x{trial.sensors_per_gateway}"

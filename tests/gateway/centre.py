@@ -27,6 +27,8 @@ class Replica:
         self.awake.set()
         self.outcome, self.busy_for_backlog, self.skew_s, self.delay = Outcome.STORED, False, 0.0, lambda: 0.0
         self.crowded_s, self.unwritten = 0.0, False
+        self.held_s = 0.0
+        """What its receipts claim."""
         self.batches = []
         """Each with the time that it came."""
         self.stored = []
@@ -56,7 +58,8 @@ class Replica:
         receipt = Receipt(
             true_time() + self.skew_s, outcomes, "as told", float(outcome is Outcome.RETRY) or self.crowded_s
         )
-        receipt = msgspec.structs.replace(receipt, unwritten=self.unwritten and outcome is Outcome.RETRY)
+        unwritten = self.unwritten and outcome is Outcome.RETRY
+        receipt = msgspec.structs.replace(receipt, unwritten=unwritten, held_s=self.held_s)
         return web.Response(body=msgspec.msgpack.encode(receipt))
 
 

@@ -5,6 +5,7 @@ import dataclasses
 import shutil
 import time
 from contextlib import closing
+from functools import partial
 from random import Random
 
 import msgspec
@@ -92,6 +93,27 @@ def test_a_padded_report_is_refused(tmp_path, monkeypatch):
     report = report_of(file, file.timing.window_at(time.time()) - 1)
     padded = encode([*msgspec.structs.astuple(decode_report(report)), bytes(100_000)])
     assert outcomes_of(lone, file, [padded, report]) == [Outcome.REFUSED, Outcome.STORED]
+
+
+def test_each_receipt_says_how_long_its_own_request_was_held(tmp_path, monkeypatch):
+    lone = Lone(tmp_path / "site", monkeypatch)
+    waits_s = dict(zip(lone.site.plans[0].cells[0].gateways, (0.0, 4.0, 9.0), strict=False))
+    held_s = {}
+
+    def note(gateway, _, answer):
+        held_s[gateway] = msgspec.msgpack.decode(answer, type=Receipt).held_s
+
+    async def story():
+        async with lone.running():
+            await lone.publishes()
+            began_s = time.monotonic()
+            for gateway, waited_s in waits_s.items():
+                body = encode(Batch(gateway, time.time() - waited_s, []))
+                lone.node._ingest.take(gateway, body, partial(note, gateway), waited_s)
+            lone.node._ingest.flush()
+            assert held_s == pytest.approx(waits_s, abs=time.monotonic() - began_s + 0.1)
+
+    asyncio.run(asyncio.wait_for(story(), 120))
 
 
 def test_a_report_is_refused_for_its_age_only_by_a_node_that_lacks_no_configuration(tmp_path, monkeypatch):
