@@ -144,7 +144,9 @@ class Fleet:
                 self.hang_up(gateway)
                 continue
             arrays = msgspec.msgpack.decode(gateway.arrays[number + story.lead_in])
-            gateway.unsent[window] = encode(Report(PLAIN_FORMAT, gateway.name, window, gateway.digest, *arrays))
+            gateway.unsent[window] = encode(
+                Report(PLAIN_FORMAT, gateway.name, window, gateway.digest, *arrays)
+            )
             if not (gateway.name in self.late and number in range(*story.late_span)):
                 self.at(close_s + LOSSY_DELAY_S * bool(arrays[4]), self.deliver, gateway, window, 0)
             if story.reconnect_s and story.timing.window_at(story.reconnect_s) == window:
@@ -270,7 +272,10 @@ def overloaded(live: MeasuredCity, window: int) -> int:
 
 
 def main(name: str, folder: Path) -> None:
-    trial, os.environ["PYTHONPATH"] = TRIALS[name], f"{os.environ.get('PYTHONPATH', '')}:{Path(__file__).parent}"
+    trial, os.environ["PYTHONPATH"] = (
+        TRIALS[name],
+        f"{os.environ.get('PYTHONPATH', '')}:{Path(__file__).parent}",
+    )
     if not folder.exists():
         options = {"sensors_per_gateway": trial.sensors_per_gateway, "lead_in_s": LEAD_IN_S, "light": True}
         story = prepare(folder, trial.gateways, MINUTES, history=0, loss=LOSS, **options)
@@ -285,7 +290,9 @@ def main(name: str, folder: Path) -> None:
         live.start_clients(trial.reads)
         plan_fault(live, trial.fault, live.nodes[0])
         for window in story.measured:
-            live.agenda.add(story.timing.close_s(window) + 9, lambda w=window: unknown.append(overloaded(live, w)))
+            live.agenda.add(
+                story.timing.close_s(window) + 9, lambda w=window: unknown.append(overloaded(live, w))
+            )
         with Costs(live, live.nodes) as costs:
             live.play()
         waits = sorted((wait.window, wait.sensor_s or np.inf) for wait in Records.load(live.records).waits)

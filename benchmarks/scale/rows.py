@@ -28,8 +28,9 @@ TRIALS = {
 }
 FIGURES = (
     "central_core_s_per_window wait_p50_s wait_max_s wait_by_window_s stored_by_window_s recovered_s "
-    "unheard_share unknown_share unknown_by_reason coverage_min read_p99_s fed broken"
+    "unheard_share unknown_share unknown_by_reason coverage_min read_p99_s fed gateways_cores broken"
 )
+BROKEN_CHARACTERS = 100
 
 
 def main(
@@ -48,8 +49,10 @@ def main(
             trial, keep or Path(folder), tapes=scratch / f"{trial.gateways}x{trial.sensors_per_gateway}"
         )
     flat = result.flat()
+    flat["broken"] = [text[:BROKEN_CHARACTERS] for text in flat["broken"]]
+    flat["gateways_cores"] = round(result.gateway.core_share * result.gateway.gateways, 1)
     nodes = {
-        node: (round(usage.memory_mb_max), usage.core_s_by_process)
+        node: (round(usage.memory_mb_max), usage.core_s_by_module)
         for node, usage in result.central.nodes.items()
     }
     print(msgspec.json.encode({each: flat[each] for each in FIGURES.split()} | nodes).decode())

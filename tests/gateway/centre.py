@@ -22,23 +22,23 @@ true_time = time.time
 
 class Replica:
     def __init__(self, site, file, link):
-        self._tls, self._file, self._link = link_server_context(site, link.name), file, link
+        self.tls, self._file, self._link = link_server_context(site, link.name), file, link
         self.awake = asyncio.Event()
         self.awake.set()
         self.outcome, self.busy_for_backlog, self.skew_s, self.delay = Outcome.STORED, False, 0.0, lambda: 0.0
         self.crowded_s, self.unwritten = 0.0, False
-        self.held_s = 0.0
+        self.held_s = self.patience_s = 0.0
         """What its receipts claim."""
         self.batches = []
         """Each with the time that it came."""
-        self.stored = []
+        self.stored, self.connections = [], set()
 
     async def start(self):
         app = web.Application()
         app.router.add_post("/v1/reports", self._take)
         self._runner = web.AppRunner(app, shutdown_timeout=0.01)
         await self._runner.setup()
-        await web.TCPSite(self._runner, self._link.host, self._link.port, ssl_context=self._tls).start()
+        await web.TCPSite(self._runner, self._link.host, self._link.port, ssl_context=self.tls).start()
 
     async def stop(self):
         await self._runner.cleanup()
@@ -48,6 +48,7 @@ class Replica:
             return web.Response(status=401, text="unknown token")
         batch = msgspec.msgpack.decode(await request.read(), type=Batch)
         self.batches.append((true_time(), batch))
+        self.connections.add(request.protocol)
         await self.awake.wait()
         await asyncio.sleep(self.delay())
         old = any(decode_report(body).window < true_time() - 100 for body in batch.reports)
@@ -59,7 +60,9 @@ class Replica:
             true_time() + self.skew_s, outcomes, "as told", float(outcome is Outcome.RETRY) or self.crowded_s
         )
         unwritten = self.unwritten and outcome is Outcome.RETRY
-        receipt = msgspec.structs.replace(receipt, unwritten=unwritten, held_s=self.held_s)
+        receipt = msgspec.structs.replace(
+            receipt, unwritten=unwritten, held_s=self.held_s, patience_s=self.patience_s
+        )
         return web.Response(body=msgspec.msgpack.encode(receipt))
 
 

@@ -1,27 +1,113 @@
 """A gateway's uplink, before nodes whose queues are long."""
 
-import pytest
+import asyncio
+from contextlib import closing
+from unittest.mock import Mock
 
-from tests.gateway.centre import until
-from tests.gateway.test_service import gateway_of, play  # noqa: F401
+import pytest
+import uvloop
+
+from tests.gateway.centre import Centre, until
+from tests.gateway.test_service import gateway_of
+from vicinal.core.errors import Unavailable
+from vicinal.core.report import Batch
+from vicinal.core.timing import Timing
 from vicinal.gateway.clock import Clock
+from vicinal.gateway.uplink.http import Link
+from vicinal.node.ingest.server import GatewayServer, listen
+from vicinal.site.auth.tls import CURVES, gateway_server_context
+
+
+@pytest.fixture
+def centre(tmp_path):
+    return Centre(tmp_path, Timing(1, 1))
+
+
+def run_until(centre, condition):
+    async def story():
+        async with centre.running(), gateway_of(centre):
+            await until(condition, timeout_s=90)
+
+    uvloop.run(story())
 
 
 @pytest.mark.parametrize("held_s, left_out_s", [(0.5, 0.5), (0.0, 0.0), (-1.0, 0.0), (1e6, 0.0)])
-def test_the_clock_check_leaves_out_a_possible_time_in_the_nodes_queue(play, monkeypatch, held_s, left_out_s):  # noqa: F811
+def test_the_clock_check_leaves_out_a_possible_time_in_the_queue(centre, monkeypatch, held_s, left_out_s):
     judged, judge = [], Clock.judge
 
     def noting(clock, sent_s, *rest):
         judged.append(sent_s)
         return judge(clock, sent_s, *rest)
 
-    async def story(centre):
-        for replica in centre.replicas:
-            replica.delay, replica.held_s = lambda: 0.6, held_s
-        async with gateway_of(centre):
-            await until(lambda: judged)
-        sent_s = [batch.sent_s for replica in centre.replicas for _, batch in replica.batches]
-        assert judged[0] in [each + left_out_s for each in sent_s]
-
     monkeypatch.setattr(Clock, "judge", noting)
-    play(story)
+    for replica in centre.replicas:
+        replica.delay, replica.held_s = lambda: 0.6, held_s
+    run_until(centre, lambda: judged)
+    assert judged[0] in [batch.sent_s + left_out_s for each in centre.replicas for _, batch in each.batches]
+
+
+@pytest.mark.parametrize("refusals, curve", list(enumerate(CURVES)))
+def test_it_offers_the_cheap_curve_first_and_the_other_to_a_node_that_lacks_it(centre, refusals, curve):
+    node, link = centre.file.links[0], Link(centre.file)
+    context = gateway_server_context(centre.site, node.name)
+    context.set_ecdh_curve(curve)
+
+    async def story():
+        with (
+            closing(GatewayServer(listen(node.host, node.port), context, lambda _: Mock(), None)),
+            closing(link),
+        ):
+            for _ in range(refusals):
+                with pytest.raises(Unavailable):
+                    await link.connect(0)
+            await link.connect(0)
+
+    uvloop.run(story())
+
+
+@pytest.mark.parametrize("patience_s, connections", [(0.0, 2), (60.0, 1)])
+def test_a_request_waits_for_a_connection_that_is_in_a_healthy_nodes_queue(centre, patience_s, connections):
+    first = centre.replicas[0]
+
+    async def post(link):
+        await link.connect(0, patience_s)
+        await link.post(0, Batch("g", 0.0, []))
+
+    async def story():
+        async with centre.running(), asyncio.TaskGroup() as posts:
+            first.awake.clear()
+            posts.create_task(post(link := Link(centre.file)))
+            await until(lambda: first.batches)
+            posts.create_task(post(link))
+            await asyncio.sleep(0.5)
+            await until(lambda: len(first.connections) >= connections)
+            first.awake.set()
+        link.close()
+
+    uvloop.run(story())
+    assert (len(first.batches), len(first.connections)) == (2, connections)
+
+
+def test_a_hedge_that_connects_after_the_receipt_does_not_send_the_report_again(centre, monkeypatch):
+    first, second, _ = centre.replicas
+    connect, post, stored, late, repeated = Link.connect, Link.post, [], [], []
+
+    async def connect_late(link, replica, *rest):
+        await connect(link, replica, *rest)
+        if replica and (before := len(stored)):
+            await until(lambda: len(stored) > before, timeout_s=90)
+            late.append(replica)
+            await connect(link, replica, *rest)
+
+    async def noting(link, replica, batch):
+        repeated.extend(set(batch.reports).intersection(stored))
+        receipt = await post(link, replica, batch)
+        stored.extend(batch.reports)
+        return receipt
+
+    monkeypatch.setattr(Link, "connect", connect_late)
+    monkeypatch.setattr(Link, "post", noting)
+    monkeypatch.setattr("vicinal.gateway.uplink.replica_selection.Router.hedge_s", lambda _: 0.2)
+    first.delay = second.delay = lambda: 0.5
+    run_until(centre, lambda: len(late) >= 6)
+    assert not repeated

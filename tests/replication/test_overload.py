@@ -118,3 +118,20 @@ def test_no_reports_are_taken_while_a_block_is_about_to_miss_its_deadline(build_
         assert bool(pauses_s) == paused
 
     play(story)
+
+
+@pytest.mark.parametrize(("last_s", "whole"), [(7.5, True), (14.0, False)])
+def test_a_crowd_of_gateways_is_waited_for_only_if_its_pace_leaves_time_to_publish(last_s, whole):
+    async def story(world, *_):
+        fleet = CrowdedFleet(world, 900)
+        await asyncio.sleep(20)
+        await asyncio.sleep(TIMING.close_s(window := TIMING.window_at(true_s()) + 1) - true_s() - 1)
+        fleet.detours_s = {name: last_s * at / 900 for at, name in enumerate(fleet.names)}
+        fleet.drained = lambda: asyncio.sleep(TIMING.close_s(window) + last_s + 0.5 - true_s())
+        watching = world.tasks.spawn(fleet.watch(1))
+        await asyncio.sleep(2)
+        fleet.detours_s = {}
+        wait_s, lacking = await watching
+        assert (lacking == 0, wait_s > 7) == (whole, whole)
+
+    play(story)

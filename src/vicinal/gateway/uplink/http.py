@@ -17,7 +17,7 @@ import msgspec
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import CONTENT_TYPE, Batch, Receipt
 from vicinal.gateway.uplink.trust import Trust
-from vicinal.site.auth.tls import serial_of, trusting
+from vicinal.site.auth.tls import CURVES, serial_of, trusting
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.settings import authority
 
@@ -42,9 +42,9 @@ class TurnedAway(Unavailable):
 
 
 @lru_cache(maxsize=4)
-def tls_context(ca_pem: str) -> ssl.SSLContext:
+def tls_context(ca_pem: str, curve: str = CURVES[0]) -> ssl.SSLContext:
     """Trusts only the site's own authority. Shared by the gateways of one process."""
-    return trusting(ca_pem)
+    return trusting(ca_pem, curve)
 
 
 class _Connection(asyncio.Protocol):
@@ -117,20 +117,30 @@ class Link:
         self._trust = Trust(file, data_dir)
         self.replicas = len(file.links)
         self._file = file
-        self._tls = tls_context(file.ca_pem)
+        tls_context(file.ca_pem)  # Raises if the certificate is damaged.
+        self._curves = [0 for _ in file.links]
+        """For each replica, the place in `CURVES` of the one to offer. It moves on when TLS fails."""
         self._idle: list[list[_Connection]] = [[] for _ in file.links]
         self._dialling: dict[int, asyncio.Task[str]] = {}
-        self._requests = 0
-        """Those that are under way."""
+        self._requests: dict[_Connection, tuple[int, float]] = {}
+        """Those that are under way: to which replica, and since when."""
         self._sparing_until_s = 0.0
         self._closed = False
 
-    async def connect(self, replica: int) -> None:
-        """Returns when `post` can be called, at once. Raises `Unavailable`."""
+    async def connect(self, replica: int, patience_s: float = 0.0) -> None:
+        """Returns when `post` can be called, at once. Raises `Unavailable`.
+
+        It waits for a connection whose request is younger than `patience_s`. That is in the node's queue,
+        which another handshake would only make longer.
+        """
         deadline_s = time.monotonic() + REQUEST_S_MAX
         while not self._has_idle(replica):
             if self._closed or time.monotonic() >= deadline_s:
                 raise self._unavailable(replica, "")
+            since_s = time.monotonic() - patience_s
+            if any(to == replica and began_s > since_s for to, began_s in self._requests.values()):
+                await asyncio.sleep(QUEUE_WAIT_S)
+                continue
             if self.sparing:
                 raise self._unavailable(replica, "not called, as the nodes are crowded with new connections")
             dial = self._dialling.get(replica)
@@ -152,14 +162,14 @@ class Link:
             f"Authorization: Bearer {self._file.token}\r\n"
             f"Content-Type: {CONTENT_TYPE}\r\nContent-Length: {len(body)}\r\n\r\n"
         )
-        self._requests += 1
+        self._requests[connection] = replica, time.monotonic()
         try:
             async with asyncio.timeout(REQUEST_S_MAX):
                 status, answer = await connection.exchange(head.encode() + body)
         except OSError as error:
             raise self._unavailable(replica, str(error)) from None
         finally:
-            self._requests -= 1
+            del self._requests[connection]
             self._keep(replica, connection)
         try:
             receipt = _decode(answer)
@@ -177,7 +187,7 @@ class Link:
     @property
     def sparing(self) -> bool:
         return time.monotonic() < self._sparing_until_s and (
-            self._requests > 0 or any(map(self._has_idle, range(self.replicas)))
+            bool(self._requests) or any(map(self._has_idle, range(self.replicas)))
         )
 
     def spare(self, for_s: float) -> None:
@@ -223,16 +233,18 @@ class Link:
     async def _dial(self, replica: int) -> str:
         """Returns what went wrong, or nothing."""
         link, loop = self._file.links[replica], asyncio.get_running_loop()
-        connection = _Connection()
+        connection, context = _Connection(), tls_context(self._file.ca_pem, CURVES[self._curves[replica]])
         try:
             async with asyncio.timeout(CONNECT_S_MAX):
                 plain, _ = await loop.create_connection(asyncio.Protocol, link.host, link.port)
             if plain.is_closing():
                 return "the connection was closed"
             secure = await loop.start_tls(
-                plain, connection, self._tls, server_hostname=link.name, ssl_handshake_timeout=HANDSHAKE_S_MAX
+                plain, connection, context, server_hostname=link.name, ssl_handshake_timeout=HANDSHAKE_S_MAX
             )
         except (OSError, UnicodeError) as error:
+            if type(error) is ssl.SSLError:
+                self._curves[replica] = (self._curves[replica] + 1) % len(CURVES)
             return str(error) or "no connection in time"
         if secure is None or secure.is_closing():
             return "the connection was closed"

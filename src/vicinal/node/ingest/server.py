@@ -23,8 +23,11 @@ from vicinal.node.ingest.ranked_selector import RankedSelector
 from vicinal.rpc.acceptor import has_left
 from vicinal.site.auth.tls import PEER_MARK
 
-BACKLOG, HELLOS_MAX = 512, 8192
-"""A few seconds' worth. Others wait outside, at no cost. Inside, each would time out and call again."""
+BACKLOG, HELLOS_MAX = 4096, 8192
+"""A few seconds' worth. Others wait outside, at no cost. Inside, each would time out and call again.
+
+Callers that the kernel turns away come back in bursts, between which a short backlog leaves the node idle.
+"""
 SLICE_S = 0.005
 TURNS_BETWEEN = 12
 """Of the event loop, between two slices. Storing a report takes about as many, and a vote thrice that."""

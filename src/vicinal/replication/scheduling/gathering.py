@@ -24,6 +24,8 @@ from vicinal.replication.store import StoredReport
 
 BEHIND_S = 6.0
 """After a close. Past this, a replica that is behind builds from what it has."""
+CATCH_UP_S = 8.5
+"""But it waits on for many that are missing, while they come at a pace that would bring them all by this."""
 RECONNECT_S = 3.5
 """A gateway that could not deliver, or has had no answer, tries again or elsewhere within this."""
 RECONNECT_UNTIL_S = 12.0
@@ -204,7 +206,10 @@ class Gatherer:
             age_s, due_s = self.age_s(window), self._due_s(window)
             if age_s - min(self.taking_s(), RECONNECT_S + 1) > LIVE_S:
                 raise Unavailable("its time ran out in a break, so it waits for the gateways' backlog")
-            if (left_s := min(max(BEHIND_S, due_s + 0.5), self._limit_s(window)) - age_s) <= 0:
+            limit_s = min(max(BEHIND_S, due_s + 0.5), self._limit_s(window))
+            if missing > LACKING_MIN:
+                limit_s = max(limit_s, CATCH_UP_S * (1 - missing / max(len(arrivals.expected), missing)))
+            if (left_s := limit_s - age_s) <= 0:
                 self._cut_short = window
             elif (wait_s := until_s(window) - age_s) > 0:
                 await arrivals.changed.wait(min(wait_s + 0.001, RECHECK_S))

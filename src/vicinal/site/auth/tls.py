@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import ssl
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
@@ -18,6 +19,11 @@ PEER_MARK = "vicinal-peer"
 """In the hello of a peer or the operator, so that a node can serve them before a crowd of gateways."""
 PEER_PROTOCOLS = [f"{PEER_MARK}/level-{level}" for level in reversed(levels.SPOKEN)]
 """Two ends need one in common. What they then send goes by the site's level."""
+CURVES = "X25519", "prime256v1"
+"""For the key exchange. The first halves the cost of a handshake, but a system in FIPS mode lacks it.
+
+Some systems would offer P-384, which costs a node six times as much as the second.
+"""
 _Context = TypeVar("_Context", bound=ssl.SSLContext)
 
 
@@ -103,12 +109,11 @@ def client_context(site_path: Path | str) -> ssl.SSLContext:
     return trusting(_authority_pem(Path(site_path)))
 
 
-def trusting(authority_pem: str) -> ssl.SSLContext:
-    """A client's context that trusts only this authority."""
+def trusting(authority_pem: str, curve: str = CURVES[-1]) -> ssl.SSLContext:
+    """A client's context that trusts only this authority, and offers only one curve for the key exchange."""
     context = _strict(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), authority_pem)
-    # The certificates' own curve. Some systems offer P-384 first, which costs a node six times as much
-    # for each handshake, and thousands of gateways shake hands at once when a node starts or dies.
-    context.set_ecdh_curve("prime256v1")
+    with suppress(ValueError, ssl.SSLError):  # A system that lacks the curve offers its own.
+        context.set_ecdh_curve(curve)
     return context
 
 

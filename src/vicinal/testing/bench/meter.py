@@ -15,6 +15,8 @@ class Usage(msgspec.Struct):
     """Proportional set size where the system has it, so that shared pages count once."""
     core_s_by_process: list[float] = []
     """The eight busiest."""
+    core_s_by_module: dict[str, float] = {}
+    """By what each process runs, such as `vicinal.node.reader`."""
 
 
 class Meter:
@@ -23,6 +25,7 @@ class Meter:
     def __init__(self) -> None:
         self._first: dict[psutil.Process, float] | None = None
         self._latest: dict[str, dict[psutil.Process, float]] = {}
+        self._modules: dict[psutil.Process, str] = {}
         self._memory_mb_max: dict[str, float] = {}
 
     def sample(self, groups: Mapping[str, Iterable[int]], sized: Container[str]) -> None:
@@ -35,6 +38,7 @@ class Meter:
             for process in _trees(roots, children):
                 with contextlib.suppress(psutil.Error):
                     times = process.cpu_times()
+                    self._modules[process] = self._modules.get(process) or _module_of(process)
                     latest[process] = times.user + times.system
                     if group in sized:
                         sizes = process.memory_full_info()
@@ -47,9 +51,18 @@ class Meter:
         first = self._first or {}
         usage = {}
         for group, latest in self._latest.items():
-            spent = sorted((s - first.get(process, 0.0) for process, s in latest.items()), reverse=True)
-            usage[group] = Usage(sum(spent), self._memory_mb_max[group], [round(s, 2) for s in spent[:8]])
+            spent = {process: s - first.get(process, 0.0) for process, s in latest.items()}
+            busiest, by_module = sorted(spent.values(), reverse=True)[:8], dict[str, float]()
+            for process, s in spent.items():
+                by_module[self._modules[process]] = round(by_module.get(self._modules[process], 0.0) + s, 2)
+            usage[group] = Usage(
+                sum(spent.values()), self._memory_mb_max[group], [round(s, 2) for s in busiest], by_module
+            )
         return usage
+
+
+def _module_of(process: psutil.Process) -> str:
+    return next((word for word in process.cmdline() if word.startswith("vicinal")), "").partition(" ")[0]
 
 
 def _trees(roots: Iterable[int], children: Mapping[int, list[psutil.Process]]) -> list[psutil.Process]:
