@@ -118,7 +118,7 @@ class Fleet:
         self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self.tls.check_hostname, self.tls.verify_mode = False, ssl.CERT_NONE
         self.tls.minimum_version = ssl.TLSVersion.TLSv1_3
-        self.tls.set_ecdh_curve("prime256v1")
+        self.tls.set_ecdh_curve("X25519")
 
     def at(self, due_s: float, *call: object) -> None:
         heapq.heappush(self.timers, (due_s, next(self.order), call))

@@ -15,6 +15,7 @@ from tests.site.cities import vicinal
 from vicinal.core.errors import VicinalError
 from vicinal.gateway import control
 from vicinal.recording.sensors import write_sensors
+from vicinal.site import sensor_file
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.site.site import Site
 
@@ -37,7 +38,11 @@ def open_rules(client):
 
 
 @pytest.mark.loaded
-def test_sensors_are_added_moved_and_retired_with_a_node_down_as_it_begins(tier):
+@pytest.mark.parametrize("patched", [False, True])
+def test_sensors_are_added_moved_and_retired_with_a_node_down_as_it_begins(tier, monkeypatch, patched):
+    if patched:
+        monkeypatch.setattr(sensor_file, "PATCH_FROM_SENSORS", 0)
+        monkeypatch.setattr(sensor_file, "PATCH_SHARE_MAX", 10)
     client, began = tier.client(), now() + 1
     first, second, offline, leaving = list(tier.files)[:4]
     retired, moved, kept, gone = map(tier.temperature_sensor, (first, second, offline, leaving))
@@ -54,6 +59,7 @@ def test_sensors_are_added_moved_and_retired_with_a_node_down_as_it_begins(tier)
 
     assert "This is an edit" in tier.apply(rows, "--dry-run")
     assert "applies from" in tier.apply(rows)
+    assert (tier.site.newest.sensor_file.base is not None) == patched
     processes -= {child.pid for child in psutil.Process(tier.processes["n1"].pid).children()}
     tier.kill("n1")
     tier.watch()

@@ -213,8 +213,8 @@ class Uplink:
             await link.connect(replica, router.patience_s)
             if self._held() or (entries and not core.clock_check.verified):  # A proof can end within a race.
                 return False
-            if urgent:  # Another request may have delivered it meanwhile.
-                entries = [entry for entry in entries if entry.key in self._live]
+            # Another request may have delivered a live report meanwhile.
+            entries = [entry for entry in entries if not urgent or entry.key in self._live]
             clock, notices = core.clock, core.notices.current()
             backlog, reports = max(core.spool.backlog() - len(entries), 0), [e.report for e in entries]
             texts = list(notices.values())
