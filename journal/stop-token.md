@@ -25,9 +25,14 @@ backlog by as much. Dropping it would delete `Withheld` and `PartlyAcknowledged`
 
 ## Moves
 
-A move of any of the cell's replicas drops all tokens, and also the trust that one has already given. Otherwise a replica on an old disk
-could redeem at a holder that had been replaced unawares, and keep that trust after fetching the move. This was reasoned, not modelled.
-The cost is that an automatic replacement, after a patch run, hides older results again until the survivors have caught up.
+A replica on an old disk can redeem at a holder that has been replaced unawares. At first, any move therefore dropped all tokens and the trust
+that they had given. So a spare that took a dead node's seat after a patch run hid all history again.
+
+Only the *holder's* move needs to. While it keeps its seat, every catch-up of the owner includes it, and spends the token. Tokens are now also issued
+and redeemed while a move waits for its source, and the heir copies the blocks meanwhile.
+
+Closing the gap by itself, with a rebuild's floor on the gap's versions, would keep versions right. But it could lose a report that only the dead node has, so
+that stays the operator's decision.
 
 ## Checks
 

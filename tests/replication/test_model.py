@@ -14,6 +14,11 @@ def test_the_model_is_safe(model):
     assert found.states > 100_000
 
 
+def test_a_token_is_safe_and_of_use_across_a_move():
+    assert not search("moves", TOKENS=1, DATA=3).violated
+    assert search("moves", without=PROGRESS, TOKENS=1, DATA=3).violated
+
+
 @pytest.mark.parametrize(("model", "rule"), [(model, rule) for model in MODELS for rule in MODELS[model]])
 def test_the_model_needs_each_rule(model, rule):
     assert search(model, without=rule).violated

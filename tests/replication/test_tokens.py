@@ -88,14 +88,15 @@ def test_history_waits_for_the_third_replica_without_a_valid_token(spoiler):
     play(story)
 
 
-def test_a_move_ends_the_trust_that_a_token_gave_and_another_edit_does_not():
+def test_the_holders_move_ends_the_trust_that_a_token_gave_and_that_of_the_third_does_not():
     async def story(world, a, down, holder):
         stopped = await lose(world, down)
         await a.stop()
         await start(a)
+        a.replica.config.replicas = (a.name, "spare", holder.name)
         a.replica.change_peers()
         assert stopped - 2 in a.replica.voting.trusted
-        a.replica.config.replicas = (a.name, down.name, "heir")
+        a.replica.config.replicas = (a.name, "spare", "heir")
         a.replica.change_peers()
         assert stopped - 2 not in a.replica.voting.trusted
         a.crash()

@@ -55,6 +55,7 @@ RULES = {
     186: "a survivor that restarts catches up from the sources too",
     187: "a catch-up begins with the sources",
     188: "a second move waits for the first, unless it replaces the heir",
+    189: "the trust that a token gave ends when its holder loses its seat",
     191: "a registrar merges others' votes before it votes",
     192: "it merges those of N + 2 - Q",
     193: "a vote counts only if its registrar has not restarted when a majority has voted",
@@ -92,7 +93,7 @@ MODELS = {
     "newest": (141, 142, 143),
     "recut": (151, 152, 161, 162),
     "boot": (171, 172, 173, 174),
-    "moves": (180, 181, 182, 183, 184, 185, 186, 187, 188),
+    "moves": (180, 181, 182, 183, 184, 185, 186, 187, 188, 189),
     "votes": (191, 192, 193),
     "joint": (201, 202, 203, 204),
     "rebuild": tuple(range(231, 238)),
@@ -108,6 +109,7 @@ SIZES_OF = {
     "moves": {"BALLOTS": 2, "RESTARTS": 2},
     182: {"DATA": 3, "RESTARTS": 1},
     188: {"MOVES": 2, "RESTARTS": 1},
+    189: {"TOKENS": 1, "DATA": 3},
 }
 """For the models and rules that need others."""
 

@@ -9,13 +9,19 @@
    before that may be found or missed.
 
    One node at a time may lose its disk, until it has caught up. An heir whose sources were given up counts as
-   that one. */
+   that one.
+
+   With TOKENS=1, node 0 may stop cleanly, as in stop.pml, and come back on a copy of that disk any number of
+   times. */
 
 #include "sets.h"
 
 #define NODES (3 + MOVES)
 #define LAST (MOVES + 2)
 #define NOBODY 7
+#ifndef TOKENS
+#define TOKENS 0
+#endif
 
 byte replicas[LAST + 1] = 7, sources[LAST + 1], heir[LAST + 1] = NOBODY, epoch[LAST + 1];
 byte decided, confirmed;
@@ -24,11 +30,13 @@ byte owed[NODES];            /* whom it has yet to catch up from */
 byte unmet[NODES];           /* of an heir: the survivors that it has yet to find under its epoch */
 byte trusted = 7, lost, restarts;
 bool closed;
+byte holder = NOBODY, stopped_disk, stopped_at;
+bool stopped, held, token, regained;
 
 #define PEERS(n) (replicas[at[n]] & ~BIT(n))
 #define SOURCES(n) (WITHOUT == 186 && n < 3 -> 0 : sources[at[n]])
 #define DONORS(n) (PEERS(n) | SOURCES(n))
-#define UP(n) HAS(replicas[at[n]], n)
+#define UP(n) (HAS(replicas[at[n]], n) && !((n) == 0 && stopped))
 #define OPEN(n) (UP(n) && !unmet[n])
 #define SAME_EPOCH(n, m) (epoch[at[n]] == epoch[at[m]])
 #define WITH(n, m) (HAS(PEERS(n), m) && OPEN(m) && (SAME_EPOCH(n, m) || WITHOUT == 183))
@@ -39,27 +47,35 @@ bool closed;
 #define MAY_ACK(n) OPEN(n)
 #define KEEPS(n) (HAS(replicas[decided] | sources[decided], n) && disk[(n) % NODES])
 #define KEPT (KEEPS(0) + KEEPS(1) + KEEPS(2) + KEEPS(3) + KEEPS(4) >= (lost -> 1 : 2))
-#define WITNESS(n, m) (WITHOUT == PROGRESS && n == NODES - 1)
+#define WITNESS(n, m) (WITHOUT == PROGRESS && (TOKENS -> n == 0 && regained && sources[at[0]] : n == NODES - 1))
 #include "data.h"
 
 inline open(n) {
     FORGET(n);
+    held = held && n != holder; regained = regained && n != 0;
     owed[n] = (UP(n) -> DONORS(n) : 0);
     unmet[n] = (heir[at[n]] == n -> PEERS(n) : 0);
     PUT(trusted, n, !closed && OPEN(n))
 }
 
 inline start(n) {
-    restarts++;
+    restarts++; stopped = stopped && n != 0;
     at[n] = (WITHOUT == 180 -> at[n] : MAX(at[n], confirmed));
     open(n)
 }
 
-#define FOR_PEER(m) DATA_WITH(m) \
+#define TOKEN(m) \
+    :: d_step { TOKENS && n == 0 && holder == NOBODY && restarts < RESTARTS && MAY(n) && WITH(n, m) -> \
+            FORGET(n); holder = m; held = true; token = true; stopped = true; \
+            stopped_disk = disk[n]; stopped_at = at[n] } \
+    :: d_step { n == 0 && token && held && holder == m && OPEN(n) && WITH(n, m) -> \
+            token = false; held = false; regained = !HAS(trusted, n); SET(trusted, n) }
+
+#define FOR_PEER(m) DATA_WITH(m) TOKEN(m) \
     :: d_step { OPEN(n) && HAS(owed[n], m) && (FROZEN(n, m) || (WITH(n, m) && HAS_SOURCES(n))) -> \
             if :: WITHOUT != 184 || n < 3 -> FETCH(n, m) :: else fi; \
-            CLEAR(owed[n], m); \
-            if :: !owed[n] -> SET(trusted, n); CLEAR(lost, n) :: else fi } \
+            CLEAR(owed[n], m); held = held && !(n == 0 && m == holder); \
+            if :: !owed[n] -> SET(trusted, n); CLEAR(lost, n); regained = regained && n != 0 :: else fi } \
     :: d_step { HAS(unmet[n], m) && SAME_EPOCH(n, m) && (confirmed >= epoch[at[n]] || WITHOUT == 181) -> \
             unmet[n] = (WITHOUT == 182 -> 0 : unmet[n] & ~BIT(m)); \
             PUT(trusted, n, !closed && !unmet[n]) }
@@ -74,15 +90,26 @@ end:
     FOR_PEER(4)
 #endif
     /* A survivor keeps its ballots and its trust. A catch-up that is under way begins again. */
-    :: d_step { at[n] < decided && (n < 3 || HAS(replicas[decided] | sources[decided], n) || UP(n)) ->
+    :: d_step { at[n] < decided && !(n == 0 && stopped) && (n < 3 || HAS(replicas[decided] | sources[decided], n) || UP(n)) ->
             at[n]++;
+            if
+            :: n == 0 && regained && !HAS(PEERS(n), holder) && WITHOUT != 189 -> regained = false; CLEAR(trusted, n)
+            :: else
+            fi;
             if
             :: UP(n) && HAS(replicas[at[n] - 1], n) && !unmet[n] ->
                 owed[n] = (owed[n] -> DONORS(n) : 0)
             :: else -> open(n)
             fi }
     :: d_step { MAY_START(n) -> start(n) }
-    :: d_step { MAY_START(n) && !(lost & ~BIT(n)) -> SET(lost, n); disk[n] = 0; at[n] = 0; start(n) }
+    :: d_step { MAY_START(n) && !(lost & ~BIT(n)) -> SET(lost, n); disk[n] = 0; at[n] = 0; token = token && n != 0;
+            start(n) }
+    :: d_step { n == 0 && holder != NOBODY && MAY_START(n) && !(lost & ~BIT(n)) ->
+            SET(lost, n); disk[n] = stopped_disk; at[n] = stopped_at; token = true; start(n) }
+    /* It may use its token at the holder before its start read has told it of a move. */
+    :: d_step { n == 0 && token && held && OPEN(n) && epoch[at[holder % NODES]] == epoch[stopped_at] &&
+                (HAS(PEERS(n), holder) || WITHOUT == 189) ->
+            token = false; held = false; regained = !HAS(trusted, n); SET(trusted, n) }
     od
 }
 

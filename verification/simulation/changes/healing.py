@@ -181,6 +181,28 @@ async def _dead_node_has_the_only_copy(world):
     await asyncio.sleep(25)
 
 
+async def _patch_run_beside_a_dead_node(world):
+    """Its peers stop cleanly, before and after a spare has taken its seat. History must stay readable."""
+    dead, *others = shuffled_replicas(world)
+    await dead.crash()
+    old = TIMING.window_at(true_s()) - 2
+
+    def is_readable():
+        cells = [host.cells.get(CELL) for host in others]
+        return all(cell and cell.states and old in cell.replica.decidable() for cell in cells)
+
+    for _ in range(2):
+        for host in others:
+            host.platters[CELL].token = await host.cells[CELL].replica.tokens.stop()
+            await _restart(world, host, world.random.uniform(0, 3))
+            await until(world, is_readable, "a clean restart hid the history", 10)
+        await until(world, lambda: dead not in replicas(world), "a dead node was not replaced")
+        await asyncio.sleep(15)
+        await until(world, is_readable, "the replacement hid the history", 0)
+    if any(old not in host.platters[CELL].values for host in replicas(world)):
+        world.fail("the heir copied nothing while it waited for the dead node")
+
+
 STORIES = [
     (_storm, ONE_SPARE),
     (_storm, TWO_SPARES),
@@ -189,6 +211,7 @@ STORIES = [
     (_replaced_node_returns, ONE_SPARE),
     (_survivor_misses_the_move, THREE_ZONES),
     (_dead_node_has_the_only_copy, ONE_SPARE),
+    (_patch_run_beside_a_dead_node, ONE_SPARE),
 ]
 MUTANTS = {
     "a node acts before its start read": lambda: patch.object(StartRead, "refusal", lambda *_: None),

@@ -23,7 +23,7 @@ from vicinal.node.holdings import Holdings
 from vicinal.node.rpc.peers import SITE, ToCell
 from vicinal.node.workers import inheritance
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.interfaces import NodeServices
+from vicinal.replication.interfaces import DiskMarks, NodeServices
 from vicinal.site import files
 from vicinal.site.site import Site
 from vicinal.storage import datadir
@@ -200,6 +200,7 @@ class Machine:
             NodeServices(
                 member.admit,
                 lambda window: site.due(window).number,
+                marks=DiskMarks(token=self.platters[name].token if name in self.platters else None),
                 serial_floor=partial(site.serial_floor, name),
                 rebuilt_before=partial(site.rebuilt_before, name),
             ),

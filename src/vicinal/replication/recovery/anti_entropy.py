@@ -70,6 +70,7 @@ class AntiEntropy:
         self.disputed: dict[int, int] = {}
         """By span, a window whose contents differ from a peer's, with no majority to say which is right."""
         self._booted_spans: list[int] = []
+        self._awaits_source = False
 
     def suspect(self, window: int) -> None:
         """Wakes the repair, since a peer may hold something newer from this window on."""
@@ -86,7 +87,7 @@ class AntiEntropy:
 
     async def keep_history(self) -> None:
         if not self._voting.caught_up:
-            await together(self._catch_up_from_all(), self._keep_regained())
+            await together(self._catch_up_from_all(), self._keep_up_meanwhile())
             self._voting.catch_up()
             log.info("cell %s has caught up, with %d windows fetched", self._config.cell, self.fetched)
         while True:
@@ -99,14 +100,13 @@ class AntiEntropy:
                     await self._give_up_lost()
             await asyncio.sleep(RETRY_S)
 
-    async def _keep_regained(self) -> None:
-        """Old windows may be revised while a peer is down, and a commit of one may be missed."""
+    async def _keep_up_meanwhile(self) -> None:
+        """While the catch-up waits for a node that is down, old windows may be revised, and need copies."""
         while True:
             await self._sweep_wanted.wait(SWEEP_S)
             heard = self._peers.heard()
-            for peer in (
-                heard if self._voting.regained.ranges and len(heard) < len(self._config.peers) else ()
-            ):
+            awaits_peer = self._voting.regained.ranges and len(heard) < len(self._config.peers)
+            for peer in heard if awaits_peer or self._awaits_source else ():
                 with suppress(Unavailable):
                     await self._sweep(peer)
             await asyncio.sleep(RETRY_S)
@@ -154,10 +154,13 @@ class AntiEntropy:
 
         Sources come first. One that has lost its disk may have passed something on to a peer before that.
         """
-        owed = [*sources, *peers]
+        owed, self._awaits_source = [*sources, *peers], False
         while (sources, peers) == (self._config.sources, self._config.peers):
             if not owed:
                 return True
+            for peer in self._peers.heard():
+                with suppress(Unavailable):
+                    await self._tokens.redeem(peer)
             due = [node for node in owed if node in sources] or [n for n in owed if n in self._peers.heard()]
             for node in due:
                 with suppress(Unavailable):
@@ -165,6 +168,7 @@ class AntiEntropy:
                     if owed == [node]:
                         await self._compare_newest()
                     owed.remove(node)
+            self._awaits_source = any(node in sources for node in owed)
             await asyncio.sleep(RETRY_S if owed else 0)
         return False
 

@@ -12,7 +12,8 @@ votes on those windows. `verification/model/stop.pml` checks these rules:
 6. Using it is not catching up: on another disk it may have acknowledged a report that this one lacks. Until
    it has caught up, it acknowledges reports only in windows that it may vote on.
 
-A token also lapses if the cell's replicas change, or the site's time is stepped.
+A token also lapses if the site's time is stepped, or either of the two loses its seat. While both keep theirs,
+every catch-up of the one includes the other, whatever becomes of the third. `moves.pml` checks that.
 """
 
 import hashlib
@@ -59,21 +60,22 @@ class StopTokens:
     ) -> None:
         self._config, self._clock, self._state = config, clock, state
         self._peers, self._voting, self._random = peers, voting, random
-        self._members = config.replicas, config.sources
+        self._redeemed_at = ""
         self._own: StopToken | None = None
         self._held: dict[str, tuple[bytes, int]] = {}
         """By peer: its secret, and the number of the newest time entry when that was issued."""
 
     async def load(self, token: StopToken | None) -> None:
         """Call it before the replica first writes."""
-        if token and token.digest == await self._digest():
+        if token and token.digest == await self._digest() and token.holder in self._config.peers:
             self._own = token
 
     async def redeem(self, peer: str) -> None:
-        """Call it before catching up from the peer."""
+        """Call it before catching up from the peer, and never twice at once."""
         if (token := self._own) and token.holder == peer:
             answer = await self._peers.ask(peer, Redeem(self._config.node, token.secret), Redeemed)
             if answer.valid and self._own:
+                self._redeemed_at = peer
                 self._voting.regain(token.windows)
             self._own = None
 
@@ -96,8 +98,7 @@ class StopTokens:
         entry = self._clock.timeline.entry
         if isinstance(request, Redeem):
             return Redeemed(self._held.pop(request.node, None) == (request.secret, entry))
-        moving = self._config.sources and not self._voting.caught_up
-        if moving or self._voting.stopped or request.node not in self._config.peers:
+        if self._voting.stopped or request.node not in self._config.peers:
             raise Unavailable(f"{self._config.node} can keep no token for {request.node}")
         self._held[request.node] = (secret := self._random.randbytes(SECRET_BYTES)), entry
         return Issued(secret)
@@ -107,9 +108,12 @@ class StopTokens:
         self._held = {node: held for node, held in self._held.items() if peer and node != peer}
 
     def follow_replicas(self) -> None:
-        """A move ends even a token that was used, since its holder may have been replaced unawares."""
-        if self._members != (members := (self._config.replicas, self._config.sources)):
-            self._own, self._held, self._members = None, {}, members
+        """Its holder's move ends even a token that was used, since it may have been replaced unawares."""
+        peers = self._config.peers
+        self._held = {node: held for node, held in self._held.items() if node in peers}
+        if self._own and self._own.holder not in peers:
+            self._own = None
+        if self._redeemed_at not in peers:
             self._voting.regain(Windows())
 
     async def _digest(self) -> bytes:
