@@ -7,6 +7,7 @@ import time
 from contextlib import closing
 from functools import partial
 from random import Random
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -324,3 +325,21 @@ def test_a_gateway_shows_that_the_only_disk_has_lost_its_acknowledged_report(tmp
             assert lone.repaired() == emptied
 
     asyncio.run(asyncio.wait_for(story(), 120))
+
+
+def test_a_batch_that_waited_out_the_nodes_pause_is_not_blamed_on_the_gateways_clock(tmp_path, monkeypatch):
+    lone = Lone(tmp_path / "site", monkeypatch)
+
+    def blamed(gateway, sent_s, now_s):
+        ingest = lone.node._ingest
+        ingest._note(SimpleNamespace(batch=Batch(gateway, sent_s, [], plan=1), refusal=""), now_s)
+        return any("off by" in str(each.notices) for each in ingest.gateway_statuses())
+
+    async def story():
+        async with lone.running():
+            now_s, gateway = time.time(), lone.site.plans[0].cells[0].gateways[0]
+            assert not blamed(gateway, now_s - 100, now_s - 100)
+            assert not blamed(gateway, now_s - 90, now_s) and not blamed(gateway, now_s - 80, now_s + 0.5)
+            assert blamed(gateway, now_s - 80, now_s + 10)
+
+    asyncio.run(story())

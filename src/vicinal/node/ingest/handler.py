@@ -123,6 +123,7 @@ class Ingest:
         self._site = site
         self._access = access
         self._clock = clock
+        self._noted_s, self._stall = math.inf, (0.0, 0.0)
         self._forwarder = forwarder
         self._routes = routes
         self._member = member
@@ -359,7 +360,7 @@ class Ingest:
     def _note(self, submission: _Submission, now_s: float) -> None:
         """Keeps what `status` should say of the gateway."""
         batch = submission.batch
-        if not -BEHIND_S_MAX <= batch.sent_s - now_s <= SKEW_S_MAX:
+        if not -BEHIND_S_MAX - self._stalled_s(now_s) <= batch.sent_s - now_s <= SKEW_S_MAX:
             ours = _skew(batch, now_s)
         elif submission.refusal:
             ours = f"a report was refused: {submission.refusal}"
@@ -376,6 +377,13 @@ class Ingest:
         # The first quiet status is kept too, to outdate what a node that the gateway has left still says.
         if not status.is_quiet() or (last and not last.is_quiet()):
             self._statuses[batch.gateway] = status
+
+    def _stalled_s(self, now_s: float) -> float:
+        """For how long no batch was read, if that has just ended. Batches may have waited as long."""
+        if now_s - self._noted_s > SKEW_S_MAX:
+            self._stall = now_s, now_s - self._noted_s
+        self._noted_s, (ended_s, length_s) = now_s, self._stall
+        return length_s if now_s - ended_s < SKEW_S_MAX else 0.0
 
     def _answer(self, submissions: list[_Submission]) -> None:
         at_s = monotonic_s()
