@@ -133,6 +133,45 @@ def test_once_a_replaced_node_is_abandoned_the_other_three_start_with_one_down(m
     assert outcome(story, healing.ONE_SPARE) == ((), 1)
 
 
+def test_a_replaced_node_is_dropped_from_the_registrars_once_another_is_to_be_stopped():
+    async def story(world):
+        first, *_ = replicas(world)
+        await first.crash()
+        await asyncio.sleep(HEALS_S)
+        assert is_replaced(world, first) and first.name in world.operator.registrars
+        for host in world.running():
+            host.member.detector.hear_of_stop()
+        await until(world, lambda: first.name not in host.site.registrars, "it is still a registrar", 5)
+
+    assert outcome(story, healing.ONE_SPARE) == ((), 1)
+
+
+@pytest.mark.parametrize("given_up", [False, True])
+def test_an_heir_beside_an_emptied_survivor_is_a_loss_only_if_their_source_is_given_up(given_up):
+    noted = []
+
+    async def story(world):
+        dead, emptied, _ = replicas(world)
+        await asyncio.sleep(10)
+        for host in dead, emptied:
+            await host.crash()
+        emptied.lose_disk(restore=False)
+        emptied.boot()
+        await asyncio.sleep(HEALS_S)
+        while given_up and dead.name not in world.operator.gone:
+            await world.propose(Request(lost=(dead.name,), absent=frozenset([dead.name])), 0)
+            await asyncio.sleep(10)
+            world.learn_the_chain()
+        if not given_up:
+            dead.boot()
+        await until(world, lambda: is_replaced(world, dead), "still waiting")
+        await asyncio.sleep(5)
+        noted.extend(node for host in replicas(world) for node in host.cells[CELL].replica.losses.take())
+
+    assert outcome(story, healing.ONE_SPARE) == ((), 1)
+    assert set(noted) == ({"n2", "n4"} if given_up else set())
+
+
 def test_gateways_have_time_to_hear_of_a_planned_move_before_the_next(monkeypatch):
     monkeypatch.setattr(controller, "NOTICE_WINDOWS", 10)
 

@@ -53,6 +53,7 @@ def replica_config(site: Site, cell: str, node: str) -> ReplicaConfig:
         *site.span(cell),
         process=_PROCESS,
         sources=site.newest.pool.sources(cell),
+        heirs=site.newest.pool.heirs(cell),
         reassigned=cell in site.epochs.handed_over,
     )
 
@@ -126,7 +127,7 @@ class HeldCell:
         handed_over = config.replicas != ours.replicas and config.cell not in self._site.epochs.moved
         if stays and not handed_over:
             ours.end_window, ours.lateness_windows = config.end_window, config.lateness_windows
-            ours.replicas, ours.sources = config.replicas, config.sources
+            ours.replicas, ours.sources, ours.heirs = config.replicas, config.sources, config.heirs
             if self._replica:
                 self._replica.change_peers()
         else:

@@ -123,7 +123,9 @@ class Node:
             self._timekeeper,
             self._load,
         )
-        self._stop_safety = StopSafety(site, name, mesh, self._cells, self._lack)
+        self._stop_safety = StopSafety(
+            site, name, mesh, self._cells, self._lack, member.detector.hear_of_stop
+        )
         self._reads: ReadProcess = ReadProcess(
             [str(site.path), name, str(data_dir), self._host],
             self._cells,

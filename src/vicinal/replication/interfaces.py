@@ -82,6 +82,8 @@ class ReplicaConfig:
     """Tells two processes of one node apart."""
     sources: tuple[str, ...] = ()
     """Former replicas that may hold the only copy of something, so that a catch-up must include them."""
+    heirs: tuple[str, ...] = ()
+    """The replicas whose move is unfinished."""
     reassigned: bool = False
     """Whether its replicas were changed without a move, so that former ones may still vote."""
     resigned: bool = False

@@ -63,7 +63,10 @@ class Pool(msgspec.Struct, frozen=True, omit_defaults=True):
         return is_spread(list(self.zones), self.zones)
 
     def is_heir(self, node: str, cell: str) -> bool:
-        return cell in self.moves and node in self.moves[cell].heirs
+        return node in self.heirs(cell)
+
+    def heirs(self, cell: str) -> tuple[str, ...]:
+        return self.moves[cell].heirs if cell in self.moves else ()
 
     def sources(self, cell: str) -> tuple[str, ...]:
         return self.moves[cell].sources if cell in self.moves else ()

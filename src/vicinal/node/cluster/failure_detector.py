@@ -15,7 +15,7 @@ SILENT_S = 5.0
 DEAD_S_MIN = 2 * SILENT_S
 """By then, all the nodes that failed together with it are seen to be silent."""
 ABANDONED_S = 3600.0
-"""A dead node is hoped back for this much longer."""
+"""A dead node is hoped back for this much longer, unless another is waiting to be restarted."""
 
 
 class Silence(NamedTuple):
@@ -39,6 +39,11 @@ class FailureDetector:
         self._known_s: dict[str, float] = {}
         """Since when it has listened for each node."""
         self._excused_s: dict[str, float] = {}
+        self._stop_wanted_s = float("-inf")
+
+    def hear_of_stop(self) -> None:
+        """Someone has asked whether a node is safe to stop."""
+        self._stop_wanted_s = monotonic_s()
 
     def hear(self, peer: str, asked_s: float, configuration: int, caught_up: Collection[str]) -> None:
         self._heard[peer] = _Heard(asked_s, configuration, frozenset(caught_up))
@@ -64,7 +69,8 @@ class FailureDetector:
         self._excused_s |= dict.fromkeys(_excused(membership, silent), now_s)
         since_s = {peer: max(heard_s[peer], self._excused_s.get(peer, heard_s[peer])) for peer in silent}
         dead = {peer for peer in silent if now_s - since_s[peer] > delay_s}
-        return Silence(silent, dead, {peer for peer in dead if now_s - heard_s[peer] > delay_s + ABANDONED_S})
+        hoped_until_s = max(now_s - ABANDONED_S, self._stop_wanted_s)
+        return Silence(silent, dead, {peer for peer in dead if hoped_until_s - heard_s[peer] > delay_s})
 
 
 def _excused(membership: Membership, silent: set[str]) -> set[str]:

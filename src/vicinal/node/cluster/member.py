@@ -65,8 +65,8 @@ class Member:
         self.gossip = Gossip(node, self.credentials, self._hear_news)
         self.resends = Resends(node.data_dir, self._outages)
         self.retention = Retention(site, node.data_dir, node.clock, self._may_delete)
-        self._detector = FailureDetector(name)
-        self._controller = Controller(node, self.chain, self._detector, self.caught_up)
+        self.detector = FailureDetector(name)
+        self._controller = Controller(node, self.chain, self.detector, self.caught_up)
         self._founding = FoundingVote(node, start_read)
         self._files = FileWatch(site, name)
         self._followed = {name}
@@ -126,13 +126,13 @@ class Member:
     def under_replicated(self) -> list[str]:
         """The site's cells with under three replicas that this node hears, and that have caught up."""
         membership = self.node.site.membership
-        running = self._detector.running() | {self.node.name: self.caught_up()}
+        running = self.detector.running() | {self.node.name: self.caught_up()}
         return under_replicated(
             {cell: membership.full_replicas(cell) for cell in membership.replicas}, running
         )
 
     def problems(self) -> list[str]:
-        stalled = healing_problems(self.node.name, self.node.site.membership, self._detector)
+        stalled = healing_problems(self.node.name, self.node.site.membership, self.detector)
         damage = self.credentials.access.damage.values()
         return [
             *self.gossip.problems(),
@@ -174,7 +174,7 @@ class Member:
 
     def _hear_news(self, peer: str, asked_s: float, news: News) -> None:
         self._hear_time(peer, asked_s, news)
-        self._detector.hear(peer, asked_s, news.configuration, news.caught_up)
+        self.detector.hear(peer, asked_s, news.configuration, news.caught_up)
         self.resends.hear(peer, news.outages)
         self._founding.hear(peer, news.founding, news.disk)
         self.retention.hear(peer, news.deleted_before, news.retention_days)

@@ -26,16 +26,24 @@ BEHIND_WINDOWS_MAX = 1
 
 class StopSafety:
     def __init__(
-        self, site: Site, name: str, mesh: Mesh, cells: Mapping[str, HeldCell], lack: Callable[[], str]
+        self,
+        site: Site,
+        name: str,
+        mesh: Mesh,
+        cells: Mapping[str, HeldCell],
+        lack: Callable[[], str],
+        on_asked: Callable[[], None] = lambda: None,
     ) -> None:
-        """`lack` gives this node's `Fitness.lack`."""
+        """`lack` gives this node's `Fitness.lack`. `on_asked` is told when it or a partner may be stopped."""
         self._site, self._name, self._mesh, self._cells, self._lack = site, name, mesh, cells, lack
+        self._on_asked = on_asked
         self._started_s = monotonic_s()
 
     async def answer(self, request: RestartRequest) -> RestartReply:
         return self.fitness() if isinstance(request, AskFitness) else Obstacles(await self.obstacles())
 
     def fitness(self) -> Fitness:
+        self._on_asked()
         return Fitness(
             __version__,
             levels.SPOKEN,

@@ -42,6 +42,9 @@ class LossFinder:
         """The newest window of which a report was acknowledged before this replica started."""
         self._found: list[str] = []
         self._told = False
+        self._backed: set[str] = set()
+        """Heirs that have lost nothing, since a source has what their seat had."""
+        self._follow_move()
 
     @property
     def blank_s(self) -> float | None:
@@ -76,6 +79,15 @@ class LossFinder:
             for node in known.keys() - replicas:
                 del known[node]
         self._gone_back.intersection_update(replicas)
+        self._follow_move()
+
+    def _follow_move(self) -> None:
+        """If the sources are given up before a survivor has caught up, that one reports the loss."""
+        config = self._config
+        if config.sources:
+            self._backed.update(config.heirs)
+        elif config.heirs and config.node not in config.heirs and not self._voting.caught_up:
+            self._backed.clear()
 
     def _compare(self, peer: str, heartbeat: Heartbeat) -> None:
         started_later = monotonic_s() - heartbeat.running_s > self._started_s
@@ -122,7 +134,11 @@ class LossFinder:
         """Once for each loss, the replicas of which a majority have lost what they held."""
         replicas = self._config.replicas
         published_s = self._config.timing.close_s(self._oldest)
-        blank = sorted(node for node, since_s in self._since_s().items() if published_s < since_s)
+        blank = sorted(
+            node
+            for node, since_s in self._since_s().items()
+            if published_s < since_s and node not in self._backed
+        )
         if 2 * len(blank) > len(replicas):
             self._blanks.clear()
             self._found = blank
