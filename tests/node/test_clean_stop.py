@@ -1,5 +1,6 @@
 """Planned restarts of real nodes."""
 
+from datetime import datetime
 from functools import partial
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from tests.node.changing import exact_throughout, history, now
 from tests.node.tier import status_of, until
 from tests.site.cities import vicinal
+from vicinal.client import IncompleteHistory
 
 pytestmark = pytest.mark.live
 
@@ -69,6 +71,13 @@ def test_history_and_late_data_survive_a_patch_run_with_one_node_dead(make_tier)
         )
         vicinal(*export, "--to", first + 3)
         assert (tier.root / "rows.csv").read_text().count("exact") >= 3
+        assert "Left out" in vicinal(*export)
+        assert (tier.root / "rows.csv").read_text().count("exact") >= 3
+        assert "Left out" not in vicinal(*export, "--from", first, "--to", first + 3)
+        with pytest.warns(IncompleteHistory):
+            starts = [each.timestamp() for each in client.sensor_history(sensor)["window_start"].to_pylist()]
+        gap = client.get("/v1/gaps")["gaps"][-1]
+        assert first in starts and max(starts) >= datetime.fromisoformat(gap["end"]).timestamp()
         until(lambda: "periods that end by" in probe(tier, "n2", f"/v1/sensors/{sensor}/rolling")[1])
         tier.start("n1")
         exact_throughout(client, sensor, first, now())

@@ -12,7 +12,7 @@
    that one.
 
    With TOKENS=1, node 0 may stop cleanly, as in stop.pml, and come back on a copy of that disk any number of
-   times. */
+   times. The window has closed at the start, and no other node restarts, unless TOKENS=2. */
 
 #include "sets.h"
 
@@ -29,7 +29,7 @@ byte at[NODES];              /* on disk: the newest entry that it has */
 byte owed[NODES];            /* whom it has yet to catch up from */
 byte unmet[NODES];           /* of an heir: the survivors that it has yet to find under its epoch */
 byte trusted = 7, lost, restarts;
-bool closed;
+bool closed = TOKENS == 1;
 byte holder = NOBODY, stopped_disk, stopped_at;
 bool stopped, held, token, regained;
 
@@ -80,7 +80,7 @@ inline start(n) {
             unmet[n] = (WITHOUT == 182 -> 0 : unmet[n] & ~BIT(m)); \
             PUT(trusted, n, !closed && !unmet[n]) }
 
-#define MAY_START(n) (restarts < RESTARTS && (n < 3 || at[n]))
+#define MAY_START(n) (restarts < RESTARTS && (n < 3 || at[n]) && (TOKENS != 1 || n == 0))
 
 proctype node(byte n) {
 end:

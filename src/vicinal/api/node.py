@@ -21,7 +21,7 @@ from vicinal.api.query import remote
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import Coordinator
 from vicinal.api.query.local_replica import LocalReplica, floor_of, series_cache
-from vicinal.api.query.requests import Reach
+from vicinal.api.query.requests import Readable
 from vicinal.api.workers import Workers
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import time_text
@@ -135,7 +135,7 @@ class ReadNode:
     async def _unreadable(self, cell: str, floor: int) -> str:
         start_s, reach = self.site.settings.timing.start_s, 0
         with suppress(Unavailable):
-            reach = await self.replica(cell).answer(Reach(0))
+            reach = (await self.replica(cell).answer(Readable())).reach(0)
         end = time_text(start_s(floor))
         return f"from {time_text(start_s(reach))} to {end}" if 0 < reach < floor else f"before {end}"
 

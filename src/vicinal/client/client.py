@@ -3,6 +3,7 @@
 import ssl
 import threading
 import time
+import warnings
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime
@@ -19,7 +20,7 @@ from cachetools import LRUCache
 from vicinal.client.transport import Refusals, Transport
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.results.table import LIKELY, schema_of
-from vicinal.schema.arrow import naming_unavailable, table_of, unavailable
+from vicinal.schema.arrow import gaps, naming_unavailable, table_of, unavailable
 from vicinal.schema.directory import GATEWAY_COLUMNS, SENSOR_COLUMNS
 from vicinal.schema.errors import NotFound, NotPublished, Superseded
 from vicinal.schema.limits import LISTED_MAX, WAIT_S_MAX
@@ -50,7 +51,7 @@ class Filters(TypedDict, total=False):
 
 
 class IncompleteHistory(UserWarning):
-    """Release 0.3.3 documented this name, so programs may import it. A history is whole, or `Unavailable`."""
+    """A history with no `start` has skipped a period that cannot be confirmed yet."""
 
 
 class _Event(msgspec.Struct):
@@ -272,6 +273,8 @@ class Client:
         query = {"from": start, "to": end, "step": step, "tz": tz, "partial": partial or None, **filters}
         pages = list(self.history_pages(scope, ids, **query))
         rows = _joined(pages, filters).combine_chunks()
+        if skipped := " and ".join(dict.fromkeys(str(gap) for page in pages for gap in gaps(page))):
+            warnings.warn(f"this history lacks {skipped}, for now", IncompleteHistory, stacklevel=2)
         lost = sorted({district for page in pages for district in unavailable(page)})
         return naming_unavailable(rows, lost if partial else None)
 

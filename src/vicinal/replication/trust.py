@@ -30,6 +30,10 @@ class Windows(msgspec.Struct, array_like=True, frozen=True):
     def covers(self, first: int, end: int) -> bool:
         return any(low <= first and end <= high for low, high in self.ranges)
 
+    def reach(self, first: int) -> int:
+        """The first window that it lacks, from this one on."""
+        return next((high for low, high in self.ranges if low <= first < high), first)
+
     @property
     def unbroken_from(self) -> int:
         """The window from which it has every one, or `FOREVER`."""

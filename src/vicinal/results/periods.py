@@ -1,8 +1,9 @@
 """Hours, days, months and years: which windows they hold, and their results as readers see them."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta, tzinfo
+from functools import partial
 
 import numpy as np
 
@@ -73,3 +74,12 @@ def period_values(scope: str, confidence: float, owner: Ints, channel: Ints, rol
         suspect=rolled.suspect,
         reason=np.full_like(owner, GAPS),
     )
+
+
+PERIODS: dict[str, Callable[[float, tzinfo], Iterator[Period]]] = {
+    "hour": hours_from,
+    "day": days_from,
+    "month": months_from,
+    "year": partial(months_from, length=12),
+}
+"""For each step, its periods from the one that holds a time."""

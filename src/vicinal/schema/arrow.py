@@ -11,6 +11,7 @@ import pyarrow.json
 
 from vicinal.results.table import LIKELY, schema_of
 from vicinal.results.table import SCHEMA as SCHEMA
+from vicinal.schema.gaps import GAPS, Gap
 
 UNAVAILABLE = b"unavailable"
 ARROW_TAIL = b"\xff\xff\xff\xff\x00\x00\x00\x00"
@@ -44,6 +45,18 @@ def naming_unavailable(table: pa.Table, districts: Sequence[str] | None) -> pa.T
     if districts is None:
         return table
     return table.replace_schema_metadata({UNAVAILABLE: msgspec.json.encode(districts)})
+
+
+def naming_gaps(head: bytes, skipped: Sequence[Gap]) -> bytes:
+    """Adds the gaps that a history skips to the head of its stream."""
+    schema = pa.ipc.read_schema(pa.py_buffer(head))
+    return bytes(
+        schema.with_metadata((schema.metadata or {}) | {GAPS: msgspec.json.encode(skipped)}).serialize()
+    )
+
+
+def gaps(table: pa.Table) -> list[Gap]:
+    return msgspec.json.decode((table.schema.metadata or {}).get(GAPS, b"[]"), type=list[Gap])
 
 
 def unavailable(table: pa.Table) -> list[str]:

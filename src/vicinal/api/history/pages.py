@@ -2,30 +2,30 @@
 
 import itertools
 import math
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
-from dataclasses import dataclass, replace
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field, replace
 from datetime import UTC, tzinfo
 from functools import partial
 from operator import itemgetter
 from zoneinfo import ZoneInfo
 
+from vicinal.api.history.gaps import readable
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.partial import Omissions
-from vicinal.api.query.requests import Reach, Series
+from vicinal.api.query.requests import Series
 from vicinal.api.rollups import periods
 from vicinal.api.rollups.periods import Subject
 from vicinal.api.rows import joined
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import HOUR_S, time_text
 from vicinal.replication.store import FOREVER, SPAN
+from vicinal.replication.trust import Windows
 from vicinal.results.periods import (
+    PERIODS,
     STEP_S,
     Period,
-    days_from,
     hours_from,
-    months_from,
     starting_before,
     windows_of,
 )
@@ -37,12 +37,6 @@ PAGE_PIECES = 15_000
 """Ids times windows, or times hours, that a page covers. A page has at least one period."""
 BATCH_HOURS = 75_000
 """Ids times hours that are summed at once. Only a page of one long period has more."""
-_PERIODS: dict[str, Callable[[float, ZoneInfo], Iterator[Period]]] = {
-    "hour": hours_from,
-    "day": days_from,
-    "month": months_from,
-    "year": partial(months_from, length=12),
-}
 
 
 @dataclass(frozen=True)
@@ -57,6 +51,8 @@ class Query:
     raw: bool
     arrow: bool
     """Whether pages are Arrow fragments, in place of JSON. Only for the step `window`."""
+    gaps: Windows = field(default_factory=Windows)
+    """The periods that touch these are left out."""
 
 
 async def subject_of(node: ReadNode, scope: str, names: Iterable[str], selection: Selection) -> Subject:
@@ -85,7 +81,7 @@ async def published_until(node: ReadNode, subject: Subject) -> int:
 
 def periods_from(node: ReadNode, step: str, zone: ZoneInfo, start_s: float) -> Iterator[Period]:
     if step != "window":
-        return _PERIODS[step](start_s, zone)
+        return PERIODS[step](start_s, zone)
     timing = node.site.settings.timing
     return itertools.pairwise(map(timing.start_s, itertools.count(timing.window_at(start_s))))
 
@@ -105,7 +101,12 @@ async def page(node: ReadNode, query: Query) -> tuple[bytes, int | None]:
     )
     rest_s = chosen.pop()[0] if len(chosen) > length else None
     read = partial(_windows, query) if step == "window" else partial(period_rows, zone=query.zone)
-    return await read(node, subject, chosen) if chosen else b"", rest_s
+
+    def is_whole(period: Period) -> bool:
+        return not (query.gaps.ranges and query.gaps.between(*windows_of(node.site.timing, period)).ranges)
+
+    runs = [list(run) for whole, run in itertools.groupby(chosen, is_whole) if whole]
+    return (b"".join if query.arrow else joined)([await read(node, subject, run) for run in runs]), rest_s
 
 
 async def check_confirmable(node: ReadNode, query: Query) -> None:
@@ -115,7 +116,8 @@ async def check_confirmable(node: ReadNode, query: Query) -> None:
     for cell in query.subject.homes:
         start, stop = node.site.span(cell)
         if max(start, first) < min(stop, end) and (floor := await node.reads.floor(cell)) > first:
-            reach = await _reach(node, cell, max(start, first))
+            usable = Windows.of([*(await readable(node, cell)).ranges, *query.gaps.ranges])
+            reach = usable.reach(max(start, first))
             if reach < min(stop, end):
                 since, until = max(since, min(floor, stop)), min(until, reach)
     if since:
@@ -129,11 +131,7 @@ async def check_confirmable(node: ReadNode, query: Query) -> None:
 
 async def _reach(node: ReadNode, cell: str, first: int) -> int:
     """Up to where a cell can confirm the windows from `first` on, although that is below its floor."""
-    reach = first
-    with suppress(Unavailable):
-        if node.site.level >= 2:
-            reach = await node.reads.ask(cell, Reach(first))
-    return reach
+    return (await readable(node, cell)).reach(first)
 
 
 async def floors_of(node: ReadNode, subject: Subject, omissions: Omissions) -> dict[str, int]:

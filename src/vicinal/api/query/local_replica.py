@@ -30,7 +30,7 @@ from vicinal.api.query.requests import (
     Mark,
     Piece,
     Pulse,
-    Reach,
+    Readable,
     Records,
     Serials,
     Series,
@@ -44,6 +44,7 @@ from vicinal.api.rollups import hour_pages, loader
 from vicinal.api.workers import Workers
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication.store import FOREVER, SPAN, Claim, NotOnDisk, digest_of
+from vicinal.replication.trust import Windows
 from vicinal.results.codec import decode_summary
 from vicinal.schema.errors import DamagedWindow
 from vicinal.schema.upstream import Upstream
@@ -223,9 +224,8 @@ class LocalReplica:
             raise Unavailable(f"no majority of cell {self.cell} has caught up with any window")
         return found
 
-    async def _reach(self, request: Reach) -> int:
-        ranges = (await self._upstream.decidable(self.cell)).ranges
-        return next((end for first, end in ranges if first <= request.first < end), request.first)
+    async def _readable(self, _: Readable) -> Windows:
+        return await self._upstream.decidable(self.cell)
 
     async def _require_caught_up(self) -> None:
         if (await self._upstream.trusted_from()).get(self.cell, [FOREVER])[0]:
@@ -396,7 +396,7 @@ class LocalReplica:
         Fetch: _fetch,
         FetchEvicted: _fetch,
         Floor: _floor,
-        Reach: _reach,
+        Readable: _readable,
         Pulse: _pulse,
         Serials: _serials,
         Spans: _confirmed_spans,

@@ -9,6 +9,7 @@ import msgspec
 
 from vicinal.alerts.records import WindowRecords
 from vicinal.core.timing import FOREVER, SPAN
+from vicinal.replication.trust import Windows
 from vicinal.results.selection import Selection
 from vicinal.schema.whatif import DistrictIf
 
@@ -84,11 +85,10 @@ class Floor(Request, frozen=True, tag="Floor"):
     answer: ClassVar[Any] = int
 
 
-class Reach(Request, frozen=True, tag="Reach"):
-    """Up to where the windows from `first` on can be confirmed. A clean stop leaves some below the floor."""
+class Readable(Request, frozen=True, tag="Readable"):
+    """The windows that can be confirmed. A clean stop leaves some below the floor."""
 
-    answer: ClassVar[Any] = int
-    first: int
+    answer: ClassVar[Any] = Windows
 
 
 class Pulse(Request, frozen=True, tag="Pulse"):
@@ -204,7 +204,7 @@ AnyRequest = (
     | Fetch
     | FetchEvicted
     | Floor
-    | Reach
+    | Readable
     | Pulse
     | Serials
     | Spans

@@ -9,6 +9,7 @@ from urllib.parse import urlencode
 import msgspec
 from aiohttp import web
 
+from vicinal.api.history.gaps import gaps_in, in_time
 from vicinal.api.history.pages import (
     Query,
     check_confirmable,
@@ -20,7 +21,7 @@ from vicinal.api.history.pages import (
     subject_of,
 )
 from vicinal.api.http.params import PARTIAL, SELECTION, STAT, flag_of, format_of, omissions_of, selection_of
-from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice
+from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice, json_response
 from vicinal.api.http.streaming import send, stream
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
@@ -31,11 +32,13 @@ from vicinal.api.rows import CityResults
 from vicinal.core import levels
 from vicinal.core.errors import InputError
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S
+from vicinal.replication.trust import Windows
 from vicinal.results.periods import STEP_S, windows_of
 from vicinal.results.selection import HISTORY_STATS, Selection
 from vicinal.results.table import schema_of
-from vicinal.schema.arrow import arrow_fragment, table_of_fragment, table_of_json
+from vicinal.schema.arrow import arrow_fragment, naming_gaps, table_of_fragment, table_of_json
 from vicinal.schema.csv import csv_head, csv_rows
+from vicinal.schema.gaps import Gap, Gaps
 from vicinal.schema.limits import EXTREME_HOURS_MAX, IDS_MAX, MINIMAL, REST
 from vicinal.schema.text import one_of, time_s, zone_of
 
@@ -43,27 +46,35 @@ STEPS = {"window": HOUR_S, "hour": DAY_S, "day": 30 * DAY_S, "month": 365 * DAY_
 """With how far back `from` lies by default."""
 ARROW_IDS = 16
 """With fewer, a window's rows are smaller than the head of an Arrow message, so they are gathered as JSON."""
+GAP_CHOICES = ("refuse", "skip")
 SCOPES = ("district", "sensor", "place")
 
 
 class Page(CityResults):
     next: str | None
     """The path of the rest, if the range was too long for one answer."""
+    gaps: list[Gap] = msgspec.field(default_factory=list)
+    """The periods that were skipped, since they cannot be confirmed yet."""
 
 
 async def history(scope: str | None, node: ReadNode, request: web.Request) -> web.StreamResponse:
     """Serves a page of history. Without a `scope`, the parameters name it and the ids."""
     form = format_of(request, ("json", "arrow", "csv"))
     query, unavailable = await _query_of(node, request, scope, form, omissions_of(node, request, form))
+    query = replace(query, gaps=await _gaps_to_skip(node, request, query, form))
+    skipped = in_time(node.site.timing, query.gaps)
     await check_confirmable(node, query)
     rows, rest_s = await page(node, query)
     if form == "csv" and rest_s is not None:
         return await stream(request, CSV, _csv_pages(node, query, rows, rest_s))
-    bounds = {"from": rest_s or 0, "to": math.ceil(query.end_s)}
+    bounds: dict[str, int | str] = {"from": rest_s or 0, "to": math.ceil(query.end_s)}
+    bounds |= {"gaps": "skip"} if skipped else {}
     rest = None if rest_s is None else request.rel_url.update_query(bounds).raw_path_qs
     if form == "json":
         more = msgspec.json.encode(
-            {"next": rest} | ({} if unavailable is None else {"unavailable": unavailable})
+            {"next": rest}
+            | ({"gaps": skipped} if skipped else {})
+            | ({} if unavailable is None else {"unavailable": unavailable})
         )
         return await send(request, JSON, [b'{"results":[', rows, b"]," + more[1:]])
     headers = {}
@@ -73,7 +84,25 @@ async def history(scope: str | None, node: ReadNode, request: web.Request) -> we
         headers["Link"] = f'<{rest}>; rel="next"'
     fragment = await _in_form(node, query, rows, form)
     answer = assemble(form, [fragment], query.subject.selection.likely)
-    return await send(request, *in_part(answer, unavailable), headers)
+    media, (head, *parts) = in_part(answer, unavailable)
+    return await send(request, media, [naming_gaps(head, skipped) if skipped else head, *parts], headers)
+
+
+async def gaps(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    cells = (cell for cell, _, _ in node.catalog.cells_over(0, FOREVER))
+    return json_response(Gaps(in_time(node.site.timing, await gaps_in(node, cells))))
+
+
+async def _gaps_to_skip(node: ReadNode, request: web.Request, query: Query, form: str) -> Windows:
+    """A range that the reader has chosen is whole or refused, unless the reader says otherwise."""
+    default = "refuse" if "from" in request.query or form == "csv" else "skip"
+    if one_of("gaps", request.query.get("gaps", default), GAP_CHOICES) == "refuse":
+        return Windows()
+    if form == "csv":
+        raise InputError("CSV cannot name the gaps that it skips; ask for json or arrow")
+    last_s = next(periods_from(node, query.step, query.zone, max(query.end_s - 0.001, 0)))[1]
+    found = await gaps_in(node, query.subject.homes)
+    return found.between(*windows_of(node.site.timing, (int(query.start_s), last_s)))
 
 
 async def _query_of(
@@ -164,9 +193,11 @@ HISTORY = (
     Param("step", "The length of each result's period", choice(*STEPS)),
     Param("tz", "The IANA time zone whose clock bounds the periods", {"type": "string", "default": "UTC"}),
     Param("raw", "For sensors by window: undo their gain and offset", {"type": "boolean"}),
+    Param("gaps", "What to do at a gap of /v1/gaps. Without `from`, it is skipped", choice(*GAP_CHOICES)),
     format_param("json", "arrow", "csv"),
 )
 ROUTES = [
+    Route("/v1/gaps", gaps, "The periods that wait for a dead node, after a restart beside it", answer=Gaps),
     Route(
         "/v1/history",
         partial(history, None),

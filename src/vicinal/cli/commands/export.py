@@ -2,13 +2,18 @@
 
 import itertools
 from pathlib import Path
-from typing import Annotated, cast, get_args
+from typing import TYPE_CHECKING, Annotated, cast, get_args
 
 import typer
 
 from vicinal.cli.commands.replay import LIKELY_HELP
 from vicinal.cli.progress import progress_bars
 from vicinal.core.errors import InputError
+
+if TYPE_CHECKING:
+    from collections.abc import Iterator
+
+    import pyarrow as pa
 
 TIME_HELP = "A date, a time such as 2027-01-05T13:50, or a Unix time."
 STAT_HELP = "avg, sum or leq; of a period's hours, min, max, leq_min or leq_max. Separated by commas."
@@ -54,6 +59,7 @@ def command(
     from vicinal.client import Client
     from vicinal.client.client import Step
     from vicinal.client.export import Choice, Export, write_csv
+    from vicinal.client.gaps import ranges_between_gaps
     from vicinal.client.labels import Labeller
     from vicinal.core.spread import check_confidence
     from vicinal.core.timing import time_text
@@ -85,10 +91,20 @@ def command(
         Client.for_site(site, timeout_s=START_S) as client,
         progress_bars() as progress,
     ):
-        export = Export(client, start_s, end_s, choice)
+        ranges = ranges_between_gaps(client, end_s, stepped, zone) if start_s is None else [(start_s, end_s)]
+        exports = [Export(client, *each, choice) for each in ranges if each[0] is None or each[0] != each[1]]
         client.transport.timeout_s = OUTAGE_S
-        task = progress.add_task("Exporting", total=export.steps)
-        tables = export.tables(lambda: progress.advance(task))
+        task = progress.add_task("Exporting", total=sum(each.steps for each in exports))
+        extents = []
+
+        def read() -> "Iterator[pa.Table]":
+            for export in exports:
+                table = None
+                for table in export.tables(lambda: progress.advance(task)):
+                    yield table
+                extents.extend([] if table is None else [export.extent()])
+
+        tables = read()
         if labels and "sensor" in scopes:
             tables = map(Labeller(client, ids or ()), tables)
         if (first := next(tables, None)) is None:
@@ -97,8 +113,11 @@ def command(
         rows = (
             write_csv(every, out)
             if out.suffix.lower() == ".csv"
-            else write_results(every, export.timing, out)
+            else write_results(every, exports[0].timing, out)
         )
-        first_s, last_s, missing = export.extent()
+    first_s, last_s, missing = extents[0][0], extents[-1][1], sum(each[2] for each in extents)
     gaps = f"; {missing:,} windows of that period are not published" if missing else ""
     print(f"Wrote {out}: {rows:,} results from {time_text(first_s)} to {time_text(last_s)}{gaps}")
+    for (_, from_s), (to_s, _) in itertools.pairwise(ranges):
+        period = " to ".join(time_text(int(each or 0)) for each in (from_s, to_s))
+        print(f"Left out {period}, which cannot be confirmed yet. See `vicinal status`.")

@@ -12,8 +12,8 @@ votes on those windows. `verification/model/stop.pml` checks these rules:
 6. Using it is not catching up: on another disk it may have acknowledged a report that this one lacks. Until
    it has caught up, it acknowledges reports only in windows that it may vote on.
 
-A token also lapses if the site's time is stepped, or either of the two loses its seat. While both keep theirs,
-every catch-up of the one includes the other, whatever becomes of the third. `moves.pml` checks that.
+A token also lapses if the site's time is stepped, or either of the two loses its seat. While both keep
+theirs, every catch-up of the one includes the other, whatever becomes of the third. `moves.pml` checks that.
 """
 
 import hashlib
