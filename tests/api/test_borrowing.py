@@ -14,7 +14,9 @@ from vicinal.api.http import server
 from vicinal.api.http.admission import Limits
 from vicinal.api.query import coordinator, pace, remote
 from vicinal.api.query.local_replica import LocalReplica
-from vicinal.api.query.requests import Blocks, Fetch, Pulse, Serials
+from vicinal.api.query.requests import Blocks, Fetch, Pulse, Serials, Tallies
+from vicinal.core.errors import Unavailable
+from vicinal.results.selection import Selection
 
 NEVER_S = 3600.0
 NEWEST = Fetch(None, False)
@@ -161,3 +163,19 @@ def test_a_replica_that_has_handed_over_is_no_longer_the_first_choice(cell):
     retired = cell.read()[0]
     cell.takes_s = {name: 0.005 for name in ("n1", "n2", "n3", "n5") if name != retired}
     assert cell.read()[0] in cell.takes_s
+
+
+def test_a_paused_replica_is_not_waited_for_just_because_it_might_have_the_hours_cached(cell, monkeypatch):
+    paused = cell.reads._sources("c")[-1]
+
+    async def ask(_, peer, __, question):
+        await asyncio.sleep(NEVER_S if peer == paused else 0.005)
+        if isinstance(question, Tallies):
+            raise Unavailable("this node has yet to build its hourly sums")
+        return 0
+
+    monkeypatch.setattr(remote, "ask", ask)
+    began_s = cell.loop.time()
+    with pytest.raises(Unavailable, match="yet to build"):
+        cell.read(Tallies([], "sensor", {}, Selection(), cached=True))
+    assert cell.loop.time() - began_s < 3 and not cell.reads._breaker("c").is_open

@@ -321,7 +321,7 @@ class Coordinator:
         async def put(source: str) -> tuple[str, float, Any]:
             asked_s = time.monotonic()
             try:
-                watched = isinstance(request, Heavy) and source not in (self._name, sources[-1])
+                watched = isinstance(request, Heavy) and source not in (self._name, last_hope)
                 return (
                     source,
                     asked_s,
@@ -331,7 +331,11 @@ class Coordinator:
                 refusals.append(refusal)
                 raise
 
-        sources = self._sources(cell, turn)
+        # Whoever asks only for what is cached can do without the answer.
+        sources, optional = self._sources(cell, turn), getattr(request, "cached", False)
+        if optional:
+            sources = [sources[0], *(each for each in sources[1:] if not self.quorum.lags(each))]
+        last_hope = None if optional else sources[-1]
         patience_s = max(request.patience_s, request.hold_s + self._pace.slow_s(time.monotonic()))
         try:
             async with asyncio.timeout(request.deadline_s), Background() as background:
@@ -339,7 +343,9 @@ class Coordinator:
                 source, asked_s, answer = await first_good(background, attempts, stagger_s=patience_s)
         except (TimeoutError, Unavailable):
             late = Unavailable(f"no majority confirmed cell {cell} in {request.deadline_s:g} s")
-            breaker.failed(began_s, refusal := next(iter(refusals), late))
+            refusal = next(iter(refusals), late)
+            if not optional:
+                breaker.failed(began_s, refusal)
             raise refusal from None
         if request.is_confirmed():
             breaker.succeeded()
