@@ -25,6 +25,7 @@ from vicinal.storage.reader import BlockReader
 from vicinal.storage.stubs import Held
 from vicinal.testing.chaos import fault_shim
 from vicinal.testing.chaos.cluster import Cluster
+from vicinal.testing.chaos.faults.healing import present_replicas
 from vicinal.testing.chaos.history import Fault
 from vicinal.testing.chaos.nemesis import Nemesis
 from vicinal.testing.minio import Minio
@@ -72,7 +73,9 @@ def store_spoils(s: Nemesis) -> Fault:
 
 def kill_in_eviction(s: Nemesis) -> Fault:
     """A node gets its disk from before the run back, and is killed after each step of evicting it again."""
-    cluster, node, reached = s.cluster, s.random.choice(s.cluster.cells[0].replicas), list[str]()
+    if not (unreplaced := [node for node in _replicas(s.cluster) if node in s.cluster.cells[0].replicas]):
+        return Fault("", time.time(), time.time())
+    cluster, node, reached = s.cluster, s.random.choice(unreplaced), list[str]()
     files, dial = CellFiles(cluster.node_data(node), cluster.cells[0].id), cluster.dials[node]
 
     def strike() -> None:
@@ -102,13 +105,18 @@ def _store(s: Nemesis) -> Minio:
     return s.store
 
 
+def _replicas(cluster: Cluster) -> tuple[str, ...]:
+    """Those of the first cell, which spares may have replaced."""
+    return present_replicas(cluster, cluster.nodes).get(cluster.cells[0].id, cluster.cells[0].replicas)
+
+
 def _mistreat(s: Nemesis, harm: Callable[[str, bytes], None]) -> Fault:
     """Afterwards the object is put back, as an operator would from the store's own versions."""
     bucket, cell, sound = _store(s).bucket(), s.cluster.cells[0], dict[str, bytes]()
     file = s.random.choice([manifest.MANIFEST, manifest.SENSORS, manifest.tallies_file("sensor")])
 
     def strike() -> None:
-        held = _oldest(s.cluster, cell.replicas[0])
+        held = _oldest(s.cluster, _replicas(s.cluster)[0])
         folder = manifest.span_folder(cell.id, held.span.number, s.cluster.story.timing)
         for name in (f"{folder}/{each}" for each in bucket.list(folder) if each.endswith(f".{file}")):
             sound[name] = bucket.get(name)
@@ -125,7 +133,7 @@ def _mistreat(s: Nemesis, harm: Callable[[str, bytes], None]) -> Fault:
 def _reading_through(
     s: Nemesis, strike: Callable[[], None], undo: Callable[[], None], down: list[str] | None = None
 ) -> Fault:
-    cluster, replicas, down = s.cluster, s.cluster.cells[0].replicas, down or []
+    cluster, replicas, down = s.cluster, _replicas(s.cluster), down or []
 
     def is_evicted() -> bool:
         return not any(_oldest(cluster, node).local.count for node in replicas)

@@ -27,11 +27,11 @@ def zone(s: Nemesis) -> Fault:
     cluster, way, pool = s.cluster, s.random.choice(WAYS), s.cluster.site.newest.pool
     lost = [node for node in cluster.nodes if pool.zones[node] == pool.zones[s.node]]
     rest = [node for node in cluster.nodes if node not in lost]
-    before = _replicas(cluster, rest)
+    before = present_replicas(cluster, rest)
     _take_away(cluster, lost, way)
     at_least_s = OUTLAST_S + pool.replace_after_s * (s.random.random() < 1 / 3)
     fault = s.last(lost, at_least_s, note=way, alone=tuple(lost) * (way == CUT_OFF), others_serve=True)
-    after = _replicas(cluster, rest)
+    after = present_replicas(cluster, rest)
     _bring_back(cluster, lost)
     cluster.network.heal(reset=s.random.random() < 0.3)
     return replace(fault, stuck=f"replicas moved from {before} to {after}" * (after != before))
@@ -94,7 +94,7 @@ def _await_replacement(s: Nemesis, node: str, way: str) -> Fault:
 
 
 def _two_replicas(s: Nemesis) -> list[str]:
-    return s.random.sample(s.random.choice(sorted(_replicas(s.cluster, s.cluster.nodes).values())), 2)
+    return s.random.sample(s.random.choice(sorted(present_replicas(s.cluster, s.cluster.nodes).values())), 2)
 
 
 def _take_away(cluster: Cluster, nodes: Sequence[str], way: str) -> None:
@@ -117,7 +117,7 @@ def _are_whole(statuses: Statuses) -> bool:
     return all(each and not (each.under_replicated or each.moving) for each in statuses.values())
 
 
-def _replicas(cluster: Cluster, nodes: Sequence[str]) -> dict[str, tuple[str, ...]]:
+def present_replicas(cluster: Cluster, nodes: Sequence[str]) -> dict[str, tuple[str, ...]]:
     """Each cell's, as these nodes have them. The operator's folder knows nothing of replacements."""
     return next((each.replicas for each in _statuses(cluster, nodes).values() if each), {})
 

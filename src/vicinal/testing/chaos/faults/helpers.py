@@ -30,12 +30,14 @@ def damage_a_file(data_dir: Path, chance: random.Random) -> str:
         with contextlib.suppress(FileNotFoundError):
             if path.is_file() and "damaged" not in path.parts and not path.name.endswith("-shm"):
                 sizes[path] = path.stat().st_size
-    path = chance.choice([path for path, size in sizes.items() if size >= 4096])
+    large = [path for path, size in sizes.items() if size >= 4096]
+    path = chance.choice(large or [path for path, size in sizes.items() if size])  # A spare has none.
     size, name = sizes[path], path.relative_to(data_dir)
     with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
         if chance.random() < 0.4:
             return f"{name} cut from {size} to {file.truncate(chance.randrange(size))} bytes"
         places, length = chance.choice(((1, 1), (20, 1), (3, 4096)))
+        length = min(length, size)
         for _ in range(places):
             os.pwrite(file.fileno(), chance.randbytes(length), chance.randrange(size - length + 1))
         return f"{name} overwritten in {places} places of {length} bytes"
