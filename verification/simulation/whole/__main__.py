@@ -1,6 +1,7 @@
 """python -m verification.simulation.whole [--schedules N] [--first SEED] [--keep FOLDER] [--mutants]"""
 
 import argparse
+import itertools
 import secrets
 import shutil
 import sys
@@ -36,6 +37,19 @@ def check(pool, options):
     return any(each.violations for each in outcomes)
 
 
+def check_mutants(pool, options):
+    def first_failure(name):
+        mutant = MUTANTS[name]
+        seeds = (seed for seed in itertools.count(options.first) if mutant.suits(Shape.of(seed)))
+        outcomes = (run(seed, name, mutant.faults) for seed in itertools.islice(seeds, options.schedules))
+        tries, found = next(((n, each) for n, each in enumerate(outcomes, 1) if each.violations), (0, None))
+        caught = found and f"schedule {tries}, seed {found.seed}, {found.violations[0]}"
+        print(f"{name}: {caught or 'NOT CAUGHT'}", flush=True)
+        return found
+
+    return not all(list(pool.map(first_failure, [options.mutant] if options.mutant else MUTANTS)))
+
+
 def summary(outcomes):
     faults, evidence = (
         sum((Counter(getattr(o, part)) for o in outcomes), Counter()) for part in ("faults", "evidence")
@@ -62,10 +76,11 @@ def main():
     add("--keep", type=Path, help="a folder for the logs and disks of each failure, or of a single schedule")
     add("--fault", action="append", default=[], help="strike with only these, in turn")
     add("--mutant", choices=MUTANTS, default="", help="take out the fix of this earlier bug")
+    add("--mutants", action="store_true", help="take out each fix, and find a seed that fails")
     options = parser.parse_args()
     pool = ThreadPoolExecutor(options.processes)
     try:
-        sys.exit(check(pool, options))
+        sys.exit((check_mutants if options.mutants else check)(pool, options))
     finally:
         pool.shutdown(cancel_futures=True)
 

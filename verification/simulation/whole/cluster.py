@@ -18,7 +18,7 @@ from vicinal.testing.chaos.network import CUT
 from vicinal.testing.readers import http
 
 POWER_CUT_SHARE = 0.6
-"""Of the kills of a node."""
+"""Of the kills of a node or a gateway."""
 PROBE_S, WARMING_S = 2.0, 6.0
 
 
@@ -157,7 +157,7 @@ class SimulatedCluster(Cluster):
     def _maybe_cut_power(self, job):
         """In half of the cuts the machine is back at once, and so resets its peers' connections."""
         kernel, machine = self._kernel, self._machines[job]
-        if job in self.nodes and kernel.random.random() < POWER_CUT_SHARE:
+        if machine.disk and kernel.random.random() < POWER_CUT_SHARE:
             lost = machine.disk.lose_unsynced()
             print(f"{time.time():.3f} {job} lost its power, and changes to {lost} files")
             self.power_cuts, self.files_lost = self.power_cuts + 1, self.files_lost + lost

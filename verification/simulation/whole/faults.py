@@ -22,7 +22,11 @@ OVERLAP_SHARE, FEATURE_SHARE = 0.2, 0.4
 
 def kinds(shape, chance, end_s):
     """An endless order of faults. A storm is left out, since computing takes no time here."""
-    common = [kind for kind in catalog.DECK if kind != "storm"] + ["roll", "reimage"]
+    common = [kind for kind in catalog.DECK if kind != "storm"] + [
+        "roll",
+        "reimage",
+        *["second-restarts"] * 3,
+    ]
     of_level_1 = list(run.RECUTS * shape.recuts)
     of_level_2 = [
         *run.REPLACEMENTS * 2 * bool(shape.spares),
@@ -62,6 +66,29 @@ def finish_upgrade(s):
     failure = operations.run_command("upgrade", s.cluster.site.path, "--finish")
     s.cluster.follow_site()
     return Fault(s.kind, start_s, time.time(), stuck=failure, note=f"level {s.cluster.site.level}")
+
+
+def second_restarts(s):
+    """One replica is dead or cut off for long. Meanwhile a second crashes or stops cleanly, and returns."""
+    cluster, chance, began_s = s.cluster, s.random, time.time()
+    away, second = healing._two_replicas(s)
+    way, cleanly = chance.choice(healing.WAYS), chance.random() < 0.5
+    healing._take_away(cluster, [away], way)
+    time.sleep(chance.uniform(0, s.window_s))
+    s.await_moment()
+    if cleanly:
+        cluster.processes(second)[0].send_signal(signal.SIGTERM)
+        cluster.processes(second)[0].wait()
+    cluster.kill_node(second)
+    facts = {"majority": False, "may_acknowledge": len(cluster.nodes) > 3, "began_s": began_s}
+    fault = s.last(
+        cluster.nodes, note=f"{away} {way}, {second} {'stopped' if cleanly else 'killed'}", **facts
+    )
+    cluster.start_node(second)
+    time.sleep(chance.choice((5, 20, 45)))
+    healing._bring_back(cluster, [away])
+    cluster.network.heal()
+    return replace(fault, undone_s=time.time())
 
 
 class Overlap:
@@ -173,4 +200,9 @@ class Overlap:
         return "all links"
 
 
-STRIKES = catalog.STRIKES | {"finish-upgrade": finish_upgrade, "overlap": lambda s: Overlap(s).run()}
+STRIKES = catalog.STRIKES | {
+    "add-spare": add_spare,
+    "second-restarts": second_restarts,
+    "finish-upgrade": finish_upgrade,
+    "overlap": lambda s: Overlap(s).run(),
+}

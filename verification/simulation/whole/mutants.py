@@ -24,6 +24,9 @@ class Mutant(NamedTuple):
     faults: tuple[str, ...]
     """Those under which it shows soonest."""
 
+    def suits(self, shape):
+        return not shape.upgrade and bool(shape.spares) == ("replace" in self.faults)
+
 
 MUTANTS = {}
 
