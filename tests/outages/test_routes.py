@@ -108,12 +108,14 @@ def test_an_outage_keeps_its_id_through_a_recut_and_one_that_ends_there_is_close
     with rig:
         (town := Town(rig, clock)).publish(5, silent=[*BORDER, "g00"])
         going_on, ending = rig.get("/v1/outages")["open"]
-        for _ in range(6):
+        for reported in range(1, 7):
             town.publish(silent=BORDER)
-            assert [each["id"] for each in rig.get("/v1/outages?state=open")["open"]] == [going_on["id"]]
+            listed = [each["id"] for each in rig.get("/v1/outages?state=open")["open"]]
+            assert listed == [going_on["id"]] + [ending["id"]] * (reported < 4)
         assert len(town.cells) == 3
         assert rig.get(f"/v1/outages/{going_on['id']}")["gateways"][0]["rank"] == 1
-        assert [each["id"] for each in rig.get("/v1/outages")["past"]] == [ending["id"]]
+        [past] = rig.get("/v1/outages")["past"]
+        assert (past["id"], past["end"]) == (ending["id"], time_text(START_S + 50))
 
 
 def test_a_list_ranks_the_outages_of_every_cell(tmp_path, monkeypatch):

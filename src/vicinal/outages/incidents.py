@@ -138,6 +138,7 @@ def incidents(pages: Sequence[Page], timing: Timing) -> list[Incident]:
 def joined(pages: Sequence[Page], timing: Timing) -> Iterator[Silence]:
     """Each gateway's silences. Pieces that overlap or touch are one."""
     pieces = defaultdict[str, list[tuple[Spell, Page]]](list)
+    newest = max((page.record.window for page in pages), default=0)
     for page in pages:
         for spell in page.record.spells:
             pieces[spell.gateway.id].append((spell, page))
@@ -146,22 +147,23 @@ def joined(pages: Sequence[Page], timing: Timing) -> Iterator[Silence]:
         reach = -1
         for piece in sorted(own, key=lambda piece: (piece[0].first, piece[1].record.window)):
             if run and piece[0].first > reach:
-                yield _whole(run, hold_windows(timing))
+                yield _whole(run, hold_windows(timing), newest)
                 run = []
             run.append(piece)
             reach = max(reach, _end(*piece))
-        yield _whole(run, hold_windows(timing))
+        yield _whole(run, hold_windows(timing), newest)
 
 
 def _end(spell: Spell, page: Page) -> int:
     return spell.end or page.following or FOREVER
 
 
-def _whole(pieces: list[tuple[Spell, Page]], hold: int) -> Silence:
+def _whole(pieces: list[tuple[Spell, Page]], hold: int, newest: int) -> Silence:
     opening, end = pieces[0][0], max(_end(*piece) for piece in pieces)
     current = [(spell, page.record.window) for spell, page in pieces if page.following is None]
     seen_until = max(spell.end or page.record.window + 1 for spell, page in pieces)
     is_over = all(spell.is_over(window, hold) for spell, window in current)
+    is_over &= bool(current) or newest + 1 - end >= hold  # A new page does not know of its return.
     connected = any(_was_connected(spell, seen_until, hold) for spell, _ in pieces)
     return Silence(
         opening.gateway, opening.first, end, is_over, seen_until - opening.first >= hold, connected

@@ -71,9 +71,8 @@ class PageReader:
         timing = site.settings.timing
         in_force = max((site.span(cell)[0] for cell, walk in walks.items() if walk.records), default=FOREVER)
         for cell, walk in walks.items():
-            first, end = site.span(cell)
-            # The next plan's cells may have begun a few windows late, and their spells still follow on.
-            following = end + hold_windows(timing) if first < in_force else None
+            first = site.span(cell)[0]
+            following = self._resumed(cell, walks) if first < in_force else None
             for record in walk.records:
                 found.pages.append(Page(record, following))
                 key.append((cell, record.window, following))
@@ -86,6 +85,17 @@ class PageReader:
             self._grouped[tuple(key)] = incidents(found.pages, timing)
         found.incidents = self._grouped[tuple(key)]
         return found
+
+    def _resumed(self, cell: str, walks: Mapping[str, _Walk]) -> int:
+        """The window from which an ended cell's heirs have records. Its spells last until then."""
+        site = self._site()
+        end, districts = site.span(cell)[1], set(site.cell(cell).districts)
+        firsts = (
+            walk.records[-1].first if walk.records else FOREVER
+            for heir, walk in walks.items()
+            if site.span(heir)[0] == end and not districts.isdisjoint(site.cell(heir).districts)
+        )
+        return min(max(firsts, default=end), end + hold_windows(site.settings.timing))
 
     async def _extend(self, walk: _Walk, first: int) -> None:
         """A cell that cannot be confirmed keeps the outages that it last had."""

@@ -1,6 +1,5 @@
 """Writes each live block's record of silent gateways, from the newest that has been committed."""
 
-import dataclasses
 from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
 
@@ -12,7 +11,7 @@ from vicinal.core.layout import Layout
 from vicinal.core.timing import DAY_S
 from vicinal.outages.adjacency import Adjacency
 from vicinal.outages.record import Record, Spell, Undecided, decode, encode, hold_windows
-from vicinal.results.block import Block, Summary
+from vicinal.results.block import Summary
 
 PAGE_ENTRIES = 64
 """A page ends once it has so many that are over, since every block repeats them. With fewer, after a day."""
@@ -87,12 +86,10 @@ class Tracker:
         return Spell(spell.gateway, spell.first, None, until, spell.connected_windows + (window <= until))
 
 
-def with_first_holes(block: Block) -> Block:
-    """Call it before a revision. If gateways were out, the block then keeps what ranks them."""
-    if block.summary.first or not block.holes or not (record := decode(block.summary.outages)):
-        return block
-    is_out = any(spell.end is None for spell in record.spells)
-    return dataclasses.replace(block, first_holes=block.holes) if is_out else block
+def has_outage(summary: Summary) -> bool:
+    """Whether its record has a gateway that was silent then."""
+    record = decode(summary.outages)
+    return record is not None and any(spell.end is None for spell in record.spells)
 
 
 def _undecided_now(summary: Summary, spells: Iterable[Spell]) -> set[alert_state.Key]:

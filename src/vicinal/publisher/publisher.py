@@ -21,7 +21,7 @@ from vicinal.core.rules import Rule
 from vicinal.core.timing import SPAN
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.history import SPAN_MAX
-from vicinal.outages.tracker import Tracker, with_first_holes
+from vicinal.outages.tracker import Tracker, has_outage
 from vicinal.places.listed import ListedPlaces, watched
 from vicinal.publisher.blocks import first_block, revised_block
 from vicinal.publisher.district_errors import first_holes
@@ -199,11 +199,13 @@ class Publisher:
         self.skipped_reports += received.add(window, reports, self.configuration.calibration(window))
         fresh = received.rank() > held
         standing = self._screened(window, received, fresh, block.standing, block.steps)
-        with self._guard("outages", window):
-            block = with_first_holes(block)
+        holes = block.holes
         block = revised_block(block, received, standing, fresh)
         block = with_means(block, received.with_means, self.configuration)
         if block.summary.districts is not before.districts:
+            with self._guard("outages", window):
+                if before.first is None and has_outage(before):
+                    block = replace(block, first_holes=holes)
             with self._guard("alerts", window):
                 block = _with_alerts(self._with_heard(block, received), self.alerts.revised(before.alerts))
         return replace(block, summary=with_derived(block.summary, self.layout, whole))
