@@ -63,7 +63,7 @@ class KnownErrors:
         gateway, mean = layout.city.gateway[sensors], LEVELS[layout.city.kind[sensors]]
         reason = np.isin(gateway, self.unknown_gateways) * Reason.NO_NEIGHBOURS
         holes = []
-        for total in np.unique(layout.row_total[rows]):
+        for total in np.unique(layout.row_total[rows[layout.row_is_member[rows]]]):
             inside = layout.row_total[rows] == total
             gateways, sizes = np.unique(gateway[inside], return_counts=True)
             covariance = self.correlation * np.outer(sizes, sizes) + (1 - self.correlation) * np.diag(sizes)

@@ -14,6 +14,7 @@ from vicinal.core import levels
 from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration, SharedSettings
 from vicinal.core.errors import InputError
+from vicinal.core.fleet import check_fleet
 from vicinal.core.labels import Labels
 from vicinal.core.places import NO_PLACES, Places
 from vicinal.core.rules import check_derived, check_districts, check_places
@@ -78,7 +79,7 @@ def work_out(
     """The change from the site's newest configuration. Raises `InputError` if it cannot be made."""
     old = site.newest
     sensors_max = request.sensors_max or old.sensors_max or CELL_SENSORS
-    given = request.sensors(settings.kinds) if request.sensors else Contents(calibrations=old.calibrations)
+    given = _given_list(site, request, settings)
     calibrations = _with_earlier(old.calibrations, given.calibrations or (), now_s)
     edit = None if given.city is None else ListEdit.of(old.sensors, given.city)
     district_ids = (given.city or old.sensors).district_ids
@@ -176,6 +177,17 @@ def work_out(
         patch=old.sensors.patch_for(edit.city, edit.gateways) if edit and relisted and not because else None,
         pool=None if pool == old.pool else pool,
     )
+
+
+def _given_list(site: Site, request: Request, settings: SharedSettings) -> Contents:
+    given = (
+        request.sensors(settings.kinds)
+        if request.sensors
+        else Contents(calibrations=site.newest.calibrations)
+    )
+    if given.city:
+        check_fleet(given.city, given.calibrations or (), site.settings.timing, site.level)
+    return given
 
 
 def _chosen_labels(site: Site, given: Contents) -> Labels:

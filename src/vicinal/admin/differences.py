@@ -9,6 +9,8 @@ from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration, SharedSettings
 from vicinal.core.labels import Labels
 from vicinal.core.places import Places
+from vicinal.core.traits import COLUMNS as TRAITS
+from vicinal.core.traits import reading_types
 from vicinal.site.list_edit import ListEdit
 from vicinal.site.sensor_file import Sensors
 
@@ -50,6 +52,12 @@ def of_lists(edit: ListEdit, old_districts: Collection[str]) -> Found:
         found[f"Sensors {what}"] = [
             name for name in altered if {row[at] for row in old[name]} != {row[at] for row in new[name]}
         ]
+    for at, column in enumerate(TRAITS, 4):
+        found[f"Sensors with another {column}"] = [
+            name
+            for name in altered
+            if any(was[0] == row[0] and was[at] != row[at] for was in old[name] for row in new[name])
+        ]
     found["Sensors changed"] = set(altered).difference(*found.values())
     return found
 
@@ -90,7 +98,7 @@ def districts_concerned(
     found = {district for sensor in recalibrated for district in old.districts_of(sensor).values()}
     if edit:
         before, after = (
-            {(row[0], row[1], row[3]) for row in _rows(city)} for city in (edit.before, edit.after)
+            {(row[0], row[1], row[3], *row[6:]) for row in _rows(city)} for city in (edit.before, edit.after)
         )
         found |= {row[2] for row in before ^ after}
     return found
@@ -115,11 +123,12 @@ def describe_settings(old: SharedSettings, new: SharedSettings) -> list[str]:
 
 
 def _rows(city: City) -> Iterator[tuple[Any, ...]]:
-    """Each sensor's id, kind, gateway, district and position."""
+    """Each sensor's id, kind, gateway, district, position and traits."""
     gateways = map(city.gateway_ids.__getitem__, city.gateway.tolist())
     districts = map(city.district_ids.__getitem__, city.district.tolist())
     places = zip(city.lat.tolist(), city.lon.tolist(), strict=True)
-    return zip(city.sensor_ids, city.kind.tolist(), gateways, districts, places, strict=True)
+    traits = (each.tolist() for each in (city.period_s, reading_types(city.traits), city.is_evidence))
+    return zip(city.sensor_ids, city.kind.tolist(), gateways, districts, places, *traits, strict=True)
 
 
 def _sensors(city: City, ids: set[str]) -> dict[str, set[tuple[Any, ...]]]:

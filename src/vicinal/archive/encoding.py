@@ -1,6 +1,7 @@
 """Turns one span's blocks into the files of a generation."""
 
 import hashlib
+import itertools
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
 from typing import NamedTuple
@@ -106,4 +107,5 @@ def part_of(run: Run, layout: str) -> Part:
         list(run.serials.values()),
         b"" if limits is None else limits.astype("<f4").tobytes(),
         [view for view in run.views("sensor") if view != View.READ],
+        list(itertools.compress(run.serials, run.means("sensor"))),
     )

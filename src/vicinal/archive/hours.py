@@ -13,6 +13,7 @@ from vicinal.core.arrays import Ints
 from vicinal.core.timing import HOUR_S
 from vicinal.results.block import View
 from vicinal.results.index import Index
+from vicinal.results.means import by_means
 from vicinal.results.periods import windows_of
 from vicinal.results.rollup import Tally
 
@@ -94,4 +95,7 @@ def _of_channel(shares: list[_Share], scope: str, channel: int, extents: Ints) -
             parts.append(file.tally(part, View.READ, rows[index][chosen], list(pieces.values())))
         key, tally = Tally.concatenate(parts).merged_by(np.concatenate(keys))
         owner, period = np.divmod(key, len(extents))
-        yield Summed(shares[-1].layout, channel, ids, owner, period, tally)
+        first, end = extents[period].T
+        yield Summed(
+            shares[-1].layout, channel, ids, owner, period, by_means(tally, first, end, index.layout.timing)
+        )

@@ -92,7 +92,7 @@ class File(msgspec.Struct, frozen=True):
     """Of a Parquet file: each row group, and then the footer."""
 
 
-class Part(msgspec.Struct, frozen=True):
+class Part(msgspec.Struct, frozen=True, omit_defaults=True):
     """Consecutive blocks that were built under one configuration."""
 
     configuration: Name | None
@@ -104,6 +104,8 @@ class Part(msgspec.Struct, frozen=True):
     """`Rows.limits`, or nothing."""
     views: list[str]
     """Those in which some sensor's row differs from what was read."""
+    with_means: list[int] = []
+    """The windows whose blocks have `PeriodMeans`, which the table of sensors lacks."""
 
 
 class Manifest(msgspec.Struct, frozen=True):

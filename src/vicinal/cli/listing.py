@@ -75,6 +75,7 @@ def read_listing(
     """`columns` are the options above, in their order. It says what it makes of each column."""
     from vicinal.recording.list_columns import COLUMNS, ListFormat
     from vicinal.recording.sensors import read_sensor_list
+    from vicinal.recording.stated import described
     from vicinal.site.plan import Contents
 
     named = {usual: given for usual, given in zip(COLUMNS, columns, strict=True) if given}
@@ -90,4 +91,8 @@ def read_listing(
         print(f"These columns of {path} are not used: {', '.join(listed.columns.unused)}.")
     if calibrated := {each.sensor for each in listed.calibrations if (each.gain, each.offset) != (1, 0)}:
         print(f"Calibrated as gain × reading + offset: {len(calibrated):,}, such as {min(calibrated)!r}.")
+    if corrected := {each.sensor for each in listed.calibrations if each.humidity_gain}:
+        print(f"Corrected for humidity: {len(corrected):,}, such as {min(corrected)!r}.")
+    for line in described(listed.city, listed.columns.unused):
+        print(line)
     return Contents(listed.city, calibrations=listed.calibrations, labels=listed.labels)

@@ -30,11 +30,13 @@ from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import CODES, LEQ, Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.timing import FOREVER, HOUR_S, SPAN, Timing
+from vicinal.core.traits import Traits
 from vicinal.results.codec import PackedDistricts, decode_configuration, decode_sensors
 from vicinal.results.index import Index
 from vicinal.results.periods import STEP_S
+from vicinal.results.raw import hygrometer_rows, raw_values
 from vicinal.results.selection import Selection
-from vicinal.results.table import district_values, place_values, raw_values, sensor_values
+from vicinal.results.table import district_values, place_values, sensor_values
 from vicinal.schema.cells import CellInfo, Cells, CellSensors
 from vicinal.schema.csv import csv_head, csv_rows
 from vicinal.schema.limits import BLOCKS_MAX, EXTREME_HOURS_MAX, IDS_MAX, SUMMARIES_MAX
@@ -177,6 +179,8 @@ class Export:
         codes = np.array([kinds.by_name[kind].code for kind in sensors.kind], np.uint8)
         places = np.array(sensors.lat), np.array(sensors.lon)
         city = City.from_columns(sensors.id, sensors.gateway, sensors.district, codes, *places)
+        stated = map(cache(Traits.of_cells), sensors.reading_period_s, sensors.reading_type, sensors.role)
+        city = replace(city, traits=np.array([each.packed() for each in stated], np.uint32))
         return Index(Layout(city, len(city), self.timing, kinds), listed.places)
 
     def _indexes(self, cell: CellInfo, scope: str) -> list[Index]:
@@ -288,8 +292,12 @@ class Export:
             for window, _, summary, detail in run:
                 how = selection.confidence, rows, False, selection.likely
                 if part.scope == "sensor":
-                    values = sensor_values(index.layout, decode_sensors(detail, None, selection.view), *how)
-                    values = raw_values(values, configuration, [window]) if undone else values
+                    values = sensor_values(
+                        index.layout, sensors := decode_sensors(detail, None, selection.view), *how
+                    )
+                    if undone:
+                        hygrometers = sensors.take(hygrometer_rows(index.layout, rows))
+                        values = raw_values(values, configuration, [window], hygrometers)
                 elif part.scope == "place":
                     places = decode_sensors(detail, None, scope="place")
                     values = place_values(

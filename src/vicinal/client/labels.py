@@ -1,4 +1,4 @@
-"""Adds the sensors' labels to tables of results."""
+"""Adds the sensors' labels and traits to tables of results."""
 
 from collections.abc import Sequence
 
@@ -6,6 +6,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from vicinal.client.client import Client
+from vicinal.schema.directory import TRAIT_COLUMNS
 from vicinal.schema.limits import IDS_MAX
 
 
@@ -13,20 +14,26 @@ class Labeller:
     """The labels are today's. Other scopes, and sensors that have been retired, get nulls."""
 
     def __init__(self, client: Client, ids: Sequence[str]) -> None:
-        self._names: list[str] = client.get("/v1/cells").get("labels", [])
-        if self._names:
+        site, self._columns = client.get("/v1/cells"), list[tuple[str, pa.Array]]()
+        if site.get("labels") or site.get("traits"):
             listed = client.sensors(ids=ids if len(ids) <= IDS_MAX else ())
-            self._keys, self._labels = _keys(listed).combine_chunks(), listed["labels"].combine_chunks()
+            self._keys = _keys(listed).combine_chunks()
+            self._columns = [
+                (name, listed[name].combine_chunks()) for name in TRAIT_COLUMNS if site.get("traits")
+            ]
+            self._columns += (
+                (name, listed["labels"].combine_chunks().field(name)) for name in site["labels"]
+            )
 
     def __call__(self, results: pa.Table) -> pa.Table:
         """A label that is called as one of the table's columns gets `label_` before its name."""
-        if not self._names:
+        if not self._columns:
             return results
         place = pc.index_in(_keys(results), self._keys)
         place = pc.if_else(pc.equal(results["scope"], "sensor"), place, None)
-        for name in self._names:
+        for name, column in self._columns:
             heading = f"label_{name}" if name in results.schema.names else name
-            results = results.append_column(heading, self._labels.field(name).take(place))
+            results = results.append_column(heading, column.take(place))
         return results
 
 

@@ -20,6 +20,8 @@ from vicinal.core.rules import DEFAULT_RULES, Rule, for_each_place
 
 Name = tuple[int, bytes]
 """A configuration's number and digest, as in `Summary.configuration`."""
+HUMIDITY_ASSUMED = 50.0
+"""In percent, for a calibration whose device gave none."""
 
 
 class Mute(msgspec.Struct, frozen=True):
@@ -47,7 +49,10 @@ class TimeEntry(msgspec.Struct, frozen=True):
 
 
 class SensorCalibration(msgspec.Struct, frozen=True, array_like=True, order=True):
-    """A sensor's calibration. In windows from `from_s` on, its value is `gain * reading + offset`."""
+    """A sensor's calibration.
+
+    In windows from `from_s` on, its value is `gain * reading + offset + humidity_gain * humidity`.
+    """
 
     sensor: str
     kind: int
@@ -56,6 +61,12 @@ class SensorCalibration(msgspec.Struct, frozen=True, array_like=True, order=True
     offset: float = 0.0
     swapped_s: float = 0.0
     """When its device was swapped for another, whatever `from_s` is. Zero if it never was."""
+    humidity_gain: float = 0.0
+    """For each percent of the humidity that is read under the same id."""
+
+    def stored(self) -> tuple[object, ...]:
+        """Its fields. The last is left out unless it is used, as at level 1."""
+        return msgspec.structs.astuple(self)[: None if self.humidity_gain else -1]
 
     def __post_init__(self) -> None:
         if not (0 < self.gain < math.inf and math.isfinite(self.offset)):
@@ -123,15 +134,25 @@ class CellConfiguration:
         return muted
 
     def calibration(self, window: int) -> tuple[Floats, Floats] | None:
-        """Each sensor's gain and offset, or None if no sensor has any."""
-        places, from_s, gains, offsets, _ = self._calibration_columns
+        """Each sensor's gain and its offset at `HUMIDITY_ASSUMED`, or None if no sensor has any."""
+        terms = self.calibration_terms(window)
+        return None if terms is None else (terms[0], terms[1] + HUMIDITY_ASSUMED * terms[2])
+
+    def humidity_terms(self, window: int) -> Floats | None:
+        """The `calibration_terms`, if any sensor is corrected for humidity."""
+        terms = self.calibration_terms(window) if self._calibration_columns[2][2].any() else None
+        return terms if terms is not None and terms[2].any() else None
+
+    def calibration_terms(self, window: int) -> Floats | None:
+        """(3, sensors): the gains, offsets and humidity gains. None if no sensor has any."""
+        places, from_s, given, _ = self._calibration_columns
         due = from_s <= self.layout.timing.start_s(window)
         if not due.any():
             return None
-        gain, offset = np.ones(len(self.layout.city)), np.zeros(len(self.layout.city))
+        terms = np.array([[1.0], [0.0], [0.0]]).repeat(len(self.layout.city), axis=1)
         latest = due & ~np.append(due[1:] & (places[1:] == places[:-1]), False)
-        gain[places[latest]], offset[places[latest]] = gains[latest], offsets[latest]
-        return gain, offset
+        terms[:, places[latest]] = given[:, latest]
+        return terms
 
     def swapped_s(self, window: int) -> Floats | None:
         """When each sensor's device was last swapped before this window, or zero. None if none was."""
@@ -144,12 +165,19 @@ class CellConfiguration:
         return swapped_s
 
     @cached_property
-    def _calibration_columns(self) -> tuple[Ints, Floats, Floats, Floats, Floats]:
+    def _calibration_columns(self) -> tuple[Ints, Floats, Floats, Floats]:
         index = self.layout.city.key_index if self.calibrations else {}
         rows = [
-            (index[each.sensor, each.kind], each.from_s, each.gain, each.offset, each.swapped_s)
+            (
+                index[each.sensor, each.kind],
+                each.from_s,
+                each.swapped_s,
+                each.gain,
+                each.offset,
+                each.humidity_gain,
+            )
             for each in self.calibrations
             if (each.sensor, each.kind) in index
         ]
-        places, from_s, gains, offsets, swapped_s = np.array(rows, np.float64).reshape(-1, 5).T
-        return places.astype(np.int64), from_s, gains, offsets, swapped_s
+        columns = np.array(rows, np.float64).reshape(-1, 6).T
+        return columns[0].astype(np.int64), columns[1], columns[3:], columns[2]

@@ -21,6 +21,7 @@ CODES = 32
 CHANNELS = 2 * CODES
 LEQ = 3
 """The channel of noise's energy average. It is stored, so no kind has this code."""
+HUMIDITY = 4
 
 Transform = Literal["linear", "root"]
 Averaging = Literal["plain", "energy"]
@@ -122,7 +123,7 @@ _SHIPPED = (
     KindSpec(0, "temperature", "°C", -60.0, 70.0, margin=9.0, source_width_m=250.0),
     KindSpec(1, "pm25", "µg/m³", -20.0, 10_000.0, "root", margin=90.0),
     KindSpec(2, "noise", "dB", 0.0, 150.0, averaging="energy", margin=35.0),
-    KindSpec(4, "humidity", "%", 0.0, 105.0, margin=45.0),
+    KindSpec(HUMIDITY, "humidity", "%", 0.0, 105.0, margin=45.0),
     KindSpec(5, "pm10", "µg/m³", -20.0, 20_000.0, "root", margin=150.0),
     KindSpec(6, "no2", "µg/m³", -50.0, 5_000.0, "root", margin=300.0),
     KindSpec(7, "ozone", "µg/m³", -50.0, 2_000.0, margin=120.0),

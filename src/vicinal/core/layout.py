@@ -11,7 +11,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import has_leq, leq_channel
 from vicinal.core.city import City
 from vicinal.core.district_rows import PublishedRows
-from vicinal.core.kinds import CHANNELS, DERIVED_FROM, Kinds
+from vicinal.core.kinds import CHANNELS, DERIVED_FROM, HUMIDITY, Kinds
 from vicinal.core.roster import roster_digest
 from vicinal.core.timing import Timing
 
@@ -51,6 +51,14 @@ class Layout:
             name: kinds[members].tobytes()
             for name, members in zip(city.gateway_ids, city.members, strict=True)
         }
+
+    @cached_property
+    def hygrometer(self) -> Ints:
+        """For each sensor, the one of its id and gateway that reads humidity, or else itself."""
+        city, own = self.city, np.arange(len(self.city))
+        by_id = {city.sensor_ids[at]: at for at in own[city.kind == HUMIDITY].tolist()}
+        found = np.fromiter(map(by_id.get, city.sensor_ids, own.tolist()), np.int64, len(own))
+        return np.where(city.gateway[found] == city.gateway, found, own)
 
     @cached_property
     def row_sensor(self) -> Ints:

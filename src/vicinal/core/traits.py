@@ -8,8 +8,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from vicinal.core.arrays import Bools, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.timing import Timing
 
+COLUMNS = ("reading_period_s", "reading_type", "role")
+STAMP_SLACK = 1 / 60
+"""A mean's stamp may be this share of its period, or a second, from the edge. Many end an hour at :59."""
 _TYPE_SHIFT, _ROLE_SHIFT = 24, 26
 _PERIOD_MASK, _TYPE_MASK = (1 << _TYPE_SHIFT) - 1, 3
 
@@ -42,15 +46,16 @@ class Traits(NamedTuple):
         reading_type = ReadingType(packed >> _TYPE_SHIFT & _TYPE_MASK)
         return cls(packed & _PERIOD_MASK, reading_type, SensorRole(packed >> _ROLE_SHIFT))
 
+    @classmethod
+    def of_cells(cls, period_s: int | None, reading_type: str, role: str) -> "Traits":
+        return cls(period_s or 0, ReadingType[reading_type.upper()], SensorRole[role.upper()])
+
     def packed(self) -> int:
         return self.period_s | self.reading_type << _TYPE_SHIFT | self.role << _ROLE_SHIFT
 
     def cells(self) -> tuple[int | None, str, str]:
         """As users see them, under `COLUMNS`."""
         return self.period_s or None, self.reading_type.name.lower(), self.role.name.lower()
-
-
-COLUMNS = ("reading_period_s", "reading_type", "role")
 
 
 def periods_s(packed: Ints) -> Ints:
@@ -68,3 +73,20 @@ def mean_periods_s(packed: Ints) -> Ints:
 
 def are_evidence(packed: Ints) -> Bools:
     return np.asarray(packed >> _ROLE_SHIFT == SensorRole.EVIDENCE)
+
+
+def covering_slots(packed: Ints, timing: Timing) -> Ints:
+    """(sensors, readings): for each of a window's periods, the one whose reading stands for it.
+
+    A mean is filed in the last of the site's periods that it covers.
+    """
+    covered = (mean_periods_s(packed) // timing.period_s).clip(1, timing.readings)[:, None]
+    return np.asarray((np.arange(timing.readings) // covered + 1) * covered - 1)
+
+
+def period_ends_s(packed: Ints, stamps_s: Floats) -> Floats:
+    """When the periods of means with these stamps end. NaN for a stamp that is at no period's edge."""
+    period_s = periods_s(packed)
+    edge_s = np.rint(stamps_s / period_s) * period_s
+    near = np.abs(stamps_s - edge_s) <= np.maximum(period_s * STAMP_SLACK, 1)
+    return np.where(near, edge_s + period_s * (reading_types(packed) == ReadingType.MEAN_START), np.nan)

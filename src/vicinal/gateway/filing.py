@@ -4,6 +4,7 @@ import math
 import sys
 import time
 from collections.abc import Hashable
+from dataclasses import replace
 from functools import partial
 from itertools import groupby
 
@@ -15,6 +16,7 @@ from vicinal.gateway.spool.message_log import NAME_BYTES
 from vicinal.gateway.spool.records import ReportRecord
 from vicinal.gateway.spool.spool import UNSAVED_BYTES_MAX, Entry, Spool
 from vicinal.gateway.stamper import Stamper
+from vicinal.gateway.windowing.arrivals import SLACK_S
 from vicinal.gateway.windowing.fair_queue import TURN_GAP_S, FairQueue, Job
 from vicinal.gateway.windowing.open_windows import OpenWindows, filed_by
 from vicinal.gateway.windowing.quarantine import Quarantine
@@ -112,13 +114,23 @@ class Filing:
         """Whether to take another of its messages that would have to be kept."""
         return self._queue.has_room(sender)
 
-    def objection(self, kind: str, time_s: float, value: float, came_s: float) -> str:
+    def objection(self, sensor: str, kind: str, time_s: float, value: float, came_s: float) -> str:
         """Which of `DROPS` a reading that waits is sure to meet, if any."""
+        buffer = self.windows_at(self.timing.window_at(time_s)).buffer
+        if (row := buffer.full_rows.get(f"{sensor}/{kind}")) is not None and buffer.means.period_s[row]:
+            time_s = buffer.means.filed_at_s(row, time_s)
+            if cause := self._objection_to_mean(time_s, came_s):
+                return cause
         window, allowed = self.timing.window_at(time_s), self._allowed_at(came_s)
         if window not in allowed and not self._may_yet_be(time_s):
             return "too_old" if window < allowed.start else "too_early"
         spec = self.file.term_at(window).kinds.named(kind)
         return "" if spec.low <= value <= spec.high else "impossible"
+
+    def _objection_to_mean(self, filed_at_s: float, came_s: float) -> str:
+        if math.isnan(filed_at_s):
+            return "off_edge"
+        return "unfinished" * (filed_at_s > came_s + SLACK_S and not self._may_yet_be(filed_at_s))
 
     def unreported(self, now_s: float) -> set[Hashable]:
         """Names the changes to windows that no report holds yet. A name is gone once one does."""
@@ -170,8 +182,9 @@ class Filing:
     ) -> set[int]:
         """Files these rows of a sheet of `stored`'s roster again, each moved in time. Returns the windows."""
         window_ms, windows, allowed = 1000 * self.timing.window_s, set(), self._allow(now_s)
-        for row, shift_s in shifts_s.items():
-            name = stored.buffer.full_names[row]
+        for row, wanted_s in shifts_s.items():
+            name, period_s = stored.buffer.full_names[row], stored.buffer.means.period_s.item(row)
+            shift_s = round(wanted_s / period_s) * period_s if period_s else wanted_s
             for stamp, value in sheet.readings(row):
                 if stamp == UNDATED:
                     continue
@@ -273,6 +286,24 @@ class Filing:
 
     def _file_piece(self, piece: Datagram, job: Job) -> int:
         """Returns the work that it took."""
+        buffer, work = self.windows_at(self.timing.window_at(piece.time_s)).buffer, 0
+        if not buffer.means:
+            return self._file_readings(piece, job, piece.time_s)
+        for part, at_s in buffer.means.split(piece, buffer.full_rows if piece.qualified else buffer.rows):
+            if at_s is not None and (
+                cause := self._objection_to_mean(at_s, math.inf if job.basis else job.came_s)
+            ):
+                self.tally.add(cause, part.sensors[0])
+                job.drops.setdefault((part.sensors[0], cause), part.time_s)
+                work += PIECE_WORK
+            else:
+                work += self._file_readings(
+                    part if at_s is None else replace(part, time_s=at_s), job, part.time_s
+                )
+        return work + PIECE_WORK
+
+    def _file_readings(self, piece: Datagram, job: Job, stamp_s: float) -> int:
+        """`stamp_s` is the time that its sender gave it."""
         work, self.tally.drop = PIECE_WORK + len(piece.sensors) // 8, ""
         if piece.stamper is Stamper.UNDATED:
             counted = self.tally.counts["readings"]
@@ -293,7 +324,7 @@ class Filing:
         for part in parts:
             buffer.hear(part, job.came_s, self._allowed_at(job.came_s))
         if self.tally.drop:
-            job.drops.setdefault((piece.sensors[0], self.tally.drop), piece.time_s)
+            job.drops.setdefault((piece.sensors[0], self.tally.drop), stamp_s)
         return work + buffer.filings - filings + WINDOW_WORK * (len(buffer.sheets) - sheets)
 
     def _work(self, now_s: float) -> None:

@@ -15,6 +15,8 @@ _TROUBLES = {
     "unknown_sensor": "readings came from sensors that are not on this gateway's list",
     "too_early": "readings were dropped because they are stamped in the future",
     "too_old": "readings were dropped because they are stamped too long ago",
+    "off_edge": "means were dropped because their stamps are not at a whole reading_period_s of UTC",
+    "unfinished": "means were dropped because their periods have not ended, so check their reading_type",
     "impossible": "readings were outside their kind's range, and count as missing",
     "conflicts": "readings were dropped because another value has the same stamp",
     "gone": "readings were withheld in uncounted.csv, as their window's earlier ones have left the disk",

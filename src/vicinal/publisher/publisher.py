@@ -26,6 +26,7 @@ from vicinal.places.listed import ListedPlaces, watched
 from vicinal.publisher.blocks import first_block, revised_block
 from vicinal.publisher.district_errors import first_holes
 from vicinal.publisher.heard import heard_in
+from vicinal.publisher.humidity import corrected
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.limits import with_calibrated_limits
 from vicinal.publisher.means import with_means
@@ -143,9 +144,11 @@ class Publisher:
 
     def _unjudged(self, window: int, reports: list[bytes], halo: list[bytes], overloaded: bool) -> Block:
         received, calibration = Received.nothing(self._indices), self.configuration.calibration(window)
-        self.skipped_reports += received.add(window, reports, calibration)
+        self.skipped_reports += received.add(
+            window, corrected(reports, self.configuration, window), calibration
+        )
         outside = received.outside()
-        received.add(window, halo, calibration, halo=True)
+        received.add(window, corrected(halo, self.configuration, window), calibration, halo=True)
         standing = self._screened(window, received, received.count > 0, None)
         estimated, holes, evidence = self._estimate(window, received, standing, overloaded)
         block = first_block(window, received, standing, estimated, holes, evidence, outside)
@@ -196,7 +199,8 @@ class Publisher:
         block = replace(block, summary=(before := measured(whole, self.layout)))
         received = Received.in_block(self._indices, block)
         held = received.rank()
-        self.skipped_reports += received.add(window, reports, self.configuration.calibration(window))
+        late = corrected(reports, self.configuration, window)
+        self.skipped_reports += received.add(window, late, self.configuration.calibration(window))
         fresh = received.rank() > held
         standing = self._screened(window, received, fresh, block.standing, block.steps)
         holes = block.holes
@@ -213,7 +217,8 @@ class Publisher:
     def absorb_block(self, block: Block, halo: list[bytes]) -> None:
         window = block.summary.window
         received = Received.in_block(self._indices, block)
-        received.add(window, halo, self.configuration.calibration(window), halo=True)
+        around = corrected(halo, self.configuration, window)
+        received.add(window, around, self.configuration.calibration(window), halo=True)
         _mark(received, block.standing)
         with self._guard("estimator", window):
             self._forget(window, block.standing)

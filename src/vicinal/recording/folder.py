@@ -1,18 +1,21 @@
 """A recording: a folder of tables that stands in for a city."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import numpy as np
 
+from vicinal.core.arrays import Ints
 from vicinal.core.channels import limits_of
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
+from vicinal.core.fleet import check_means
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds, read_kinds
 from vicinal.core.timing import Timing
+from vicinal.core.traits import mean_periods_s
 from vicinal.recording.periods import Outage, Phase, read_outages, read_phases
-from vicinal.recording.rows import Readings, read_readings, read_span_s
+from vicinal.recording.rows import Readings, read_readings, read_span_s, span_of
 from vicinal.recording.sensors import read_sensors
 from vicinal.recording.slots import Unused, by_window
 from vicinal.recording.source import Frame, window_range
@@ -60,10 +63,19 @@ class Recording:
                 f"{readings} runs from {format_time(span_s[0])} to {format_time(span_s[1])}; "
                 "remove the readings whose clock was not set"
             )
-        return cls(path, city, outages, phases, *span_s, readings, _table(path, "drops"), kinds)
+        recording = cls(path, city, outages, phases, *span_s, readings, _table(path, "drops"), kinds)
+        return recording.with_traits(city.traits) if mean_periods_s(city.traits).any() else recording
+
+    def with_traits(self, traits: Ints) -> "Recording":
+        """The same, if its sensors have these. That decides when its means were taken, and so its span."""
+        city = replace(self.city, traits=traits)
+        span_s = span_of(rows.time_us for rows in read_readings(self.readings_file, city, True, self.kinds))
+        start_s, end_s = span_s or (self.start_s, self.end_s)
+        return replace(self, city=city, start_s=start_s, end_s=end_s)
 
     def windows(self, timing: Timing, kinds: Kinds | None = None) -> Iterator[Frame]:
         """Every window in order. Readings outside their kind's range count as missing."""
+        check_means(self.city, timing)
         windows = window_range(self, timing)
         if len(windows) > WINDOWS_MAX:
             raise InputError(

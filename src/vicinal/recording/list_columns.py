@@ -5,16 +5,19 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+from vicinal.core import traits
 from vicinal.core.configuration import District
 from vicinal.core.errors import InputError
 from vicinal.core.labels import LABELS_MAX
 from vicinal.recording.tables.table import column_name
 
 COLUMNS = ("sensor_id", "gateway_id", "district_id", "kind", "lat", "lon")
-CALIBRATION = ("gain", "offset", "calibrated_from", "swapped_at")
+TERMS = ("gain", "offset", "calibration_humidity")
+CALIBRATION = (*TERMS, "calibrated_from", "swapped_at")
+ALL_COLUMNS = (*COLUMNS, *CALIBRATION, *traits.COLUMNS)
 POSITION_NAMES = {"lat": ("lat", "latitude", "y"), "lon": ("lon", "longitude", "long", "lng", "x")}
 
-_NAMES = {column: (column,) for column in (*COLUMNS, *CALIBRATION)} | {
+_NAMES = {column: (column,) for column in ALL_COLUMNS} | {
     "sensor_id": ("sensor_id", "sensor"),
     "gateway_id": ("gateway_id", "gateway"),
     "district_id": ("district_id", "district"),
@@ -52,12 +55,19 @@ class ListFormat:
 
 class Columns(NamedTuple):
     chosen: list[str | None]
-    """The list's name for each of `COLUMNS` and `CALIBRATION`. None if it may lack that, and does."""
+    """The list's name for each of `ALL_COLUMNS`. None if it may lack that, and does."""
     unused: list[str]
     labels: Sequence[str] = ()
 
+    def with_traits(self, used: Sequence[bool]) -> "Columns":
+        """A copy in which only these of the traits' columns are chosen."""
+        others, found = self.chosen[: -len(used)], self.chosen[-len(used) :]
+        kept = [name if ours else None for name, ours in zip(found, used, strict=True)]
+        unused = [name for name in found if name and name not in (*others, *kept, *self.labels)]
+        return Columns(others + kept, self.unused + unused, self.labels)
+
     def meanings(self) -> list[str]:
-        pairs = zip(self.chosen, (*COLUMNS, *CALIBRATION), strict=True)
+        pairs = zip(self.chosen, ALL_COLUMNS, strict=True)
         return [name if name == column else f"{name} as {column}" for name, column in pairs if name]
 
 
@@ -65,7 +75,7 @@ def choose_columns(path: Path, written: Sequence[str], form: ListFormat, calibra
     """`written` are the headings as the file has them. Unless `calibrated`, it needs only `COLUMNS`."""
     names = {column_name(name): name.strip() for name in written if name.strip()}
     chosen: dict[str, str | None] = {}
-    for column in (*COLUMNS, *CALIBRATION):
+    for column in ALL_COLUMNS:
         wanted = [form.columns[column]] if column in form.columns else _NAMES[column]
         chosen[column] = next((name for name in map(column_name, wanted) if name in names), None)
         if chosen[column] is None and column in form.required():
@@ -74,7 +84,7 @@ def choose_columns(path: Path, written: Sequence[str], form: ListFormat, calibra
                 f"`init` and `apply` take another name with {_OPTIONS[column]}"
                 + (", or find the districts from the boundaries of --districts" * (column == "district_id"))
             )
-    if not chosen["gain"] and not chosen["offset"]:
+    if not any(chosen[name] for name in TERMS):
         chosen["calibrated_from"] = None
     elif calibrated:
         _refuse_vague(path, names, chosen)

@@ -16,8 +16,9 @@ import pyarrow.csv
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.city import City, numbered
 from vicinal.core.errors import InputError
-from vicinal.recording.list_columns import COLUMNS, Columns
+from vicinal.recording.list_columns import CALIBRATION, COLUMNS, Columns
 from vicinal.recording.positions import parse_position
+from vicinal.recording.stated import TraitsParser
 from vicinal.recording.tables.table import TableHeader
 
 BLOCK_BYTES = 4 << 20
@@ -47,34 +48,47 @@ def read_plain_list(
     columns: Columns,
     parse_id: Callable[[str, str], str],
     parse_kind: Callable[[str], int],
-) -> City | None:
+) -> tuple[City, Columns] | None:
     """None unless it is plain, and each row is right. `parse_id` takes the name of the column too."""
     ids: list[str] = []
-    gateways, districts, kinds = repeated = _Repeated(), _Repeated(), _Repeated()
+    stated, gateways, districts, kinds = repeated = [_Repeated() for _ in range(4)]
     positions: list[Floats] = []
     try:
-        for sensors, *rest, lat, lon in _batches(path, header, columns):
+        for sensors, *rest, lat, lon, traits in _batches(path, header, columns):
             ids += [parse_id("sensor_id", name) for name in _texts(sensors)]
-            for column, cells in zip(repeated, rest, strict=True):
+            for column, cells in zip(repeated, (traits, *rest), strict=True):
                 column.add(cells)
             positions.append(_positions(lat, lon))
         gateway_ids, gateway = numbered([parse_id("gateway_id", name) for name in gateways.values])
         district_ids, district = numbered([parse_id("district_id", name) for name in districts.values])
         kind = kinds.mapped(np.array(list(map(parse_kind, kinds.values)), np.uint8))
+        parser = TraitsParser(rows := [tuple(map(str.strip, each.split('"'))) for each in stated.values])
+        packed = stated.mapped(np.array(list(map(parser.packed, rows)), np.uint32))
     except (ValueError, OSError, InputError, pa.ArrowException):
         return None
     lat, lon = np.concatenate(positions, axis=1)
     positions.clear()
     city = City(
-        ids, gateway_ids, district_ids, gateways.mapped(gateway), districts.mapped(district), kind, lat, lon
+        ids,
+        gateway_ids,
+        district_ids,
+        gateways.mapped(gateway),
+        districts.mapped(district),
+        kind,
+        lat,
+        lon,
+        packed,
     )
-    return city if np.diff(np.sort(city.id_hashes + city.kind)).all() else None
+    distinct = np.diff(np.sort(city.id_hashes + city.kind)).all()
+    return (city, columns.with_traits(parser.used)) if distinct else None
 
 
 def _batches(path: Path, header: TableHeader, columns: Columns) -> Iterator[list[pa.Array]]:
-    """The text of `COLUMNS`, some rows at a time."""
+    """The text of `COLUMNS`, and then that of the traits joined by quotes, some rows at a time."""
     names = [str(at) for at in range(len(header.names))]
-    chosen = [header.position(path, name) for name in columns.chosen if name]
+    first_trait = len(COLUMNS) + len(CALIBRATION)
+    chosen = [header.position(path, name) for name in columns.chosen[:first_trait] if name]
+    traits = [header.position(path, name) if name else None for name in columns.chosen[first_trait:]]
     if not all(columns.chosen[: len(COLUMNS)]) or header.encoding != "utf-8-sig":
         raise ValueError("not a plain list")
     with pyarrow.csv.open_csv(
@@ -88,7 +102,8 @@ def _batches(path: Path, header: TableHeader, columns: Columns) -> Iterator[list
             quoted = any(pc.any(pc.match_substring(each, '"')).as_py() for each in batch.columns)
             if calibrated or quoted or max(map(_longest, batch.columns)) > csv.field_size_limit():
                 raise ValueError("not a plain list")
-            yield [batch.column(at) for at in chosen[: len(COLUMNS)]]
+            stated = (pa.repeat("", len(batch)) if at is None else batch.column(at) for at in traits)
+            yield [*map(batch.column, chosen[: len(COLUMNS)]), pc.binary_join_element_wise(*stated, '"')]
 
 
 def _longest(cells: pa.Array) -> int:

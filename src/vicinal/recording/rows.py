@@ -1,6 +1,6 @@
 """Streams a recording's large tables, readings and drops, as arrays."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -8,16 +8,18 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds
+from vicinal.core.traits import mean_periods_s, period_ends_s
 from vicinal.core.units import SAME, conversion_of, unit_column
 from vicinal.recording.sensors import not_listed, parse_kind
 from vicinal.recording.tables.batches import TableBatch, header_of, read_batches
 
 READING_COLUMNS = ("time", "sensor_id", "value")
 _SEVERAL = -2
+_NO_TIME = -(1 << 62)
 
 
 class Readings(NamedTuple):
@@ -33,7 +35,10 @@ def read_span_s(path: Path) -> tuple[int, int] | None:
     header = header_of(path, READING_COLUMNS)
     for name in READING_COLUMNS:
         header.position(path, name)
-    batches = (batch.times_us("time") for batch in read_batches(path, ["time"]))
+    return span_of(batch.times_us("time") for batch in read_batches(path, ["time"]))
+
+
+def span_of(batches: Iterable[Ints]) -> tuple[int, int] | None:
     ends_us = [int(end) for time_us in batches if len(time_us) for end in (time_us.min(), time_us.max())]
     return (min(ends_us) // 1_000_000, max(ends_us) // 1_000_000 + 1) if ends_us else None
 
@@ -41,7 +46,7 @@ def read_span_s(path: Path) -> tuple[int, int] | None:
 def read_readings(path: Path, city: City, valued: bool, kinds: Kinds = DEFAULT_KINDS) -> Iterator[Readings]:
     """Streams readings if `valued`, or else drops, whose values are 0. A drop with no kind is of all."""
     ids = pa.array(city.sensor_ids).dictionary_encode()
-    codes = np.unique(city.kind)
+    codes, is_mean = np.unique(city.kind), mean_periods_s(city.traits) > 0
     places = np.full((len(ids.dictionary), len(codes)), -1, np.int32)
     """By id and kind."""
     places[ids.indices.to_numpy(), np.searchsorted(codes, city.kind)] = np.arange(len(city))
@@ -66,13 +71,27 @@ def read_readings(path: Path, city: City, valued: bool, kinds: Kinds = DEFAULT_K
                 raise batch.mistake(int(sensor.argmin()), "this id has several kinds; add a column `kind`")
             value = _converted(batch, city.kind[sensor], kinds) if placed else batch.numbers("value")
             with np.errstate(over="ignore"):
-                yield Readings(time_us, sensor, value.astype(np.float32))
+                rows = Readings(_filed_us(time_us, sensor, city, is_mean), sensor, value.astype(np.float32))
+            if is_mean.any() and len(wrong := np.flatnonzero(rows.time_us == _NO_TIME)):
+                problem = "this is a mean, so its time must be at a whole reading_period_s of UTC"
+                raise batch.mistake(wrong[0], problem)
+            yield rows
             continue
         several = np.flatnonzero(sensor == _SEVERAL)
         row, kind = np.nonzero(own[which[several]] >= 0)
         time_us = np.concatenate([time_us[sensor >= 0], time_us[several[row]]])
         sensor = np.concatenate([sensor[sensor >= 0], own[which[several[row]], kind]])
-        yield Readings(time_us, sensor, np.zeros(len(sensor), np.float32))
+        yield Readings(_filed_us(time_us, sensor, city, is_mean), sensor, np.zeros(len(sensor), np.float32))
+
+
+def _filed_us(time_us: Ints, sensor: Ints, city: City, is_mean: Bools) -> Ints:
+    """A mean is taken in the last second of its period, whichever end its stamp is at."""
+    if not is_mean.any():
+        return time_us
+    means, filed_us = np.flatnonzero(is_mean[sensor]), time_us.copy()
+    end_s = period_ends_s(city.traits[sensor[means]], time_us[means] / 1e6)
+    filed_us[means] = np.nan_to_num((end_s - 1) * 1e6, nan=_NO_TIME)
+    return filed_us
 
 
 def _converted(batch: TableBatch, codes: Ints, kinds: Kinds) -> Floats:

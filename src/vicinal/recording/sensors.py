@@ -1,9 +1,11 @@
 """The list of a city's sensors, as a spreadsheet or a GIS tool exports it."""
 
+import operator
 import re
 import unicodedata
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import replace
 from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
@@ -11,16 +13,19 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from vicinal.core import traits
+from vicinal.core.arrays import Ints
 from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSpec
+from vicinal.core.kinds import DEFAULT_KINDS, HUMIDITY, Kinds, KindSpec
 from vicinal.core.labels import VALUE_CHARACTERS_MAX, Labels
 from vicinal.core.roster import SENSORS_MAX
-from vicinal.recording.list_columns import CALIBRATION, COLUMNS, Columns, ListFormat, choose_columns
+from vicinal.recording.list_columns import CALIBRATION, COLUMNS, TERMS, Columns, ListFormat, choose_columns
 from vicinal.recording.locating import Row, with_districts
 from vicinal.recording.plain_list import read_plain_list
 from vicinal.recording.positions import misplaced, parse_position
+from vicinal.recording.stated import Cells, TraitsParser, without_members
 from vicinal.recording.tables.decimal_marks import DecimalMarks
 from vicinal.recording.tables.points import is_geojson, read_points
 from vicinal.recording.tables.table import (
@@ -37,6 +42,7 @@ ID_BYTES_MAX = 200
 
 _KIND_SPELLINGS = {"pm2.5": "pm25", "pm2,5": "pm25", "pm2_5": "pm25", "o3": "ozone"}
 _KIND = COLUMNS.index("kind")
+_TRAITS = slice(len(COLUMNS) + len(CALIBRATION), None)
 _KIND_SEPARATOR = re.compile(r"[;|+/\n]|,(?!\d)")
 _ROUNDED = re.compile(r"\d([.,]\d+)?E\+\d\d")
 _FORMULA_ERROR = re.compile(r"#(N/A|NV|REF!|VALUE!|NAME\?|DIV/0!|NULL!|NUM!|SPILL!)")
@@ -72,7 +78,11 @@ def write_sensors(city: City, path: Path | str, kinds: Kinds = DEFAULT_KINDS) ->
         city.lon.tolist(),
         strict=True,
     )
-    write_rows(Path(path), COLUMNS, rows)
+    if city.traits.any():
+        stated = (traits.Traits.unpacked(each).cells() for each in city.traits.tolist())
+        write_rows(Path(path), COLUMNS + traits.COLUMNS, map(operator.add, rows, stated))
+    else:
+        write_rows(Path(path), COLUMNS, rows)
 
 
 def not_listed(target: str, name: str, listed: list[str]) -> str:
@@ -135,14 +145,17 @@ def _by_columns(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> Se
         return None
     header = read_header(path, form.known_names(), form.encoding, enough=len(COLUMNS))
     columns = choose_columns(path, header.written, form, of_site)
-    city = read_plain_list(path, header, columns, _parse_id, lambda label: parse_kind(label, kinds).code)
-    return SensorList(city, (), columns, Labels()) if city and not any(_problems(city, of_site)) else None
+    found = read_plain_list(path, header, columns, _parse_id, lambda label: parse_kind(label, kinds).code)
+    if found is None or any(_problems(found[0], of_site)):
+        return None
+    return SensorList(found[0], (), found[1], Labels())
 
 
 def _problems(city: City, of_site: bool) -> Iterator[tuple[int, str]]:
     """Those that only the whole list shows, each with its sensor's place."""
     yield from _crowded(city)
     yield from misspelled(city)
+    yield from without_members(city)
     yield from misplaced(city) if of_site else ()
 
 
@@ -155,12 +168,16 @@ def _by_rows(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> Senso
     dated: dict[tuple[str, int, float], tuple[int, SensorCalibration]] = {}
     calibrated: list[Row] = []
     labelled: dict[int, list[str]] = {}
+    stated: dict[tuple[str, int], list[tuple[int, Cells]]] = {}
     for row, cells in _for_each_kind(cells_by_row, mistakes):
         try:
             if columns.labels:
                 labelled[row] = _take_labels(cells, columns.labels)
             sensor = parse_sensor(cells[: len(COLUMNS)], kinds)
             key = sensor[0], sensor[3]
+            if any(cells[_TRAITS]):
+                stated.setdefault(key, []).append((row, tuple(cells[_TRAITS])))
+            del cells[_TRAITS]
             first_row, first = sensors.setdefault(key, (row, sensor))
             if first_row != row or any(cells[len(COLUMNS) :]):
                 calibrated.append((row, cells))
@@ -176,12 +193,36 @@ def _by_rows(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> Senso
         mistakes.raise_any()
         raise InputError(f"{path} lists no sensors")
     rows, listed = map(list, zip(*sensors.values(), strict=True))
-    city = city_of(listed)
+    parser = TraitsParser({cells for own in stated.values() for _, cells in own})
+    city = replace(city_of(listed), traits=_traits_of(sensors, stated, parser, mistakes))
     for place, problem in _problems(city, of_site):
         mistakes.add(rows[place], problem)
     mistakes.raise_any()
     labels = Labels.of(city, columns.labels, map(labelled.__getitem__, rows))
-    return SensorList(city, _in_force([each for _, each in dated.values()]), columns, labels)
+    return SensorList(
+        city, _in_force([each for _, each in dated.values()]), columns.with_traits(parser.used), labels
+    )
+
+
+def _traits_of(
+    keys: Collection[tuple[str, int]],
+    stated: dict[tuple[str, int], list[tuple[int, Cells]]],
+    parser: TraitsParser,
+    mistakes: Mistakes,
+) -> Ints:
+    """`stated` has the rows that state any. A sensor has several if it has several calibrations."""
+    packed = np.zeros(len(keys), np.uint32)
+    for place, key in enumerate(keys if stated else ()):
+        for number, (row, cells) in enumerate(stated.get(key, ())):
+            try:
+                if number and packed[place] != parser.packed(cells):
+                    raise InputError(
+                        f"the rows of {key[0]!r} differ in role, reading_period_s or reading_type"
+                    )
+                packed[place] = parser.packed(cells)
+            except InputError as error:
+                mistakes.add(row, error)
+    return packed
 
 
 def _take_labels(cells: list[str], names: Sequence[str]) -> list[str]:
@@ -199,7 +240,7 @@ def _for_each_kind(rows: Iterator[Row], mistakes: Mistakes) -> Iterator[Row]:
     for row, cells in rows:
         if (names := _kind_names(cells[_KIND])) == [cells[_KIND]]:
             yield row, cells
-        elif len(names) > 1 and any(cells[len(COLUMNS) + CALIBRATION.index(n)] for n in ("gain", "offset")):
+        elif len(names) > 1 and any(cells[len(COLUMNS) + CALIBRATION.index(n)] for n in TERMS):
             mistakes.add(row, "a calibration is for one kind; give each kind its own row")
         else:
             yield from ((row, [*cells[:_KIND], name, *cells[_KIND + 1 :]]) for name in names)
@@ -213,19 +254,24 @@ def _kind_names(cell: str) -> list[str]:
 def _unclear_number(listed: list[Row]) -> tuple[int, str] | None:
     """The row of a gain or an offset such as 1.250 whose mark may separate thousands, and the problem."""
     marks, rows = DecimalMarks(), np.array([row for row, _ in listed])
-    for name in ("lat", "lon", "gain", "offset"):
+    for name in ("lat", "lon", *TERMS):
         at = (*COLUMNS, *CALIBRATION).index(name)
         marks.note(name, pa.array([cells[at] for _, cells in listed]), rows, degrees=name in COLUMNS)
     return marks.unclear()
 
 
 def _calibration(sensor: str, kind: int, cells: list[str], kinds: Kinds) -> SensorCalibration:
-    gain_text, offset_text, since, swapped = cells
+    gain_text, offset_text, humidity_text, since, swapped = cells
     gain, offset = parse_number("gain", gain_text or "1"), parse_number("offset", offset_text or "0")
     if gain != 1 and kinds[kind].has_leq:
         raise InputError(f"{kinds[kind].name} is in decibels, so it takes an offset but no gain")
+    humidity_gain = parse_number("calibration_humidity", humidity_text or "0")
+    if humidity_gain and (kinds[kind].has_leq or kind == HUMIDITY):
+        raise InputError(
+            f"{kinds[kind].name} cannot be corrected for humidity; leave calibration_humidity empty"
+        )
     from_s, swapped_s = (parse_lone_time_s(text) if text else 0.0 for text in (since, swapped))
-    return SensorCalibration(sensor, kind, from_s, gain, offset, swapped_s)
+    return SensorCalibration(sensor, kind, from_s, gain, offset, swapped_s, humidity_gain)
 
 
 def _in_force(calibrations: list[SensorCalibration]) -> tuple[SensorCalibration, ...]:
@@ -242,7 +288,7 @@ def _in_force(calibrations: list[SensorCalibration]) -> tuple[SensorCalibration,
 
 
 def _rows(path: Path, form: ListFormat, mistakes: Mistakes, of_site: bool) -> tuple[Columns, Iterator[Row]]:
-    """The columns, and each row's cells in `COLUMNS`, `CALIBRATION` and the labels."""
+    """The columns, and each row's cells in `ALL_COLUMNS` and the labels."""
     header = read_header(path, form.known_names(), form.encoding, enough=len(form.required()))
     columns = choose_columns(path, header.written, form, of_site)
     return columns, read_rows(path, [*columns.chosen, *columns.labels], mistakes, header)

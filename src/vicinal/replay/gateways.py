@@ -17,6 +17,7 @@ from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.gateway.windowing.arrivals import Arrivals
+from vicinal.gateway.windowing.means import MeanSensors
 from vicinal.recording.delivery import Shipment, deliveries
 from vicinal.recording.source import Frame, Source
 
@@ -37,7 +38,10 @@ class GatewayGroup:
         self._aggregators = {
             gateway: Aggregator(roster, timing, kind_table) for gateway, roster in rosters.items()
         }
-        self._arrivals = {gateway: Arrivals(len(each.sensors), timing) for gateway, each in rosters.items()}
+        self._arrivals = {
+            gateway: Arrivals(len(each.sensors), timing, each.traits) for gateway, each in rosters.items()
+        }
+        self._means = {gateway: MeanSensors(roster, timing) for gateway, roster in rosters.items()}
         self._closed = dict.fromkeys(rosters, -1)
         self._window_s = timing.window_s
 
@@ -58,7 +62,8 @@ class GatewayGroup:
             self._closed[gateway], close_s = window, (window + 1) * self._window_s
             arrivals.note(np.flatnonzero((readings == readings).any(axis=1)), close_s, close_s, close_s)
             arrivals.close(window, readings, close_s)
-        body = aggregator.close(window, readings)
+        readings, periods_s = self._means[gateway].spread(window, readings)
+        body = aggregator.close(window, readings, periods_s=periods_s)
         return aggregator.silence(window) if body is None and arrivals.any_in_touch(window) else body
 
 

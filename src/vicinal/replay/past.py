@@ -14,9 +14,10 @@ from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
+from vicinal.core.traits import mean_periods_s
 from vicinal.recording.folder import Recording
 from vicinal.recording.periods import Outage, Phase
-from vicinal.recording.source import Frame
+from vicinal.recording.source import Frame, window_range
 from vicinal.replay.run import Replay, usual_workers
 from vicinal.replication.store import ID_BYTES, MORE_TO_LOAD, Value
 from vicinal.results import codec
@@ -78,6 +79,21 @@ def _keys(city: City, kinds: Kinds) -> list[tuple[str, str]]:
     return [(name, kinds[code].name) for name, code in zip(city.sensor_ids, city.kind.tolist(), strict=True)]
 
 
+def as_listed(recording: Recording, city: City, kinds: Kinds) -> Recording:
+    """The recording, with its readings taken for means or samples as this list of a site's states."""
+    if not (city.traits.any() or recording.city.traits.any()):
+        return recording
+    listed, own = dict(zip(_keys(city, kinds), city.traits.tolist(), strict=True)), recording.city.traits
+    traits = np.array(list(map(listed.get, _keys(recording.city, recording.kinds), own.tolist())), np.uint32)
+    if (unlike := (mean_periods_s(own) > 0) & (mean_periods_s(own) != mean_periods_s(traits))).any():
+        raise InputError(
+            f"the recording has means of {mean_periods_s(own)[unlike][0]:,} s from "
+            f"{recording.city.sensor_ids[unlike.argmax()]!r}, which the site's list did not state"
+        )
+    traits = np.where(mean_periods_s(own) == mean_periods_s(traits), own, traits)
+    return recording if np.array_equal(traits, own) else recording.with_traits(traits)
+
+
 def _sensors_of(city: City, gateway: str) -> set[str]:
     return (
         set(city.names(city.members[city.gateway_index[gateway]])) if gateway in city.gateway_index else set()
@@ -86,6 +102,17 @@ def _sensors_of(city: City, gateway: str) -> set[str]:
 
 class Past:
     """Yields each cell's blocks of these windows, in the order in which to commit them."""
+
+    @staticmethod
+    def windows_of(site: Site, recording: Recording) -> range:
+        """Those of its readings. Any that the site lists as means lie at the ends of their periods."""
+        timing, own = site.settings.timing, window_range(recording, site.settings.timing)
+        lists = {each.listed_in: each for each in map(site.due, (own[0], own[-1]))}.values()
+        spans = [
+            window_range(as_listed(recording, each.city, site.shared_settings(each).kinds), timing)
+            for each in lists
+        ]
+        return range(spans[0].start, spans[-1].stop)
 
     def __init__(self, site: Site, recording: Recording, windows: range) -> None:
         self._site, self._recording, self._windows = site, recording, windows
@@ -99,8 +126,9 @@ class Past:
         for first, end in itertools.pairwise([*firsts, windows.stop]) if windows else ():
             due = site.due(first)
             kinds = site.shared_settings(due).kinds
+            listed = as_listed(recording, due.city, kinds)
             self._excerpts.append(
-                (due, _Excerpt(recording, due.city, kinds, timing.start_s(first), timing.start_s(end)))
+                (due, _Excerpt(listed, due.city, kinds, timing.start_s(first), timing.start_s(end)))
             )
 
     def unlisted(self) -> list[str]:

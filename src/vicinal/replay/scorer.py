@@ -143,7 +143,7 @@ class Scorer:
 
     def _check_counts(self, records: Records, frame: Frame) -> None:
         catalogue, row = self._catalogue, records["slot"] >> 1
-        reach_s = self._delivery.reach_s(frame)
+        reach_s = catalogue.covered(self._delivery.reach_s(frame))
         arrives = np.isfinite(reach_s) & catalogue.possible(frame)
         due = catalogue.totals(arrives.sum(axis=1))[row]
         count = records["observed"] * catalogue.readings[row]

@@ -33,6 +33,8 @@ from vicinal.results.exact import USUAL_LIMBS, alike, decibels, energy, limbs_of
 
 FORMAT, PLAIN_FORMAT = b"VT\x00\x00\x00\x00\x00\x04", b"VT\x00\x00\x00\x00\x00\x03"
 """The second leaves out `ROOM`, and is used whenever that is zero. Nodes at level 1 read only that one."""
+MEANS_FORMAT = b"VT\x00\x00\x00\x00\x00\x05"
+"""It has every column, and is used only if there are `MEANS`."""
 FORMULA = 1
 """Raise it with any change to the arithmetic of periods, here or in `rollup_aqi`.
 
@@ -68,8 +70,10 @@ ROOM = slice(TERMS, TERMS + 2 * KNOTS)
 """The part of `LASTING` that the likely range leaves out. Only a tally has these columns."""
 UNHEARD, UNHEARD_TOTAL = ROOM.stop, ROOM.stop + 1
 """The readings that were estimated, and their part of `TOTAL`. Nodes do not send these to one another."""
-TALLY_TERMS = UNHEARD_TOTAL + 1
-_SENT_TERMS = {FORMAT: ROOM.stop, PLAIN_FORMAT: TERMS}
+MEANS = slice(UNHEARD_TOTAL + 1, UNHEARD_TOTAL + 6)
+"""See `results.means`."""
+TALLY_TERMS = MEANS.stop
+_SENT_TERMS = {MEANS_FORMAT: TALLY_TERMS, FORMAT: ROOM.stop, PLAIN_FORMAT: TERMS}
 SIDES = np.array([-1.0, 1.0])
 
 
@@ -233,7 +237,9 @@ class Tally:
         tally.limbs[: len(totals), :, TOTAL] = totals
         if len(row):
             starts = _starts(row := row[order])
-            tally.limbs[: len(errors), row[starts], FLEETING:] = np.add.reduceat(errors, starts, 1)
+            tally.limbs[: len(errors), row[starts], FLEETING : MEANS.start] = np.add.reduceat(
+                errors, starts, 1
+            )
         ends = np.column_stack([-np.fmin.reduce(samples.mean), np.fmax.reduce(samples.mean)])
         tally.extremes[:, :2] = np.where(np.isfinite(ends), ends, -np.inf)
         tally.extremes[:, 2:] = np.inf if limits is None else limits[channel] * SIDES
@@ -344,7 +350,7 @@ class Tally:
 
     def to_bytes(self) -> bytes:
         limbs = trimmed(self.limbs) + 0.0  # No minus zero.
-        head = FORMAT if limbs[..., ROOM].any() else PLAIN_FORMAT
+        head = MEANS_FORMAT if limbs[..., MEANS].any() else FORMAT if limbs[..., ROOM].any() else PLAIN_FORMAT
         limbs = limbs[..., : _SENT_TERMS[head]]
         return head + np.concatenate([[len(limbs)], limbs, self.extremes], axis=None).astype("<f8").tobytes()
 

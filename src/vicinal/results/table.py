@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq, kind_of
-from vicinal.core.configuration import CellConfiguration
 from vicinal.core.estimates import Reason
 from vicinal.core.kinds import CHANNELS, CODES, Kinds
 from vicinal.core.layout import Layout
@@ -193,19 +192,6 @@ def _values(
     version, suspect = rows.version[pick], rows.suspect[pick]
     values = Values(*about, status, mean, low, high, count / readings, version, suspect, reason)
     return values.with_likely(mean - likely[0], mean + likely[1]) if likely else values
-
-
-def raw_values(values: Values, configuration: CellConfiguration, windows: list[int]) -> Values:
-    """Undoes sensors' gains and offsets. `values` has the same rows for each of the windows in turn."""
-    owners = values.owner[: len(values.owner) // len(windows)]
-    gain, offset = np.ones((len(windows), len(owners))), np.zeros((len(windows), len(owners)))
-    for at, window in enumerate(windows):
-        if calibration := configuration.calibration(window):
-            gain[at], offset[at] = (each[owners] for each in calibration)
-    numbers = values.mean, values.lo, values.hi, *values.likely
-    mean, lo, hi, *likely = ((each - offset.ravel()) / gain.ravel() for each in numbers)
-    values = replace(values, mean=mean, lo=lo, hi=hi)
-    return values.with_likely(*likely) if likely else values
 
 
 def places_of(values: Values, stats: Sequence[str], kinds: Kinds) -> list[Ints]:

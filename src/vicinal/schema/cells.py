@@ -34,6 +34,8 @@ class Cells(msgspec.Struct):
     """False if the node has no majority, and so may have missed a change."""
     labels: tuple[str, ...] = ()
     """The names of the sensors' labels."""
+    traits: bool = False
+    """Whether the list states any sensor's role, period or type of reading."""
     district_names: dict[str, str] = {}
     time_zone: str = "UTC"
     """The zone whose days are quickest to read."""
@@ -46,13 +48,17 @@ class HourPage(msgspec.Struct):
     """The `from` of the next page."""
 
 
-class Sensors(msgspec.Struct):
+class Sensors(msgspec.Struct, omit_defaults=True):
     id: list[str]
     gateway: list[str]
     district: list[str]
     kind: list[str]
     lat: list[float]
     lon: list[float]
+    reading_period_s: list[int | None] = []
+    reading_type: list[str] = []
+    role: list[str] = []
+    """These three are left out if the list states none of them."""
 
 
 class CellSensors(msgspec.Struct):
@@ -61,5 +67,6 @@ class CellSensors(msgspec.Struct):
     configuration: int
     kinds: list[KindSpec]
     calibrations: list[SensorCalibration] = msgspec.field(default=[], name="corrections")
-    """Gains and offsets, each as [sensor, its kind's code, from in Unix seconds, gain, offset]."""
+    """Gains and offsets, each as [sensor, its kind's code, from in Unix seconds, gain, offset, when its
+    device was swapped, gain for each percent of humidity]."""
     places: Places = NO_PLACES

@@ -4,7 +4,10 @@ import msgspec
 import pyarrow as pa
 
 _POSITION = {"lat": pa.float64(), "lon": pa.float64()}
-SENSOR_COLUMNS = pa.schema(dict.fromkeys(("id", "kind", "gateway", "district"), pa.string()) | _POSITION)
+TRAIT_COLUMNS = {"reading_period_s": pa.int64(), "reading_type": pa.string(), "role": pa.string()}
+SENSOR_COLUMNS = pa.schema(
+    dict.fromkeys(("id", "kind", "gateway", "district"), pa.string()) | _POSITION | TRAIT_COLUMNS
+)
 GATEWAY_COLUMNS = pa.schema(
     {
         "id": pa.string(),
@@ -25,6 +28,12 @@ class ListedSensor(msgspec.Struct):
     lat: float
     lon: float
     labels: dict[str, str]
+    reading_period_s: int | None
+    """The time between its readings, if the list states it."""
+    reading_type: str
+    """`sample`, or the mean of a period that is stamped at its start or its end: `mean_start`, `mean_end`."""
+    role: str
+    """`member`, or `evidence`, which is in no district's mean."""
 
 
 class ListedGateway(msgspec.Struct):

@@ -9,7 +9,7 @@ import msgspec
 
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kind, Kinds, KindSpec, Ranges
-from vicinal.core.roster import Roster
+from vicinal.core.roster import MEANS_FORMAT, Roster
 from vicinal.core.schedule import Schedule, Term, place_of
 from vicinal.core.timing import Timing
 from vicinal.site import paths
@@ -17,8 +17,8 @@ from vicinal.site.auth.tls import trusting
 from vicinal.site.files import check_format
 from vicinal.site.settings import Settings, authority, read_settings
 
-FORMAT = 2
-"""A file is written as format 1 wherever a gateway of that format can serve it."""
+FORMAT = 3
+"""A file has the oldest format whose gateways can serve it. Format 3 is for sensors that give means."""
 
 
 class Link(msgspec.Struct, frozen=True):
@@ -161,7 +161,8 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
         plain_will_do = all(roster.format() == 1 for roster in rosters) and all(
             _read_by(plain[code]) == _read_by(self.kind_table[code]) for code in set(self.roster.kinds)
         )
-        return msgspec.json.encode(msgspec.structs.replace(self, format=1 if plain_will_do else 2)) + b"\n"
+        needed = 3 if self.roster.format() >= MEANS_FORMAT else 1 if plain_will_do else 2
+        return msgspec.json.encode(msgspec.structs.replace(self, format=needed)) + b"\n"
 
     def ssl_context(self) -> ssl.SSLContext:
         """A TLS context that trusts only this site's nodes. All gateways of a site can share one."""

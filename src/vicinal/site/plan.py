@@ -511,6 +511,8 @@ def _encode(
 def _encode_part(value: Any, level: int) -> bytes:
     if isinstance(value, City | Patch):
         return encode_sensors(value, level)
+    if isinstance(value, tuple):
+        value = [calibration.stored() for calibration in value]
     return wrap(_PART_MAGIC, _PART_FORMAT, msgspec.msgpack.encode(value))
 
 

@@ -109,6 +109,9 @@ class Sensors:
             if self._table_of(gateway) is table
         }
 
+    def has_traits(self) -> bool:
+        return any(len(rows) for _, rows in self._rows(SensorTable.rows_with_traits))
+
     def has(self, sensor: str, kind: int) -> bool:
         return kind in self.districts_of(sensor)
 

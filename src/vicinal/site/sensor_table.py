@@ -126,6 +126,9 @@ class SensorTable:
         at = _number(self.district_ids, name)
         return np.zeros(0, np.int64) if at is None else np.flatnonzero(self._columns["district"] == at)
 
+    def rows_with_traits(self) -> Ints:
+        return np.flatnonzero(self._columns["traits"])
+
     def rows_like(self, name: str) -> Ints:
         """Those whose id is this one once both are `folded`, and now and then another."""
         hashes, wanted = self._columns["hash"], np.uint32(_hash(name))

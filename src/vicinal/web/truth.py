@@ -29,7 +29,7 @@ def series(site: Site, scope: str, name: str, kind: str, windows: range) -> dict
     if scope == "sensor":
         chosen = np.isin(np.arange(len(city)), city.places(name))
     else:
-        chosen = city.district == city.district_index.get(name, -1)
+        chosen = (city.district == city.district_index.get(name, -1)) & ~city.is_evidence
     places = np.flatnonzero(chosen & (city.kind == site.shared.kinds.named(kind).code))
     return {
         site.settings.timing.start_s(window): float(_read(site, window, places).mean(dtype=np.float64))

@@ -1,7 +1,7 @@
 """Reads a few rows from each of many stored blocks. Runs in a worker."""
 
 import itertools
-from collections.abc import Callable, Collection, Hashable, Iterable, Iterator
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -14,7 +14,7 @@ from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.tables.series import SensorSeries
 from vicinal.core.arrays import Ints
 from vicinal.core.configuration import Name
-from vicinal.results.block import DistrictRows, SensorRows, View
+from vicinal.results.block import DistrictRows, PeriodMeans, SensorRows, View
 from vicinal.results.codec import PackedDistricts, PackedSensors, decode_configuration
 from vicinal.results.index import Index
 from vicinal.storage.stubs import Held
@@ -50,6 +50,8 @@ class Run:
     """By window, rising."""
     part: Part
     """Those rows of the first window, then those of the second, and so on."""
+    means: Sequence[PeriodMeans] = ()
+    """Of all rows. They are complete only if the scan was `with_means`."""
 
 
 def scan(
@@ -59,24 +61,26 @@ def scan(
     view: View,
     windows: list[int],
     choose: Callable[[Index], Ints],
+    with_means: bool = False,
 ) -> Iterator[Run]:
     """`windows` must be in order, but the runs need not be. Windows that have no block are left out."""
     left = dict.fromkeys(windows)
     if scope == "sensor" and windows:
         for held in catalog.blocks(cell).held(windows[0], windows[-1] + 1):
-            for run in _by_sensor(catalog, cell, view, held, left, choose):
+            for run in _by_sensor(catalog, cell, view, held, left, choose, with_means):
                 left = {window: None for window in left if window not in run.serials}
                 yield run
     blocks = _blocks(catalog, cell, scope, view, list(left))
     for (name, _), alike in itertools.groupby(blocks, lambda block: (block.configuration, block.rows.limits)):
         index, serials = catalog.index(cell, name), dict[int, int]()
-        rows, packed = choose(index), _noted(alike, serials)
+        means = list[PeriodMeans]()
+        rows, packed = choose(index), _noted(alike, serials, means)
         part = (
             PackedSensors.decode_many(packed, rows, view)
             if scope != "district"
             else PackedDistricts.decode_many(list(packed), rows)
         )
-        yield Run(name, index, rows, serials, part)
+        yield Run(name, index, rows, serials, part, means)
 
 
 def is_by_sensor(catalog: Catalog, cell: str, window: int) -> bool:
@@ -94,6 +98,7 @@ def _by_sensor(
     held: Held,
     windows: Collection[int],
     choose: Callable[[Index], Ints],
+    with_means: bool,
 ) -> list[Run]:
     """What the cache or the archive has of these windows of a span, at the serials that the replica has."""
     wanted = {window: serial for window, serial in held.span.serials().items() if window in windows}
@@ -101,10 +106,11 @@ def _by_sensor(
     def runs(series: SensorSeries, archived: ArchivedSpan | None = None) -> list[Run]:
         found = []
         for number, part in enumerate(series.parts):
+            lacking = set(part.with_means if with_means else ())
             at = [
                 place
                 for place, window in enumerate(part.windows)
-                if wanted.get(window) == part.serials[place]
+                if wanted.get(window) == part.serials[place] and window not in lacking
             ]
             if at and (archived or view not in part.views):
                 rows = choose(index := catalog.index(cell, part.configuration))
@@ -131,10 +137,12 @@ def _by_sensor(
     return (len(wanted) > FEW_WINDOWS and Cache(catalog, cell).with_series(key, runs)) or []
 
 
-def _noted(blocks: Iterable[_Opened], serials: dict[int, int]) -> Iterator[Any]:
+def _noted(blocks: Iterable[_Opened], serials: dict[int, int], means: list[PeriodMeans]) -> Iterator[Any]:
     """One at a time, so that each is picked from while it is in the processor's cache."""
     for block in blocks:
         serials[block.window] = block.serial
+        if isinstance(block.rows, PackedSensors) and block.rows.means:
+            means.append(block.rows.means)
         yield block.rows
 
 

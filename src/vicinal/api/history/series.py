@@ -2,6 +2,7 @@
 
 import itertools
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 
@@ -12,7 +13,8 @@ from vicinal.api.rows import items, results_of, table_of_values
 from vicinal.core.arrays import Ints
 from vicinal.results.block import SensorRows
 from vicinal.results.index import Index
-from vicinal.results.table import Values, district_values, place_values, places_of, raw_values, sensor_values
+from vicinal.results.raw import hygrometer_rows, raw_values
+from vicinal.results.table import Values, district_values, place_values, places_of, sensor_values
 from vicinal.results.versions import above
 from vicinal.schema.arrow import arrow_fragment
 
@@ -26,10 +28,14 @@ def load(catalog: Catalog, cell: str, request: Series, windows: list[int]) -> di
     if scope == "place" or (scope == "sensor" and not is_by_sensor(catalog, cell, windows[0])):
         windows = windows[:JOB_BLOCKS]
 
-    def choose(index: Index) -> Ints:
-        return index.rows_named(scope, request.ids, selection)
+    raw = request.raw and scope == "sensor"
 
-    for run in scan(catalog, cell, scope, selection.view, windows, choose):
+    def choose(index: Index) -> Ints:
+        rows = index.rows_named(scope, request.ids, selection)
+        return np.column_stack([rows, hygrometer_rows(index.layout, rows)]).ravel() if raw else rows
+
+    for scanned in scan(catalog, cell, scope, selection.view, windows, choose):
+        run, hygrometers = _unpaired(scanned) if raw else (scanned, None)
         layout, rows = run.index.layout, np.tile(run.rows, len(run.serials))
         if isinstance(run.part, SensorRows) and scope == "place":
             listed = len(run.index.places)
@@ -38,8 +44,9 @@ def load(catalog: Catalog, cell: str, request: Series, windows: list[int]) -> di
             values = sensor_values(
                 layout, run.part, selection.confidence, rows, taken=True, likely=selection.likely
             )
-            if request.raw:
-                values = raw_values(values, catalog.site.of_cell(cell, run.configuration), list(run.serials))
+            if hygrometers:
+                configuration = catalog.site.of_cell(cell, run.configuration)
+                values = raw_values(values, configuration, list(run.serials), hygrometers)
         else:
             values = district_values(
                 layout, run.part, selection.confidence, rows, taken=True, likely=selection.likely
@@ -49,6 +56,13 @@ def load(catalog: Catalog, cell: str, request: Series, windows: list[int]) -> di
         fragments = (_as_arrow if request.arrow else _as_json)(run, values, request)
         loaded.update(zip(run.serials, zip(run.serials.values(), fragments, strict=True), strict=True))
     return loaded
+
+
+def _unpaired(run: Run) -> tuple[Run, SensorRows]:
+    """Splits a run in which each row is followed by its hygrometer's."""
+    assert isinstance(run.part, SensorRows)
+    own = np.arange(0, len(run.part.mean), 2)
+    return replace(run, rows=run.rows[::2], part=run.part.take(own)), run.part.take(own + 1)
 
 
 def _as_json(run: Run, values: Values, request: Series) -> Iterator[bytes]:

@@ -24,7 +24,9 @@ from vicinal.core.arrays import Ints
 from vicinal.core.errors import Unavailable
 from vicinal.core.kinds import CHANNELS
 from vicinal.replication.store import SPAN, digest_of
+from vicinal.results.block import View
 from vicinal.results.index import Index
+from vicinal.results.means import plus_means
 from vicinal.results.rollup import Tally
 
 JOB_S = 0.25
@@ -231,16 +233,27 @@ class _Loader:
             pairs = tuple(group)
             if (known := _recent.get((whose, pairs))) is None:
                 windows = [window for window, _ in pairs]
-                runs = list(scan(self._catalog, self._cell, self._scope, self._view, windows, self._rows))
+                runs = list(
+                    scan(
+                        self._catalog,
+                        self._cell,
+                        self._scope,
+                        self._view,
+                        windows,
+                        self._rows,
+                        with_means=True,
+                    )
+                )
                 pairs = tuple(sorted(pair for run in runs for pair in run.serials.items()))
                 known = _recent[whose, pairs] = [
-                    (run.index, _tally_of(run, self._scope), list(run.serials)) for run in runs
+                    (run.index, _tally_of(run, self._scope, self._view), list(run.serials)) for run in runs
                 ]
             digest ^= digest_of(pairs)
             found += known
         return digest, found
 
 
-def _tally_of(run: Run, scope: str) -> Tally:
+def _tally_of(run: Run, scope: str, view: View) -> Tally:
     """Sums a run of windows, with a row for each of its rows."""
-    return tallies.summed(run.index, scope, run.part, slice(None), run.rows, len(run.serials))
+    tally = tallies.summed(run.index, scope, run.part, slice(None), run.rows, len(run.serials))
+    return plus_means(tally, run.index.layout, run.rows, view, ((0, means) for means in run.means))

@@ -21,6 +21,7 @@ from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import CHANNELS
 from vicinal.core.timing import DAY_S, HOUR_S, Timing, time_text
 from vicinal.results.extremes import EXTREMES, extreme_hour
+from vicinal.results.means import by_means
 from vicinal.results.periods import Period, period_values, windows_of
 from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.selection import Selection
@@ -117,8 +118,9 @@ def rolled_of(
     tally = Tally.concatenate([Tally.empty(0), *(Tally.from_bytes(part.tally) for _, part in parts)])
     keys, tally = (tally.likely() if likely else tally).merged_by(keys)
     period, key = np.divmod(keys, 1 << 32)
-    lengths = np.array([max(end - first, 1) for first, end in (windows_of(timing, p) for p in periods)], int)
-    return period, key, tally.roll(lengths[period], key % CHANNELS, timing.readings), tally
+    first, end = np.array([windows_of(timing, each) for each in periods], int).reshape(-1, 2)[period].T
+    tally = by_means(tally, first, end, timing)
+    return period, key, tally.roll((end - first).clip(1), key % CHANNELS, timing.readings), tally
 
 
 def render(

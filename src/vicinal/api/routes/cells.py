@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from functools import lru_cache
 
 import msgspec
 import numpy as np
@@ -16,6 +17,7 @@ from vicinal.api.query.requests import Blocks, Stored
 from vicinal.api.rollups import days
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.places import NO_PLACES
+from vicinal.core.traits import Traits
 from vicinal.replication.store import FOREVER
 from vicinal.results.versions import raised
 from vicinal.schema.cells import CellInfo, Cells, CellSensors, Sensors
@@ -50,10 +52,16 @@ async def cells(node: ReadNode, request: web.Request) -> web.StreamResponse:
             kinds,
             confirmed,
             node.due().labels.names,
+            await asyncio.to_thread(_has_traits, node.due()),
             {key: each.name for key, each in node.due().districts.items() if each.name},
             days.zone_of(site).key,
         )
     )
+
+
+@lru_cache(maxsize=2)
+def _has_traits(configuration: Configuration) -> bool:
+    return configuration.sensors.has_traits()
 
 
 async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -76,6 +84,10 @@ async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamRespon
             city.lat[:owned].tolist(),
             city.lon[:owned].tolist(),
         )
+        if any(traits := city.traits[:owned].tolist()):
+            cells = {each: Traits.unpacked(each).cells() for each in set(traits)}
+            columns = map(list, zip(*map(cells.__getitem__, traits), strict=True))
+            sensors.reading_period_s, sensors.reading_type, sensors.role = columns
         own = set(sensors.id)
         calibrations = [each for each in configuration.calibrations if each.sensor in own]
         return msgspec.json.encode(

@@ -22,6 +22,7 @@ from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.labels import Labels, has_all
+from vicinal.core.traits import SensorRole, Traits
 from vicinal.outages.adjacency import middle_of
 from vicinal.recording.tables.table import column_name
 from vicinal.schema.directory import GatewayPage, ListedGateway, ListedSensor, SensorPage
@@ -34,6 +35,7 @@ LIMIT_DEFAULT = 1000
 LOOKED_AT_MAX = 100_000
 """Sensors, for one page. A gateway counts for `GATEWAY_COST` of them."""
 GATEWAY_COST = 10
+ROLES = [each.name.lower() for each in SensorRole]
 
 T = TypeVar("T")
 Key = tuple[str, ...]
@@ -67,6 +69,7 @@ async def sensors(node: ReadNode, request: web.Request) -> web.StreamResponse:
     shown, query, (after, limit) = await in_force(node), request.query, _paging(request)
     wanted, ids = wanted_labels(query.getall("label", ()), shown.labels, "label"), query.getall("id", ())
     kinds = some_of("kind", query["kind"], list(node.catalog.kinds.by_name)) if "kind" in query else None
+    roles = [one_of("role", query["role"], ROLES)] if "role" in query else ROLES
     district, gateway = query.get("district"), query.get("gateway")
     cells = _cells(shown, district, gateway)
     if ids:
@@ -81,7 +84,11 @@ async def sensors(node: ReadNode, request: web.Request) -> web.StreamResponse:
                 )
 
     def chosen(sensor: ListedSensor) -> bool:
-        return (kinds is None or sensor.kind in kinds) and has_all(sensor.labels, wanted)
+        return (
+            sensor.role in roles
+            and (kinds is None or sensor.kind in kinds)
+            and has_all(sensor.labels, wanted)
+        )
 
     def make() -> bytes:
         page, following = _page(request, listed(), chosen, limit, LOOKED_AT_MAX)
@@ -103,10 +110,11 @@ def _in_district(
     if gateway is not None:
         places = places[city.gateway[places] == city.gateway_index[gateway]]
     labels, found = shown.labels.of_sensors(district) if len(places) else {}, []
-    columns = (each[places].tolist() for each in (city.kind, city.gateway, city.lat, city.lon))
-    for name, code, served_by, lat, lon in zip(city.names(places), *columns, strict=True):
+    columns = (each[places].tolist() for each in (city.kind, city.gateway, city.lat, city.lon, city.traits))
+    for name, code, served_by, lat, lon, traits in zip(city.names(places), *columns, strict=True):
         kind, own = index.layout.kinds[code].name, labels.get((name, code), {})
-        found.append(ListedSensor(name, kind, city.gateway_ids[served_by], district, lat, lon, own))
+        stated = Traits.unpacked(traits).cells()
+        found.append(ListedSensor(name, kind, city.gateway_ids[served_by], district, lat, lon, own, *stated))
     return sorted(((district, each.id, each.kind), each) for each in found)
 
 
@@ -223,7 +231,12 @@ ROUTES = [
         "/v1/sensors",
         sensors,
         "The sensors and their labels, by district, id and kind",
-        (*_COMMON, Param("gateway", "Only this gateway's"), KIND),
+        (
+            *_COMMON,
+            Param("gateway", "Only this gateway's"),
+            KIND,
+            Param("role", "Only those with this role", {"type": "string", "enum": ROLES}),
+        ),
         answer=SensorPage,
     ),
     Route(

@@ -4,14 +4,18 @@ import numpy as np
 import pyarrow as pa
 
 from vicinal.archive.sql.source import Source, Wanted
+from vicinal.core import traits
 from vicinal.site.site import Site
 
 _TEXTS = ("id", "sensor_id", "kind", "gateway_id", "district_id")
+_TRAITS = dict(zip(traits.COLUMNS, (pa.int64(), pa.string(), pa.string()), strict=True))
 
 
 def sensors_source(site: Site) -> Source:
     """The newest sensor list in the site's folder. It is read only if a query scans it."""
-    schema = pa.schema({**dict.fromkeys(_TEXTS, pa.string()), "lat": pa.float64(), "lon": pa.float64()})
+    schema = pa.schema(
+        {**dict.fromkeys(_TEXTS, pa.string()), "lat": pa.float64(), "lon": pa.float64()} | _TRAITS
+    )
     labels = site.newest.labels
     for name in labels.names:
         column = name
@@ -29,11 +33,14 @@ def sensors_source(site: Site) -> Source:
             (city.district_ids, city.district),
         )
         texts = (pa.array(names, pa.string()).take(places) for names, places in named)
+        packed, which = np.unique(city.traits, return_inverse=True)
+        cells = zip(*(traits.Traits.unpacked(each).cells() for each in packed.tolist()), strict=True)
+        stated = (pa.array(*pair).take(which) for pair in zip(cells, _TRAITS.values(), strict=True))
         known = {
             key: own for district in city.district_ids for key, own in labels.of_sensors(district).items()
         }
         labelled = [known.get(key, {}) for key in zip(city.sensor_ids, city.kind.tolist(), strict=True)]
         values = ([each.get(name) for each in labelled] for name in labels.names)
-        return [pa.table([ids, ids, *texts, city.lat, city.lon, *values], schema=schema)]
+        return [pa.table([ids, ids, *texts, city.lat, city.lon, *stated, *values], schema=schema)]
 
     return Source(schema, scan)

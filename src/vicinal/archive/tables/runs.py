@@ -9,7 +9,7 @@ import numpy as np
 from vicinal.core.arrays import Ints
 from vicinal.core.configuration import Name
 from vicinal.replication.store import Value
-from vicinal.results.block import DistrictRows, SensorRows, View
+from vicinal.results.block import DistrictRows, PeriodMeans, SensorRows, View
 from vicinal.results.codec import PackedDistricts, PackedSensors
 from vicinal.results.index import Index
 
@@ -36,6 +36,10 @@ class Run:
     @property
     def sensors(self) -> list[PackedSensors]:
         return self.blocks["sensor"]
+
+    def means(self, scope: str) -> list[PeriodMeans | None]:
+        """Of each block."""
+        return [block.means if scope == "sensor" else None for block in self.blocks[scope]]
 
     def views(self, scope: str) -> list[View]:
         """What was read, and the views that may differ from it."""

@@ -25,6 +25,7 @@ from vicinal.core.errors import Damaged
 from vicinal.replication.store import digest_of
 from vicinal.results.block import DistrictRows, SensorRows, View
 from vicinal.results.index import Index
+from vicinal.results.means import plus_means, views_of
 from vicinal.results.rollup import TALLY_TERMS, Samples, Tally
 
 CHUNK_TALLIES = 512
@@ -125,20 +126,32 @@ def _draft(run: Run, scope: str, cuts: Sequence[int]) -> Draft:
     places = [each for each in places if len(each)]
     held = (windows[each].tolist() for each in places)
     pieces = [Piece(own[0], own[-1], digest_of((w, run.serials[w]) for w in own)) for own in held]
-    return Draft(run.configuration, pieces, run.views(scope), partial(_slices, run, scope, places))
+    return Draft(run.configuration, pieces, _views(run, scope), partial(_slices, run, scope, places))
 
 
 def _slices(run: Run, scope: str, places: list[Ints], chunk_rows: int) -> Iterator[Tally]:
     def whole_chunks(rows: int) -> int:
         return max(rows // chunk_rows, 1) * chunk_rows
 
-    every, views = np.arange(len(run.index.owner[scope])), run.views(scope)
+    every, views = np.arange(len(run.index.owner[scope])), _views(run, scope)
+    by_window = run.means(scope)
+    means = [
+        (piece, by_window[at]) for piece, own in enumerate(places) for at in own.tolist() if by_window[at]
+    ]
     wide = whole_chunks(SLICE_VALUES // len(run.serials))
     step = whole_chunks(min(STEP_VALUES // len(run.serials), STEP_TALLIES // len(places)))
     for rows in (every[at : at + wide] for at in range(0, len(every), wide)):
         taken = [run.take(scope, rows, view) for view in views]
         for some in (np.arange(at, min(at + step, len(rows))) for at in range(0, len(rows), step)):
-            yield Tally.concatenate([_tally(run, scope, each, rows, some, places) for each in taken])
+            summed = (_tally(run, scope, each, rows, some, places) for each in taken)
+            layout, pairs = run.index.layout, zip(summed, views, strict=True)
+            yield Tally.concatenate(
+                [plus_means(tally, layout, rows[some], view, means) for tally, view in pairs]
+            )
+
+
+def _views(run: Run, scope: str) -> list[View]:
+    return [View.READ, *sorted(views_of(run.means(scope)).union(run.views(scope)[1:]))]
 
 
 def _tally(

@@ -37,18 +37,18 @@ async def _load(site_path: Path, folder: Path) -> None:
     from vicinal.core import levels
     from vicinal.node.messages.loading import LEVEL, Outcome
     from vicinal.recording.folder import Recording
-    from vicinal.recording.source import window_range
     from vicinal.replay.past import Past
     from vicinal.replication.store import Value
     from vicinal.site.site import Site
 
     site, recording = Site.open(site_path), Recording.open(folder)
     timing = site.settings.timing
-    windows, ledger = window_range(recording, timing), Ledger(timing)
-    closed = windows[: max(timing.window_at(time.time()) - windows.start, 0)]
+    ledger = Ledger(timing)
     async with connected(site) as client:
         await catch_up(client, print)
         levels.require(site.level, LEVEL, "`vicinal load`")
+        windows = Past.windows_of(site, recording)
+        closed = windows[: max(timing.window_at(time.time()) - windows.start, 0)]
         past, sender = Past(site, recording, closed), Sender(client)
         unlisted = past.unlisted()
         with progress_bars() as progress:

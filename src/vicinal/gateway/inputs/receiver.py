@@ -208,7 +208,7 @@ class Receiver:
         drops = dict(taken.job.drops)
         if not taken.job.done:
             for sensor, kind, time_s, value in parsed.readings:
-                if cause := self.core.filing.objection(kind, time_s, value, parsed.received_s):
+                if cause := self.core.filing.objection(sensor, kind, time_s, value, parsed.received_s):
                     drops.setdefault((f"{sensor}/{kind}", cause), time_s)
         return [f"{name!r}, first at {time_s:.3f}: {DROPS[cause]}" for (name, cause), time_s in drops.items()]
 

@@ -9,7 +9,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import has_leq, limits_of
 from vicinal.core.city import project_m
 from vicinal.core.kinds import Kinds, KindSpec
-from vicinal.core.report import PLAIN_FORMAT, SAMPLES_FORMAT, Report, decode_report, lower_triangle
+from vicinal.core.report import FORMAT, PLAIN_FORMAT, SAMPLES_FORMAT, Report, decode_report, lower_triangle
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.imputation.energy import NEPERS_PER_DB
@@ -52,8 +52,12 @@ class Aggregator:
         self._spreads = Spreads([kind_table[code] for code in roster.kinds], timing.window_s)
         self._trainers: dict[KindSpec, Trainer] = {}
 
-    def close(self, window: int, readings: Floats, simulated: bool = False) -> bytes | None:
+    def close(
+        self, window: int, readings: Floats, simulated: bool = False, periods_s: Ints | None = None
+    ) -> bytes | None:
         """`readings` is (sensors, readings), NaN where missing. Returns None if nothing was heard."""
+        if periods_s is not None:
+            return self._close_with_means(window, readings, simulated, periods_s)
         plain = (readings >= self._plain_low) & (readings <= self._plain_high)
         if np.count_nonzero(plain) < plain.size:
             return self._close_with_care(window, readings, plain, simulated)
@@ -65,6 +69,26 @@ class Aggregator:
             means.astype("<f4").tobytes(),
             leqs.astype("<f4").tobytes(),
             simulated=simulated,
+        )
+
+    def _close_with_means(self, window: int, readings: Floats, simulated: bool, periods_s: Ints) -> bytes:
+        """The means of longer periods say nothing of this window, so the imputer does not see them."""
+        longer, given = periods_s > 0, readings[:, -1]
+        samples = self.close(window, np.where(longer[:, None], np.float32("nan"), readings), simulated)
+        report = decode_report(samples or self.silence(window, simulated))
+
+        def merged(data: bytes, kind: str, chosen: Bools, values: Floats | int) -> bytes:
+            return np.where(chosen, values, np.frombuffer(data, kind)).astype(kind).tobytes()
+
+        return _encode(
+            msgspec.structs.replace(
+                report,
+                format=FORMAT,
+                counts=merged(report.counts, "<u2", longer, self._timing.readings),
+                means=merged(report.means, "<f4", longer, given),
+                leqs=merged(report.leqs, "<f4", longer[self._with_leq], given[self._with_leq]),
+                periods_s=periods_s.astype("<u4").tobytes(),
+            )
         )
 
     def silence(self, window: int, simulated: bool = False) -> bytes:
@@ -100,7 +124,7 @@ class Aggregator:
         counts = np.frombuffer(report.counts, "<u2")
         if (extra := (received - counts) * (counts > 0)).any():
             report = msgspec.structs.replace(
-                report, format=SAMPLES_FORMAT, extra=extra.astype("<u4").tobytes()
+                report, format=max(report.format, SAMPLES_FORMAT), extra=extra.astype("<u4").tobytes()
             )
         return _encode(report)
 
@@ -122,7 +146,9 @@ class Aggregator:
         if size > 1:
             return msgspec.structs.replace(report, counts=(counts - short).astype("<u2").tobytes())
         return msgspec.structs.replace(
-            report, format=SAMPLES_FORMAT, short=short.nonzero()[0].astype("<u2").tobytes()
+            report,
+            format=max(report.format, SAMPLES_FORMAT),
+            short=short.nonzero()[0].astype("<u2").tobytes(),
         )
 
     def _report(self, window: int, *arrays: bytes, simulated: bool = False) -> bytes:

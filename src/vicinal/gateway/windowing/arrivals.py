@@ -1,11 +1,13 @@
 """When each sensor's readings arrive: its cadence, its delay, and how long a closing window need wait."""
 
 from collections import deque
+from collections.abc import Sequence
 
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.timing import Timing
+from vicinal.core.traits import mean_periods_s, periods_s
 from vicinal.gateway.clock import PROMPT_S
 
 WAIT_S_MAX = 0.15
@@ -24,8 +26,10 @@ OVERDUE_GAPS = 2.5
 class Arrivals:
     """Every array has an entry for each sensor. Times are those of arrival."""
 
-    def __init__(self, sensors: int, timing: Timing) -> None:
-        self._timing = timing
+    def __init__(self, sensors: int, timing: Timing, traits: Sequence[int] = ()) -> None:
+        self._timing, packed = timing, np.array(traits or [0] * sensors)
+        self._stated, self._is_mean = np.ceil(periods_s(packed) / timing.window_s), mean_periods_s(packed) > 0
+        """The windows between its readings if the list states them, or else zero."""
         self._prompt_s, self._off_s, self._since_s = np.full((3, sensors), -np.inf)
         """When it was last on time, when it last was not, and since when it has had `lag_s`."""
         self.lag_s, self._allowed_s = np.zeros((2, sensors))
@@ -73,6 +77,8 @@ class Arrivals:
     def close(self, window: int, values: Floats | None, now_s: float) -> None:
         """Learns the cadences. A new sensor with several of the window's `values` is taken to be quick."""
         heard = np.maximum(self._prompt_s, self._off_s) > self._closed_s
+        if self._closed_s == -np.inf:  # One that is known to be slow may have sent just before the start.
+            heard |= self._stated > 1
         gaps = window - self._heard
         if np.count_nonzero(self._gaps != gaps[:, None]):
             if values is not None:
@@ -88,7 +94,7 @@ class Arrivals:
 
     def in_touch_end(self) -> int:
         """The first window in which every sensor is overdue, unless one is heard again."""
-        gaps = np.sort(self._gaps, axis=1)[:, 1]
+        gaps = np.where(self._stated > 0, self._stated, np.sort(self._gaps, axis=1)[:, 1])
         allowed = np.where(gaps == 1, 1, OVERDUE_GAPS * gaps)
         allowed[np.isnan(gaps)] = max(CADENCE_S_MAX / self._timing.window_s, 1)
         return int(max((self._heard + allowed).max() + 1, self.inherited_end))
@@ -100,8 +106,8 @@ class Arrivals:
         return np.asarray(just_now & (lag_s >= least_s) & (lag_s <= most_s))
 
     def offset(self, now_s: float) -> Bools:
-        """The sensors whose readings keep coming at one distance from their stamps."""
-        lately = self._off_s >= now_s - CADENCE_S_MAX
+        """The sensors whose readings keep coming at one distance from their stamps. Means usually do."""
+        lately = (self._off_s >= now_s - CADENCE_S_MAX) & ~self._is_mean
         steady = (self._since_s > self._prompt_s) & (self._off_s >= self._since_s + STEADY_S)
         return np.asarray(lately & steady)
 

@@ -16,6 +16,7 @@ from vicinal.gateway.notices import Tally
 from vicinal.gateway.stamper import Stamper
 from vicinal.gateway.windowing.arrivals import Arrivals
 from vicinal.gateway.windowing.cadence import JITTER_SHARE, Around, Cadences, is_next_tick
+from vicinal.gateway.windowing.means import MeanSensors
 from vicinal.gateway.windowing.sheet import COPY_MS, Sheet
 
 READINGS_PER_S_MAX = 100
@@ -49,7 +50,8 @@ class ReadingBuffer:
         """Windows with readings that no report holds yet, and when the first of those came."""
         self.names = roster.names(kind_table)
         self._numbers = np.arange(len(self.names))
-        self.arrivals = Arrivals(len(self.names), timing)
+        self.arrivals = Arrivals(len(self.names), timing, roster.traits)
+        self.means = MeanSensors(roster, timing)
         self.cadences = Cadences(len(self.names), timing)
         pairs = zip(roster.sensors, roster.kinds, strict=True)
         self.full_names = [f"{sensor}/{kind_table[code].name}" for sensor, code in pairs]

@@ -116,8 +116,9 @@ class OpenWindows:
         if sheet.handed_back and window - 1 in self.buffer.changed:
             self.report(window - 1, now_s)  # Or a crash could leave a reading in neither window.
         del self.buffer.changed[window]
-        values, self._simulated = sheet.by_period(self._timing), sheet.simulated
-        if not (report := self._aggregator.close(window, values, sheet.simulated)):
+        filed, self._simulated = sheet.by_period(self._timing), sheet.simulated
+        values, periods_s = self.buffer.means.spread(window, filed)
+        if not (report := self._aggregator.close(window, values, sheet.simulated, periods_s)):
             return
         complete = complete_rows(values)
         lacking = self._lacking(window, complete, now_s)
@@ -127,7 +128,8 @@ class OpenWindows:
             if complete[row]
         }
         if lacking or sheet.extra or sheet.doubtful or sheet.handed_back or not arrivals.all_prompt:
-            report = self._aggregator.amended(report, tallied, arrivals.misdated(now_s), sheet.received())
+            received = sheet.received() + np.isfinite(values).sum(axis=1) - np.isfinite(filed).sum(axis=1)
+            report = self._aggregator.amended(report, tallied, arrivals.misdated(now_s), received)
         for row in tallied:
             if len(tallied[row].values) > self._timing.readings + 1:
                 self._tally.add("fast", self.buffer.names[row])

@@ -11,6 +11,7 @@ from vicinal.core.arrays import Floats
 from vicinal.core.city import City
 from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
+from vicinal.core.traits import mean_periods_s
 from vicinal.recording.delivery import Delivery
 from vicinal.recording.periods import Outage
 from vicinal.recording.source import Frame
@@ -46,7 +47,8 @@ class Arrivals:
     def _note_late_reports(self, frame: Frame) -> None:
         city, timing, earlier = self._city, self._timing, dict[int, Floats]()
         for report in self._delivery.shipments(frame):
-            shares = np.mean(~np.isnan(report.readings), axis=1)
+            samples = mean_periods_s(city.traits[city.members[report.gateway]]) == 0
+            shares = np.mean(~np.isnan(report.readings), axis=1) * samples
             gains, earlier[report.gateway] = shares - earlier.get(report.gateway, 0), shares
             if report.arrival_s > timing.close_s(frame.window) and gains.any():
                 sensor = city.members[report.gateway][gains.argmax()]

@@ -15,6 +15,7 @@ from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds
 from vicinal.core.roster import Roster
+from vicinal.core.traits import ReadingType, Traits, mean_periods_s
 from vicinal.gateway import control, datagram
 from vicinal.live.schedule import Agenda
 from vicinal.recording.delivery import Delivery
@@ -53,10 +54,15 @@ class Feeder:
         self._city = city
         self._data_dir = data_dir
         self._names, self._addresses = list[tuple[str, ...]](), []
+        self._traits = np.zeros(len(city), np.uint32)
+        """As the site has them."""
         for gateway in range(len(city.gateway_ids)):
             file = GatewayFile.load(site_path, city.gateway_ids[gateway], settings)
             self._names.append(_names(city.roster(gateway), kinds, file))
+            traits = dict(zip(file.roster.names(file.kind_table), file.roster.traits, strict=False))
+            self._traits[city.members[gateway]] = [traits.get(name, 0) for name in self._names[-1]]
             self._addresses.append((LOOPBACK if file.udp_host == "0.0.0.0" else file.udp_host, file.udp_port))
+        self._means = np.flatnonzero(mean_periods_s(self._traits))
         self._order = np.concatenate(city.members)
         self._bounds = [0, *itertools.accumulate(map(len, self._names))]
         self._holds = Counter[str]()
@@ -96,6 +102,10 @@ class Feeder:
     def _plan_window(self, frame: Frame, reach_s: Floats) -> None:
         start_s, close_s = self.timing.start_s(frame.window), self.timing.close_s(frame.window)
         taken_s = np.arange(start_s, close_s, self.timing.period_s)
+        for number, slot in np.argwhere(np.isfinite(reach_s[self._means])).tolist():
+            at = self._means[number], slot
+            self._plan_mean(at[0], int(taken_s[slot]), frame.truth[at], reach_s[at])
+        reach_s[self._means] = np.inf
         prompt = np.where(reach_s <= taken_s, frame.truth, np.float32(np.nan))[self._order].T.copy()
         slices = np.array_split(np.arange(len(self._names)), SLICES)
         for time_s, values in zip(taken_s.tolist(), prompt, strict=True):
@@ -108,12 +118,23 @@ class Feeder:
         sensors, slots = np.nonzero(delayed)
         for sensor, ready_s in set(zip(sensors.tolist(), reach_s[sensors, slots].tolist(), strict=True)):
             values = np.where(reach_s[sensor] <= ready_s, frame.truth[sensor], np.float32(np.nan))
-            gateway = self._city.gateway[sensor]
-            name = self._names[gateway][self._city.members[gateway].tolist().index(sensor)]
+            gateway, name = self._city.gateway[sensor], self._name_of(sensor)
             data = datagram.encode([name], start_s, values[None], self.timing.period_s, simulated=True)
             gap_s = BACKLOG_GAP_S * max(0, self.timing.window_at(ready_s) - frame.window - 1)
             self._agenda.add(ready_s + gap_s, self._socket.sendto, data, self._addresses[gateway])
             self.fed.datagrams += 1
+
+    def _name_of(self, sensor: int) -> str:
+        gateway = self._city.gateway.item(sensor)
+        return str(self._names[gateway][self._city.members[gateway].tolist().index(sensor)])
+
+    def _plan_mean(self, sensor: int, taken_s: int, value: float, ready_s: float) -> None:
+        """It is sent as that of the last whole period, since a shifted recording's are not the clock's."""
+        period_s, reading_type, _ = Traits.unpacked(self._traits.item(sensor))
+        periods = (taken_s + self.timing.period_s) // period_s - (reading_type is ReadingType.MEAN_START)
+        data = datagram.encode([self._name_of(sensor)], periods * period_s, [value], simulated=True)
+        self._agenda.add(ready_s, self._socket.sendto, data, self._addresses[self._city.gateway[sensor]])
+        self.fed.datagrams += 1
 
     def _send_instant(self, due_s: float, time_s: int, gateways: list[int], values: Floats) -> None:
         bounds = self._bounds

@@ -177,7 +177,9 @@ class Routes:
         if not self._has_rosters(wanted):
             return None
         with suppress(Unavailable):
-            return schedule_of(site, changes.number, wanted, lambda each: _opened(each).roster(batch.gateway))
+            return schedule_of(
+                site, changes.number, wanted, lambda each: _opened(each).roster(batch.gateway), batch.format
+            )
         return None
 
     def _has_rosters(self, configurations: list[Configuration]) -> bool:
@@ -199,7 +201,7 @@ class Routes:
             with suppress(Unavailable):
                 roster = self._under(self._site.listing).roster(batch.gateway)
                 if roster and roster.format() > batch.format:
-                    return "upgrade this gateway: its release cannot take its new kinds of sensor"
+                    return "upgrade this gateway: its release cannot take its new kinds of sensor or reading"
         return ""
 
     def _under(self, configuration: Configuration) -> ListRoutes:

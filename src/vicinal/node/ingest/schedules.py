@@ -65,6 +65,7 @@ def schedule_of(
     number: int,
     configurations: list[Configuration],
     roster_in: Callable[[Configuration], Roster | None],
+    gateway_format: int,
 ) -> Schedule | None:
     """While a gateway has no sensors it keeps its last ones, which count if they have moved to another."""
     terms: list[Term] = []
@@ -73,6 +74,9 @@ def schedule_of(
         roster, settings = roster_in(each) or roster, site.shared_settings(each)
         if roster and last != (last := (roster, settings.kinds, settings.lateness_days)):
             terms.append(Term(each.first_window, roster, settings.kinds, settings.lateness_days))
+    if terms and terms[-1].roster.format() > gateway_format:
+        return None
+    terms = [term for term in terms if term.roster.format() <= gateway_format]
     while (
         len(terms) > 2 and sum(len(msgspec.msgpack.encode(term.roster)) for term in terms) > ROSTERS_BYTES_MAX
     ):

@@ -13,6 +13,7 @@ from vicinal.core.city import City
 from vicinal.core.kinds import CHANNELS, DEFAULT_KINDS, DERIVED_FROM, Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
+from vicinal.core.traits import covering_slots, mean_periods_s
 from vicinal.recording.source import Frame
 from vicinal.results.derived import derived_value
 
@@ -57,6 +58,9 @@ class Catalogue:
         self._by_channel = [np.flatnonzero(layout.row_channel == channel) for channel in range(CHANNELS)]
         limits = limits_of(layout.kinds)[city.kind]
         self._low, self._high = limits[:, :1], limits[:, 1:]
+        self._means = np.flatnonzero(period_s := mean_periods_s(city.traits))
+        self._slots = covering_slots(city.traits[self._means], timing)
+        self._longer = np.flatnonzero(period_s > timing.window_s)
 
     def __len__(self) -> int:
         return len(self.channel)
@@ -84,12 +88,24 @@ class Catalogue:
         """For each row, the sum of a figure over the sensors that it covers."""
         return self._with_districts(by_sensor[self.layout.row_sensor].astype(np.float64))
 
+    def covered(self, by_reading: Floats) -> Floats:
+        """(sensors, readings), with a mean's figure in each period that it covers.
+
+        One that is longer than the window does not say what the window's value was, so it gives NaN.
+        """
+        if len(self._means):
+            by_reading = by_reading.copy()
+            by_reading[self._means] = np.take_along_axis(by_reading[self._means], self._slots, axis=1)
+            by_reading[self._longer] = np.nan
+        return by_reading
+
     def possible(self, frame: Frame) -> Bools:
-        return (frame.truth >= self._low) & (frame.truth <= self._high)
+        truth = self.covered(frame.truth)
+        return (truth >= self._low) & (truth <= self._high)
 
     def truth(self, frame: Frame) -> Truth:
         possible = self.possible(frame)
-        readings = np.where(possible, frame.truth, np.nan).astype(np.float64)
+        readings = np.where(possible, self.covered(frame.truth), np.nan).astype(np.float64)
         energies = 10 ** (readings[self.layout.row_sensor[len(self.city) :]] / 10)
         value = (
             self._with_districts(np.concatenate([readings.sum(axis=1), energies.sum(axis=1)])) / self.readings

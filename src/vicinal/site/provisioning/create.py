@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from vicinal.core import levels
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
+from vicinal.core.fleet import check_fleet
 from vicinal.core.kinds import Kinds, KindSettings, Ranges
 from vicinal.core.report import ALWAYS_FITTING, check_gateway_size
 from vicinal.core.roster import Roster
@@ -83,6 +84,7 @@ def create_site(
         kinds=kinds or {},
     )
     check_contents(contents, settings.kind_table)
+    check_fleet(city, contents.calibrations or (), settings.timing, level)
     with new_folder(Path(path)) as draft:
         cells = cut_cells(city, pool.without_spares(names), 1, sensors_max, pool.zones)
         if contents.places:

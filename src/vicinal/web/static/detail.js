@@ -8,6 +8,7 @@ import { paced } from "./nodes.js";
 import { peakS, showOutage } from "./outages.js";
 import { judgements } from "./risk.js";
 import { SPOT_REASONS, showSpot } from "./spot.js";
+import { givesLongMeans, lastHour, traits } from "./traits.js";
 import { nearest } from "./verdicts.js";
 import { CAUSES, REASONS, amount, bound, byId, category, chips, clock, duration, element, facts, figure, fill, kindName } from "./text.js";
 import { likelyRange, link, moment, percent, plural, seconds, statusOf, tag } from "./text.js";
@@ -21,7 +22,7 @@ export class Detail {
   #nodes;
   #city;
   #changed;
-  #found = null; // {row, history, retired, evidence, suspects, labels}, a gateway's {statuses, labels}, {outage}, {spot} or {problem}
+  #found = null; // {row, history, retired, evidence, suspects, listed, lastHour}, a gateway's {statuses, labels}, {outage}, {spot} or {problem}
   #opener = null; // where the keyboard was before it came here
   #load = paced(() => this.#read(), 200);
   #reload = paced(() => void this.#load(), 1000); // a backlog brings many notices a second
@@ -92,10 +93,11 @@ export class Detail {
       const row = results.find((each) => each.kind === kind) ?? results[0];
       if (!row) return show({ problem: `It has no ${kindName(kind)} sensors.` });
       const retired = time === null && choice.scope !== "place" && this.#city.hasPassed(seconds(row.window_end)) && !(await this.#city.find(choice.id, choice.scope))?.kinds.includes(row.kind);
-      const history = this.#history(choice, row, span), found = { row, history, retired, ...why, labels: this.#found?.labels };
+      const history = this.#history(choice, row, span), found = { row, history, retired, ...why, listed: this.#found?.listed, lastHour: this.#found?.lastHour };
       if (!show(found)) return;
       byId("past").hidden = false;
-      if (choice.scope === "sensor") found.labels ??= await this.#labels("sensors", { id: choice.id, kind: row.kind });
+      if (choice.scope === "sensor" && found.listed?.kind !== row.kind) found.listed = await this.#listed("sensors", { id: choice.id, kind: row.kind });
+      found.lastHour = givesLongMeans(found.listed, this.#city.site.window_s) && (await lastHour(this.#nodes, row));
       await history.update(this.#nodes, seconds(row.window_end), this.#city.site.truth && stat === "avg");
       if (show(found)) this.#chart.show(history, this.#thresholds(choice, row));
     } catch (error) {
@@ -108,11 +110,11 @@ export class Detail {
   async #gateway(id) {
     if (!this.#city.gatewayAt(id) && !(await this.#city.find(id, "gateway"))) return { problem: "There is no such gateway." };
     const statuses = state.time === null ? await this.#nodes.getFromEach("/v1/status") : [];
-    return { statuses, labels: this.#found?.labels ?? (await this.#labels("gateways", { id })) };
+    return { statuses, labels: this.#found?.labels ?? (await this.#listed("gateways", { id })).labels };
   }
 
-  async #labels(list, params) {
-    return (await this.#nodes.get(`/v1/${list}`, params))[list][0]?.labels ?? {};
+  async #listed(list, params) {
+    return (await this.#nodes.get(`/v1/${list}`, params))[list][0] ?? { ...params, labels: {} };
   }
 
   /** A link to one that has since ended opens at its own time. Before it began, it is shown as it is known now. */
@@ -153,7 +155,7 @@ export class Detail {
       found?.row ? this.#reading(found) : element("p", found?.problem ?? "Loading…"),
     );
     const more = found?.row && (district ? this.#gateways(choice.id) : choice.scope === "sensor" && this.#evidence(found));
-    fill("evidence", judged.after, facts(found?.labels ?? {}), more);
+    fill("evidence", judged.after, traits(found, city.site?.window_s), facts(found?.listed?.labels ?? {}), more);
   }
 
   #reading({ row, history, retired, suspects }) {

@@ -1,0 +1,66 @@
+"""The readings that are means over a period: where they are filed, and what they make of their window.
+
+A mean is filed as one reading, in the last of the site's periods that it covers. So repeats, conflicts and
+late arrivals are dealt with as any reading's are.
+"""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+import numpy as np
+
+from vicinal.core.arrays import Floats, Ints
+from vicinal.core.roster import Roster
+from vicinal.core.timing import Timing
+from vicinal.core.traits import covering_slots, mean_periods_s, period_ends_s
+from vicinal.gateway.datagram import Datagram
+
+
+class MeanSensors:
+    """Those of one roster. It is false if there is none."""
+
+    def __init__(self, roster: Roster, timing: Timing) -> None:
+        self._timing, self._traits = timing, np.array(roster.traits or [0] * len(roster.sensors))
+        self.period_s = mean_periods_s(self._traits)
+        """For each sensor of the roster. Zero if it gives samples."""
+        self._rows = np.flatnonzero(self.period_s)
+        self._slots = covering_slots(self._traits[self._rows], timing)
+
+    def __bool__(self) -> bool:
+        return len(self._rows) > 0
+
+    def filed_at_s(self, row: int, stamp_s: float) -> float:
+        """The time under which a reading with this stamp is filed. NaN for a mean at no period's edge."""
+        if not self.period_s[row]:
+            return stamp_s
+        return float(period_ends_s(self._traits[row], np.array(stamp_s))) - self._timing.period_s
+
+    def split(self, piece: Datagram, rows: dict[str, int]) -> Iterator[tuple[Datagram, float | None]]:
+        """Its samples, and then each of its means with its `filed_at_s`. `rows` are by name."""
+        places = [at for at, name in enumerate(piece.sensors) if name in rows and self.period_s[rows[name]]]
+        if len(places) < len(piece.sensors):
+            samples = piece.values.copy()
+            samples[places] = np.nan
+            yield replace(piece, values=samples), None
+        for number, step in np.argwhere(~np.isnan(piece.values[places])).tolist():
+            at, stamp_s = places[number], piece.time_s + step * piece.step_s
+            name, value = piece.sensors[at], piece.values[at : at + 1, step : step + 1]
+            mean = replace(piece, sensors=(name,), time_s=stamp_s, values=value, span_s=None)
+            yield mean, self.filed_at_s(rows[name], stamp_s)
+
+    def spread(self, window: int, readings: Floats) -> tuple[Floats, Ints | None]:
+        """The readings with each mean in every period that it covers, and `Report.periods_s` if it has any.
+
+        A row with a reading where no mean is filed stays as it is. An earlier list took that for a sample.
+        """
+        if not self:
+            return readings, None
+        own, period_s = readings[self._rows], self.period_s[self._rows]
+        filed = (np.isnan(own) | (self._slots == np.arange(own.shape[1]))).all(axis=1)
+        filed &= self._timing.close_s(window) % period_s == 0
+        spread, periods_s = readings.copy(), np.zeros(len(readings), np.uint32)
+        spread[self._rows[filed]] = np.take_along_axis(own, self._slots, axis=1)[filed]
+        periods_s[self._rows] = period_s * (
+            filed & (period_s > self._timing.window_s) & np.isfinite(own[:, -1])
+        )
+        return spread, periods_s if periods_s.any() else None

@@ -1,0 +1,105 @@
+"""Means and humidity terms, from a gateway's input to the published block."""
+
+import numpy as np
+import pytest
+
+from tests.gateway.pole import START
+from tests.partners.pipeline import LIST, Pipeline, epa
+from tests.publisher.town import seen_by_reader
+from vicinal.core.timing import Timing
+from vicinal.results.raw import hygrometer_rows, raw_values
+from vicinal.results.table import sensor_values
+
+
+@pytest.fixture(params=[Timing(10, 1), Timing(10, 10)], ids=["ten periods", "one period"])
+def line(request, tmp_path, monkeypatch):
+    return Pipeline(tmp_path, monkeypatch, request.param)
+
+
+def result(line, end_s, scope, name, confidence=0.95):
+    return seen_by_reader(line.layout, line.block_before(end_s), confidence)[scope, name, "pm25", "avg"]
+
+
+def whole_window(line, name, kind, value):
+    return [(name, kind, at_s, value) for at_s in range(START - 10, START, line.file.timing.period_s)]
+
+
+def test_a_mean_is_a_record_that_counts_once_and_its_window_stays_an_estimate(line):
+    line.give(*whole_window(line, "ours", "pm25", 10))
+    before = seen_by_reader(line.layout, line.block_before(START))
+    for stamp_s in START, START, START - 60, START + 1:
+        assert line.give(("ref", "pm25", stamp_s, 21.5)) == []
+        line.cut_power()
+    line.give(*whole_window(line, "quick", "humidity", 50))
+    means = line.block_before(START).means
+    assert [each.tolist() for each in (means.mean, means.windows, means.sd, means.version)] == [
+        [21.5],
+        [360],
+        [0],
+        [1],
+    ]
+    assert result(line, START, "sensor", "ref") == before["sensor", "ref", "pm25", "avg"]
+    assert result(line, START, "sensor", "ref")["observed"] == 0
+
+
+def test_a_second_value_for_a_period_is_refused_and_puts_the_first_in_doubt(line):
+    line.give(("ref", "pm25", START, 21.5))
+    assert line.give(("ref", "pm25", START, 30)) == ["conflicts"]
+    means = line.block_before(START).means
+    assert (means.mean[0], means.version[0]) == (21.5, 2) and means.sd[0] > 0
+
+
+def test_a_mean_must_be_of_a_whole_period_that_has_ended(line):
+    assert line.give(("ref", "pm25", START - 1800, 5)) == ["off_edge"]
+    assert line.give(("meter", "noise", START, 50)) == ["unfinished"]
+    assert line.give(("ref", "pm25", START, 1e6)) == ["impossible"]
+    assert all(line.block_before(10 * window + 10).means is None for window in line.blocks)
+
+
+def test_a_datagram_may_hold_a_run_of_means(line):
+    line.send("meter", START - 2700, [50, np.nan, 52], step_s=900)
+    line.run(15)
+    found = [line.block_before(START - ago_s).means.mean.tolist() for ago_s in (1800, 0)]
+    assert found == [[50, 50], [52, 52]], "each has an Leq too"
+
+
+def test_means_within_a_window_fill_the_periods_that_they_cover(tmp_path, monkeypatch):
+    line = Pipeline(tmp_path, monkeypatch, Timing(), LIST.replace("3600", "5"))
+    line.give(("ref", "pm25", START - 5, 10))
+    assert result(line, START, "sensor", "ref")["observed"] == 0.5
+    line.give(("ref", "pm25", START, 14), ("ref", "pm25", START - 5, 10))
+    found = result(line, START, "sensor", "ref")
+    assert (found["status"], found["mean"], found["version"]) == ("exact", 12, 2)
+
+
+def test_a_gateway_of_hourly_sensors_is_silent_only_once_they_are_overdue(line):
+    line.run(3 * 3600)
+    assert max(line.blocks) * 10 - START == pytest.approx(2.5 * 3600, abs=20) and len(line.blocks) > 890
+
+
+def test_a_reading_without_its_humidity_is_bounded_for_any_and_exact_once_that_comes(line):
+    line.give(*whole_window(line, "quick", "pm25", 40), *whole_window(line, "ours", "pm25", 10))
+    own, district = (result(line, START, *whose, 0.5) for whose in (("sensor", "quick"), ("district", "d")))
+    assert own["status"] == "partial" and own["lo"] <= epa(40, 100) < epa(40, 0) <= own["hi"]
+    assert district["lo"] <= (epa(40, 100) + 10) / 2 < (epa(40, 0) + 10) / 2 <= district["hi"]
+
+    line.give(*whole_window(line, "quick", "humidity", 76))
+    own, district = (result(line, START, *whose) for whose in (("sensor", "quick"), ("district", "d")))
+    assert (own["status"], own["version"], own["mean"]) == ("exact", 2, pytest.approx(epa(40, 76 + 4)))
+    assert (district["status"], district["mean"]) == ("exact", pytest.approx((epa(40, 80) + 10) / 2))
+
+    rows = line.block_before(START).sensors
+    hygrometers = rows.take(hygrometer_rows(line.layout, np.arange(len(rows.mean))))
+    raw = raw_values(
+        sensor_values(line.layout, rows, 0.95), line.publisher.configuration, [START // 10 - 1], hygrometers
+    )
+    assert raw.mean[[0, 5, 6]] == pytest.approx([10, 40, 76])
+
+
+def test_a_mean_is_corrected_when_the_mean_of_its_humidity_comes(line):
+    line.give(("pa", "pm25", START - 600, 40))
+    assert line.block_before(START).means.sd[0] > 0
+    line.give(("pa", "humidity", START - 600, 80))
+    means = line.block_before(START).means
+    assert means.mean == pytest.approx([epa(40, 80), 80]) and not means.sd.any()
+    assert means.version.tolist() == [2, 1]
