@@ -1,4 +1,4 @@
-"""python -m benchmarks.history hour|day|years|replace SCENARIO FOLDER [--gateways 800]
+"""python -m benchmarks.history hour|day|years|report|replace SCENARIO FOLDER [--gateways 800]
 
 FOLDER keeps the replayed hour between runs. `day` needs `minio`, and 3 GB for 800 gateways.
 """
@@ -10,26 +10,24 @@ import subprocess
 import sys
 import tempfile
 import time
-import zlib
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from functools import partial
 from pathlib import Path
 
-import msgspec
 import psutil
 
+from benchmarks.history.forgery import evicted_site
 from benchmarks.history.stage import CELL, Hour, read, running, size, span_ago, timed, until, with_archive
 from vicinal.api.query.catalog import Catalog
-from vicinal.api.rollups import cache
+from vicinal.api.rollups import builder, cache, days
 from vicinal.archive import manifest
 from vicinal.archive.jobs import CellJobs
 from vicinal.archive.store import PATIENT
-from vicinal.archive.tables import tallies
 from vicinal.core.process import core_count
 from vicinal.core.timing import SPAN
 from vicinal.node.archiving.service import archiver_process
-from vicinal.replication.store import Claim, Pointer, Stub, digest_of
+from vicinal.replication.store import Claim, Stub
 from vicinal.site.site import Site
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
@@ -60,21 +58,26 @@ def hour(source: Hour, folder: Path) -> None:
         await child.stop()
         return stub
 
+    for table in ("district", "sensor", cache.SERIES):
+        cache.build(catalog := Catalog(site, data), CELL, table, span)
+    began_s = time.process_time()
+    days.build(catalog, CELL, next(days.DayFiles(catalog, CELL).over(claim.first, claim.end)))
+    # A day's sensors have one tally each, which is as large as this hour's.
+    compacted = size(data, "day-*") - size(data, "day-*-sensor-*") * 23 / 24
+    print(f"compacting: {time.process_time() - began_s:.1f} s, {compacted / sensors / SPAN:.3f} bytes each")
     for zone in ("", "UTC"):
         site = with_archive(site, url=str(store := folder / f"store{zone}"), time_zone=zone)
-        stub, whole = asyncio.run(archive()), size(store / "spans")
+        stub, whole = asyncio.run(archive()), size(store / "spans") + compacted
         windows = sum(size(store, f"*.{name}") for name in manifest.WINDOW_FILES)
         for path in sorted(store.glob("spans/*/*/*")):
             print(f"  {path.name.partition('.')[2]:18} {path.stat().st_size / sensors / SPAN:.3f}")
         years_tb = (LATENESS * windows + 5 * YEAR * (whole - windows)) / 1e12
         print(f"time_zone = {zone!r}: {whole / sensors / SPAN:.2f} bytes each; five years {years_tb:.3f} TB")
-    for table in ("district", "sensor", cache.SERIES):
-        cache.build(Catalog(site, data), CELL, table, span)
     parts = {
         "hot blocks": (HOT + 2) * size(data / "cells", f"{span}.db"),
         "their cache": (HOT + 2) * size(data / cache.FOLDER, "se*"),
         "summaries": (LATENESS + 24) * sum(map(len, stub.summaries.values())),
-        "districts' hours": 5 * YEAR * size(data / cache.FOLDER, "district-*"),
+        "districts' hours": builder.USUAL_SPANS["district"] * size(data / cache.FOLDER, "district-*"),
     }
     listed = ", ".join(f"{name} {each / 1e9:.1f}" for name, each in parts.items())
     print(f"a node after five years, with hot_days = 2: {sum(parts.values()) / 1e9:.1f} GB ({listed})")
@@ -133,49 +136,12 @@ def _uploaded(path: Path, span: int) -> Stub:
     return jobs.stub(span, jobs.upload(claim), summaries=True, expired=False)
 
 
-def _evicted_site(source: Hour, folder: Path, nodes: int, hours: int, hot: int = 1):
-    """A site with real stubs. Its store has only tallies, cut short after the first rows."""
-    spans = range(span_ago(hot + hours), span_ago(hot))
-    site = with_archive(
-        source.site(folder, nodes, range(spans.stop, spans.stop + hot)), url=str(folder / "store"), hot_days=2
-    )
-    data, files = site.data_dir("n1"), {}
-    for scope in ("district", "sensor"):
-        cache.build(Catalog(site, data), CELL, scope, spans.stop)
-        whole = next(data.rglob(f"{scope}-*")).read_bytes()
-        end = tallies._PREFIX.size + tallies._PREFIX.unpack_from(whole)[1]
-        header = tallies._HEADERS.decode(whole[tallies._PREFIX.size : end])
-        files[scope] = (
-            header,
-            whole[end : end + tallies._RANGE.unpack_from(header.parts[0].chunks["read"])[1]],
-        )
-    with closing(Disk(CellFiles(data, CELL))) as disk:
-        for at in range(0, hours, 500):
-            disk.put_stubs([_forged(site, folder / "store", span, files) for span in spans[at : at + 500]])
-    for node in site.settings.nodes[1:]:
-        shutil.copy(CellFiles(data, CELL).stubs.path, CellFiles(site.data_dir(node.name), CELL).stubs.path)
-    return site, spans
-
-
-def _forged(site, store: Path, span: int, files) -> Stub:
-    halves = [range(span * SPAN + at, span * SPAN + at + SPAN // 2) for at in (0, SPAN // 2)]
-    pieces = [tallies.Piece(each[0], each[-1], digest_of((window, 1) for window in each)) for each in halves]
-    generation = manifest.Generation(SPAN, pieces[0].digest ^ pieces[1].digest, "0" * 12)
-    (own := store / manifest.span_folder(CELL, span, site.settings.timing)).mkdir(parents=True)
-    for scope, (header, body) in files.items():
-        label, part = tallies.label_of(site.id, CELL, scope, generation.digest), header.parts[0]
-        head = msgspec.msgpack.encode((label, header.terms, [msgspec.structs.replace(part, pieces=pieces)]))
-        prefix = tallies._PREFIX.pack(tallies._MAGIC, len(head), zlib.crc32(head))
-        (own / f"{generation}.{manifest.tallies_file(scope)}").write_bytes(prefix + head + body)
-    pointer = Pointer(str(generation), generation.digest, expired=True)
-    return Stub(span, dict.fromkeys([*halves[0], *halves[1]], 1), pointer)
-
-
 def years(source: Hour, folder: Path) -> None:
     """Five years of hours in a folder, read by a node that has cached none of them."""
-    site, spans = _evicted_site(source, folder, 1, 5 * YEAR)
+    site, spans = evicted_site(source, folder, 1, 5 * YEAR)
     shutil.rmtree(site.data_dir("n1") / cache.FOLDER)
     (site.data_dir("n1") / cache.FOLDER).touch()  # So that it can cache nothing.
+    spans = spans[24:]  # The first day is not whole.
     starts_s = [span * 3600 for span in spans[: 720 * 6 : 720]]
     district, whole = source.city.district_ids[0], f"from={spans.start * 3600}&to={spans.stop * 3600}"
     with running(site, "n1"):
@@ -188,9 +154,25 @@ def years(source: Hour, folder: Path) -> None:
         timed("a sensor's five years by day", (partial(read, site, path) for path in paths))
 
 
+def report(source: Hour, folder: Path) -> None:
+    """`vicinal report` on a year that is evicted to a folder. It needs 4 GB for 800 gateways."""
+    site, spans = evicted_site(source, folder, 1, YEAR + 72, reported=True)
+    start_s = (spans.start // 24 + 2) * 24 * 3600
+    period = "--from", str(start_s), "--to", str(start_s + YEAR * 3600), "--tz", "Europe/Berlin"
+
+    def run() -> int:
+        command = [sys.executable, "-m", "vicinal", "report", site.path, *period, "--out", folder / "out"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        return (folder / "out/sensors.csv").read_bytes().count(b"\n") - 1
+
+    with running(site, "n1"):
+        until(lambda: read(site, "/readyz"))
+        timed("a year's report", [run] * 3)
+
+
 def replace(source: Hour, folder: Path) -> None:
     """An empty node catches up with a year of stubs and six hot hours, and reads a month at once."""
-    site, spans = _evicted_site(source, folder, 3, YEAR, hot=6)
+    site, spans = evicted_site(source, folder, 3, YEAR, hot=6)
     shutil.rmtree(site.data_dir("n3"))
     new = BlockReader(site.data_dir("n3"), CELL)
     with running(site, "n1", "n2", "n3"):
@@ -207,7 +189,7 @@ def replace(source: Hour, folder: Path) -> None:
 
 
 def main() -> None:
-    measures = {each.__name__: each for each in (hour, day, years, replace)}
+    measures = {each.__name__: each for each in (hour, day, years, report, replace)}
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("measure", choices=measures)
     parser.add_argument("scenario")
