@@ -135,6 +135,8 @@ def test_sql_says_how_far_it_reaches_joins_sensors_and_names_mistakes(tmp_path):
             "SELECT count(*) AS n FROM hours JOIN sensors USING (id, kind) WHERE stat = 'avg' AND lat > -90"
         )
         assert sql(past.site, joined) == [{"n": str(len(replayed()[0]))}]
+        named = "SELECT DISTINCT id, population FROM hours JOIN places USING (id) WHERE scope = 'place'"
+        assert sql(past.site, f"{named} ORDER BY id") == [{"id": name, "population": "0"} for name in "pq"]
         wrong = vicinal("sql", past.site.path, "SELECT nothing FROM windows")
         assert (wrong.returncode, wrong.stdout, "Traceback" in wrong.stderr) == (2, "", False)
 

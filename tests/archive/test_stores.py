@@ -11,7 +11,6 @@ from vicinal.archive import store
 from vicinal.archive.archive import Archive, cells_of
 from vicinal.archive.sql.contents import Contents
 from vicinal.archive.sql.query import connected
-from vicinal.archive.sql.sensors import sensors_source
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.core.timing import SPAN
 
@@ -51,7 +50,7 @@ def objects(folder):
 def test_a_spoilt_or_lost_object_gives_an_error_and_never_another_answer(tmp_path):
     def everything():
         contents = Contents(Archive.of(past.site), cells_of(past.site))
-        with connected(contents, sensors_source(past.site)) as database:
+        with connected(contents, past.site) as database:
             return database.sql(EVERYTHING).fetchall()
 
     with Past(tmp_path, FEW) as past:

@@ -8,12 +8,14 @@ import duckdb
 import pyarrow as pa
 
 from vicinal.archive.sql.contents import Contents
+from vicinal.archive.sql.lists import places_source, sensors_source
 from vicinal.archive.sql.scans import scan_hours, scan_windows
 from vicinal.archive.sql.source import Source
 from vicinal.archive.tables import results
 from vicinal.archive.tables.parquet import TIME
 from vicinal.core.errors import InputError
 from vicinal.core.spread import CONFIDENCE_DEFAULT
+from vicinal.site.site import Site
 
 _RESULTS = """
 CREATE VIEW {view} AS
@@ -32,17 +34,19 @@ FROM stored_{view} WHERE stat = 'avg' AND readings > 0
 
 
 @contextmanager
-def connected(contents: Contents, sensors: Source) -> Iterator[duckdb.DuckDBPyConnection]:
+def connected(contents: Contents, site: Site) -> Iterator[duckdb.DuckDBPyConnection]:
     """A database with the views. A query that fails raises the archive's error, or else `InputError`."""
     sources = {
         "windows": Source(results.SCHEMA, partial(scan_windows, contents)),
         "hours": Source(results.SCHEMA, partial(scan_hours, contents)),
     }
+    lists = {"sensors": sensors_source(site), "places": places_source(site)}
     until_s = contents.complete_until_s()
     with duckdb.connect(config={"autoinstall_known_extensions": False}) as database:
         database.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false")
         database.execute("SET python_enable_replacements = false")
-        database.register("sensors", sensors)
+        for view, source in lists.items():
+            database.register(view, source)
         database.register(
             "archive", pa.table({"complete_until": pa.array([until_s and until_s * 10**6], TIME)})
         )
@@ -52,5 +56,5 @@ def connected(contents: Contents, sensors: Source) -> Iterator[duckdb.DuckDBPyCo
         try:
             yield database
         except (duckdb.Error, pa.ArrowException, OSError) as error:
-            failures = (each.failure for each in (*sources.values(), sensors))
+            failures = (each.failure for each in (sources | lists).values())
             raise next(filter(None, failures), InputError(str(error))) from None

@@ -19,7 +19,7 @@ def command(
     """Query the archive, and print the answer as CSV.
 
     The views are windows and hours, with each result's newest version at 95%; sensors, with their labels;
-    and archive, whose complete_until says how far they reach.
+    places; and archive, whose complete_until says how far they reach.
     """
     if not find_spec("duckdb"):
         raise InputError("this needs DuckDB: pip install 'vicinal[sql]'")
@@ -27,7 +27,6 @@ def command(
     from vicinal.archive.archive import Archive, cells_of
     from vicinal.archive.sql.contents import Contents
     from vicinal.archive.sql.query import connected
-    from vicinal.archive.sql.sensors import sensors_source
     from vicinal.core.timing import time_text
     from vicinal.schema.csv import any_csv
     from vicinal.site.site import Site
@@ -36,7 +35,7 @@ def command(
     contents = Contents(Archive.of(opened), cells_of(opened))
     # A query that meets damage midway must print no rows.
     with tempfile.TemporaryFile() as spool:
-        with connected(contents, sensors_source(opened)) as database:
+        with connected(contents, opened) as database:
             if (answer := database.sql(query)) is not None:
                 spool.writelines(any_csv(answer.to_arrow_reader()))
         spool.seek(0)

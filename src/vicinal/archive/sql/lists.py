@@ -1,4 +1,4 @@
-"""The view `sensors`."""
+"""The views `sensors` and `places`."""
 
 import numpy as np
 import pyarrow as pa
@@ -42,5 +42,16 @@ def sensors_source(site: Site) -> Source:
         labelled = [known.get(key, {}) for key in zip(city.sensor_ids, city.kind.tolist(), strict=True)]
         values = ([each.get(name) for each in labelled] for name in labels.names)
         return [pa.table([ids, ids, *texts, city.lat, city.lon, *stated, *values], schema=schema)]
+
+    return Source(schema, scan)
+
+
+def places_source(site: Site) -> Source:
+    texts = dict.fromkeys(("id", "place_id", "district_id"), pa.string())
+    schema = pa.schema({**texts, "lat": pa.float64(), "lon": pa.float64(), "population": pa.int64()})
+
+    def scan(_: Wanted) -> list[pa.Table]:
+        own = site.newest.places
+        return [pa.table([own.ids, own.ids, own.districts, own.lat, own.lon, own.population], schema=schema)]
 
     return Source(schema, scan)
