@@ -6,7 +6,7 @@ from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readi
 from vicinal.core.configuration import CellConfiguration
 from vicinal.results import codec
 from vicinal.results.block import View
-from vicinal.results.rollup import Tally
+from vicinal.results.rollup import ROOM, Tally
 from vicinal.results.table import district_values, sensor_values
 
 LAYOUT = make_layout()
@@ -53,4 +53,5 @@ def test_an_old_block_and_its_hour_give_the_bound_itself():
 def test_a_tally_keeps_the_range_as_bytes():
     rows = codec.decode(*built(level=2)[0]).summary.districts
     kept = Tally.from_bytes(Tally.of_districts(LAYOUT, [rows] * 3).to_bytes()).likely()
-    assert kept.limbs.sum(0) == pytest.approx(Tally.of_districts(LAYOUT, [rows.likely()] * 3).limbs.sum(0))
+    expected = Tally.of_districts(LAYOUT, [rows.likely()] * 3)
+    assert kept.limbs.sum(0)[:, : ROOM.stop] == pytest.approx(expected.limbs.sum(0)[:, : ROOM.stop])

@@ -159,7 +159,7 @@ class Figures:
         return np.asarray(1 - self._published.hours[parts].sum(0) / max(hours, 1))
 
     def _extreme(self, values: list[Floats]) -> Figure:
-        measured, *ends = (self._level(each.astype(float)) for each in values)
+        measured, *ends = (self._level(each.astype(float)).clip(self.kind.low) for each in values)
         any_known = self._published.hours.any(0)
         return Figure(measured, *(np.where(any_known & np.isfinite(end), end, np.nan) for end in ends))
 
