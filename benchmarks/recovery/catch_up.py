@@ -61,7 +61,7 @@ class Result(msgspec.Struct):
     history: Verdict
 
 
-async def _write_past(site: Site, story: Story, data_dir: Path, windows: range) -> None:
+async def write_past(site: Site, story: Story, data_dir: Path, windows: range) -> None:
     cell = site.plans[0].cells[0].id
     layout = site.layout(cell, None)
     town, window = layout.city, windows.start
@@ -131,7 +131,7 @@ def measure(
     # The past ends now. The nodes fill in the few windows between it and the story's own history.
     end = timing.window_at(time.time()) - story.history
     past = range(end - round(days * 86_400 / timing.window_s), end)
-    asyncio.run(_write_past(site, story, site.data_dir(donors[0]), past))
+    asyncio.run(write_past(site, story, site.data_dir(donors[0]), past))
     shutil.copytree(site.data_dir(donors[0]), site.data_dir(donors[1]))
     shutil.copytree(site.data_dir(donors[0]), site.data_dir(empty))
     os.sync()
