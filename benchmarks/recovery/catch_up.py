@@ -1,8 +1,10 @@
 """A node starts on an empty disk and fetches days of history, while recorded readers time the live windows.
 
 Usage: python benchmarks/recovery/catch_up.py [--gateways 80] [--days 7] [--minutes 5] [--replace]
+                                              [--kill heir|survivor]
 
 With `--replace`, the node stays dead, and a spare fetches the history in its place after `DELAY_S`.
+With `--kill`, that node is killed once a third is copied, and started again after `AWAY_S`.
 The old windows are copies of one real block. Each node needs about 1.7 MB a gateway for each day.
 """
 
@@ -14,7 +16,7 @@ import shutil
 import tempfile
 import time
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
@@ -43,6 +45,7 @@ from vicinal.testing.readers.http import node_urls, open_session
 SAMPLES = 300
 BATCH = 120
 DELAY_S = 10
+AWAY_S = 3
 
 
 class Result(msgspec.Struct):
@@ -82,7 +85,9 @@ async def write_past(site: Site, story: Story, data_dir: Path, windows: range) -
         await store.close()
 
 
-async def _follow(field: Field, node: str) -> tuple[float | None, int, list[tuple[float, int, int]]]:
+async def _follow(
+    field: Field, node: str, victim: str | None
+) -> tuple[float | None, int, list[tuple[float, int, int]]]:
     start_s, peak_mb, progress = time.time(), 0, []
     async with open_session(field.site, 0) as session:
         while time.time() < field.story.end_s:
@@ -93,9 +98,21 @@ async def _follow(field: Field, node: str) -> tuple[float | None, int, list[tupl
             if (status := await health.status(session, node_urls(field.site)[node])) and status.cells:
                 cell = status.cells[0]
                 progress.append((round(time.time() - start_s, 1), cell.catch_up_done, cell.catch_up_total))
-                if cell.caught_up and not status.under_replicated:
+                if victim and 3 * cell.catch_up_done > cell.catch_up_total > SAMPLES:
+                    await _restart(field, victim)
+                    victim = None
+                elif cell.caught_up and not status.under_replicated:
                     return progress[-1][0], peak_mb, progress
     return None, peak_mb, progress
+
+
+async def _restart(field: Field, node: str) -> None:
+    start_s = time.time()
+    field.kill_node(node)
+    await asyncio.sleep(AWAY_S)
+    field.start_node(node)
+    fault = record.Fault("kill", start_s, time.time(), (node,), recovered_s=time.time() + BOOT_S)
+    record.add_fault(field.records / record.FAULTS, fault)
 
 
 async def _wrong_windows(field: Field, windows: range, nodes: list[str]) -> int:
@@ -111,7 +128,13 @@ async def _wrong_windows(field: Field, windows: range, nodes: list[str]) -> int:
 
 
 def measure(
-    folder: Path, gateways: int, days: float, minutes: float, seed: int = 0, replace: bool = False
+    folder: Path,
+    gateways: int,
+    days: float,
+    minutes: float,
+    seed: int = 0,
+    replace: bool = False,
+    kill: str = "",
 ) -> Result:
     timing = Timing()
     story = city.prepare(
@@ -149,7 +172,9 @@ def measure(
         field.kill_node(empty)
         shutil.rmtree(field.node_data(empty))
         field.start_node(heir)
-        took_s, peak_mb, progress = asyncio.run(_follow(field, heir))
+        took_s, peak_mb, progress = asyncio.run(
+            _follow(field, heir, {"heir": heir, "survivor": donors[0]}.get(kill))
+        )
         field.start_node(empty)
         faults = field.records / record.FAULTS
         record.add_fault(
@@ -171,10 +196,11 @@ def main(
     minutes: float = 5,
     seed: int = 0,
     replace: bool = False,
+    kill: Literal["", "heir", "survivor"] = "",
     keep: Annotated[Path | None, typer.Option(help="A new folder to run in.")] = None,
 ) -> None:
     with tempfile.TemporaryDirectory(prefix="vicinal-catch-up-") as scratch:
-        result = measure(keep or Path(scratch), gateways, days, minutes, seed, replace)
+        result = measure(keep or Path(scratch), gateways, days, minutes, seed, replace, kill)
     print(msgspec.json.encode(result).decode())
     raise typer.Exit(result.history.exit_code or int(result.catch_up_s is None or result.wrong_windows > 0))
 

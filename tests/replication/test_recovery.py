@@ -558,7 +558,7 @@ def test_no_live_block_is_built_without_a_recent_one_that_a_majority_has(monkeyp
         await (advance(proposer, window, arrived, stands) if stands else never())
 
     async def story(world, a, b, c):
-        monkeypatch.setattr(AntiEntropy, "_pull", never)
+        monkeypatch.setattr(AntiEntropy, "_keep_all", never)
         monkeypatch.setattr(Proposer, "advance", only_live)
         world.cut.update(links := [(a.name, c.name), (b.name, c.name)])
         await asyncio.sleep(30)

@@ -249,6 +249,8 @@ class AskValues(Message, frozen=True, tag="AskValues"):
     """Answered by `Values`, for as many of the windows, in order, as fit in a page."""
 
     windows: list[int]
+    pages: int = 1
+    """Or in this many. Level 1 ignores it."""
 
 
 class Values(Message, frozen=True, tag="Values"):

@@ -4,11 +4,11 @@ import asyncio
 import logging
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 from itertools import accumulate
 
-from vicinal.aio import Signal, together, until_tick_s
+from vicinal.aio import Background, Signal, monotonic_s, outcome, together, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import ReplicaConfig
@@ -33,17 +33,21 @@ from vicinal.replication.messages import (
 from vicinal.replication.peers import Peers
 from vicinal.replication.recovery.tokens import StopTokens
 from vicinal.replication.recovery.voting_floor import VotingFloor
-from vicinal.replication.store import FOREVER, SPAN, Stub
+from vicinal.replication.store import FOREVER, SPAN, Stub, Value
 
 log = logging.getLogger(__name__)
 PAGE_BYTES = 1 << 20
 PAGE_WINDOWS = 64
+PAGES_MAX, PAGES_S = 8, 0.1
+"""Several pages of values come together, and share a sync, while they hold up the link for only this long."""
+READS_AT_ONCE = 16
 PAGE_REPORTS = 512
 PAGE_SPANS = 32
 PAGE_TIMEOUT_S = 30.0
 RECENT_WINDOWS = 30
 SWEEP_S = 10.0
 RETRY_S = 0.25
+Pages = AsyncIterator[list[Value]]
 
 
 class AntiEntropy:
@@ -64,6 +68,7 @@ class AntiEntropy:
         self._give_way = give_way
         self._wanted: dict[str, Signal] = defaultdict(Signal)
         self._published: dict[str, int] = {}
+        self._pages: dict[str, int] = {}
         self._sweep_wanted = Signal()
         self.fetched = 0
         self.to_fetch = 0
@@ -141,7 +146,7 @@ class AntiEntropy:
         while True:
             if peer in self._peers.heard():
                 with suppress(Unavailable):
-                    await self._pull(peer, self._recent(), FOREVER, urgent=True)
+                    await self._keep_all(self._newer(peer, self._recent(), FOREVER, urgent=True))
             await self._wanted[peer].wait(until_tick_s(SWEEP_S * (6 if self._voting.caught_up else 0.5)))
 
     async def _catch_up_from_all(self) -> None:
@@ -215,15 +220,18 @@ class AntiEntropy:
         differing = [span for span in theirs if theirs[span] != ours.get(span) and span >= floor // SPAN]
         lacking = sum(max(0, theirs[span][0] - ours.get(span, (0, 0))[0]) for span in differing)
         self.to_fetch = self.fetched + lacking
-        wanted = sorted(differing, reverse=True)
+        await self._keep_all(self._newer_spans(peer, reply, sorted(differing, reverse=True), floor))
+        self.to_fetch = self.fetched
+
+    async def _newer_spans(self, peer: str, reply: Spans, wanted: list[int], floor: int) -> Pages:
         while wanted:
             count = await self._adopt_stubs(peer, wanted[:PAGE_SPANS]) if reply.has_stubs else len(wanted)
             for span in wanted[:count]:
                 first, end = span * SPAN, (span + 1) * SPAN
-                if state.digest(first, end) != theirs[span][1]:
-                    await self._pull(peer, max(floor, first), end, urgent=False)
+                if self._state.digest(first, end) != reply.spans[span][1]:
+                    async for page in self._newer(peer, max(floor, first), end, urgent=False):
+                        yield page
             del wanted[:count]
-        self.to_fetch = self.fetched
 
     async def _adopt_stubs(self, peer: str, spans: list[int]) -> int:
         """Returns how many of the spans the peer has answered for."""
@@ -233,7 +241,7 @@ class AntiEntropy:
         self.fetched = min(self.fetched + sum(len(stub.serials) for stub in page.stubs), self.to_fetch)
         return page.count
 
-    async def _pull(self, peer: str, first: int, end: int, urgent: bool) -> None:
+    async def _newer(self, peer: str, first: int, end: int, urgent: bool) -> Pages:
         state = self._state
         theirs = (await self._peers.ask(peer, AskSerials(first, end), Numbers)).by_window
         ours = await state.read(state.store.serials(first, end))
@@ -242,13 +250,39 @@ class AntiEntropy:
             reverse=True,
         )
         while wanted:
+            yield (page := await self._fetch(peer, wanted, urgent))
+            del wanted[: len(page)]
+
+    async def _fetch(self, peer: str, wanted: list[int], urgent: bool) -> list[Value]:
+        """The values of the first few of these windows."""
+        if not urgent:
+            await self._give_way()
+        asked_s, pages = monotonic_s(), self._pages.get(peer, 1)
+        asked = AskValues(wanted[: pages * PAGE_WINDOWS], pages)
+        try:
+            return (await self._peers.ask(peer, asked, Values, PAGE_TIMEOUT_S)).values
+        finally:
+            quick = monotonic_s() - asked_s < PAGES_S
             if not urgent:
-                await self._give_way()
-            page = await self._peers.ask(peer, AskValues(wanted[:PAGE_WINDOWS]), Values, PAGE_TIMEOUT_S)
-            await state.commit(page.values)
-            del wanted[: len(page.values)]
-            self.fetched += len(page.values)
-            self.to_fetch = max(self.to_fetch, self.fetched)
+                self._pages[peer] = min(pages + 1, PAGES_MAX) if quick else max(pages // 2, 1)
+
+    async def _keep_all(self, pages: Pages) -> None:
+        """Each is written while the next travels. More at once could overload a slow link."""
+
+        async def following() -> list[Value] | None:
+            return await anext(pages, None)
+
+        async with Background() as ahead:
+            page = await following()
+            while page is not None:
+                fetching = ahead.spawn(following())
+                await self._keep(page)
+                page = await outcome(fetching)
+
+    async def _keep(self, values: list[Value]) -> None:
+        await self._state.commit(values)
+        self.fetched += len(values)
+        self.to_fetch = max(self.to_fetch, self.fetched)
 
     def _recent(self) -> int:
         newest = self._state.newest_window
@@ -277,8 +311,8 @@ async def answer(
             return Numbers(await state.read(store.serials(first, end)))
         case AskChecksums(span):
             return Spans(await state.read(store.checksums(span)))
-        case AskValues(windows):
-            return await _page(state, windows)
+        case AskValues(windows, pages):
+            return await _page(state, windows, min(pages, PAGES_MAX) * PAGE_BYTES)
         case AskStubs(spans):
             return await _stubs_page(state, spans)
         case AskPointer(span):
@@ -303,14 +337,15 @@ async def _open_page(state: DurableState, windows: list[int]) -> OpenWindows:
     return OpenWindows(len(page), votes, await state.read(state.store.reports(*page)))
 
 
-async def _page(state: DurableState, windows: list[int]) -> Values:
+async def _page(state: DurableState, windows: list[int], bytes_max: int) -> Values:
     values, size = [], 0
-    for window in windows:
-        value = await state.read(state.store.value(window))
-        if value is None:
-            raise Unavailable("the window has passed out of retention")
-        values.append(value)
-        size += len(value.summary) + len(value.detail)
-        if size >= PAGE_BYTES:
-            break
+    for at in range(0, len(windows), READS_AT_ONCE):
+        reads = (state.read(state.store.value(window)) for window in windows[at : at + READS_AT_ONCE])
+        for value in await asyncio.gather(*reads, return_exceptions=True):
+            if not isinstance(value, Value):
+                raise value or Unavailable("the window has passed out of retention")
+            values.append(value)
+            size += len(value.summary) + len(value.detail)
+            if size >= bytes_max:
+                return Values(values)
     return Values(values)
