@@ -105,7 +105,7 @@ class Disk:
     def keep_reviewed(self, digests):
         self.cells[-1].reviewed = digests
 
-    def summaries(self, first, end):
+    def summaries(self, first, end, loaded=False):
         for window in sorted(self.serials(first, end)):
             yield from (
                 (cell.summaries[window], cell.layout) for cell in self.cells if window in cell.summaries

@@ -17,7 +17,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.fleet import check_fleet
 from vicinal.core.labels import Labels
 from vicinal.core.places import NO_PLACES, Places
-from vicinal.core.rules import check_derived, check_districts, check_places
+from vicinal.core.rules import check_derived, check_districts, check_places, check_timing
 from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS, NeedsRecut, cut_cells, edited_cells, retired_after
 from vicinal.site.list_edit import ListEdit
@@ -97,6 +97,7 @@ def work_out(
     touched = (rule for rule in settings.rules if rule not in in_force.rules or ending & set(rule.districts))
     check_districts(touched, district_ids)
     _check_settings(site, request, in_force, settings)
+    check_timing(settings.rules, site.timing)
     check_level(settings, site.level)
     check_derived((rule for rule in settings.rules if rule not in in_force.rules), settings.kinds, city)
 

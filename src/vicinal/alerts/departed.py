@@ -31,6 +31,8 @@ def changed_hazards(history: History, revised: range, gone: Collection[str]) -> 
                     continue
                 changes = corrected_verdicts(judge, state)
                 for key, series in judge.series_of.items():
+                    if series in judge.daily:
+                        continue
                     first = Verdict(state.judged["verdict"][series])
                     now = changes[key][0] if key in changes else first
                     if key[1] in gone and (now == Verdict.OVER) != (state.live and first == Verdict.OVER):

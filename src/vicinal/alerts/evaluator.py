@@ -15,6 +15,7 @@ from vicinal.alerts.gaps import GAPS_MAX, Gaps
 from vicinal.alerts.history import History
 from vicinal.alerts.judging.assessment import RECEDE_S, Assessment
 from vicinal.alerts.judging.drafts import Draft, Drafts
+from vicinal.alerts.judging.ledger import Ledger
 from vicinal.alerts.judging.recent import Recent, may_differ
 from vicinal.alerts.judging.reviews import Reviews
 from vicinal.alerts.judging.verdicts import Judge, index_of, terms_of, windows_in
@@ -40,7 +41,7 @@ from vicinal.alerts.state import (
 from vicinal.core.arrays import Ints
 from vicinal.core.layout import Layout
 from vicinal.core.rules import DEFAULT_RULES, Rule
-from vicinal.core.timing import FOREVER
+from vicinal.core.timing import DAY_S, FOREVER
 from vicinal.results.block import Summary
 
 MEMORY_S = 1800
@@ -63,9 +64,11 @@ class Evaluator:
         """Starts cold. With a `history` it reads what it needs from there, and issues corrections."""
         self._layout, self._history = layout, history
         terms = tuple(terms_of(rule, layout) for rule in rules)
-        self._judge = judge = Judge(
-            layout, terms, index_of(layout, terms, [rule.districts for rule in rules])
-        )
+        # With no disk to read hours from again, late data can reach only those that are still in memory.
+        days = 0 if history else max((rule.days + 2 for rule in rules if rule.daily), default=0)
+        index = index_of(layout, terms, [rule.districts for rule in rules])
+        self._judge = judge = Judge(layout, terms, index, days * DAY_S // layout.timing.window_s)
+        self._ledger = Ledger(judge, history) if len(judge.daily) else None
         holds = (max(2 * rule.duration_s, 2 * rule.clear_s) for rule in rules)
         self._settle = windows_in(layout, SETTLE_S)
         self._holds_endings = layout.timing.window_s <= settling.HOLD_S_MAX
@@ -100,8 +103,9 @@ class Evaluator:
 
     @property
     def unreviewed(self) -> tuple[tuple[int, int], ...]:
-        """As `State.unreviewed`."""
-        return self._reviews.unreviewed if self._reviews else ()
+        """As `State.unreviewed`, and the hours that daily rules have yet to read again."""
+        hours = self._ledger.unread if self._ledger else ()
+        return (*self._reviews.unreviewed, *hours) if self._reviews else ()
 
     def note(self, summary: Summary, layout: Layout | None = None) -> None:
         """Takes committed summaries in any order. Pass the `layout` of one that has another."""
@@ -120,22 +124,30 @@ class Evaluator:
         if self._loader and (summary.districts.version == 1).all():
             self._loader.skip(window)
         self._recent.note(summary, layout, state := decode(summary.alerts))
+        if self._ledger:
+            self._ledger.note(window, state)
         if state is None:
             return
         if state.live and is_new:
             self._merger.add(state, self._inherited(state, layout))
         if self._reviews:
-            self._reviews.note(state)
-            if is_new and self._history and 0 < self._history.first_window - window <= self._settle:
-                for first, last in state.unreviewed:  # The cell that has ended can announce no more.
-                    self._reviews.touch(first, last, max(window, self._newest))
-            for first, end in state.gaps if not self._is_warm else ():
-                if end == window:  # The disk does not show which blocks came after later ones.
-                    self._reviews.touch(first, min(first + self._settle, end) - 1, window, urgent=True)
-            out_of_turn = is_new and (behind or not state.is_checkpoint)
-            untold = out_of_turn and (state.judged["verdict"] == Verdict.OVER.value).any()
-            if untold or may_differ(summary, state):
-                self._reviews.touch(window, window, max(window, self._newest), urgent=bool(untold))
+            self._call_for_reviews(self._reviews, summary, state, is_new, behind)
+
+    def _call_for_reviews(
+        self, reviews: Reviews, summary: Summary, state: State, is_new: bool, behind: bool
+    ) -> None:
+        window = state.window
+        reviews.note(state)
+        if is_new and self._history and 0 < self._history.first_window - window <= self._settle:
+            for first, last in state.unreviewed:  # The cell that has ended can announce no more.
+                reviews.touch(first, last, max(window, self._newest))
+        for first, end in state.gaps if not self._is_warm else ():
+            if end == window:  # The disk does not show which blocks came after later ones.
+                reviews.touch(first, min(first + self._settle, end) - 1, window, urgent=True)
+        out_of_turn = is_new and (behind or not state.is_checkpoint)
+        untold = out_of_turn and (state.judged["verdict"] == Verdict.OVER.value).any()
+        if untold or may_differ(summary, state):
+            reviews.touch(window, window, max(window, self._newest), urgent=bool(untold))
 
     def review(self) -> None:
         """Works between windows. The first calls read the history, and later ones look for corrections."""
@@ -149,6 +161,8 @@ class Evaluator:
             for state in self._gaps.search(self._merger.gaps, self._newest):
                 self._merger.add(state, self._inherited(state, self._layout))
             self._reviews.work(self._newest, self._loader.followed_from(self._newest + 1))
+            if self._ledger:
+                self._ledger.read_on()
 
     def decide(self, summary: Summary, trial: bool = False, draft: Draft | None = None) -> bytes:
         """The state for a block's first version, which may yet lose the vote.
@@ -163,11 +177,11 @@ class Evaluator:
             at: its for at, its in self._proposed.items() if at > since and at not in self._noted
         }
         proposed = {at: each.verdicts for at, each in self._proposed.items()}
-        now = Assessment(judge, self._recent, self._tracks, proposed, summary, trial)
+        now = Assessment(judge, self._recent, self._tracks, proposed, summary, trial, self._ledger)
         near = now.unopened(judge.excess(now.judgement.judged["mean"]) >= 0).any()
         lacking = self._recent.missed(window, judge.hold + judge.reach) if near else []
         if lacking and draft and self._drafts and self._drafts.fill(lacking, draft):
-            now = Assessment(judge, self._recent, self._tracks, proposed, summary, trial)
+            now = Assessment(judge, self._recent, self._tracks, proposed, summary, trial, self._ledger)
         as_read = now.judgement.as_read
         # A window that is built just after its successor may still be due, and so may raise an alert.
         live = window > max(self._merger.checkpoint, self._newest + 1 - self._settle)
@@ -202,7 +216,7 @@ class Evaluator:
         kept = [
             each for _, each in sorted(tracks.items()) if each.phase != Phase.QUIET or merge.is_lasting(each)
         ]
-        state = replace(state, tracks=tuple(kept), records=tuple(records), missed=missed)
+        state = replace(state, tracks=tuple(kept), records=tuple(records), missed=missed, hours=now.hours)
         state = replace(state, epoch=epoch, gaps=gaps, resumed=resumed, holds_endings=self._holds_endings)
         triggers = ((each.key, each.trigger) for each in kept if each.trigger)
         openings = {key: trigger for key, trigger in triggers if trigger.step.event == Event.OPENED}

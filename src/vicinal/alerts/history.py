@@ -34,8 +34,11 @@ class History(Protocol):
     def lateness_windows(self) -> int:
         """How many windows back late data can reach."""
 
-    def summaries(self, first: int, end: int) -> Iterable[tuple[Summary, Layout]]:
-        """The stored summaries, oldest first. A window of earlier cells may have several."""
+    def summaries(self, first: int, end: int, loaded: bool = False) -> Iterable[tuple[Summary, Layout]]:
+        """The stored summaries, oldest first. A window of earlier cells may have several.
+
+        Those that `vicinal load` made come only if they are asked for.
+        """
 
     def serials(self, first: int, end: int) -> Mapping[int, int]:
         """For each stored window, a number that rises when it is revised."""

@@ -14,11 +14,14 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
+from vicinal.core.calendar import Calendar
 from vicinal.core.errors import Damaged
 from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.rules import SUSPECT
+from vicinal.core.spread import KNOTS
 
-FORMAT = 4
+FORMAT, PLAIN_FORMAT = 5, 4
+"""A state none of whose rules has a calendar is written in the second, which nodes at level 1 read too."""
 SUSPECTS_MAX = 20
 """How many a verdict names."""
 VERSIONS_A_WINDOW = 32
@@ -60,6 +63,8 @@ class Mark(IntFlag):
     """Judged on made-up readings."""
     GAPPED = 64
     """Some windows of its average had yet to be published."""
+    OFF = 128
+    """The window lies outside the rule's hours. Its verdict is then stored as `UNDER`."""
 
 
 class Phase(IntEnum):
@@ -100,6 +105,18 @@ JUDGED = np.dtype(
     [("verdict", "u1"), *((name, "<f4") for name in ("mean", "lo", "hi", "probability", "observed"))]
 )
 """One rule's view of one district. The numbers are NaN where the average is unknown."""
+HOUR = np.dtype(
+    [
+        ("windows", "<i4"),
+        ("version", "<f8"),
+        ("mean", "<f4"),
+        ("offsets", "<f4", (2, KNOTS)),
+        ("suspects_room", "<f4", (2,)),
+        ("observed", "<f4"),
+        ("simulated", "?"),
+    ]
+)
+"""One hour's average of one series. The fields are as in `judging.spans.Spans`."""
 
 
 class Terms(msgspec.Struct, frozen=True, array_like=True):
@@ -118,6 +135,11 @@ class Terms(msgspec.Struct, frozen=True, array_like=True):
     """None if it does not warn."""
     quantity: tuple[str, str] | None = None
     """The kind's name and unit. Format 1 had only the shipped kinds."""
+    calendar: Calendar | None = None
+
+    @property
+    def is_daily(self) -> bool:
+        return bool(self.calendar and self.calendar.daily)
 
     @property
     def kind(self) -> str:
@@ -130,12 +152,13 @@ class Terms(msgspec.Struct, frozen=True, array_like=True):
     @property
     def question(self) -> tuple[object, ...]:
         """Verdicts can be compared only if this is the same."""
-        return self.name, self.channel, self.threshold, self.average_s, self.confidence, self.below
+        asked = self.name, self.channel, self.threshold, self.average_s, self.confidence, self.below
+        return (*asked, self.calendar) if self.calendar else asked
 
     def answers_for(self, earlier: "Terms") -> bool:
         """Whether to be under by these terms is to be under by the earlier ones."""
         eased = self.threshold < earlier.threshold if self.below else self.threshold > earlier.threshold
-        same = ("name", "channel", "average_s", "below")
+        same = ("name", "channel", "average_s", "below", "calendar")
         return not eased and all(getattr(self, name) == getattr(earlier, name) for name in same)
 
 
@@ -380,6 +403,8 @@ class State(msgspec.Struct, frozen=True, array_like=True):
     """The end of the last gap, however short. Formats before 4 have none."""
     holds_endings: bool = False
     """Whether they wait for a later block. Those of long windows, and of formats before 4, do not."""
+    hours: tuple[tuple[int, bytes], ...] = ()
+    """Some that daily rules go by: each one's last window, and its `HOUR` for each series of those rules."""
 
     @property
     def is_checkpoint(self) -> bool:
@@ -392,11 +417,17 @@ class State(msgspec.Struct, frozen=True, array_like=True):
     def judged(self) -> NDArray[np.void]:
         return np.frombuffer(self.verdicts, JUDGED)
 
+    def label(self, series: int) -> str:
+        """Its verdict, as readers are given it."""
+        is_off = self.marks and self.marks[series] & Mark.OFF
+        return "off" if is_off else Verdict(self.verdicts[series * JUDGED.itemsize]).label
+
     @property
     def undecided(self) -> list[tuple[Terms, str]]:
-        """Each rule and district without a verdict."""
+        """Each rule and district without a verdict, but for daily rules, which no present reading decides."""
         keys = self.index.keys(self.rules) if self.index else []
-        return list(compress(keys, self.judged["verdict"] == Verdict.UNDECIDED.value))
+        undecided = compress(keys, self.judged["verdict"] == Verdict.UNDECIDED.value)
+        return [key for key in undecided if not key[0].is_daily]
 
 
 class _Track1(msgspec.Struct, array_like=True):
@@ -436,7 +467,8 @@ _DECODER, _DECODER_1 = msgspec.msgpack.Decoder(State), msgspec.msgpack.Decoder(_
 
 
 def encode(state: State) -> bytes:
-    return bytes([FORMAT]) + zstandard.compress(msgspec.msgpack.encode(state), 1)
+    number = FORMAT if any(terms.calendar for terms in state.rules) else PLAIN_FORMAT
+    return bytes([number]) + zstandard.compress(msgspec.msgpack.encode(state), 1)
 
 
 def decode(data: bytes) -> State | None:

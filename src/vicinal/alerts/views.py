@@ -52,6 +52,11 @@ class RuleView(msgspec.Struct):
     clear_s: int | None
     chance: float | None
     severity: str
+    time_zone: str | msgspec.UnsetType = msgspec.UNSET
+    hours: str | msgspec.UnsetType = msgspec.UNSET
+    daily: str | msgspec.UnsetType = msgspec.UNSET
+    days: int | msgspec.UnsetType = msgspec.UNSET
+    """With `daily`. The rule's values are then those of the mildest of so many days in a row."""
 
 
 class KnownView(msgspec.Struct):
@@ -77,7 +82,10 @@ class VerdictView(KnownView):
     rule: str
     district: str
     verdict: str
-    """`over`, `under` or `undecided`. For a rule that fires below its threshold, `over` is the cold side."""
+    """`over`, `under`, `undecided`, or `off` outside the rule's hours.
+
+    For a rule that fires below its threshold, `over` is the cold side.
+    """
     level: Level = Level.NONE
     pending: bool = False
     """Surely over, but not yet for the rule's duration."""
@@ -115,6 +123,8 @@ class AlertView(msgspec.Struct, tag="alert"):
     """It opened within 30 s of a gap. If a block that is still being decided did too, `opened` may move."""
     replaced_by: str | None = None
     """The id of the twin that it is merged into. Until it is closed, the merge may yet go the other way."""
+    advice: str | msgspec.UnsetType = msgspec.UNSET
+    """The rule's, as plain text, while its warning or alert is open."""
 
     @property
     def text(self) -> str:
@@ -263,7 +273,15 @@ class Views:
             terms=rule_view(alert.terms) if alert.terms else None,
             steps=steps,
             replaced_by=alert.replaced_by,
+            advice=self._advice(alert, last.window),
         )
+
+    def _advice(self, alert: Alert, window: int) -> str | msgspec.UnsetType:
+        """That which was in force then. No block holds it, since every one would repeat it."""
+        if self._site is None or not alert.is_open:
+            return msgspec.UNSET
+        rules, name = self._site.shared_settings(self._site.due(window)).rules, alert.rule.partition(AT)[0]
+        return next((rule.advice.strip() for rule in rules if rule.name == name), "") or msgspec.UNSET
 
     def present(self, alert: Alert, track: Track, verdicts: Verdicts | None, stale: bool) -> AlertView:
         """An alert with its newest value. An open alert's words are about that, and not about its opening."""
@@ -279,6 +297,7 @@ class Views:
             if not known.suspects and known.as_read is not None:
                 known = msgspec.structs.replace(known, suspects=alert.steps[-1].known.suspects)
             view.detail = wording.detail(terms, known, view.latest.time)
+            view.advice = self._advice(alert, known.window)
         if alert.is_open:
             view.summary = wording.summary(alert, terms, known, view.lacking_data, self.place(alert))
         return view
@@ -306,6 +325,7 @@ class Views:
     def verdict(self, verdicts: Verdicts, series: int, track: Track | None) -> VerdictView:
         terms, district = verdicts.keys[series]
         view = self.bare_verdict((terms.name, district), verdicts.verdict(series), verdicts.known(series))
+        view.verdict = verdicts.state.label(series)
         view.lacking_data = verdicts.has(series, Mark.LACKING)
         view.simulated = verdicts.has(series, Mark.SIMULATED)
         view.clear = verdicts.is_clear(series, self.simulated)
@@ -328,7 +348,7 @@ def map_url(site: Site, settings: AlertSettings, node: str | None = None) -> str
 
 
 def rule_view(terms: Terms) -> RuleView:
-    return RuleView(
+    view = RuleView(
         terms.kind,
         "leq" if is_leq(terms.channel) else "avg",
         terms.unit,
@@ -341,3 +361,8 @@ def rule_view(terms: Terms) -> RuleView:
         terms.chance,
         terms.severity,
     )
+    if calendar := terms.calendar:
+        view.time_zone, view.hours = calendar.time_zone, calendar.hours or msgspec.UNSET
+        if calendar.daily:
+            view.daily, view.days = calendar.daily, calendar.days
+    return view

@@ -16,6 +16,7 @@ from vicinal.alerts.state import (
     Verdict,
     public_rule,
 )
+from vicinal.core.calendar import Calendar
 from vicinal.core.channels import is_leq
 
 _SUBJECTS = {
@@ -50,7 +51,7 @@ def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool, plac
     name = "notice" if alert.is_notice else alert.level.value
     if event in (Event.WITHDRAWN, Event.REPLACED):
         it = f"The {name} of the rule {public_rule(alert.rule)} in district {district}"
-        return f"{it} {_fate(alert)}. This is not an all-clear."
+        return f"{it} {_fate(alert, place)}. This is not an all-clear."
     if terms is None:
         return _darkness(alert, district)
     what = f"{subject(terms)} in district {district}"
@@ -89,12 +90,15 @@ def _darkness(alert: Alert, district: str) -> str:
     return f"District {district} can be seen again."
 
 
-def _fate(alert: Alert) -> str:
+def _fate(alert: Alert, place: Place) -> str:
     if alert.replaced_by:
         return f"was raised twice in a fault, and goes on as {alert.replaced_by}"
     if alert.replaced:
         why = "the nodes lost sight of it in a fault, and any that still holds is open under another id"
         return f"is withdrawn, as {why}"
+    calendar = alert.terms.calendar if alert.terms else None
+    if calendar and calendar.is_off(alert.steps[-1].window * place.window_s):
+        return f"has ended, as the rule applies only {_hours(calendar)}"
     return "is withdrawn, as what it watched has changed or gone"
 
 
@@ -147,6 +151,16 @@ def _sides(terms: Terms) -> tuple[str, str]:
 
 def _threshold(terms: Terms, place: Place) -> str:
     """An average is over whole windows, however short the rule asks it to be."""
+    limit, calendar = f"{terms.threshold:g} {terms.unit}", terms.calendar
+    if calendar and calendar.daily:
+        figure = "mean" if calendar.daily == "mean" else f"{calendar.daily} hour"
+        days = f", on the mildest of {calendar.days} days in a row" * (calendar.days > 1)
+        return f"{limit} ({figure} {_hours(calendar) if calendar.hours else 'of the day'}{days})"
     span_s = max(1, math.ceil(terms.average_s / place.window_s)) * place.window_s
     size_s, unit = next(each for each in ((3600, "h"), (60, "min"), (1, "s")) if span_s % each[0] == 0)
-    return f"{terms.threshold:g} {terms.unit} ({span_s // size_s} {unit} average)"
+    return f"{limit} ({span_s // size_s} {unit} average{f', {_hours(calendar)}' if calendar else ''})"
+
+
+def _hours(calendar: Calendar) -> str:
+    first, end = (f"{minutes // 60:02}:{minutes % 60:02}" for minutes in calendar.minutes)
+    return f"from {first} to {end}"

@@ -6,12 +6,14 @@ from typing import Literal
 
 import msgspec
 
+from vicinal.core.calendar import Calendar
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DERIVED, DERIVED_FROM, Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.places import Places
 from vicinal.core.spread import CONFIDENCE_DEFAULT, check_confidence
+from vicinal.core.timing import HOUR_S, Timing
 
 DARK = "dark"
 """The built-in alert for a district that cannot be seen."""
@@ -23,6 +25,9 @@ SPAN_S_MAX = 86_400
 AT = "@"
 """Joins the name of a rule to the id of a place that it watches."""
 RULE_PLACES_MAX = 200
+AVERAGE_S, DURATION_S = 300, 60
+ADVICE_MAX = 2000
+_UNPRINTABLE = re.compile(r"[\x00-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f]")
 
 Severity = Literal["minor", "moderate", "severe", "extreme"]
 
@@ -36,8 +41,8 @@ class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
     name: str
     kind: str
     threshold: float
-    average_s: int = 300
-    duration_s: int = 60
+    average_s: int = AVERAGE_S
+    duration_s: int = DURATION_S
     clear_s: int = 300
     """How long the average must be surely back before the alert ends."""
     severity: Severity = "moderate"
@@ -51,6 +56,15 @@ class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
     chance: float = 0.5
     """The probability of being over at which it warns."""
     places: tuple[str, ...] = ()
+    hours: str = ""
+    """Of the local day, such as "22:00-06:00". It applies only then, or if `daily` goes only by those."""
+    daily: str = ""
+    """It goes by the `lowest`, `highest` or `mean` of each day's hourly averages, not by a rolling one."""
+    days: int = 1
+    """How many in a row must be over."""
+    time_zone: str = ""
+    advice: str = ""
+    """The city's own, as plain text."""
 
     def __post_init__(self) -> None:
         if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}", self.name):
@@ -59,11 +73,14 @@ class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
             raise InputError(f"the name {self.name!r} belongs to a built-in notice: choose another")
         if not abs(self.threshold) < 1e9:
             raise InputError(f"rule {self.name}: threshold must be a number, not {self.threshold}")
-        for field, least in (("average_s", 1), ("duration_s", 0), ("clear_s", 0)):
-            if not least <= (value := getattr(self, field)) <= SPAN_S_MAX:
-                raise InputError(
-                    f"rule {self.name}: {field} must be from {least} to {SPAN_S_MAX}, not {value}"
-                )
+        try:
+            self._check_times()
+        except InputError as error:
+            raise InputError(f"rule {self.name}: {error}") from None
+        if len(self.advice) > ADVICE_MAX or _UNPRINTABLE.search(self.advice):
+            raise InputError(
+                f"rule {self.name}: advice is up to {ADVICE_MAX:,} characters, with no control codes"
+            )
         if not 0.01 <= self.chance <= 0.99:
             raise InputError(f"rule {self.name}: chance must be from 0.01 to 0.99, not {self.chance}")
         if len(self.places) > RULE_PLACES_MAX:
@@ -71,6 +88,32 @@ class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
                 f"rule {self.name}: a rule may name {RULE_PLACES_MAX} places; watch their districts"
             )
         check_confidence(self.confidence)
+
+    def _check_times(self) -> None:
+        for field, least in (("average_s", 1), ("duration_s", 0), ("clear_s", 0)):
+            if not least <= (value := getattr(self, field)) <= SPAN_S_MAX:
+                hint = "; for several days in a row, use daily and days" * (value > SPAN_S_MAX)
+                raise InputError(f"{field} must be from {least} to {SPAN_S_MAX}, not {value}{hint}")
+        if self.daily and (self.average_s, self.duration_s) != (AVERAGE_S, DURATION_S):
+            raise InputError(
+                "a daily rule goes by hourly averages and days, so leave out average_s and duration_s"
+            )
+        if calendar := self.calendar:
+            calendar.check()
+        elif self.time_zone:
+            raise InputError("time_zone does nothing without hours or daily")
+        if calendar and self.duration_s > 60 * calendar.length_minutes:
+            raise InputError(f"duration_s is longer than the hours {self.hours}, so no alert could open")
+
+    @property
+    def calendar(self) -> Calendar | None:
+        is_timed = self.hours or self.daily or self.days != 1
+        return Calendar(self.time_zone, self.hours, self.daily, self.days) if is_timed else None
+
+    @property
+    def span_s(self) -> int:
+        """The length of the averages that it goes by."""
+        return HOUR_S if self.daily else self.average_s
 
 
 DEFAULT_RULES = (
@@ -105,6 +148,13 @@ def check_derived(rules: Iterable[Rule], kinds: Kinds, city: Callable[[], City])
                 f"rule {rule.name}: {rule.kind} needs sensors of both temperature and humidity, "
                 + (f"which district {lacking[0]!r} lacks" if lacking else "which no district has")
             )
+
+
+def check_timing(rules: Iterable[Rule], timing: Timing) -> None:
+    for rule in rules:
+        if rule.calendar and timing.window_s > (HOUR_S if rule.daily else 60 * rule.calendar.length_minutes):
+            what = "hourly averages" if rule.daily else f"the hours {rule.hours}"
+            raise InputError(f"rule {rule.name}: windows of {timing.window_s} s are too long for {what}")
 
 
 def check_districts(rules: Iterable[Rule], districts: Collection[str]) -> None:

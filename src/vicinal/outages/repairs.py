@@ -153,7 +153,7 @@ def _undecided(layout: Layout, block: Block, offsets: Floats) -> Iterator[_Undec
     if (state := decode(block.summary.alerts)) is None or state.index is None:
         return
     for (terms, district), judged in zip(state.index.keys(state.rules), state.judged, strict=True):
-        if judged["verdict"] != Verdict.UNDECIDED or AT in terms.name:
+        if judged["verdict"] != Verdict.UNDECIDED or AT in terms.name or terms.is_daily:
             continue
         key, side = (terms.name, district), int(judged["mean"] < terms.threshold)
         gap, reach = (abs(end - judged["mean"]) for end in (terms.threshold, judged[("lo", "hi")[side]]))

@@ -33,12 +33,16 @@ class Exposure(msgspec.Struct):
 def exposures(
     index: Index, window: int, rows: SensorRows, rules: Sequence[Rule], confidence: float | None
 ) -> Iterator[Exposure]:
-    """For each rule, and each district in which it watches people. By default at the rule's confidence."""
+    """For each rule, and each district in which it watches people. By default at the rule's confidence.
+
+    One window says nothing of a daily rule, or of one that is outside its hours.
+    """
     layout, people = index.layout, np.array(index.places.population)
     names, district = np.unique(index.places.districts, return_inverse=True)
     start = time_text(layout.timing.start_s(window))
     for rule in rules:
-        if (spec := layout.kinds.by_name.get(rule.kind)) is None:
+        is_off = rule.calendar and rule.calendar.is_off(layout.timing.start_s(window))
+        if rule.daily or is_off or (spec := layout.kinds.by_name.get(rule.kind)) is None:
             continue
         channel, asked = leq_channel(spec.code) if spec.has_leq else spec.code, confidence or rule.confidence
         if not len(chosen := np.flatnonzero(index.channel["place"] == channel)):

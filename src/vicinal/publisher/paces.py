@@ -28,18 +28,19 @@ def undecidable(layout: Layout, rules: Sequence[Rule], memory: Memory) -> Iterat
         return
     for rule, spec in ((each, spec) for each in rules for spec in layout.kinds.measuring(each.kind)):
         ours = ((city.kind == spec.code) & ~city.is_evidence)[: layout.owned]
-        slow = ours & stale & (pace_s > rule.average_s)
+        slow = ours & stale & (pace_s > rule.span_s)
         size, too_slow, quick = (
             np.bincount(city.district[: layout.owned], each) for each in (ours, slow, ours & (pace == 1))
         )
         few = (1 - HEARD_SHARE_MIN) * size
         if named := _watched(rule, layout, np.flatnonzero((too_slow > few) & (quick < few))):
             every_s = int(np.median(pace_s[slow]))
+            longer = f"Set its average_s to {every_s} or more and run `vicinal apply`, or have"
+            remedy = "Have" if rule.daily else longer
             yield (
                 f"the rule {rule.name} can warn, but may never open or clear an alert, in district "
                 f"{named}: the {spec.name} sensors there are too slow, at a reading every {every_s} s. "
-                f"Set its average_s to {every_s} or more and run `vicinal apply`, "
-                "or have the sensors send at least every half hour"
+                f"{remedy} the sensors send at least every half hour"
             )
 
 
@@ -48,9 +49,8 @@ def _of_means(layout: Layout, rules: Sequence[Rule]) -> Iterator[str]:
     longer = mean_periods_s(layout.city.traits)[layout.row_sensor] > layout.timing.window_s
     unseen = np.flatnonzero(layout.total_sums(longer) > HEARD_SHARE_MIN * layout.total_size)
     for rule in rules if len(unseen) else ():
-        ours = layout.total_district[
-            unseen[layout.total_channel[unseen] == layout.kinds.named(rule.kind).code]
-        ]
+        codes = [spec.code for spec in layout.kinds.measuring(rule.kind)]
+        ours = np.unique(layout.total_district[unseen[np.isin(layout.total_channel[unseen], codes)]])
         if named := _watched(rule, layout, ours):
             yield (
                 f"the rule {rule.name} has only estimates in district {named}: the {rule.kind} sensors there "

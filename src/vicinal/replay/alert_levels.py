@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from vicinal.alerts.settling import shown
-from vicinal.alerts.state import Level, State, Verdict, decode
+from vicinal.alerts.state import Level, State, decode
 from vicinal.core.rules import DARK
 from vicinal.core.timing import Timing
 from vicinal.results.block import Summary
@@ -65,7 +65,7 @@ def level_table(state: State, timing: Timing) -> pa.Table:
         [district for _, district in keys],
         [rule for rule, _ in keys],
         [levels.get(key, Level.NONE).value for key in keys],
-        [Verdict(verdict).label for verdict in judged["verdict"].tolist()] + [None] * len(dark),
+        list(map(state.label, range(len(judged)))) + [None] * len(dark),
         *(
             pa.array(np.append(judged[name], np.full(len(dark), np.nan)), from_pandas=True)
             for name in NUMBERS

@@ -8,12 +8,13 @@ import pyarrow as pa
 from vicinal.core.errors import InputError
 from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing, time_text
+from vicinal.core.zones import zone_of
 from vicinal.outages.repairs import CellWindow, order_of_repair
 from vicinal.recording.folder import Recording
 from vicinal.recording.source import window_range
 from vicinal.replay.run import Publication
 from vicinal.schema.csv import csv_head, csv_rows
-from vicinal.schema.text import time_s, zone_of
+from vicinal.schema.text import time_s
 
 SCHEMA = pa.schema(
     {"rank": pa.int64(), "gateway_id": pa.string(), "gain": pa.float64(), "settles": pa.int64()}

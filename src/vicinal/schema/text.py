@@ -3,7 +3,7 @@
 import math
 import time
 from collections.abc import Sequence
-from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+from zoneinfo import ZoneInfo
 
 from vicinal.core.errors import InputError
 from vicinal.core.iso_time import parse_iso
@@ -67,10 +67,3 @@ def time_s(text: str, name: str = "a time", zone: ZoneInfo | None = None) -> flo
     if not 0 <= value < YEAR_3000_S:
         raise InputError(f"{name} must lie between the years 1970 and 3000, not {text!r}")
     return value
-
-
-def zone_of(text: str, name: str = "tz") -> ZoneInfo:
-    try:
-        return ZoneInfo(text)
-    except (ZoneInfoNotFoundError, ValueError, OSError):
-        raise InputError(f"{name} must be an IANA time zone, such as Europe/Dublin, not {text!r}") from None

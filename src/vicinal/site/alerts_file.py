@@ -13,6 +13,7 @@ from msgspec import Meta
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.rules import DEFAULT_RULES, SPAN_S_MAX, Rule, check_kinds
+from vicinal.core.zones import zone_of
 from vicinal.site import paths
 from vicinal.site.files import SECRET, make_folder, write_atomic
 from vicinal.site.settings import is_loopback
@@ -31,6 +32,8 @@ class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     rules: Annotated[tuple[Rule, ...], Meta(max_length=RULES_MAX)] = ()
     default_rules: bool | tuple[str, ...] = True
     """Whether the default rules apply too, or the names of those that do."""
+    time_zone: str = ""
+    """That of the rules' hours and days, unless a rule names its own."""
     alertmanagers: tuple[str, ...] = ()
     """The base address of every instance."""
     webhooks: tuple[str, ...] = ()
@@ -53,6 +56,7 @@ class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         defaults = [rule.name for rule in DEFAULT_RULES]
         if isinstance(self.default_rules, tuple) and (unknown := set(self.default_rules) - set(defaults)):
             raise InputError(f"default_rules has {min(unknown)!r}, but they are {', '.join(defaults)}")
+        self._check_time_zones()
         for field in RECEIVERS:
             for place, url in enumerate(getattr(self, field), 1):
                 _check_url(url, name := f"entry {place} of {field}")
@@ -66,6 +70,15 @@ class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if not re.fullmatch(r"[A-Za-z0-9@_.-]{1,128}", self.sender):
             raise InputError(f"sender is 1 to 128 letters, digits, '@', '-', '_' or '.', not {self.sender!r}")
 
+    def _check_time_zones(self) -> None:
+        if self.time_zone:
+            zone_of(self.time_zone, "time_zone")
+        elif lacking := [rule.name for rule in self.rules if rule.calendar and not rule.time_zone]:
+            raise InputError(
+                f"rule {lacking[0]} goes by local time; add a line such as "
+                'time_zone = "Europe/Dublin" as the file\'s first'
+            )
+
     @property
     def has_receivers(self) -> bool:
         return any(getattr(self, field) for field in RECEIVERS)
@@ -75,7 +88,13 @@ class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """The default rules and the listed ones. A listed rule replaces a default of the same name."""
         kept = self.default_rules
         defaults = [rule for rule in DEFAULT_RULES if (kept if isinstance(kept, bool) else rule.name in kept)]
-        return tuple({rule.name: rule for rule in (*defaults, *self.rules)}.values())
+        listed = (
+            msgspec.structs.replace(rule, time_zone=rule.time_zone or self.time_zone)
+            if rule.calendar
+            else rule
+            for rule in self.rules
+        )
+        return tuple({rule.name: rule for rule in (*defaults, *listed)}.values())
 
 
 def load(site_path: Path, kinds: Kinds | None = None) -> AlertSettings:

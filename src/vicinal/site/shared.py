@@ -63,6 +63,8 @@ def check_level(settings: SharedSettings, level: int) -> None:
     """Refuses the kinds and rules that nodes at this level may not know."""
     for spec in settings.kinds.derived:
         levels.require(level, 2, f"the kind {spec.name}")
+    for rule in (rule for rule in settings.rules if rule.calendar or rule.advice):
+        levels.require(level, 2, f"rule {rule.name}: a rule with hours, days or advice")
 
 
 def keep_started(data_dir: Path, started: Started) -> None:

@@ -9,7 +9,7 @@ from vicinal.core.configuration import CellConfiguration, Name, SharedSettings
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.layout import Layout
-from vicinal.core.rules import check_derived, check_districts, check_places
+from vicinal.core.rules import check_derived, check_districts, check_places, check_timing
 from vicinal.site import paths
 from vicinal.site.cell_lists import CellLists
 from vicinal.site.chain import Chain
@@ -130,6 +130,7 @@ class Site(Chain):
         wanted = wanted_settings(self.path, self.settings, made_with)
         check_districts(wanted.rules, {name for _, cell in self._cells.values() for name in cell.districts})
         check_places(wanted.rules, self.newest.places)
+        check_timing(wanted.rules, self.timing)
         check_level(wanted, self.level)
         check_derived(wanted.rules, wanted.kinds, lambda: self.newest.city)
         return wanted

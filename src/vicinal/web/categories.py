@@ -48,8 +48,11 @@ class Band(NamedTuple):
 
 
 def bands_of(kind: KindSpec, rules: Iterable[Rule]) -> list[Band]:
-    """Each rule's threshold begins one, so that the colour changes where its verdict would."""
-    own = [rule for rule in rules if rule.kind == kind.name]
+    """Each rule's threshold begins one, so that the colour changes where its verdict would.
+
+    Not so for a rule with hours or days: 21 °C is a warm night, but no hazard at noon.
+    """
+    own = [rule for rule in rules if rule.kind == kind.name and not rule.calendar]
     highs = [rule.threshold for rule in own if not rule.below]
     is_usual = kind.name in _USUAL and kind.unit == DEFAULT_KINDS.deriving([kind.name]).named(kind.name).unit
     words = _USUAL[kind.name] if is_usual else _plain(kind, highs)

@@ -5,6 +5,7 @@ from functools import cached_property, partial
 
 import numpy as np
 
+from vicinal.alerts.judging.ledger import Ledger
 from vicinal.alerts.judging.recent import ABSENT, MISSING, Recent
 from vicinal.alerts.judging.samples import SIMULATED
 from vicinal.alerts.judging.suspects import SuspectSensors
@@ -34,6 +35,7 @@ class Assessment:
         proposed: Mapping[int, Ints],
         summary: Summary,
         trial: bool,
+        ledger: Ledger | None,
     ) -> None:
         """`proposed` are the `firm_verdicts` of undecided windows that this replica has built."""
         self._proposed, self._trial = proposed, trial
@@ -43,11 +45,18 @@ class Assessment:
         self._suspects = SuspectSensors(summary, judge.layout)
         self._visible = recent.visibility(summary.window, sample)
         self._recede, self._relapse = windows_in(judge.layout, RECEDE_S), windows_in(judge.layout, RELAPSE_S)
-        self.judgement = judge.judge(summary.window, sample)
+        self._off, days = judge.off(summary.window), None
+        self.hours: tuple[tuple[int, bytes], ...] = ()
+        """As `State.hours`."""
+        if ledger:
+            hours = ledger.hours_for(summary.window, sample)
+            days = ledger.spans(summary.window, hours, self._simulated[judge.daily])
+            self.hours = ledger.to_carry(summary.window, hours)
+        self.judgement = judge.judge(summary.window, sample, days)
         self.marks = self._marks()
 
     def evidence(self) -> Iterator[tuple[Track, Evidence | None]]:
-        """For each track that is raised, or nearly so. None if its rule or district is no longer watched."""
+        """For each track that is raised, or nearly so. None if its rule or district is not watched now."""
         judge, judged = self._judge, self.judgement.judged
         raised = (judged["verdict"] == Verdict.OVER.value) | (judged["probability"] >= judge.chance)
         keys = {key for key, track in self._tracks.items() if track.alert or track.phase != Phase.QUIET}
@@ -63,7 +72,7 @@ class Assessment:
         for key in sorted(keys):
             track = self._tracks.get(key) or Track(*key)
             if (series := judge.series_of.get(key)) is not None:
-                yield track, self._fit_for(track, self._hazard(track, series))
+                yield track, None if self._off[series] else self._fit_for(track, self._hazard(track, series))
             elif key[0] == DARK and key[1] in judge.sampler.districts:
                 yield track, self._fit_for(track, self._darkness(track))
             elif key in self._notice_series:
@@ -117,7 +126,8 @@ class Assessment:
             (Mark.SIMULATED, self._simulated),
             (Mark.GAPPED, judgement.gapped),
         )
-        return np.asarray(sum(mark.value * each for mark, each in flags), np.uint8)
+        marks = sum(mark.value * each for mark, each in flags)
+        return np.where(self._off, (Mark.OFF | Mark.CLEAR).value, marks).astype(np.uint8)
 
     def _over_if_believed(self, series: int, value: float, after: int) -> bool:
         believed = self._suspects.believing(self._row(series), value, after)

@@ -110,7 +110,7 @@ class Reviewer:
     ) -> None:
         """It reviews the rules with these averages. The evaluator keeps `recent` and `tracks` up to date."""
         self._recent, self._history, self._tracks, self._averages_s = recent, history, tracks, averages_s
-        ours = (key for key in recent.judge.keys if key[0].average_s in averages_s)
+        ours = (key for key in recent.judge.keys if self._reviews(key[0]))
         self._judge = judge = judge_of(recent.judge.layout, ours)
         self._settle, self._wait_max = (windows_in(judge.layout, s) for s in (SETTLE_S, WAIT_S_MAX))
         self._runs: list[_Run] = []
@@ -298,7 +298,11 @@ class Reviewer:
         return table
 
     def _is_ours(self, terms: Terms, district: str) -> bool:
-        return terms.average_s in self._averages_s and district in self._history.since
+        return self._reviews(terms) and district in self._history.since
+
+    def _reviews(self, terms: Terms) -> bool:
+        """Late data changes a daily rule's present verdict instead."""
+        return terms.average_s in self._averages_s and not terms.is_daily
 
     def _candidates(self, table: _Table) -> list[int]:
         """The series that may have something to announce."""
@@ -306,7 +310,7 @@ class Reviewer:
         expected = np.where(table.filled, Verdict.UNDER.value, table.verdicts)
         chosen, over = (judged & (final != expected)).any(0), (judged & (final == Verdict.OVER.value)).any(0)
         for series, (terms, district) in enumerate(table.judge.keys):
-            if terms.average_s not in self._averages_s:
+            if not self._reviews(terms):
                 chosen[series] = over[series] = False
             elif track := self._tracks.get((terms.name, district)):
                 raised = table.filled.any() and (track.alert or (track.closed_at or -1) >= table.first)
@@ -396,5 +400,5 @@ def corrected_verdicts(judge: Judge, state: State) -> dict[Key, tuple[Verdict, K
             Known.of(state.window, now.judged[series], now.as_read[series]),
         )
         for key, series in judge.series_of.items()
-        if now.judged["verdict"][series] != state.judged["verdict"][series]
+        if now.judged["verdict"][series] != state.judged["verdict"][series] and series not in judge.daily
     }

@@ -18,7 +18,8 @@ class Reviews:
     def __init__(self, recent: Recent, history: History, tracks: Mapping[Key, Track]) -> None:
         self._history, judge = history, recent.judge
         every, long_s = range(SPAN_S_MAX + 1), LONG_WINDOWS * judge.layout.timing.window_s + 1
-        shares = (every[:long_s], every[long_s:]) if judge.span > LONG_WINDOWS else (every,)
+        has_long = any(terms.average_s >= long_s and not terms.is_daily for terms, _ in judge.keys)
+        shares = (every[:long_s], every[long_s:]) if has_long else (every,)
         self._reviewers = [Reviewer(recent, history, tracks, share) for share in shares]
         self._settle, self._polled = windows_in(judge.layout, SETTLE_S), -1
         self._kept = history.reviewed()

@@ -29,8 +29,9 @@ class Spans(NamedTuple):
     gapped: Bools
     """Whether the span lacks a window."""
     simulated: Bools
+    windows: Floats
     version: Floats
-    """The sum of its windows'."""
+    """How many windows it has, and the sum of their versions."""
 
     @classmethod
     def blank(cls, size: int) -> "Spans":
@@ -46,7 +47,7 @@ class Spans(NamedTuple):
     def take(self, rows: Ints) -> "Spans":
         return Spans._make(column[rows] for column in self)
 
-    def put(self, rows: Ints, other: "Spans") -> None:
+    def put(self, rows: Ints | slice, other: "Spans") -> None:
         for column, values in zip(self, other, strict=True):
             column[rows] = values
 
@@ -82,5 +83,6 @@ def derived_spans(kinds: Kinds, channel: Ints, own: Spans, pair: Spans, whole: B
         other_view(pair.newest),
         np.logical_or(*pair.gapped),
         np.logical_or(*pair.simulated),
+        pair.windows.min(0),
         pair.version.sum(0),
     )

@@ -47,14 +47,15 @@ def terms_of(rule: Rule, layout: Layout) -> Terms:
         AT.join([rule.name, *rule.places]),
         leq_channel(spec.code) if spec.has_leq else spec.code,
         float(rule.threshold),
-        rule.average_s,
-        rule.duration_s,
+        rule.span_s,
+        0 if rule.daily else rule.duration_s,
         rule.severity,
         rule.confidence,
         rule.below,
         rule.clear_s,
         rule.chance if rule.warn else None,
         (spec.name, spec.unit),
+        rule.calendar,
     )
 
 
@@ -105,12 +106,15 @@ class Judgement:
 class Judge:
     """Rules that average over the same span share one `Average`."""
 
-    def __init__(self, layout: Layout, rules: tuple[Terms, ...], index: SeriesIndex) -> None:
+    def __init__(self, layout: Layout, rules: tuple[Terms, ...], index: SeriesIndex, memory: int = 0) -> None:
+        """The hours of daily rules can be worked out again for `memory` windows, at least."""
         self.layout, self.rules, self.index = layout, rules, index
         self.keys = index.keys(rules)
         self.series_of = {(terms.name, name): series for series, (terms, name) in enumerate(self.keys)}
         rows = np.array([layout.published.row_of[name, terms.channel] for terms, name in self.keys], np.int64)
         self._watch(rows)
+        self.daily = np.flatnonzero([terms.is_daily for terms, _ in self.keys])
+        """These series' averages are only the hours from which their `Ledger` makes days."""
         self.threshold = np.array([terms.threshold for terms, _ in self.keys])
         self.chance = np.array([terms.chance or np.nan for terms, _ in self.keys])
         self.side = np.array([-1.0 if terms.below else 1.0 for terms, _ in self.keys])
@@ -126,7 +130,8 @@ class Judge:
         for span in np.unique(spans).tolist():
             chosen = np.flatnonzero(spans == span)
             summed = np.union1d(self.series_row[chosen], self.sources[:, chosen])
-            average = Average(summed, len(self.rows), span, self.lag, int(holds[chosen].max()))
+            hold = max(int(holds[chosen].max()), memory * bool(np.isin(chosen, self.daily).any()))
+            average = Average(summed, len(self.rows), span, self.lag, hold)
             self._averages.append((average, chosen))
         self.hold = int(holds.max(initial=0))
         self.span = int(spans.max(initial=1))
@@ -158,15 +163,35 @@ class Judge:
         """Whether it has kept all that was noted of the windows that this one's verdicts depend on."""
         return all(average.remembers(window) for average, _ in self._averages)
 
-    def judge(self, window: int, sample: Sample | None = None) -> Judgement:
-        """Judges a window by those that were noted. `sample` stands for this one, and is not kept."""
-        spans = [average.ending_with(window, sample) for average, _ in self._averages]
-        present = (
-            self._judgement(self._spans([each[0] for each in spans]))
-            if any(each[1:] for each in spans)
-            else None
-        )
-        arrived = self._judgement(self._spans([each[-1] for each in spans]))
+    def has_hour(self, window: int) -> bool:
+        """As `remembers`, for the `hour` that ends with this window."""
+        return all(average.remembers(window) for average, series in self._averages if self.daily[0] in series)
+
+    def hour(self, window: int, sample: Sample | None = None) -> Spans:
+        """Of the `daily` series, the hour that ends with this window."""
+        summed = [average.ending_with(window, sample)[0] for average, _ in self._averages]
+        return self._spans(summed).take(self.daily)
+
+    def off(self, window: int) -> Bools:
+        """Which series' rules do not apply to this window, as it starts outside their hours."""
+        start_s = self.layout.timing.start_s(window)
+        by_rule = [bool(terms.calendar and terms.calendar.is_off(start_s)) for terms in self.rules]
+        return np.array(by_rule, bool).repeat(list(map(len, self.index.places)))
+
+    def judge(self, window: int, sample: Sample | None = None, days: Spans | None = None) -> Judgement:
+        """Judges a window by those that were noted. `sample` stands for this one, and is not kept.
+
+        The `daily` series go by `days`, and without those are undecided.
+        """
+        spans, off = [average.ending_with(window, sample) for average, _ in self._averages], self.off(window)
+
+        def judgement(which: int) -> Judgement:
+            whole = self._spans([each[which] for each in spans])
+            if len(self.daily):
+                whole.put(self.daily, days or Spans.blank(len(self.daily)))
+            return self._judgement(whole, off)
+
+        present, arrived = judgement(0) if any(each[1:] for each in spans) else None, judgement(-1)
         if present:
             chance = present.judged["probability"]
             ahead = (chance >= AHEAD_CHANCE) & (arrived.judged["verdict"] != Verdict.OVER.value)
@@ -189,7 +214,7 @@ class Judge:
                 whole.put(derived, derived_spans(self.layout.kinds, *given))
         return whole
 
-    def _judgement(self, whole: Spans) -> Judgement:
+    def _judgement(self, whole: Spans, off: Bools) -> Judgement:
         judged, newest = np.empty(len(self.keys), JUDGED), whole.newest
         value, offsets = self._led_by_results(whole)
         room = whole.suspects_room * (self.side[:, None] == rollup.SIDES)
@@ -209,6 +234,8 @@ class Judge:
         # But they may be those of sensors that have since turned suspect, of which a notice tells.
         even = (self.excess(newest) >= 0) & ~disputed
         judged["probability"] = np.maximum(probability_over(excess, offsets), even / 2)
+        judged["verdict"][off], judged["probability"][off] = Verdict.UNDER.value, 0
+        disputed[off] = disputed[self.daily] = False  # A notice names the suspects of the present.
         worst = value + self.side * (offsets * self._clear_weights).sum(-1)[:, 1]
         return Judgement(judged, whole.as_read, worst, pull, whole.gapped, whole.simulated, disputed)
 
@@ -276,6 +303,7 @@ class Judge:
             newest,
             sums[:, rollup.WINDOWS] < span,
             sums[:, samples.SIMULATED] > 0,
+            sums[:, rollup.WINDOWS],
             sums[:, rollup.VERSION],
         )
 

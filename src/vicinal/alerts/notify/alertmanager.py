@@ -68,6 +68,7 @@ def alert_post(view: AlertView, ends_s: float, sender: str) -> Post:
     )
     labels |= {"severity": "warning"} if isinstance(view, WarningView | NoticeView) else {}
     notes: dict[str, Any] = {"id": view.id, "summary": view.text, "state": view.state, "link": view.link}
+    notes["advice"] = view.advice or None
     notes["lacking_data"] = "true" if view.lacking_data else "false"
     known = view.latest or view.steps[-1]
     notes |= {name: getattr(known, name) for name in ("mean", "lo", "hi", "probability", "observed")}

@@ -116,7 +116,10 @@ class Writer:
             _add(info, onset=self._stamp((record.opening or record.steps[0]).known.window))
         district = self._views.place(record).district
         headline = f"{'Warning: ' if isinstance(view, WarningView) else ''}{name} in district {district}"
-        _add(info, headline=headline[:160], description=view.text, web=view.link)
+        _add(info, headline=headline[:160], description=view.text)
+        if isinstance(view, AlertView) and view.advice:
+            _add(info, instruction=view.advice)
+        _add(info, web=view.link)
         numbers = {name: getattr(known, name) for name in ("mean", "lo", "hi", "probability", "observed")}
         if view.terms:
             numbers |= {name: getattr(view.terms, name) for name in ("unit", "threshold", "confidence")}

@@ -438,4 +438,5 @@ def _message(item: _Item, snapshot: Snapshot, context: SenderContext) -> Message
     view = snapshot.view(then)
     if then.is_open and not record.is_open:
         view.summary = f"Delayed, and since ended: {views.alert(then).text}"
-    return Message(*head, view.simulated, at, f"{view.text} {view.link}", view.link, alert=view)
+    text = " ".join(filter(None, (view.text, view.advice or "", view.link)))
+    return Message(*head, view.simulated, at, text, view.link, alert=view)

@@ -50,7 +50,9 @@ def suppose(
     configuration = catalog.site.of_cell(cell, block.summary.configuration)
     layout = configuration.layout
     rules = for_each_place(configuration.settings.rules, NO_PLACES)
-    publisher = Publisher(layout, [replace(rule, average_s=layout.timing.window_s) for rule in rules])
+    publisher = Publisher(
+        layout, [replace(rule, average_s=layout.timing.window_s) for rule in rules if not rule.daily]
+    )
     publisher.configuration = configuration
     publisher.restore(model)
     supposed, windows = had_they_died(publisher, block, request.gateways, request.windows)

@@ -32,6 +32,7 @@ from vicinal.api.rows import CityResults
 from vicinal.core import levels
 from vicinal.core.errors import InputError
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S
+from vicinal.core.zones import zone_of
 from vicinal.replication.trust import Windows
 from vicinal.results.periods import STEP_S, windows_of
 from vicinal.results.selection import HISTORY_STATS, Selection
@@ -40,7 +41,7 @@ from vicinal.schema.arrow import arrow_fragment, naming_gaps, table_of_fragment,
 from vicinal.schema.csv import csv_head, csv_rows
 from vicinal.schema.gaps import Gap, Gaps
 from vicinal.schema.limits import EXTREME_HOURS_MAX, IDS_MAX, MINIMAL, REST
-from vicinal.schema.text import one_of, time_s, zone_of
+from vicinal.schema.text import one_of, time_s
 
 STEPS = {"window": HOUR_S, "hour": DAY_S, "day": 30 * DAY_S, "month": 365 * DAY_S, "year": 5 * 365 * DAY_S}
 """With how far back `from` lies by default."""

@@ -63,11 +63,12 @@ def command(
     from vicinal.client.labels import Labeller
     from vicinal.core.spread import check_confidence
     from vicinal.core.timing import time_text
+    from vicinal.core.zones import zone_of
     from vicinal.results.block import View
     from vicinal.results.parquet import write_results
     from vicinal.results.selection import HISTORY_STATS, Selection
     from vicinal.results.table import ALL_SCOPES
-    from vicinal.schema.text import one_of, some_of, time_s, zone_of
+    from vicinal.schema.text import one_of, some_of, time_s
 
     if out.suffix.lower() not in (".parquet", ".csv") or out.is_dir() or not out.parent.is_dir():
         raise InputError(f"--out must name a .parquet or .csv file in a folder that exists, not {out}")

@@ -36,7 +36,7 @@ def command(
     """Run a recording through the gateway and central logic, and write every version of every result."""
 
     from vicinal.core.places import NO_PLACES
-    from vicinal.core.rules import check_derived, check_districts, check_places
+    from vicinal.core.rules import check_derived, check_districts, check_places, check_timing
     from vicinal.core.spread import check_confidence
     from vicinal.core.timing import Timing
     from vicinal.recording.folder import Recording
@@ -66,6 +66,7 @@ def command(
     with suppress(InputError):  # Without --alerts, a mistake in the rules is no reason to stop.
         named = (rule.kind for rule in alerts_file.load(folder).rules)
         recording = replace(recording, kinds=recording.kinds.deriving(named))
+    check_timing(rules, timing)
     check_derived(rules, recording.kinds, lambda: recording.city)
     check_districts(rules, recording.city.district_ids)
     check_places(rules, listed)

@@ -33,11 +33,12 @@ def command(
     """Write a period's means, exceedances, noise levels, alerts and outages, as CSV files and one page."""
     from vicinal.client import Client
     from vicinal.core.spread import check_confidence
+    from vicinal.core.zones import zone_of
     from vicinal.report.calendar import Calendar, DayParts
     from vicinal.report.limits import FILE
     from vicinal.report.page import period_text
     from vicinal.report.report import PAGE, make_report
-    from vicinal.schema.text import time_s, zone_of
+    from vicinal.schema.text import time_s
 
     zone = zone_of(tz, "--tz")
     start_s, end_s = time_s(start, "--from", zone), time_s(end, "--to", zone)

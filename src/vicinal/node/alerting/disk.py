@@ -20,14 +20,14 @@ from vicinal.storage.files import CellFiles
 from vicinal.storage.reader import BlockReader
 
 
-def _readable(reader: BlockReader, first: int, end: int) -> Iterator[Summary]:
+def _readable(reader: BlockReader, first: int, end: int, loaded: bool = False) -> Iterator[Summary]:
     """Goes round damage, which the replica's own checks repair."""
     try:
         summaries = [decode_summary(summary) for _, _, summary in reader.summaries(first, end)]
-        yield from (each for each in summaries if each.alerts != LOADED)
+        yield from (each for each in summaries if loaded or each.alerts != LOADED)
     except VicinalError:
         for window in range(first, end) if end - first > 1 else ():
-            yield from _readable(reader, window, window + 1)
+            yield from _readable(reader, window, window + 1, loaded)
 
 
 class LocalHistory:
@@ -87,12 +87,12 @@ class LocalHistory:
     def _keeps(self, window: int) -> bool:
         return self._kept is None or window // SPAN in self._kept or window in self._issuing
 
-    def summaries(self, first: int, end: int) -> Iterator[tuple[Summary, Layout]]:
+    def summaries(self, first: int, end: int, loaded: bool = False) -> Iterator[tuple[Summary, Layout]]:
         for start in range(max(first, 0), end, SPAN):
             found = [
                 (summary, cell)
                 for cell, reader in self._over(start, min(start + SPAN, end))
-                for summary in _readable(reader, start, min(start + SPAN, end))
+                for summary in _readable(reader, start, min(start + SPAN, end), loaded)
             ]
             for held in self._handed_over(start, min(start + SPAN, end)).values():
                 found += ((decode_summary(data), cell) for cell, (_, data) in held.items())

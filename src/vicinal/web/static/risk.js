@@ -19,15 +19,19 @@ const HEADLINES = [
 
 const tags = (line) => [tag(line.stage, look(line)), line.exercise && [" ", tag("exercise")]];
 const side = (terms) => (terms.below ? "under" : "over");
-const meaning = (terms) => `${side(terms)} ${terms.threshold} ${terms.unit}, ${exactDuration(terms.average_s)} ${terms.stat === "leq" ? "Leq" : "average"}`;
+const average = ({ average_s, stat }) => `${exactDuration(average_s)} ${stat === "leq" ? "Leq" : "average"}`;
+const dayFigure = ({ daily, hours }) => `${daily === "mean" ? "mean" : `${daily} hour`}${hours ? "" : " of the day"}`;
+const meaning = (terms) =>
+  [`${side(terms)} ${terms.threshold} ${terms.unit}`, terms.daily ? dayFigure(terms) : average(terms), terms.hours, terms.days > 1 && `${terms.days} days in a row`].filter(Boolean).join(", ");
+const advice = (alert) => alert?.advice && element("p.advice", alert.advice);
 const since = (time) => `since ${moment(seconds(time))}`;
 
 /** All is clear only if the node says so, and what it said is fresh. */
 export function showAnswer(city, stale) {
   if (!city.risk) return fill("answer", element("h2.unknown", city.unpublished ? "Nothing was published then" : "Alerts are not known yet"));
-  const { byDistrict, blind, madeUp, clear, groups } = city.risk, old = stale || city.alertsOverdue;
+  const { byDistrict, blind, madeUp, clear, groups, watched } = city.risk, old = stale || city.alertsOverdue;
   const [first, ...rest] = [false, true].flatMap((exercise) => counts(byDistrict, exercise));
-  const sure = clear && !old, calm = !sure ? "No alerts known" : groups.length ? "All clear" : "No rule watches this city";
+  const sure = clear && !old, calm = !sure ? "No alerts known" : watched ? "All clear" : "No rule watches this city";
   const near = [...byDistrict.values()].filter((lines) => lines[0].stage === "under" && lines.some(isNear)).length;
   const { partial = [], unknown = [] } = Object.groupBy(city.estimated(state.kind), (row) => row.status);
   const largest = city.outages.open.find(({ gateways }) => gateways.some(({ end }) => !end));
@@ -73,6 +77,7 @@ export function showRisk(city) {
     const shown = Math.max(settled + undecided + calm, 1), scale = scaleOf(terms, lines);
     return [
       element("h3", rule, element("span.quiet", ` ${meaning(terms)}`)),
+      advice(lines.find(({ alert }) => alert)?.alert),
       ...listed(`rule ${rule}`, lines, shown, (line) => lineLink(city, line, scale)),
     ];
   };
@@ -150,6 +155,7 @@ function judgement(city, line) {
   const { lines } = city.risk.groups.find((group) => group.rule === rule), { kind } = terms;
   const about = {
     Rule: `${kindName(kind)} ${meaning(terms)}`,
+    Value: terms.daily && (terms.days > 1 ? "that of the mildest of those days" : "that of the last day, and not of the present"),
     [`${Number((100 * terms.confidence).toFixed(6))}% bound`]: known.mean !== null && (known.lo < known.hi ? bound(known, kind) : "exact"),
     [`Chance ${side(terms)}`]: known.probability !== null && percent(known.probability),
     Heard: `${percent(known.observed)} of readings`,
@@ -163,6 +169,7 @@ function judgement(city, line) {
   return element(
     "div.judged",
     element(`div.line.${look(line)}`, head, value, gauge(line, scaleOf(terms, lines))),
+    advice(alert),
     facts(about),
     element("p.quiet", notes[stage] ?? alert?.summary),
   );

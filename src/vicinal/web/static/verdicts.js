@@ -47,7 +47,7 @@ export function assess(alerts, { rules, verdicts }, trial) {
     const doubted = (!known.clear && (trial || !known.simulated)) || known.lacking_data || blind.has(district);
     lines.set(key({ rule, district }), { rule, district, stage: stageOf(known, alert, doubted), exercise, terms, known, alert });
   };
-  for (const verdict of verdicts) add(null, verdict, rules[verdict.rule]);
+  for (const verdict of verdicts.filter((each) => each.verdict !== "off")) add(null, verdict, rules[verdict.rule]);
   for (const alert of [...alerts.warnings, ...alerts.open]) {
     if (alert.terms) add(alert, alert.latest ?? alert.steps.at(-1), alert.terms);
   }
@@ -67,6 +67,7 @@ export function assess(alerts, { rules, verdicts }, trial) {
     blind,
     madeUp: new Set(trial ? [] : verdicts.filter(({ simulated }) => simulated).map(({ district }) => district)),
     clear: alerts.clear,
+    watched: verdicts.length > 0,
   };
 }
 

@@ -1,0 +1,205 @@
+"""The hourly averages that daily rules go by.
+
+Days of windows take too long to read before a first verdict, and after a recut or an eviction they may not be
+on this disk at all. So live blocks carry the hours: each one as soon as it is new or revised, and again every
+few minutes. A verdict therefore rests only on what is committed with it or before it, and any replica that
+has the last few minutes of blocks gives the same.
+
+Of two tellings of an hour, that with more windows stands, or else that with later versions. Every replica
+works hours out from its own windows: from memory as they close, and from the disk after late data.
+"""
+
+from collections.abc import Iterator
+from itertools import compress, islice
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vicinal.alerts.history import History
+from vicinal.alerts.judging.samples import Sample, shared_places
+from vicinal.alerts.judging.spans import Spans
+from vicinal.alerts.judging.streaks import Days, Streak, days_at
+from vicinal.alerts.judging.verdicts import Judge, windows_in
+from vicinal.alerts.state import HOUR, SeriesIndex, State, Terms
+from vicinal.core.arrays import Bools, Floats
+from vicinal.core.kinds import DERIVED_FROM
+from vicinal.core.rules import AT
+from vicinal.core.timing import HOUR_S, SPAN
+
+REPEAT_WINDOWS = 16, 180
+"""An hour is carried again every half hour, within these limits. A starting evaluator reads further back."""
+STEP_WINDOWS = 720
+"""How many are read between two live windows."""
+
+Hours = dict[int, NDArray[np.void]]
+"""By each hour's last window: its `HOUR` for each daily series."""
+
+
+class Ledger:
+    def __init__(self, judge: Judge, history: History | None) -> None:
+        self._judge, self._history, self._timing = judge, history, judge.layout.timing
+        self._keys = [_subject(*judge.keys[series]) for series in judge.daily.tolist()]
+        self._span = windows_in(judge.layout, HOUR_S)
+        self._repeat = int(np.clip(self._span // 2, *REPEAT_WINDOWS))
+        rules = [judge.keys[series][0] for series in judge.daily.tolist()]
+        self._rules = {each: slice(at := rules.index(each), at + rules.count(each)) for each in set(rules)}
+        """Each daily rule's series, among those of all."""
+        self._calendars = {terms.calendar for terms in self._rules if terms.calendar}
+        self._asked: dict[Terms, object] = {}
+        self._answers: dict[Terms, Spans] = {}
+        """Each rule's last, which stands until an hour closes or changes."""
+        self._newest = -1
+        self._hours: Hours = {}
+        self._carried: dict[int, int] = {}
+        """For each hour, the newest committed block that had all that is known of it."""
+        self._noted: set[int] = set()
+        """The windows that have come since hours were last worked out from memory."""
+        self._digests: dict[int, list[int | None]] = {}
+        self._serials: dict[int, int] = {}
+        """For each hour: the digests of its spans, and the sum of its serials, when it was last read."""
+        self._reading: Iterator[None] | None = None
+
+    @property
+    def unread(self) -> list[tuple[int, int]]:
+        """The first and last window of each hour that was revised, and has yet to be read again."""
+        return [(last + 1 - self._span, last) for last in self._serials.keys() - self._digests.keys()]
+
+    def note(self, window: int, state: State | None) -> None:
+        """Takes every committed block and revision, once the judge has."""
+        self._noted.add(window)
+        self._newest = max(self._newest, window)
+        for last in [last for last in self._digests if 0 <= last - window < self._span]:
+            del self._digests[last]
+        if state is None or state.index is None or not state.hours:
+            return
+        keys = (_subject(*key) for key in state.index.keys(state.rules) if key[0].is_daily)
+        place = {key: at for at, key in enumerate(keys)}
+        ours, theirs = shared_places([place.get(key, -1) for key in self._keys])
+        for last, data in state.hours:
+            told = self._blank()
+            told[ours] = np.frombuffer(data, HOUR)[theirs]
+            self._set(last, _newer(told, self._hours.get(last)))
+            if not _is_newer(self._hours[last], told).any():
+                self._carried[last] = max(window, self._carried.get(last, -1))
+
+    def hours_for(self, window: int, sample: Sample) -> Hours:
+        """Those for a block that may yet lose the vote, so an hour that ends with it is not kept."""
+        noted, self._noted = np.array(sorted(self._noted)), set()
+        for last in self._wanted(newest := max(window, self._newest)):
+            low, high = noted.searchsorted([last - self._span, last], "right")
+            if (low < high or last not in self._hours) and last != window and self._judge.has_hour(last):
+                self._add(last, self._worked_out(self._judge, last))
+        blank = self._blank()
+        hours = {last: self._hours.get(last, blank) for last in self._wanted(window)}
+        if window in hours:
+            hours[window] = _newer(hours[window], self._worked_out(self._judge, window, sample))
+        oldest = min(self._wanted(newest - self._repeat))
+        for kept in (self._hours, self._carried, self._digests, self._serials):
+            for last in [last for last in kept if last < oldest]:
+                del kept[last]
+        return hours
+
+    def to_carry(self, window: int, hours: Hours) -> tuple[tuple[int, bytes], ...]:
+        """`State.hours`, from that window's `hours_for`."""
+        due = (last for last in sorted(hours) if not 0 < window - self._carried.get(last, 0) < self._repeat)
+        return tuple((last, hours[last].tobytes()) for last in due if hours[last]["version"].any())
+
+    def spans(self, window: int, hours: Hours, simulated: Bools) -> Spans:
+        """Of the daily series. Each goes by real hours or by made-up ones, as its present readings are."""
+        found = Spans.blank(len(self._keys))
+        for terms, own in self._rules.items():
+            assert terms.calendar is not None
+            days = days_at(terms.calendar, self._timing, window)
+            data = b"".join(hours[last][own].tobytes() for last in days.hours)
+            if self._asked.get(terms) != (asked := (days, data, simulated[own].tobytes())):
+                given = np.frombuffer(data, HOUR).reshape(len(days.hours), -1).copy()
+                given["mean"][given["simulated"] != simulated[own]] = np.nan
+                channel = (
+                    DERIVED_FROM[0] if self._judge.layout.kinds[terms.channel].derived else terms.channel
+                )
+                self._answers[terms] = _streak_spans(terms, Streak(terms, channel), days, given)
+                self._asked[terms] = asked
+            found.put(own, self._answers[terms])
+        return found._replace(simulated=simulated)
+
+    def read_on(self) -> None:
+        """Between windows: reads a bounded share of the hours that have changed on the disk."""
+        if self._history and self._newest >= 0:
+            reading, self._reading = self._reading or self._read(self._history), None
+            if len(list(islice(reading, STEP_WINDOWS))) == STEP_WINDOWS:
+                self._reading = reading
+
+    def _read(self, history: History) -> Iterator[None]:
+        """Yields after each window."""
+        digests, judge = history.digests(), self._judge
+        daily = [terms.is_daily for terms in judge.rules]
+        index = SeriesIndex(judge.index.districts, tuple(compress(judge.index.places, daily)))
+        for last in sorted(self._wanted(self._newest), reverse=True):
+            first = last + 1 - self._span
+            own = [digests.get(span) for span in range(first // SPAN, last // SPAN + 1)]
+            if own == self._digests.get(last):
+                continue
+            while (serials := sum(history.serials(first, last + 1).values())) != self._serials.get(last, 0):
+                afresh = Judge(judge.layout, tuple(compress(judge.rules, daily)), index)
+                for summary, layout in history.summaries(first, last + 1, loaded=True):
+                    afresh.note(summary.window, afresh.sampler.sample(summary, layout))
+                    yield
+                self._add(last, self._worked_out(afresh, last))
+                self._serials[last] = serials
+            self._digests[last], self._serials[last] = own, serials
+
+    def _wanted(self, window: int) -> set[int]:
+        return {last for each in self._calendars for last in days_at(each, self._timing, window).hours}
+
+    def _worked_out(self, judge: Judge, last: int, sample: Sample | None = None) -> NDArray[np.void]:
+        spans, hour = judge.hour(last, sample), self._blank()
+        for name in HOUR.names or ():
+            hour[name] = getattr(spans, name)
+        unknown = ~spans.may_be_under | np.isnan(spans.mean)
+        hour["mean"][unknown], hour["offsets"][unknown], hour["suspects_room"][unknown] = np.nan, 0, 0
+        return hour
+
+    def _add(self, last: int, hour: NDArray[np.void]) -> None:
+        self._set(last, _newer(self._hours.get(last, hour), hour))
+
+    def _set(self, last: int, hour: NDArray[np.void]) -> None:
+        if last not in self._hours or _is_newer(hour, self._hours[last]).any():
+            self._carried.pop(last, None)
+        self._hours[last] = hour
+
+    def _blank(self) -> NDArray[np.void]:
+        hour = np.zeros(len(self._keys), HOUR)
+        hour["mean"] = np.nan
+        return hour
+
+
+def _subject(terms: Terms, district: str) -> tuple[str, int, str]:
+    """What a series' hours are of. They outlive a change of its rule."""
+    return district, terms.channel, terms.name.partition(AT)[2]
+
+
+def _is_newer(one: NDArray[np.void], other: NDArray[np.void]) -> Bools:
+    more = one["windows"] - other["windows"]
+    return np.asarray(np.where(more, more, one["version"] - other["version"]) > 0)
+
+
+def _newer(ours: NDArray[np.void], other: NDArray[np.void] | None) -> NDArray[np.void]:
+    return ours if other is None else np.where(_is_newer(other, ours), other, ours)
+
+
+def _streak_spans(terms: Terms, streak: Streak, days: Days, hours: NDArray[np.void]) -> Spans:
+    """`hours` is (those of `days`, the rule's districts)."""
+
+    def value(means: Floats) -> tuple[Floats, Floats]:
+        return streak.value(
+            days, dict(zip(days.hours, zip(means, hours["offsets"], strict=True), strict=True))
+        )
+
+    found = Spans.blank(hours.shape[1])
+    found.mean[:], found.offsets[:] = found.results[:], found.results_offsets[:] = value(hours["mean"])
+    found.observed[:] = hours["observed"].mean(0)
+    found.may_be_under[:] = found.may_be_over[:] = True
+    if (room := hours["suspects_room"][..., 0] * -1 if terms.below else hours["suspects_room"][..., 1]).any():
+        believed = value(hours["mean"] + room)[0]
+        found.suspects_room[:] = np.abs(np.nan_to_num(believed, nan=terms.threshold) - found.mean)[:, None]
+    return found
