@@ -35,6 +35,9 @@ class Reads:
     async def spans(self, cell, first_span):
         return {w // SPAN for w in self._held(cell, first_span * SPAN) if w // SPAN >= first_span}
 
+    async def expired_records(self, cell, window):
+        return None
+
     def _held(self, cell, first):
         if cell in self.down or first < self.trusted.get(cell, first):
             raise Unavailable("no majority")
