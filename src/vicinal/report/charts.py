@@ -20,11 +20,12 @@ class Scale:
         rough = (max(finite) - min(finite)) / 4 or max(abs(finite[0]) / 10, 1e-6)
         power = 10.0 ** math.floor(math.log10(rough))
         step = next(each * power for each in (1, 2, 5, 10) if each * power >= rough)
-        first = math.floor(min(finite) / step)
+        first = math.floor(min(finite) / step + 0.25)  # A bound just under zero gets no tick of its own.
         self.ticks = [each * step for each in range(first, max(math.ceil(max(finite) / step), first + 1) + 1)]
+        self._low = min(self.ticks[0], *finite)
 
     def share(self, value: float) -> float:
-        return (value - self.ticks[0]) / (self.ticks[-1] - self.ticks[0])
+        return (value - self._low) / (self.ticks[-1] - self._low)
 
     def holds(self, value: float) -> bool:
         return 0 <= self.share(value) <= 1

@@ -94,8 +94,9 @@ def _without_gaps(hours: Floats) -> tuple[Floats, Bools]:
 
 
 def _filled(values: Floats, where: Bools, fill: float) -> Floats:
-    np.copyto(copy := values.copy(), fill, where=where)
-    return copy
+    if where.any():
+        np.copyto(values := values.copy(), fill, where=where)
+    return values
 
 
 def _count(flags: Bools) -> Ints:

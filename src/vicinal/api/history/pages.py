@@ -177,6 +177,8 @@ async def _skip_empty(node: ReadNode, subject: Subject, start_s: float) -> float
         if end > first:
             if max(await gather(map(node.reads.floor, cells := list(group)))) > first:
                 break  # Their spans cannot be counted across the windows that a restart has left in doubt.
+            if any(await gather(node.reads.serials(cell, first, first + 1) for cell in cells)):
+                break
             held = await gather(node.reads.counts(cell, first) for cell in cells)
             if firsts := [min(spans) for spans in held if spans]:
                 return max(start_s, timing.start_s(min(firsts) * SPAN))
