@@ -1,10 +1,11 @@
-"""python -m benchmarks.history hour|day|years|report|replace SCENARIO FOLDER [--gateways 800]
+"""python -m benchmarks.history hour|day|years|report|replace|wait SCENARIO FOLDER [--gateways 800]
 
-FOLDER keeps the replayed hour between runs. `day` needs `minio`, and 3 GB for 800 gateways.
+FOLDER keeps the replayed hour between runs. `day` and `wait` need `minio`, and 3 GB for 800 gateways.
 """
 
 import argparse
 import asyncio
+import os
 import shutil
 import subprocess
 import sys
@@ -18,7 +19,18 @@ from pathlib import Path
 import psutil
 
 from benchmarks.history.forgery import evicted_site
-from benchmarks.history.stage import CELL, Hour, read, running, size, span_ago, timed, until, with_archive
+from benchmarks.history.stage import (
+    CELL,
+    SEED,
+    Hour,
+    read,
+    running,
+    size,
+    span_ago,
+    timed,
+    until,
+    with_archive,
+)
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.rollups import builder, cache, days
 from vicinal.archive import manifest
@@ -32,6 +44,7 @@ from vicinal.site.site import Site
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
 from vicinal.storage.reader import BlockReader
+from vicinal.testing.bench import run as bench
 from vicinal.testing.minio import Minio
 
 YEAR, LATENESS, HOT = 365 * 24, 35 * 24, 2 * 24
@@ -188,8 +201,37 @@ def replace(source: Hour, folder: Path) -> None:
         )
 
 
+def wait(source: Hour, folder: Path) -> None:
+    """The bench's waits: plain, and while its nodes upload and evict a backlog. It needs 8 cores."""
+    trial = bench.Trial(len(source.city.gateway_ids), minutes=2, seed=SEED, light=True)
+    spans = range(span_ago(54), span_ago(30))
+    backlog = CellFiles(source.site(folder, 1, spans).data_dir("n1"), CELL).folder
+
+    def add_backlog(news: str) -> None:
+        if news.startswith("Warming up"):  # The site has been written, and no node has started.
+            site = Site.open(folder / "archiving")
+            assert site.newest.city.sensor_ids == source.city.sensor_ids
+            minio.write_keys(site.path)
+            with_archive(site, url=minio.url, endpoint=minio.endpoint, durable=True, quiet_s=1, hot_days=1)
+            for node in site.membership.nodes:
+                (own := CellFiles(site.data_dir(node), CELL).folder).parent.mkdir(parents=True)
+                (folder / node).rename(own)
+
+    for node in ("n1", "n2", "n3"):
+        shutil.copytree(backlog, folder / node)
+    os.sync()
+    with Minio(folder / "minio") as minio:
+        for name, say in ("plain", lambda _: None), ("archiving", add_backlog):
+            waits = bench.run(trial, folder / name, say).flat()
+            print(f"{name}: median wait {waits['wait_p50_s']:.3f} s, worst {waits['wait_max_s']:.3f} s")
+        evicted = BlockReader(Site.open(folder / name).data_dir("n1"), CELL).evicted()
+        print(
+            f"{len(minio.bucket().list(manifest.cell_folder(CELL)))} hours uploaded, {len(evicted)} evicted"
+        )
+
+
 def main() -> None:
-    measures = {each.__name__: each for each in (hour, day, years, report, replace)}
+    measures = {each.__name__: each for each in (hour, day, years, report, replace, wait)}
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("measure", choices=measures)
     parser.add_argument("scenario")

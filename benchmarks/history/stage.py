@@ -25,14 +25,17 @@ from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
 from vicinal.synth.scenarios import build
 
-CELL = "p1-c1"
+CELL, SEED = "p1-c1", 3
 
 
 class Hour:
     """Each window's newest block, by the real gateways and publisher. It is kept in `folder`."""
 
     def __init__(self, scenario: str, gateways: int, folder: Path) -> None:
-        source, path = build(scenario, gateways, minutes=60, seed=3), folder / f"{scenario}-{gateways}.pickle"
+        source, path = (
+            build(scenario, gateways, minutes=60, seed=SEED),
+            folder / f"{scenario}-{gateways}.pickle",
+        )
         if not path.exists():
             newest = {}
             for each in Replay(source, Timing(), workers=usual_workers(source.city)):
