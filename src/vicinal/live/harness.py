@@ -22,7 +22,7 @@ from vicinal.core import levels
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.process import raise_file_limit
 from vicinal.core.timing import Timing
-from vicinal.live import warm
+from vicinal.live import fleet, warm
 from vicinal.live.deployment import Deployment, in_groups
 from vicinal.live.field import sensor_feed
 from vicinal.live.scenario import STALL_S, Story, substation
@@ -74,6 +74,7 @@ def prepare(
     sensors_per_gateway: int = SENSORS_PER_GATEWAY,
     light: bool = False,
     level: int = levels.NEWEST,
+    mixed: bool = False,
     **pool: Unpack[PoolOptions],
 ) -> Story:
     """Writes a site and its substation story. Readers need TLS and a token, unless `open_reads`.
@@ -84,13 +85,13 @@ def prepare(
     city = make_city(gateways, seed, sensors_per_gateway)
     windows, lead_in = round(60 * minutes / timing.window_s), math.ceil(lead_in_s / timing.window_s)
     story = substation(city, seed, timing, windows, history, lead_in, dead_share)
-    story = msgspec.structs.replace(story, loss=loss, stall=stall, reconnect=reconnect)
+    story = msgspec.structs.replace(story, loss=loss, stall=stall, reconnect=reconnect, mixed=mixed)
     if stall and (windows - windows // 3 - 2) * timing.window_s < STALL_S:
         raise InputError(f"the run is too short to recover from a stall of {STALL_S} s")
     addresses = loopback_addresses(nodes) if isinstance(nodes, int) else nodes
     site = create_site(
         path,
-        city,
+        fleet.mixed(city, seed, timing, story.dark) if mixed else city,
         addresses,
         sensors_max=cell_sensors,
         timing=timing,

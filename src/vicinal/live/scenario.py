@@ -15,8 +15,9 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind
+from vicinal.core.kinds import HUMIDITY, Kind
 from vicinal.core.timing import Timing
+from vicinal.live import fleet
 from vicinal.recording.periods import Outage, Phase
 from vicinal.recording.source import Frame, window_range
 from vicinal.synth.noise import key_of, mix, uniform
@@ -65,6 +66,8 @@ class Story(msgspec.Struct, frozen=True):
     """Wildfire smoke builds over the city, and fades."""
     reconnect: bool = False
     """Whether every light gateway loses its connections just before a close, a third of the way through."""
+    mixed: bool = False
+    """Whether the city has a `fleet.mixed`."""
 
     def starting(self, start_s: float) -> "Story":
         """This story, from the first window boundary that is not before `start_s`."""
@@ -181,10 +184,24 @@ class Scene:
         """(sensors, readings)"""
         timing, story = self.story.timing, self.story
         from_s = self._origin_s + timing.start_s(window) - story.start_s
-        return self._world.readings(np.arange(len(self.city)), from_s, timing.window_s)[:, :: timing.period_s]
+        truth = self._world.readings(np.arange(len(self.city)), from_s, timing.window_s)
+        if story.mixed:
+            wet = self.city.kind == HUMIDITY
+            truth[wet] = fleet.humidity(self._world.keys[wet], from_s + np.arange(timing.window_s))
+        return truth[:, :: timing.period_s]
+
+    def sampled(self, window: int) -> Floats:
+        """What the sensors send of it."""
+        if not self.story.mixed:
+            return self.truth(window)
+        timing = self.story.timing
+        times_s = (
+            np.arange(timing.start_s(window), timing.close_s(window), timing.period_s) - self.story.start_s
+        )
+        return fleet.as_sampled(self.city, self._world.keys, times_s, self.truth(window))
 
     def frame(self, window: int) -> Frame:
-        return Frame(window, self.truth(window), self.dropped(window))
+        return Frame(window, self.sampled(window), self.dropped(window))
 
     def dropped(self, window: int) -> Bools:
         """(sensors, readings). Any reading may begin a burst, which is longer the lower its draw."""

@@ -33,7 +33,7 @@ class _Past:
         self._aggregators = [Aggregator(roster, layout.timing, layout.kinds) for roster in rosters]
 
     def publish(self, window: int) -> Value:
-        city, truth = self._city, self._scene.truth(window)
+        city, truth = self._city, self._scene.sampled(window)
         reports: list[bytes] = []
         halo: list[bytes] = []
         for gateway, aggregator, members in zip(

@@ -23,6 +23,9 @@ def command(
     archive: Annotated[
         bool, typer.Option("--archive", help="Evict history to MinIO, and fail that too.")
     ] = False,
+    mixed: Annotated[
+        bool, typer.Option("--mixed", help="Add partners' sensors: evidence, slow ones, and hourly means.")
+    ] = False,
     recuts: Annotated[
         bool, typer.Option("--recuts", help="Every fourth step adds or retires nodes, or recuts the city.")
     ] = False,
@@ -71,6 +74,7 @@ def command(
         zones,
         spares,
         archive,
+        mixed,
     )
     with tempfile.TemporaryDirectory(prefix="vicinal-chaos-") as scratch:
         verdict = run(trial, (keep or Path(scratch)).absolute(), lambda line: print(line, file=sys.stderr))

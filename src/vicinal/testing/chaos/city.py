@@ -49,6 +49,7 @@ def prepare(
     cell_sensors: int | None = None,
     receiver: str | None = None,
     level: int = levels.NEWEST,
+    mixed: bool = False,
     **pool: Unpack[harness.PoolOptions],
 ) -> Story:
     """Writes a site, by default of one cell. Its dark gateways die at the start and stay dead.
@@ -70,6 +71,7 @@ def prepare(
         lead_in_s=lead_in_s,
         cell_sensors=cell_sensors or 1 << 30,
         level=level,
+        mixed=mixed,
         **pool,
     )
     site = Site.open(path)
@@ -89,7 +91,7 @@ def prepare(
 
 def _write_rules(path: Path, story: Story, city: City, receiver: str) -> None:
     """Thresholds amid the districts' own noise levels, so that alerts keep opening and clearing."""
-    noise = city.take(np.flatnonzero(city.kind == Kind.NOISE))
+    noise = city.take(np.flatnonzero((city.kind == Kind.NOISE) & ~city.is_evidence))
     energy = (10 ** (Scene(story, noise, 0, 0).truth(story.windows // 2) / 10)).mean(axis=1)
     levels = 10 * np.log10(np.bincount(noise.district, energy) / np.bincount(noise.district))
     window_s = story.timing.window_s

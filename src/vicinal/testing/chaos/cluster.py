@@ -65,6 +65,10 @@ class Field(LiveCity):
         dial = {gateway: self.dial_file(FEW if gateway in few else MOST) for gateway in gateways}
         self.start("radio", "vicinal.testing.chaos.city:feed", str(self.site.path), self.story, data, dial)
         self._tasks.append("radio")
+        if self.story.mixed:
+            posting = str(self.site.path), self.story, list(gateways), str(self.records)
+            self.start("partner", "vicinal.testing.chaos.partners:post", *posting)
+            self._tasks.append("partner")
         alike, jobs = defaultdict(list), []
         for gateway in gateways:
             alike[str(self.gateway_site(gateway)), dial[gateway], gateway in self.story.dark].append(gateway)

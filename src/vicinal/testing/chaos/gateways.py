@@ -12,13 +12,14 @@ from msgspec.structs import replace
 
 from vicinal.core.process import start_logging
 from vicinal.core.report import Batch, Outcome, Receipt
+from vicinal.core.roster import MEANS_FORMAT
 from vicinal.gateway.config import current_file
 from vicinal.gateway.inputs.settings import Inputs, UdpSettings
 from vicinal.gateway.service import Gateway
 from vicinal.gateway.uplink.http import Link
 from vicinal.site.gateway_file import GatewayFile, links_to
 from vicinal.site.settings import Settings, read_settings
-from vicinal.testing.chaos import fault_shim
+from vicinal.testing.chaos import fault_shim, partners
 from vicinal.testing.chaos.history import ACKNOWLEDGED, POSTED, note_reports
 
 
@@ -35,7 +36,8 @@ def run(site: str, data: dict[str, str], dial: str) -> None:
         async with asyncio.TaskGroup() as tasks:
             for gateway, folder in data.items():
                 reload = partial(current_file, Path(site), gateway)
-                tasks.create_task(Gateway(reload(), Path(folder), reload=reload, inputs=inputs).run())
+                own = partners.with_source(inputs) if reload().roster.format() >= MEANS_FORMAT else inputs
+                tasks.create_task(Gateway(reload(), Path(folder), reload=reload, inputs=own).run())
             gc.freeze()
 
     uvloop.run(run_all())

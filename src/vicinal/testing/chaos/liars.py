@@ -7,7 +7,7 @@ import numpy as np
 
 from vicinal.core.arrays import Floats
 from vicinal.core.city import City
-from vicinal.core.kinds import Kind
+from vicinal.core.kinds import HUMIDITY, Kind
 from vicinal.live.scenario import Scene, Story
 
 FILE = "liars.txt"
@@ -31,7 +31,9 @@ class LyingScene(Scene):
 
 def choose(site_path: Path, story: Story, city: City) -> str:
     """Notes some in one district, the first on a late gateway. Returns a rule that any one would set off."""
-    late, smoke = city.gateway_index[story.late[0]], city.kind == Kind.PM25
+    late, smoke = city.gateway_index[story.late[0]], (city.kind == Kind.PM25) & (city.traits == 0)
+    # Uncorrected, such a lie would be out of range.
+    smoke &= ~np.isin(city.id_hashes, city.id_hashes[city.kind == HUMIDITY])
     district = city.district[smoke & (city.gateway == late)][0]
     members = np.flatnonzero(smoke & (city.district == district))
     living = (g for g in city.gateway[members].tolist() if city.gateway_ids[g] not in story.dark)

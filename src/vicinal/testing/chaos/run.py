@@ -93,6 +93,8 @@ class Trial:
     """Beside the `nodes`. A fault that replaces a node implies one for each zone."""
     archive: bool = False
     """Whether the nodes evict their history to an S3 store. A fault of the store implies it."""
+    mixed: bool = False
+    """Whether the city has evidence, slow sensors, means over periods and humidity terms too."""
 
     def __post_init__(self) -> None:
         if bool(self.old_release) != ("upgrade" in self.kinds):
@@ -152,6 +154,7 @@ def prepare(trial: Trial, folder: Path, level: int) -> None:
         max(trial.history or 0, archive.HISTORY) if trial.has_store else trial.history,
         trial.gateways * SENSORS_PER_GATEWAY // trial.cells + 1 if trial.cells > 1 else None,
         level=level,
+        mixed=trial.mixed,
         **trial.pool(),
     )
 

@@ -6,8 +6,13 @@ from datetime import datetime
 from typing import NamedTuple
 from urllib.parse import quote
 
+import numpy as np
+
 from vicinal.core.city import City
+from vicinal.core.kinds import HUMIDITY
+from vicinal.core.traits import mean_periods_s
 from vicinal.live.scenario import Story
+from vicinal.testing.chaos import partners
 from vicinal.testing.chaos.city import late_sensors, spare_sensors
 from vicinal.testing.readers.log import Ask
 
@@ -31,6 +36,11 @@ class Questions:
         for gateways in filter(None, (story.dark, story.late, city.gateway_ids)):
             for gateway in chance.choices(gateways, k=SENSORS_OF_EACH_SORT):
                 sensors.append(int(chance.choice(city.members[city.gateway_index[gateway]].tolist())))
+        means = mean_periods_s(city.traits) > 0
+        for sort in (city.is_evidence, city.period_s > 0, city.kind == HUMIDITY) if story.mixed else ():
+            sensors += chance.choices(np.flatnonzero(sort).tolist(), k=SENSORS_OF_EACH_SORT)
+        sensors += np.flatnonzero(means & (city.kind != HUMIDITY)).tolist()
+        self._hours_from_s = partners.first_s(story) if story.mixed else story.start_s
         spares = spare_sensors(story, city)
         sensors = [sensor for sensor in sensors if city.sensor_ids[sensor] not in spares]
         districts = sorted({city.district_ids[city.district[sensor]] for sensor in sensors})
@@ -85,7 +95,7 @@ class Questions:
             yield self._window(Ask.FIRST, window, "&view=first&confidence=0.99")
             yield self._window(Ask.WINDOW, window)
         for subject in self._sensors + self._districts:
-            yield Question(Ask.FINAL_SPAN, f"{subject}/history?step=hour&from={self._story.start_s}")
+            yield Question(Ask.FINAL_SPAN, f"{subject}/history?step=hour&from={self._hours_from_s}")
 
     def final_alerts(self, to: datetime | None) -> Question:
         path = f"/v1/alerts?limit={FINAL_PAGE}"

@@ -14,19 +14,19 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind
 from vicinal.core.report import Outcome, decode_report
 from vicinal.live.scenario import Story
 from vicinal.recording.periods import Outage
 from vicinal.site.site import Site
 from vicinal.testing.chaos import history as record
-from vicinal.testing.chaos import liars
+from vicinal.testing.chaos import liars, partners
 from vicinal.testing.chaos.checkers import reads as check_reads
 from vicinal.testing.chaos.checkers.alerts import alerts_tell_one_story
 from vicinal.testing.chaos.checkers.deliveries import Bound, alerts_reach_the_receivers, corrections_take_s
 from vicinal.testing.chaos.checkers.estimates import bounds_hold, live_sensors_are_heard, prompt_gateways
+from vicinal.testing.chaos.checkers.means import expect_means
 from vicinal.testing.chaos.checkers.microphones import Microphones, room_db
-from vicinal.testing.chaos.checkers.observations import LEQ, ROW, UNKNOWN, Rows, Things
+from vicinal.testing.chaos.checkers.observations import EXACT, KINDS, LEQ, ROW, UNKNOWN, Rows, Things
 from vicinal.testing.chaos.checkers.pages import no_alert_vanishes
 from vicinal.testing.chaos.checkers.parts import Held, parts_of
 from vicinal.testing.chaos.checkers.planned import restarts_go_unnoticed
@@ -43,6 +43,7 @@ ABSORB_S = 5.0
 EARLY_S = 4.0
 """The clocks' allowance: a window may be served this long before its close."""
 NEEDED = ("acknowledged reports", "exact rows", "revisions", "reads of the newest", "deadlines")
+EXACT_MEANS = "exact hours from means"
 ALERT_ASKS = (Ask.ALERTS, Ask.OLDER_ALERTS)
 
 
@@ -77,6 +78,7 @@ class History:
     """Whether the list that is due in a window has them. A late edit may have missed that window."""
     outages: Sequence[Outage] = ()
     """Those that the story has, whatever the faults."""
+    posts: Sequence[partners.Post] = ()
 
     @property
     def final_s(self) -> float:
@@ -120,6 +122,7 @@ def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence
         ],
         spares_due=lambda window: len(site.due(window).city) == len(city),
         outages=late_outages(story, city),
+        posts=partners.load_posts(folders),
     )
     if silent := set(city.gateway_ids) - set(story.dark) - {each.gateway for each in history.sent}:
         raise InputError(f"the record lacks what {len(silent)} gateways sent, such as {min(silent)}")
@@ -156,7 +159,8 @@ def check(history: History) -> Verdict:
         findings.broke(Promise.TOLD, "nothing was posted to Alertmanager")
     for ending in history.ended:
         findings.broke(Promise.RECOVERS, ending)
-    findings.doubts += (f"the record has no {name}" for name in NEEDED if not findings.evidence[name])
+    needed = NEEDED + (EXACT_MEANS,) * story.mixed
+    findings.doubts += (f"the record has no {name}" for name in needed if not findings.evidence[name])
     if not faults:
         findings.doubts.append("no fault struck")
     waits_s = [kind.wait_max_s for kind in times.kinds.values() if kind.wait_max_s is not None]
@@ -198,7 +202,7 @@ class _Results:
         self._things = Things(history.city, history.spares)
         self._checks = RowChecks(self._things, history.reads, findings, history.additions_s)
         of_districts = np.array([parts[district] for district in history.city.district_ids])
-        self._part = np.concatenate([of_districts[history.city.district], of_districts.repeat(len(Kind))])
+        self._part = np.concatenate([of_districts[history.city.district], of_districts.repeat(KINDS)])
         self._held: dict[int, dict[int, set[int]]] = {}
         self._parsed: dict[tuple[int, int], Rows] = {}
         self._settled_s = history.final_s - ABSORB_S
@@ -306,7 +310,7 @@ class _Results:
             (self.final_levels, rows[self._last[rows["read"]] & (confidence == 0.95)]),
         ):
             for row in chosen[np.unique(chosen["thing"], return_index=True)[1]]:
-                district = city.district_ids[(row["thing"] - len(city)) // len(Kind)]
+                district = city.district_ids[(row["thing"] - len(city)) // KINDS]
                 lo, mean, hi = (float(row[name]) for name in ("lo", "mean", "hi"))
                 levels[district][window] = Bound(
                     lo, mean, hi, room_db(self._shares.get(district, 0.0), row["observed"])
@@ -376,7 +380,15 @@ class _Results:
         readings = sums[1, 0, columns] * ((spans["end_s"] - spans["start_s"]) // window_s)
         self._checks.among_themselves(spans)
         known = (spans["start_s"] >= self._timing.start_s(first)) | (not self._history.older)
-        known &= ~self._things.edited[spans["thing"]]
+        known &= ~self._things.edited[spans["thing"]] & ~(
+            of_means := self._things.gives_means[spans["thing"]]
+        )
+        if len(rows := spans[of_means]):
+            history = self._history
+            self._checks.against(
+                rows, expect_means(rows, history.reads, history.posts, history.city, self._timing)
+            )
+            self._findings.evidence[EXACT_MEANS] = int((rows["status"] == EXACT).sum())
         self._checks.against(spans[known], Expected(*(column[known] for column in (readings, *expected[1:]))))
         self._findings.evidence["hours and days"] = len(spans)
 

@@ -36,6 +36,8 @@ class Microphones:
         energy = (10 ** (truth[self._sensors].astype(np.float64) / 10)).mean(axis=1)
         self._doubted_until[self._apart(10 * np.log10(energy))] = window + self._windows
         doubted, district, found = self._doubted_until >= window, self._city.district[self._sensors], {}
+        member = ~self._city.is_evidence[self._sensors]
+        energy, doubted, district = energy[member], doubted[member], district[member]
         for each in np.unique(district[doubted]).tolist():
             ours = energy[district == each]
             if len(ours) > 1:

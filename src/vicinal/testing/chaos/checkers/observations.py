@@ -11,16 +11,19 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from vicinal.core.city import City
-from vicinal.core.kinds import Kind
+from vicinal.core.kinds import DEFAULT_KINDS, HUMIDITY, Kind
+from vicinal.core.traits import mean_periods_s
 
 STATS = AVG, SUM, LEQ = range(3)
 STATUSES = EXACT, PARTIAL, UNKNOWN = range(3)
 _LABELS = {
     "scope": ["sensor", "district"],
-    "kind": [kind.label for kind in Kind],
+    "kind": [*(kind.label for kind in Kind), "humidity"],
     "stat": ["avg", "sum", "leq"],
     "status": ["exact", "partial", "unknown"],
 }
+KINDS = len(_LABELS["kind"])
+_WET = KINDS - 1
 _NUMBERS = ("version", "observed", "confidence", "mean", "lo", "hi", "suspect")
 ROW = np.dtype(
     [
@@ -65,24 +68,31 @@ class Things:
         self.city = city
         self.spare = np.isin(city.sensor_ids, list(spares))
         """The sensors that edits retire and bring back, all together."""
-        self.count = len(city) + len(Kind) * len(city.district_ids)
-        self.district_of = len(city) + len(Kind) * city.district.astype(np.int64) + city.kind
-        """The district's thing that each sensor is part of."""
+        self.count = len(city) + KINDS * len(city.district_ids)
+        kind = np.where(city.kind == HUMIDITY, _WET, city.kind)
+        self.district_of = len(city) + KINDS * city.district.astype(np.int64) + kind
+        """The district's thing that each sensor is part of, unless it is evidence."""
+        self.gives_means = np.isin(np.arange(self.count), np.flatnonzero(mean_periods_s(city.traits)))
         self.edited = np.isin(
             np.arange(self.count), [*np.flatnonzero(self.spare), *self.district_of[self.spare]]
         )
         """The things that change with the list."""
-        sizes = np.bincount(self.district_of, minlength=self.count)
-        self.spare_share = np.bincount(self.district_of, self.spare, self.count) / np.maximum(sizes, 1)
+        sizes = np.bincount(self.district_of, member := ~city.is_evidence, self.count)
+        self.spare_share = np.bincount(self.district_of, self.spare & member, self.count) / np.maximum(
+            sizes, 1
+        )
         """Of each district's sensors of a kind."""
         self._ids = pa.array(city.sensor_ids), pa.array(city.district_ids)
+        self._sensors = np.full((len(city), KINDS), -1)
+        """By the first place of its id, and its kind."""
+        self._sensors[_places(self._ids[0], self._ids[0]), kind] = np.arange(len(city))
         self._labels = {name: pa.array(labels) for name, labels in _LABELS.items()}
 
     def name(self, thing: int) -> str:
         if thing < len(self.city):
             return f"sensor {self.city.sensor_ids[thing]}"
-        district, kind = divmod(thing - len(self.city), len(Kind))
-        return f"district {self.city.district_ids[district]} {Kind(kind).label}"
+        district, kind = divmod(thing - len(self.city), KINDS)
+        return f"district {self.city.district_ids[district]} {_LABELS['kind'][kind]}"
 
     def describe(self, row: Any) -> str:
         stat, status = _LABELS["stat"][row["stat"]], _LABELS["status"][row["status"]]
@@ -104,9 +114,9 @@ class Things:
             (
                 row.window_start.timestamp(),
                 row.window_end.timestamp(),
-                len(city) + len(Kind) * city.district_index[row.id] + _CODES["kind"][row.kind]
+                len(city) + KINDS * city.district_index[row.id] + _CODES["kind"][row.kind]
                 if _CODES["scope"][row.scope]
-                else city.sensor_index[row.id],
+                else city.key_index[row.id, DEFAULT_KINDS.by_name[row.kind].code],
                 *(0, row.version, _CODES["stat"][row.stat], _CODES["status"][row.status], row.suspect),
                 *(row.observed, row.confidence),
                 *(nan if value is None else value for value in (row.mean, row.lo, row.hi)),
@@ -129,8 +139,11 @@ class Things:
             if mask.any():
                 rows["thing"][mask] = _places(table["id"].filter(mask), ids)
         rows["thing"][districts] = (
-            len(self.city) + len(Kind) * rows["thing"][districts] + codes["kind"][districts]
+            len(self.city) + KINDS * rows["thing"][districts] + codes["kind"][districts]
         )
+        rows["thing"][~districts] = self._sensors[rows["thing"][~districts], codes["kind"][~districts]]
+        if (rows["thing"] < 0).any():
+            raise ValueError("a sensor does not have that kind")
         return rows
 
 

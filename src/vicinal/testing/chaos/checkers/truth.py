@@ -46,10 +46,14 @@ def expect(
         spooled[members] = np.maximum(spooled[members], heard)
         if each.outcome is Outcome.STORED and counts(each):
             acknowledged[members] = np.maximum(acknowledged[members], heard)
+    for heard in spooled, acknowledged:  # A mean is in no window's result.
+        heard[things.gives_means[: len(city)]] = 0
     energy = (10 ** (np.minimum(values, 200) / 10)).sum(axis=1)
     columns = []
     for of_sensors in (readings, values.sum(axis=1), energy, spooled, acknowledged):
-        column = np.bincount(things.district_of, of_sensors * listed, things.count).astype(np.float64)
+        column = np.bincount(
+            things.district_of, of_sensors * (listed & ~city.is_evidence), things.count
+        ).astype(np.float64)
         column[: len(city)] = of_sensors * listed
         columns.append(column)
     return Expected(*columns)

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from vicinal.core.quorums import Quorum
 from vicinal.live.schedule import sleep_until
+from vicinal.recording.list_columns import TERMS
 from vicinal.recording.sensors import write_sensors
 from vicinal.site import paths
 from vicinal.site.placement import REPLICAS
@@ -200,6 +201,10 @@ def _edited_list(s: Nemesis) -> list[str]:
     write_sensors(whole, path)
     with path.open(newline="") as file:
         rows = [row for row in csv.DictReader(file) if row["sensor_id"] not in retired]
+    terms = {each.sensor: (each.gain, each.offset, each.humidity_gain) for each in site.plans[0].calibrations}
+    for row in rows if terms else ():
+        own = row["kind"] == "pm25" and terms.get(row["sensor_id"])
+        row.update(zip(TERMS, own or ("", "", ""), strict=True))
     moved = s.random.choice(rows)
     moved["lat"] = float(moved["lat"]) + METRE_DEGREES
     with path.open("w", newline="") as file:
