@@ -35,6 +35,8 @@ EPISODE_MIN, EPISODE_MAX = 4, 100
 BLACKOUT_CHANCE = 0.15
 FORECAST_STRETCHES, FORECAST_S_MAX = 100, 86_400
 """With no sensor live, learned pairs forecast for a time that they have seen this many times over."""
+TRACKED = 10
+"""A sensor that fell silent before the others may have been so for this many times as long."""
 
 
 class KernelMethod:
@@ -145,6 +147,12 @@ class PairsMethod:
         self._steps_min = max(PAIRS_STEPS_MIN, SPAN_S / window_s)
         self._held_out: int | None = None
         self._suited = geometry.sensors <= SENSORS_MAX and window_s >= WINDOW_MIN_S
+        self._ready_at = self._steps_min
+
+    @cached_property
+    def distances(self) -> Floats:
+        """Between the sensors, in spacings."""
+        return np.asarray(cdist(self._geometry.tree.data, self._geometry.tree.data))
 
     def observe(self, window: int, values: Floats) -> None:
         if self.tracker:
@@ -153,16 +161,28 @@ class PairsMethod:
             except np.linalg.LinAlgError:
                 self.tracker = None
         elif self._suited and not np.isnan(values).all():
-            self.tracker = KalmanFilter(window, values, self._window_s)
+            self.tracker = KalmanFilter(window, values, self._window_s, self.distances)
+            self._ready_at = self._steps_min
 
     def forget(self, sensors: Ints) -> None:
-        """Starts again if it has learned from any of them, since every pair's relation rests on all."""
-        if self.tracker and self.tracker.dynamics.heard[sensors].any():
+        """Keeps what it knows of the others, unless that is little.
+
+        The kernel takes over for a week, since only it can estimate a sensor that has no past.
+        """
+        if self.tracker is None or not (heard := self.tracker.dynamics.heard)[sensors].any():
+            return
+        if 2 * heard[sensors].sum() >= heard.sum() or self.tracker.steps < PAIRS_HEARD_MIN:
+            self.tracker = None
+            return
+        self._ready_at = self.tracker.steps + self._steps_min
+        try:
+            self.tracker.forget(sensors)
+        except np.linalg.LinAlgError:
             self.tracker = None
 
     def ready(self, window: int) -> bool:
         tracker = self.tracker
-        return tracker is not None and tracker.steps >= self._steps_min and window >= tracker.belief.window
+        return tracker is not None and tracker.steps >= self._ready_at and window >= tracker.belief.window
 
     def estimate(self, window: int, values: Floats, targets: Ints, age: Floats) -> PosteriorField | None:
         if self.tracker is None:
@@ -217,8 +237,10 @@ class PairsMethod:
         reason = abstain.reasons(
             self._geometry, field, values, dynamics.long_run()[1].diagonal()[field.targets]
         )
-        if np.isnan(values).all():
-            reason[field.age <= self.horizon(self.tracker.belief.window)] = Reason.KNOWN
+        if np.isnan(values).all() and field.age.min() <= (
+            horizon := self.horizon(self.tracker.belief.window)
+        ):
+            reason[field.age <= TRACKED * horizon] = Reason.KNOWN
         unlearned = np.where(np.isinf(field.age), Reason.NEVER_SEEN, Reason.LEARNING)
         return np.where(dynamics.heard[field.targets] < PAIRS_HEARD_MIN, unlearned, reason)
 

@@ -155,7 +155,9 @@ def _load(saved: Saved, layout: Layout, model: KindModel) -> None:
         last.lifts[:, wanted] = carried(saved.lifts)
     adopt(saved, model)
     if saved.tracker and np.array_equal(source, np.arange(len(saved.ids))):
-        model.by_pairs.tracker = _load_tracker(saved.tracker, layout.timing.window_s)
+        model.by_pairs.tracker = _load_tracker(
+            saved.tracker, layout.timing.window_s, model.by_pairs.distances
+        )
 
 
 def _applied(saved: SavedArray) -> Floats:
@@ -188,8 +190,8 @@ def _dump_tracker(tracker: KalmanFilter) -> SavedTracker:
     )
 
 
-def _load_tracker(saved: SavedTracker, window_s: int) -> KalmanFilter:
-    tracker = KalmanFilter(saved.window, np.nan_to_num(saved.pending.read()), window_s)
+def _load_tracker(saved: SavedTracker, window_s: int, distances: Floats) -> KalmanFilter:
+    tracker = KalmanFilter(saved.window, np.nan_to_num(saved.pending.read()), window_s, distances)
     tracker.belief = Belief(saved.window, saved.mean.read(), saved.covariance.read(), saved.mood)
     tracker.dynamics = Autoregression(*(array.read() for array in saved.dynamics))
     tracker.steps, tracker.level, tracker.pending = saved.steps, saved.level, saved.pending.read()

@@ -3,10 +3,11 @@
 from dataclasses import dataclass, replace
 
 import numpy as np
+from scipy.linalg import block_diag
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.estimator.covariance.kernel import RESOLUTION
-from vicinal.estimator.small_network.var import MEMORY_MIN, RATES, Autoregression, absorbed, clock
+from vicinal.estimator.small_network.var import MEMORY_MIN, RATES, Autoregression, absorbed, clock, neighbours
 
 SENSORS_MAX, WINDOW_MIN_S = 80, 300
 SPAN_S = 7 * 86_400
@@ -19,6 +20,9 @@ TAIL = 20
 MOOD_RATE = 0.25
 MOOD_POWER = 0.7
 ANOMALY_RATE = 0.6
+_LAGS = np.outer(1 - RATES, 1 - RATES)
+_WALK = block_diag(_LAGS / (1 - _LAGS), 1)
+"""For a random walk of unit steps, the covariance of its layers and its next value, given its present one."""
 
 
 @dataclass(frozen=True)
@@ -50,8 +54,9 @@ class Belief:
 class KalmanFilter:
     """Values are on the model's scale. A window may be revised, so it is learned once the next arrives."""
 
-    def __init__(self, window: int, values: Floats, window_s: int) -> None:
-        self.window_s = window_s
+    def __init__(self, window: int, values: Floats, window_s: int, distances: Floats) -> None:
+        """`distances` are between the sensors, in spacings."""
+        self.window_s, self._distances = window_s, distances
         self.level = float(np.nanmean(values))
         self.dynamics = Autoregression.random_walk(len(values), float(np.nanvar(values)) / 10 + RESOLUTION**2)
         self.belief = self._afresh(window, values)
@@ -77,6 +82,32 @@ class KalmanFilter:
         """The targets' mean and covariance. `window` is no older than the belief."""
         prior = self.belief if window == self.belief.window else self._prior(window, values)
         return self._marginal(prior, values, targets)
+
+    def forget(self, sensors: Ints) -> None:
+        """Drops what these sensors have read, and keeps the others' relations. Some other must be known.
+
+        In place of its past, each gets that of its neighbours, with an unknown lasting offset.
+        """
+        dynamics, count, layers = self.dynamics, len(self.pending), len(RATES) + 1
+        lost = np.isin(np.arange(count), sensors)
+        dynamics.heard[lost], self.anomalies[lost] = 0, 0
+        known = dynamics.heard >= dynamics.heard.max() / 2
+        mean, covariance = dynamics.long_run()
+        spread = mean[known].var() + covariance.diagonal()[known].mean() - covariance[known][:, known].mean()
+        step = dynamics.noise.diagonal()[known].mean()
+        stand_ins = np.where(lost[:, None], neighbours(self._distances, known), np.eye(count))
+        mixing = np.kron(np.eye(layers), stand_ins)
+        extra = np.kron(2 * spread + step * _WALK, np.diag(lost))
+        dynamics.rewrite(mixing, extra)
+        dynamics.refit(self._distances)
+
+        def rewritten(belief: Belief) -> Belief:
+            return replace(
+                belief, mean=mixing @ belief.mean, covariance=mixing @ belief.covariance @ mixing.T + extra
+            )
+
+        self.belief, self._next = rewritten(self.belief), self._next and rewritten(self._next)
+        self.pending, self.hidden = np.where(lost, np.nan, self.pending), self.hidden[:0]
 
     def hide(self, targets: Ints, windows: int) -> None:
         """Begins a hold-out in the newest window."""
@@ -130,7 +161,7 @@ class KalmanFilter:
             apart = self.pending - self.level - self.dynamics.long_run()[0]
             self.anomalies[heard] += ANOMALY_RATE * (apart - np.nanmedian(apart) - self.anomalies)[heard]
             if self.steps % REFIT_EVERY == 0:
-                self.dynamics.refit()
+                self.dynamics.refit(self._distances)
         return posterior
 
     def _step(self, posterior: Belief) -> Belief:

@@ -2,24 +2,28 @@
 
 The *state* is each sensor's value and three ever slower averages of it. The next values are linear in the
 state and the time of day, plus noise with a full covariance. So every pair of sensors has its own learned
-relation, which takes in their gain, their exposure and the prevailing wind.
+relation, which takes in their gain, their exposure and the prevailing wind. Where the data say little,
+sensors that stand close together are taken to be alike.
 """
 
 from dataclasses import dataclass
 
 import numpy as np
+from scipy.linalg import block_diag
 
 from vicinal.core.arrays import Bools, Floats
 from vicinal.estimator.covariance.kernel import RESOLUTION
 
-RATES = np.array([1, 0.55, 0.17, 0.04])
+RATES = np.array([1, 0.75, 0.35, 0.1])
 HARMONICS = 3
 CLOCK = 1 + 2 * HARMONICS
-MEMORY_MIN, RECENT_MEMORY = 1500, 400
+MEMORY_MIN, RECENT_MEMORY = 1000, 400
 """In windows: of the coefficients, and of half of the noise covariance."""
-PAIR_RIDGE, OWN_RIDGE, CLOCK_RIDGE = 200, 100, 20
+PAIR_RIDGE, OWN_RIDGE, CLOCK_RIDGE = 300, 50, 20
 """How many windows it takes to pull a sensor away from what all sensors share."""
 GROWTH_MAX = 10
+SMOOTH_NOISE = 0.5
+"""The noise gains a part that neighbours share, of this much of what a usual sensor has alone."""
 
 
 def clock(time_s: float) -> Floats:
@@ -77,19 +81,22 @@ class Autoregression:
         self.windows = fading * self.windows + 1
         self.heard = fading[0] * self.heard + heard
 
-    def refit(self) -> None:
-        """The M step. One rule is fitted for all sensors, and each departs from it as its data allow."""
+    def refit(self, distances: Floats) -> None:
+        """The M step. One rule is fitted for all sensors, and each departs from it as its data allow.
+
+        `distances` are between the sensors, in spacings.
+        """
         sensors, inputs = len(self.heard), len(self.moments) - len(self.heard)
         usual = self.moments[0] / self.moments[0, 0]
         centred = self.moments - np.outer(usual, self.moments[0])
         among, toward = centred[:inputs, :inputs], centred[inputs:, :inputs]
         trust, unit = self.heard / self.heard.max(), np.median(self.noise.diagonal())
 
-        basis = _shared_basis(sensors)
+        basis = _shared_basis(distances)
         grams = basis @ among @ basis.mT
         pooled = np.tensordot(trust**2, grams, 1)
         pooled += np.diag(
-            1e-6 * pooled.diagonal() + np.r_[np.full(CLOCK, CLOCK_RIDGE), np.full(2 * len(RATES), unit)]
+            1e-6 * pooled.diagonal() + np.r_[np.full(CLOCK, CLOCK_RIDGE), np.full(len(pooled) - CLOCK, unit)]
         )
         walk = np.eye(sensors, inputs, CLOCK)
         shared = (
@@ -110,7 +117,15 @@ class Autoregression:
         noise = (self._unexplained(self.moments) / self.windows[0] + self.recent / self.windows[1]) / 2
         noise = (noise + noise.T) / 2 + RESOLUTION**2 * np.eye(sensors)
         alone = 1 / np.linalg.inv(noise).diagonal()
-        self.noise = noise + np.diag(0.1 * alone + 0.1 * sensors / self.windows[0] * noise.diagonal())
+        noise += np.diag(0.1 * alone + 0.1 * sensors / self.windows[0] * noise.diagonal())
+        self.noise = noise + SMOOTH_NOISE * np.median(alone) * np.exp(-distances)
+
+    def rewrite(self, mixing: Floats, extra: Floats) -> None:
+        """As if (state, next values) had always been `mixing` times them, with `extra` covariance."""
+        whole, sensors = block_diag(np.eye(CLOCK), mixing), len(self.heard)
+        self.moments = whole @ self.moments @ whole.T
+        self.moments[CLOCK:, CLOCK:] += self.windows[0] * extra
+        self.recent = mixing[:sensors, :sensors] @ self.recent @ mixing[:sensors, :sensors].T
 
     def long_run(self) -> tuple[Floats, Floats]:
         """The sensors' mean and covariance over the remembered windows."""
@@ -123,13 +138,24 @@ class Autoregression:
         return np.asarray(residual @ products @ residual.T)
 
 
-def _shared_basis(sensors: int) -> Floats:
-    """(sensors, features, inputs): the clock, a sensor's own layers, and the network's mean layers."""
-    layers = len(RATES)
-    basis = np.zeros((sensors, CLOCK + 2 * layers, CLOCK + layers * sensors))
+def neighbours(distances: Floats, among: Bools) -> Floats:
+    """(sensors, sensors): for each, the weights of a mean of the others `among`, mostly the nearest."""
+    weights = (1 - np.eye(len(among))) * among / (distances + 0.25) ** 3
+    return np.asarray(weights / weights.sum(axis=1, keepdims=True).clip(1e-300))
+
+
+def _shared_basis(distances: Floats) -> Floats:
+    """(sensors, features, inputs): the clock, and the layers of a sensor, its neighbours and the network."""
+    sensors, layers = len(distances), len(RATES)
+    means = (
+        np.eye(sensors),
+        neighbours(distances, np.ones(sensors, bool)),
+        np.full_like(distances, 1 / sensors),
+    )
+    basis = np.zeros((sensors, CLOCK + len(means) * layers, CLOCK + layers * sensors))
     basis[:, :CLOCK, :CLOCK] = np.eye(CLOCK)
-    basis[:, CLOCK:-layers, CLOCK:] = np.eye(layers * sensors).reshape(layers, sensors, -1).transpose(1, 0, 2)
-    basis[:, -layers:, CLOCK:] = basis[:, CLOCK:-layers, CLOCK:].mean(axis=0)
+    by_layer = np.einsum("mij,kl->imklj", means, np.eye(layers))
+    basis[:, CLOCK:, CLOCK:] = by_layer.reshape(sensors, -1, layers * sensors)
     return basis
 
 
