@@ -80,7 +80,11 @@ def messages(site: Site, gateways: list, window: int, sent_s: float) -> tuple[li
 
 
 async def feed(node: central.Node, site: Site, gateways: list, profile: cProfile.Profile | None) -> None:
-    front, decode_share, costs = frontends._Frontend(None, node._frontends), msgspec.msgpack.Decoder(Share), []
+    front, decode_share, costs = (
+        frontends._Frontend(None, node._frontends),
+        msgspec.msgpack.Decoder(Share),
+        [],
+    )
     front.connection.tell = encode
     for number in range(-WARM_WINDOWS, WINDOWS):
         close_s = site.timing.close_s(window := site.timing.window_at(time.time() + 0.3))
@@ -104,7 +108,9 @@ async def feed(node: central.Node, site: Site, gateways: list, profile: cProfile
             profile.disable()
         costs.append([1e3 * (end - first) for first, end in zip(marks_s, marks_s[1:], strict=False)])
     stages = zip(("close", "requests", "copies", "votes"), zip(*costs[-WINDOWS:], strict=True), strict=True)
-    print("ms a window:", {name: round(statistics.median(ms), 1) for name, ms in stages}, node._ingest.counters)
+    print(
+        "ms a window:", {name: round(statistics.median(ms), 1) for name, ms in stages}, node._ingest.counters
+    )
     if profile:
         pstats.Stats(profile).sort_stats("tottime").print_stats(40)
 

@@ -31,7 +31,7 @@ from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.frontends import Frontends
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.intake import CellIntake
-from vicinal.node.ingest.orders import GatewayOrders
+from vicinal.node.ingest.receipts import Receipts
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.leftovers import erase_leftovers
 from vicinal.node.loading import load
@@ -109,8 +109,7 @@ class Node:
             self._forwarder,
             self._routes,
             member,
-            GatewayOrders(),
-            lambda: self._server.crowded(),
+            Receipts(self._context, access, self._routes, member.resends, lambda: self._server.crowded()),
             background,
         )
         self._frontends = Frontends([str(site.path), name], access, self._ingest, background)

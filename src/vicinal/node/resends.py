@@ -44,14 +44,19 @@ class Resends:
     def hear(self, peer: str, periods: Collection[Period]) -> None:
         self._of_peers[peer] = periods
 
+    def has_periods(self) -> bool:
+        if monotonic_s() >= self._fresh_until_s:
+            self._look()
+        return bool(self._periods) or any(self._of_peers.values())
+
     def next_for(self, gateway: str, holders: Collection[str] = ()) -> Period | None:
         """A receipt has room for one, so they take turns, newest first.
 
         One period over them all would have gateways send their whole spool after every outage. `holders` are
         the nodes that its reports are forwarded to, which it may never call itself.
         """
-        if monotonic_s() >= self._fresh_until_s:
-            self._look()
+        if not self.has_periods():
+            return None
         theirs = [period for holder in holders for period in self._of_peers.get(holder, ())]
         if not (periods := self._periods + _merged(theirs) if theirs else self._periods):
             return None

@@ -6,12 +6,10 @@ Batches that come at about the same time go through each step together, since th
 import asyncio
 import logging
 import math
-from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections import defaultdict
 from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
-from itertools import chain
 
 import msgspec
 
@@ -22,7 +20,6 @@ from vicinal.core.report import (
     SKEW_S_MAX,
     Batch,
     Outcome,
-    Receipt,
     Report,
     decode_report,
 )
@@ -32,9 +29,11 @@ from vicinal.node.cluster.member import Member
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.http import UNKNOWN_TOKEN, Reply
 from vicinal.node.ingest.late_edits import LateEdits, heard_among
-from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.quota import Quota
+from vicinal.node.ingest.receipts import Receipts
 from vicinal.node.ingest.routing_table import Route, Routes, RuledOut
+from vicinal.node.ingest.statuses import GatewayStatuses
+from vicinal.node.ingest.submission import BEHIND_S_MAX, OUTDATED, Submission, skew_text
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.permissions import STORE
 from vicinal.replication.recovery.tokens import PartlyAcknowledged
@@ -45,24 +44,13 @@ from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
 
 log = logging.getLogger(__name__)
-BEHIND_S_MAX = 30.0
-"""A batch that claims to have been sent longer ago than this comes from a slow clock."""
 LINGER_S = 0.006
 """A batch waits this long for others to share its steps."""
 LIVE_WINDOWS = 2
-RETRY_S = 1.0
 GAP_RETRY_S = 20.0
 """For reports that wait for a replica that is down, which may take days."""
-CROWDED_RETRY_S = 15.0
-"""While handshakes queue, gateways that have got through are asked to open no more connections for this."""
-PATIENCE_S_A_GATEWAY = 1e-4
-"""For each gateway of a node's cells. They all report at once, a third of them to this node."""
 PADDING_BYTES_MAX = 128
 """By which another encoder's report may be longer than ours."""
-OUTDATED = "this node may lack a configuration that has a place for the report"
-NOTICES_MAX = 8
-NOTICE_CHARACTERS_MAX = 300
-STATUS_MEMORY_S = 120.0
 _decode = msgspec.msgpack.Decoder(Batch).decode
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -71,37 +59,10 @@ _NO_MAJORITY = b"no majority: no peer has confirmed this node's clock"
 _UNCONFIRMED = b"this node is not yet sure of the time"
 
 
-class _Submission(msgspec.Struct, gc=False):
-    """A batch that waits for the writes of its reports."""
-
-    batch: Batch
-    reply: Reply
-    outcomes: list[Outcome]
-    current: bool
-    """Whether this node surely has every configuration that concerns the batch."""
-    read_s: float
-    """By the monotonic clock."""
-    writes: int = 0
-    """How many are unfinished."""
-    written: bool = False
-    """Whether any was begun."""
-    detail: str = ""
-    refusal: str = ""
-    retry_s: float = RETRY_S
-
-    def fail(self, place: int, error: BaseException) -> None:
-        if isinstance(error, RuledOut) and not self.current:
-            error = Unavailable(OUTDATED)
-        if isinstance(error, InputError):
-            self.outcomes[place], self.refusal = Outcome.REFUSED, str(error)
-        else:
-            self.outcomes[place], self.detail = Outcome.RETRY, self.detail or str(error)
-
-
 class _Offer(msgspec.Struct, gc=False):
     """One report of a submission."""
 
-    submission: _Submission
+    submission: Submission
     place: int
     report: Report
     route: Route
@@ -116,8 +77,7 @@ class Ingest:
         forwarder: Forwarder,
         routes: Routes,
         member: Member,
-        orders: GatewayOrders,
-        crowded: Callable[[], bool],
+        receipts: Receipts,
         background: Background,
     ) -> None:
         self._site = site
@@ -127,14 +87,12 @@ class Ingest:
         self._forwarder = forwarder
         self._routes = routes
         self._member = member
-        self.orders = orders
-        self._crowded = crowded
+        self._receipts, self.orders = receipts, receipts.orders
         self._background = background
         self._late_edits = LateEdits(site, forwarder)
         self._quota = Quota(forwarder.is_waiting)
         self._queue: list[tuple[str, bytes, Reply, float]] = []
-        self._statuses: dict[str, GatewayStatus] = {}
-        self._outcomes = Counter(dict.fromkeys(Outcome, 0))
+        self._statuses = GatewayStatuses(routes)
         self._writes = 0
         """How many are unfinished."""
         self.stopping = False
@@ -142,15 +100,14 @@ class Ingest:
 
     @property
     def counters(self) -> dict[str, int]:
-        return {f"reports_{each}": count for each, count in self._outcomes.items()}
+        return {f"reports_{each}": count for each, count in self._receipts.outcomes.items()}
 
     def is_idle(self) -> bool:
         """Whether every batch that it has taken is answered."""
         return not (self._queue or self._writes)
 
     def gateway_statuses(self) -> list[GatewayStatus]:
-        since_s = (self._clock.now_s(monotonic_s()) or 0.0) - STATUS_MEMORY_S
-        return [status for status in self._statuses.values() if status.heard_s > since_s]
+        return self._statuses.recent(self._clock.now_s(monotonic_s()) or 0.0)
 
     async def submit(self, authorization: str | None, body: bytes) -> tuple[int, bytes]:
         """`take`, for a caller that waits."""
@@ -191,7 +148,7 @@ class Ingest:
                 self._member.witnesses.hear_gateway(batch)
                 current = current_here and batch.plan <= self._site.newest.number
                 submissions.append(
-                    _Submission(batch, reply, [Outcome.RETRY] * len(batch.reports), current, at_s - waited_s)
+                    Submission(batch, reply, [Outcome.RETRY] * len(batch.reports), current, at_s - waited_s)
                 )
             else:
                 reply(*batch)
@@ -207,13 +164,13 @@ class Ingest:
             self._store(self._admitted(self._offers(submissions, now_s), now_s), now_s)
         except Exception:
             log.exception("batches of reports could not be handled")
+        self._statuses.note(submissions, now_s)
         for submission in submissions:
-            self._note(submission, now_s)
             if not submission.written:
                 self._forwarder.hear_heartbeat(submission.batch.gateway, now_s)
-        self._answer([submission for submission in submissions if not submission.writes])
+        self._receipts.send([submission for submission in submissions if not submission.writes])
 
-    def _look_for_losses(self, submissions: list[_Submission], booted_s: float) -> None:
+    def _look_for_losses(self, submissions: list[Submission], booted_s: float) -> None:
         """What was acknowledged before this node started must be on some replica's disk.
 
         A node that lacks a recut cannot tell which cell had it, unless it was the site's only node.
@@ -223,7 +180,7 @@ class Ingest:
             if batch.acknowledged and batch.acknowledged[1] < booted_s:
                 self._forwarder.hear_acknowledged(batch.gateway, *batch.acknowledged)
 
-    def _offers(self, submissions: list[_Submission], now_s: float) -> list[_Offer]:
+    def _offers(self, submissions: list[Submission], now_s: float) -> list[_Offer]:
         """The reports that can be read and routed, and that there is room for."""
         offers, route_of = [], self._routes.of
         live, first = self._first_live(now_s), self._first_accepted(now_s)
@@ -231,7 +188,7 @@ class Ingest:
         for submission in submissions:
             batch = submission.batch
             if not -BEHIND_S_MAX <= batch.sent_s - now_s <= SKEW_S_MAX:
-                submission.detail = _skew(batch, now_s)
+                submission.detail = skew_text(batch, now_s)
                 continue
             for place, body in enumerate(batch.reports):
                 try:
@@ -247,7 +204,7 @@ class Ingest:
                     submission.fail(place, error)
         return offers
 
-    def _postpones(self, submission: _Submission, route: Route) -> bool:
+    def _postpones(self, submission: Submission, route: Route) -> bool:
         """Whether a late report must wait for live windows. If so, the rest of its batch is not even read."""
         if retry_s := max(map(self._forwarder.backlog_pause_s, route.owners)):
             submission.detail = submission.detail or "live windows go first; send the backlog again later"
@@ -355,82 +312,7 @@ class Ingest:
             submission.writes -= 1
             if not submission.writes:
                 finished.append(submission)
-        self._answer(finished)
-
-    def _note(self, submission: _Submission, now_s: float) -> None:
-        """Keeps what `status` should say of the gateway."""
-        batch = submission.batch
-        if not -BEHIND_S_MAX - self._stalled_s(now_s) <= batch.sent_s - now_s <= SKEW_S_MAX:
-            ours = _skew(batch, now_s)
-        elif submission.refusal:
-            ours = f"a report was refused: {submission.refusal}"
-        else:
-            ours = self._routes.trouble(batch)
-        news = ours or batch.notices or batch.dropped or batch.backlog or batch.withheld
-        if not news and batch.gateway not in self._statuses:
-            return
-        notices = [each[:NOTICE_CHARACTERS_MAX] for each in (ours, *batch.notices[:NOTICES_MAX]) if each]
-        dropped = [each[:NOTICE_CHARACTERS_MAX] for each in batch.dropped[:NOTICES_MAX]]
-        backlog, withheld = max(batch.backlog, 0), max(batch.withheld, 0)
-        status = GatewayStatus(batch.gateway, now_s, backlog, notices, withheld, dropped)
-        last = self._statuses.get(batch.gateway)
-        # The first quiet status is kept too, to outdate what a node that the gateway has left still says.
-        if not status.is_quiet() or (last and not last.is_quiet()):
-            self._statuses[batch.gateway] = status
-
-    def _stalled_s(self, now_s: float) -> float:
-        """For how long no batch was read, if that has just ended. Batches may have waited as long."""
-        if now_s - self._noted_s > SKEW_S_MAX:
-            self._stall = now_s, now_s - self._noted_s
-        self._noted_s, (ended_s, length_s) = now_s, self._stall
-        return length_s if now_s - ended_s < SKEW_S_MAX else 0.0
-
-    def _answer(self, submissions: list[_Submission]) -> None:
-        at_s = monotonic_s()
-        now_s, plan = self._clock.now_s(at_s) or 0.0, self._site.newest.number
-        assignment, releases, resend = (
-            self._routes.assignment,
-            self.orders.releases,
-            self._member.resends.next_for,
-        )
-        held = (cell for cell in self._site.newest.cells if self._forwarder.node in cell.replicas)
-        patience_s = PATIENCE_S_A_GATEWAY * sum(len(cell.gateways) for cell in held)
-        gateways_s = self._clock.gateways_agreed_s(monotonic_s()) or 0.0
-        retractions = self._clock.timeline.for_gateways()
-        answers, crowded_s = [], CROWDED_RETRY_S * self._crowded()
-        for submission in submissions:
-            batch, outcomes, status, retry_s = submission.batch, submission.outcomes, 200, crowded_s
-            if Outcome.RETRY in outcomes:
-                status, retry_s = HTTPStatus.SERVICE_UNAVAILABLE, submission.retry_s
-            elif submission.refusal:
-                status = HTTPStatus.UNPROCESSABLE_ENTITY
-            detail, orders = (
-                submission.refusal or submission.detail,
-                (assignment(batch, now_s), releases(batch)),
-            )
-            schedule = self._routes.schedule(batch, now_s)
-            receipt = Receipt(
-                now_s,
-                outcomes,
-                detail,
-                retry_s,
-                plan,
-                *orders,
-                resend(batch.gateway, self._routes.holders_apart(batch.gateway, self._forwarder.node)),
-                patience_s,
-                schedule,
-                retractions[-1][1:] if retractions else None,
-                retractions=retractions,
-                revocations=self._access.revocations(batch.revoked) if batch.format > 2 else (),
-                gateways_s=gateways_s,
-                shifts_s=self.orders.shifts_s(batch),
-                unwritten=not submission.written,
-                held_s=at_s - submission.read_s,
-            )
-            answers.append((status, _encode(receipt)))
-        self._outcomes.update(chain.from_iterable(submission.outcomes for submission in submissions))
-        for submission, answer in zip(submissions, answers, strict=True):
-            submission.reply(*answer)
+        self._receipts.send(finished)
 
 
 def _read_batch(gateway: str, body: bytes) -> Batch | tuple[int, bytes]:
@@ -448,10 +330,6 @@ def _read_batch(gateway: str, body: bytes) -> Batch | tuple[int, bytes]:
     return batch
 
 
-def _turn_away(submissions: list[_Submission], reason: bytes) -> None:
+def _turn_away(submissions: list[Submission], reason: bytes) -> None:
     for submission in submissions:
         submission.reply(HTTPStatus.SERVICE_UNAVAILABLE, reason)
-
-
-def _skew(batch: Batch, now_s: float) -> str:
-    return f"the gateway's clock is off by {batch.sent_s - now_s:+.1f} s"

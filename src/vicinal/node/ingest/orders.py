@@ -1,5 +1,6 @@
 """The operator's orders to gateways to list or send the reports that they withhold. Receipts carry them."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from vicinal.aio import monotonic_s
@@ -28,6 +29,10 @@ class GatewayOrders:
         if order is None or order.request != request or order.until_s <= now_s:
             order = self._orders[request.gateway] = _Order(request, now_s + ORDER_S, Released())
         return order.answer
+
+    def gateways(self) -> Collection[str]:
+        """Those that may have an order."""
+        return self._orders.keys()
 
     def releases(self, batch: Batch) -> bool:
         """Whether the receipt for this batch orders a gateway that lists no periods to send all."""

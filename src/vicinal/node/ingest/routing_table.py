@@ -123,13 +123,25 @@ class Routes:
             raise RuledOut(f"gateway {batch.gateway!r} had no sensors in that window")
         return Route(RosterFacts.of(roster, due.site), owners, all(each))
 
+    def plan_to_know(self) -> int:
+        """A gateway that knows this plan has neither an `assignment` nor `trouble`."""
+        return max(self._site.listing.number, self._site.epochs.newest)
+
+    def schedule_to_know(self) -> int:
+        if self._changes[0] != len(self._site.configurations):
+            self._changes = len(self._site.configurations), Changes.of(self._site)
+        return self._changes[1].number
+
     def assignment(self, batch: Batch, now_s: float = FOREVER) -> Assignment | None:
         """The newest sensors, kinds and nodes, for a gateway that lacks them and can read them."""
         site, listing = self._site, self._site.listing
-        if not 0 < batch.plan < max(listing.number, site.epochs.newest):
+        if not 0 < batch.plan < self.plan_to_know():
             return None
         with suppress(Unavailable, Damaged, OSError):
-            route = self._under(listing).gateways.get(batch.gateway) or self._retired(batch.gateway)
+            gateways = self._under(listing).gateways
+            if (cells := gateways.cells.get(batch.gateway)) and batch.plan >= site.last_to_concern(cells):
+                return None  # Only other cells have moved, so its roster need not be read.
+            route = gateways.get(batch.gateway) or self._retired(batch.gateway)
             number = site.last_to_concern(route.owners) if route else 0
             if route and batch.plan < number and route.roster.format() <= batch.format:
                 nodes = site.links_for(
@@ -167,18 +179,15 @@ class Routes:
 
     def schedule(self, batch: Batch, now_s: float) -> Schedule | None:
         """The gateway's terms, if it has older ones and the lists that they need have been read."""
-        site = self._site
-        if self._changes[0] != len(site.configurations):
-            self._changes = len(site.configurations), Changes.of(site)
-        changes = self._changes[1]
-        if batch.schedule is None or batch.schedule >= changes.number or batch.plan > site.newest.number:
+        site, number = self._site, self.schedule_to_know()
+        if batch.schedule is None or batch.schedule >= number or batch.plan > site.newest.number:
             return None
-        wanted = changes.within_lateness(site, now_s)
+        wanted = self._changes[1].within_lateness(site, now_s)
         if not self._has_rosters(wanted):
             return None
         with suppress(Unavailable):
             return schedule_of(
-                site, changes.number, wanted, lambda each: _opened(each).roster(batch.gateway), batch.format
+                site, number, wanted, lambda each: _opened(each).roster(batch.gateway), batch.format
             )
         return None
 

@@ -1,0 +1,98 @@
+"""Answers batches. Nearly all that are answered together get the same receipt, which is made only once."""
+
+from collections import Counter
+from collections.abc import Callable
+from http import HTTPStatus
+from itertools import chain
+
+import msgspec
+
+from vicinal.aio import monotonic_s
+from vicinal.core.report import Outcome, Receipt
+from vicinal.node.cluster.context import NodeContext
+from vicinal.node.ingest.orders import GatewayOrders
+from vicinal.node.ingest.routing_table import Routes
+from vicinal.node.ingest.submission import Submission
+from vicinal.node.resends import Period, Resends
+from vicinal.site.auth.tokens import Access
+
+CROWDED_RETRY_S = 15.0
+"""While handshakes queue, gateways that have got through are asked to open no more connections for this."""
+CROWDED_HELD_S = 3.0
+"""So is one whose request was held for this long."""
+PATIENCE_S_A_GATEWAY = 1e-4
+"""For each gateway of a node's cells. They all report at once, a third of them to this node."""
+HELD_STEP_S = 1 / 32
+"""`Receipt.held_s` is rounded down to this, which only loosens the bound that it puts on a clock."""
+
+
+class Receipts:
+    def __init__(
+        self, node: NodeContext, access: Access, routes: Routes, resends: Resends, crowded: Callable[[], bool]
+    ) -> None:
+        self._node, self._access, self._routes, self._resends = node, access, routes, resends
+        self._crowded = crowded
+        self.orders = GatewayOrders()
+        self.outcomes = Counter(dict.fromkeys(Outcome, 0))
+
+    def send(self, submissions: list[Submission]) -> None:
+        if not submissions:
+            return
+        at_s, routes, resends = monotonic_s(), self._routes, self._resends
+        common, answers = self._common(at_s), dict[object, tuple[int, bytes]]()
+        plan, schedule, ordered = routes.plan_to_know(), routes.schedule_to_know(), self.orders.gateways()
+        resend, resending = None, resends.has_periods()
+        self.outcomes.update(chain.from_iterable([each.outcomes for each in submissions]))
+        for each in submissions:
+            batch, held_s = each.batch, (at_s - each.read_s) // HELD_STEP_S * HELD_STEP_S
+            if resending:
+                resend = resends.next_for(batch.gateway, routes.holders_apart(batch.gateway, self._node.name))
+            behind = 0 < batch.plan < plan or (batch.schedule is not None and batch.schedule < schedule)
+            if behind or each.refusal or (ordered and batch.gateway in ordered):
+                each.reply(*self._answer(common, each, held_s, resend))
+                continue
+            trouble = each.detail, each.retry_s, each.written
+            key = held_s, resend, batch.revoked, batch.format, trouble, tuple(each.outcomes)
+            if (answer := answers.get(key)) is None:
+                answer = answers[key] = self._answer(common, each, held_s, resend)
+            each.reply(*answer)
+
+    def _common(self, at_s: float) -> Receipt:
+        clock, newest = self._node.clock, self._node.site.newest
+        gateways = sum(len(cell.gateways) for cell in newest.cells if self._node.name in cell.replicas)
+        retractions = clock.timeline.for_gateways()
+        return Receipt(
+            clock.now_s(at_s) or 0.0,
+            [],
+            retry_after_s=CROWDED_RETRY_S * self._crowded(),
+            plan=newest.number,
+            patience_s=PATIENCE_S_A_GATEWAY * gateways,
+            retracted=retractions[-1][1:] if retractions else None,
+            gateways_s=clock.gateways_agreed_s(at_s) or 0.0,
+            retractions=retractions,
+        )
+
+    def _answer(
+        self, common: Receipt, submission: Submission, held_s: float, resend: Period | None
+    ) -> tuple[int, bytes]:
+        batch, status = submission.batch, HTTPStatus.OK
+        retry_s = CROWDED_RETRY_S if held_s >= CROWDED_HELD_S else common.retry_after_s
+        if Outcome.RETRY in submission.outcomes:
+            status, retry_s = HTTPStatus.SERVICE_UNAVAILABLE, submission.retry_s
+        elif submission.refusal:
+            status = HTTPStatus.UNPROCESSABLE_ENTITY
+        receipt = msgspec.structs.replace(
+            common,
+            outcomes=submission.outcomes,
+            detail=submission.refusal or submission.detail,
+            retry_after_s=retry_s,
+            assignment=self._routes.assignment(batch, common.now_s),
+            release=self.orders.releases(batch),
+            resend=resend,
+            schedule=self._routes.schedule(batch, common.now_s),
+            revocations=self._access.revocations(batch.revoked) if batch.format > 2 else (),
+            shifts_s=self.orders.shifts_s(batch),
+            unwritten=not submission.written,
+            held_s=max(held_s, 0.0),
+        )
+        return int(status), msgspec.msgpack.encode(receipt)

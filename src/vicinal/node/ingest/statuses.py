@@ -1,0 +1,60 @@
+"""What `status` should say of the gateways that have trouble."""
+
+import math
+
+from vicinal.core.report import SKEW_S_MAX, Batch
+from vicinal.node.ingest.routing_table import Routes
+from vicinal.node.ingest.submission import BEHIND_S_MAX, Submission, skew_text
+from vicinal.schema.upstream import GatewayStatus
+
+NOTICES_MAX = 8
+NOTICE_CHARACTERS_MAX = 300
+MEMORY_S = 120.0
+
+
+class GatewayStatuses:
+    def __init__(self, routes: Routes) -> None:
+        self._routes = routes
+        self._statuses: dict[str, GatewayStatus] = {}
+        self._troubled: set[str] = set()
+        """Those whose last status was not quiet."""
+        self._noted_s, self._stall = math.inf, (0.0, 0.0)
+
+    def recent(self, now_s: float) -> list[GatewayStatus]:
+        return [status for status in self._statuses.values() if status.heard_s > now_s - MEMORY_S]
+
+    def note(self, submissions: list[Submission], now_s: float) -> None:
+        if not submissions:
+            return
+        earliest_s, plan = now_s - BEHIND_S_MAX - self._stalled_s(now_s), self._routes.plan_to_know()
+        for submission in submissions:
+            batch = submission.batch
+            if not earliest_s <= batch.sent_s <= now_s + SKEW_S_MAX:
+                ours = skew_text(batch, now_s)
+            elif submission.refusal:
+                ours = f"a report was refused: {submission.refusal}"
+            else:
+                ours = self._routes.trouble(batch) if batch.plan < plan else ""
+            news = ours or batch.notices or batch.dropped or batch.backlog or batch.withheld
+            if news or batch.gateway in self._troubled:
+                self._keep(batch, ours, now_s)
+
+    def _keep(self, batch: Batch, ours: str, now_s: float) -> None:
+        notices = [each[:NOTICE_CHARACTERS_MAX] for each in (ours, *batch.notices[:NOTICES_MAX]) if each]
+        dropped = [each[:NOTICE_CHARACTERS_MAX] for each in batch.dropped[:NOTICES_MAX]]
+        backlog, withheld = max(batch.backlog, 0), max(batch.withheld, 0)
+        status = GatewayStatus(batch.gateway, now_s, backlog, notices, withheld, dropped)
+        if not status.is_quiet():
+            self._statuses[batch.gateway] = status
+            self._troubled.add(batch.gateway)
+        elif batch.gateway in self._troubled:
+            # The first quiet status is kept too, to outdate what a node that the gateway has left still says.
+            self._statuses[batch.gateway] = status
+            self._troubled.remove(batch.gateway)
+
+    def _stalled_s(self, now_s: float) -> float:
+        """For how long no batch was read, if that has just ended. Batches may have waited as long."""
+        if now_s - self._noted_s > SKEW_S_MAX:
+            self._stall = now_s, now_s - self._noted_s
+        self._noted_s, (ended_s, length_s) = now_s, self._stall
+        return length_s if now_s - ended_s < SKEW_S_MAX else 0.0

@@ -1,0 +1,42 @@
+"""A gateway's batch on its way from the request to the receipt."""
+
+import msgspec
+
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.report import Batch, Outcome
+from vicinal.node.ingest.http import Reply
+from vicinal.node.ingest.routing_table import RuledOut
+
+BEHIND_S_MAX = 30.0
+"""A batch that claims to have been sent longer ago than this comes from a slow clock."""
+RETRY_S = 1.0
+OUTDATED = "this node may lack a configuration that has a place for the report"
+
+
+class Submission(msgspec.Struct, gc=False):
+    batch: Batch
+    reply: Reply
+    outcomes: list[Outcome]
+    current: bool
+    """Whether this node surely has every configuration that concerns the batch."""
+    read_s: float
+    """By the monotonic clock."""
+    writes: int = 0
+    """How many are unfinished."""
+    written: bool = False
+    """Whether any was begun."""
+    detail: str = ""
+    refusal: str = ""
+    retry_s: float = RETRY_S
+
+    def fail(self, place: int, error: BaseException) -> None:
+        if isinstance(error, RuledOut) and not self.current:
+            error = Unavailable(OUTDATED)
+        if isinstance(error, InputError):
+            self.outcomes[place], self.refusal = Outcome.REFUSED, str(error)
+        else:
+            self.outcomes[place], self.detail = Outcome.RETRY, self.detail or str(error)
+
+
+def skew_text(batch: Batch, now_s: float) -> str:
+    return f"the gateway's clock is off by {batch.sent_s - now_s:+.1f} s"
