@@ -22,10 +22,11 @@ def taken(limit, gateway, windows, live=False):
     for window in windows:
         limit.release_published()
         try:
-            limit.check(gateway, window, live)
+            if gateway in limit.near_limit:
+                limit.check(gateway, window, live)
         except Unavailable:
             continue
-        limit.charge(gateway, window, MIB)
+        limit.charge(gateway, window, MIB, live)
         count += 1
     return count
 

@@ -203,9 +203,9 @@ class Replica:
         """
         self.peers.check_reachable()
         stored = self._intake.add(reports)
-        for report, gateway in reports:
-            if self._direct_senders.is_last(report.window, gateway):
-                self._intake.hurry()
+        newest = max([report.window for report, _ in reports], default=0)
+        if self._direct_senders.are_last(newest, [name for each, name in reports if each.window == newest]):
+            self._intake.hurry()
         return stored
 
     def hear_halo(self, window: int, gateways: Iterable[str]) -> None:

@@ -17,6 +17,13 @@ class Witnesses:
         self._claimants: dict[str, list[str]] = {}
         """The gateways that named a configuration which it lacked, and the proofs of their tokens then."""
 
+    def hear_gateways(self, batches: list[Batch]) -> None:
+        """After the first, only a batch that names an unknown configuration has anything to add."""
+        newest = self._site.newest.number
+        for batch in batches:
+            if batch.plan > newest or (batch.schedule or 0) > newest or batch is batches[0]:
+                self.hear_gateway(batch)
+
     def hear_gateway(self, batch: Batch) -> None:
         number, source = max(batch.plan, batch.schedule or 0), f"gateway {batch.gateway!r}"
         if number > self._site.newest.number and self._start_read.hear_of(number, source):

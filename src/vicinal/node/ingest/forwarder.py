@@ -122,11 +122,14 @@ class Forwarder:
 
     def send_halo(self, reports: list[tuple[StoredReport, str]], first_live: int) -> None:
         """Best effort: a cell that misses its halo only estimates with less."""
+        by_node: defaultdict[str, list[tuple[StoredReport, str]]] = defaultdict(list)
         for window in {report.window for report, _ in reports if report.window >= first_live}:
             for table in self._tables_of(window):
-                for report, gateway in reports if table.nodes else ():
-                    for node in table.nodes.get(gateway, ()) if report.window == window else ():
-                        self._halo_batcher(node).add([(report, gateway)])
+                for each in reports if table.nodes else ():
+                    for node in table.nodes.get(each[1], ()) if each[0].window == window else ():
+                        by_node[node].append(each)
+        for node, wanted in by_node.items():
+            self._halo_batcher(node).add(wanted)
 
     def _halo_batcher(self, node: str) -> Batcher[tuple[StoredReport, str]]:
         if node not in self._halos:

@@ -8,7 +8,6 @@ import logging
 import math
 from collections import defaultdict
 from contextlib import suppress
-from functools import partial
 from http import HTTPStatus
 
 import msgspec
@@ -66,6 +65,8 @@ class _Offer(msgspec.Struct, gc=False):
     place: int
     report: Report
     route: Route
+    stored: tuple[StoredReport, str]
+    """With its gateway."""
 
 
 class Ingest:
@@ -93,8 +94,8 @@ class Ingest:
         self._quota = Quota(forwarder.is_waiting)
         self._queue: list[tuple[str, bytes, Reply, float]] = []
         self._statuses = GatewayStatuses(routes)
-        self._writes = 0
-        """How many are unfinished."""
+        self._writes: dict[asyncio.Future[None], list[_Offer]] = {}
+        """Those that are unfinished."""
         self.stopping = False
         """If set, gateways are turned away, and so go to another node."""
 
@@ -141,17 +142,7 @@ class Ingest:
         queue, self._queue, at_s = self._queue, [], monotonic_s()
         if not queue:
             return
-        submissions, current_here = [], self._member.is_current()
-        for gateway, body, reply, waited_s in queue:
-            if isinstance(batch := _read_batch(gateway, body), Batch):
-                self._clock.hear_gateway(gateway, batch.sent_s + waited_s, at_s, batch.steady, batch.gained_s)
-                self._member.witnesses.hear_gateway(batch)
-                current = current_here and batch.plan <= self._site.newest.number
-                submissions.append(
-                    Submission(batch, reply, [Outcome.RETRY] * len(batch.reports), current, at_s - waited_s)
-                )
-            else:
-                reply(*batch)
+        submissions = self._read(queue, at_s)
         if (now_s := self._clock.vouched_s(at_s)) is None:
             _turn_away(submissions, _NO_MAJORITY if self._clock.now_s(at_s) is None else _UNCONFIRMED)
             return
@@ -170,19 +161,34 @@ class Ingest:
                 self._forwarder.hear_heartbeat(submission.batch.gateway, now_s)
         self._receipts.send([submission for submission in submissions if not submission.writes])
 
+    def _read(self, queue: list[tuple[str, bytes, Reply, float]], at_s: float) -> list[Submission]:
+        """Refuses what is no batch, and hears what the rest say of the time and the configurations."""
+        submissions, hear_clock, retry = [], self._clock.hear_gateway, [Outcome.RETRY]
+        plan_max = self._site.newest.number if self._member.is_current() else -math.inf
+        for gateway, body, reply, waited_s in queue:
+            if isinstance(batch := _read_batch(gateway, body), Batch):
+                hear_clock(gateway, batch.sent_s + waited_s, at_s, batch.steady, batch.gained_s)
+                outcomes, current = retry * len(batch.reports), batch.plan <= plan_max
+                submissions.append(Submission(batch, reply, outcomes, current, at_s - waited_s))
+            else:
+                reply(*batch)
+        self._member.witnesses.hear_gateways([each.batch for each in submissions])
+        return submissions
+
     def _look_for_losses(self, submissions: list[Submission], booted_s: float) -> None:
         """What was acknowledged before this node started must be on some replica's disk.
 
         A node that lacks a recut cannot tell which cell had it, unless it was the site's only node.
         """
         alone = self._site.is_alone(self._forwarder.node)
-        for batch in (each.batch for each in submissions if each.current or alone):
-            if batch.acknowledged and batch.acknowledged[1] < booted_s:
+        for each in submissions:
+            batch = each.batch
+            if batch.acknowledged and batch.acknowledged[1] < booted_s and (each.current or alone):
                 self._forwarder.hear_acknowledged(batch.gateway, *batch.acknowledged)
 
     def _offers(self, submissions: list[Submission], now_s: float) -> list[_Offer]:
         """The reports that can be read and routed, and that there is room for."""
-        offers, route_of = [], self._routes.of
+        offers, route_of, near_limit = [], self._routes.of, self._quota.near_limit
         live, first = self._first_live(now_s), self._first_accepted(now_s)
         self._quota.release_published()
         for submission in submissions:
@@ -195,11 +201,13 @@ class Ingest:
                     report = decode_report(body)
                     if len(body) > len(_encode(report)) + PADDING_BYTES_MAX:
                         raise InputError("the report holds more than its format's fields")
-                    self._quota.check(batch.gateway, report.window, report.window >= live)
+                    if batch.gateway in near_limit:
+                        self._quota.check(batch.gateway, report.window, report.window >= live)
                     route = route_of(batch, report)
                     if first <= report.window < live and self._postpones(submission, route):
                         break
-                    offers.append(_Offer(submission, place, report, route))
+                    stored = StoredReport.of(report.window, body), route.facts.gateway
+                    offers.append(_Offer(submission, place, report, route, stored))
                 except (InputError, Unavailable) as error:
                     submission.fail(place, error)
         return offers
@@ -214,17 +222,20 @@ class Ingest:
     def _admitted(self, offers: list[_Offer], now_s: float) -> list[_Offer]:
         reports, rosters = [offer.report for offer in offers], [offer.route.facts for offer in offers]
         faults = find_faults(reports, rosters, self._site.settings.timing, self._site.shared.kinds)
-        admitted, windows = [], set[int]()
-        for at, offer in enumerate(offers):
+        errors: dict[int, InputError | Unavailable] = {}
+        for window in {report.window for at, report in enumerate(reports) if at not in faults}:
             try:
-                if at in faults:
-                    raise InputError(faults[at])
-                if (window := offer.report.window) not in windows:
-                    self._admit(window, now_s)
-                    windows.add(window)
-                admitted.append(offer)
-            except (InputError, Unavailable) as error:
+                self._admit(window, now_s)
+            except (InputError, Unavailable) as refusal:
+                errors[window] = refusal
+        if not (faults or errors):
+            return offers
+        admitted = []
+        for at, offer in enumerate(offers):
+            if error := InputError(faults[at]) if at in faults else errors.get(offer.report.window):
                 offer.submission.fail(offer.place, error)
+            else:
+                admitted.append(offer)
         return admitted
 
     def _admit(self, window: int, now_s: float) -> None:
@@ -248,24 +259,21 @@ class Ingest:
         return self._site.settings.timing.window_at(now_s - self._site.lateness_days(now_s) * DAY_S)
 
     def _store(self, offers: list[_Offer], now_s: float) -> None:
-        by_cell: defaultdict[str, list[int]] = defaultdict(list)
-        reports = []
-        for at, offer in enumerate(offers):
-            batch = offer.submission.batch
-            reports.append((StoredReport.of(offer.report.window, batch.reports[offer.place]), batch.gateway))
+        by_cell: defaultdict[str, list[_Offer]] = defaultdict(list)
+        first_live, stored = self._first_live(now_s), Outcome.STORED
+        for offer in offers:
             for cell in offer.route.owners:
-                by_cell[cell].append(at)
-        self._forwarder.send_halo(reports, self._first_live(now_s))
-        writes = {
-            cell: self._forwarder.store(cell, [reports[at] for at in ats]) for cell, ats in by_cell.items()
-        }
-        for cell, ats in by_cell.items():
-            written = [offers[at] for at in ats]
-            for offer in written:
-                offer.submission.outcomes[offer.place] = Outcome.STORED
-                offer.submission.writes += 1
-                offer.submission.written |= not (writes[cell].done() and writes[cell].exception())
-            self._follow(writes[cell], cell, written, self._first_live(now_s))
+                by_cell[cell].append(offer)
+        self._forwarder.send_halo([offer.stored for offer in offers], first_live)
+        writes = [self._forwarder.store(cell, [each.stored for each in its]) for cell, its in by_cell.items()]
+        for (cell, its), write in zip(by_cell.items(), writes, strict=True):
+            begun = not (write.done() and write.exception())
+            for offer in its:
+                submission = offer.submission
+                submission.outcomes[offer.place] = stored
+                submission.writes += 1
+                submission.written |= begun
+            self._follow(write, cell, its, first_live)
 
     def _follow(self, write: asyncio.Future[None], cell: str, offers: list[_Offer], first_live: int) -> None:
         """Has the offers answered once they are written, and checked against any late edit."""
@@ -273,8 +281,9 @@ class Ingest:
         doubtful = {each for each in windows if self._late_edits.may_concern(cell, each, each >= first_live)}
         if doubtful:
             write = self._background.spawn(self._refuse_unlisted(write, cell, offers, doubtful))
-        self._writes += 1
-        write.add_done_callback(partial(self._written, offers))
+        if write not in self._writes:
+            write.add_done_callback(self._written)
+        self._writes.setdefault(write, []).extend(offers)
 
     async def _refuse_unlisted(
         self, write: asyncio.Future[None], cell: str, offers: list[_Offer], windows: set[int]
@@ -293,20 +302,20 @@ class Ingest:
                     submission.fail(offer.place, InputError(f"only its other sensors count, as {why}"))
         write.result()
 
-    def _written(self, offers: list[_Offer], write: asyncio.Future[None]) -> None:
+    def _written(self, write: asyncio.Future[None]) -> None:
         failure = Unavailable("this node is stopping") if write.cancelled() else write.exception()
-        self._writes -= 1
-        finished = []
-        for offer in offers:
-            submission = offer.submission
-            if isinstance(failure, PartlyAcknowledged) and offer.report.window in failure.windows:
+        withheld = failure.windows if isinstance(failure, PartlyAcknowledged) else None
+        finished, charge = [], self._quota.charge
+        first_live = self._first_live(self._clock.now_s(monotonic_s()) or 0.0)
+        for offer in self._writes.pop(write):
+            submission, (report, gateway) = offer.submission, offer.stored
+            if failure and withheld is None:
+                submission.fail(offer.place, Unavailable(str(failure)))
+            elif failure and withheld and report.window in withheld:
                 submission.fail(offer.place, failure)
                 submission.retry_s = GAP_RETRY_S
-            elif failure and not isinstance(failure, PartlyAcknowledged):
-                submission.fail(offer.place, Unavailable(str(failure)))
             else:
-                batch = submission.batch
-                self._quota.charge(batch.gateway, offer.report.window, len(batch.reports[offer.place]))
+                charge(gateway, report.window, len(report.body), report.window >= first_live)
             if not (offer.route.whole or submission.current):
                 submission.fail(offer.place, Unavailable(OUTDATED))
             submission.writes -= 1

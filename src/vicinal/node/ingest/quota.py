@@ -17,23 +17,30 @@ class Quota:
 
     def __init__(self, is_waiting: Callable[[int], bool]) -> None:
         self._is_waiting = is_waiting
-        self._by_window: dict[int, dict[str, int]] = {}
-        self._by_gateway = Counter[str]()
+        self._by_window: dict[int, tuple[dict[str, int], Counter[str]]] = {}
+        """Each gateway's bytes, and those of them that came as a backlog."""
+        self._backlogs = Counter[str]()
         self._rechecks: deque[tuple[float, int]] = deque()
+        self.near_limit: set[str] = set()
+        """The gateways that have ever reached a limit. Only these need a `check`."""
 
     def check(self, gateway: str, window: int, live: bool) -> None:
         """Raises `Unavailable` if the report must wait at its gateway. A backlog holds up no live report."""
-        if self._by_window.get(window, {}).get(gateway, 0) >= WINDOW_BYTES_MAX or (
-            not live and self._by_gateway[gateway] >= BACKLOG_BYTES_MAX
-        ):
+        size = self._by_window[window][0].get(gateway, 0) if window in self._by_window else 0
+        if size >= WINDOW_BYTES_MAX or (not live and self._backlogs[gateway] >= BACKLOG_BYTES_MAX):
             raise Unavailable("too many of this gateway's reports wait to be published; send the rest later")
 
-    def charge(self, gateway: str, window: int, size: int) -> None:
-        if (sizes := self._by_window.get(window)) is None:
-            sizes = self._by_window[window] = {}
+    def charge(self, gateway: str, window: int, size: int, live: bool) -> None:
+        if window not in self._by_window:
+            self._by_window[window] = {}, Counter()
             self._rechecks.append((monotonic_s() + RECHECK_S, window))
-        sizes[gateway] = sizes.get(gateway, 0) + size
-        self._by_gateway[gateway] += size
+        sizes, backlogs = self._by_window[window]
+        sizes[gateway] = total = sizes.get(gateway, 0) + size
+        if not live:
+            backlogs[gateway] += size
+            self._backlogs[gateway] += size
+        if total >= WINDOW_BYTES_MAX or (not live and self._backlogs[gateway] >= BACKLOG_BYTES_MAX):
+            self.near_limit.add(gateway)
 
     def release_published(self) -> None:
         now_s = monotonic_s()
@@ -42,4 +49,4 @@ class Quota:
             if self._is_waiting(window):
                 self._rechecks.append((now_s + RECHECK_S, window))
             else:
-                self._by_gateway.subtract(self._by_window.pop(window))
+                self._backlogs.subtract(self._by_window.pop(window)[1])

@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Collection, Iterable, Mapping, Set
 from itertools import filterfalse
 from statistics import median_low
 
@@ -192,14 +192,13 @@ class DirectSenders:
         self._seen: set[str] = set()
         self._awaited: set[str] = set()
 
-    def is_last(self, window: int, gateway: str) -> bool:
-        """Notes a report. Returns whether, with it, all of them have brought the newest window's."""
+    def are_last(self, window: int, gateways: Collection[str]) -> bool:
+        """Notes reports. Returns whether, with these, all of them have brought the newest window's."""
         if window > self._window:
             self._window, self._awaited, self._seen = window, self._seen, set()
         if window < self._window:
             return False
-        self._seen.add(gateway)
-        if gateway not in self._awaited:
-            return False
-        self._awaited.remove(gateway)
-        return not self._awaited
+        awaited = bool(self._awaited)
+        self._seen.update(gateways)
+        self._awaited.difference_update(gateways)
+        return awaited and not self._awaited
