@@ -16,6 +16,7 @@ import shutil
 import statistics
 import sys
 import time
+from itertools import pairwise
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -106,7 +107,7 @@ async def feed(node: central.Node, site: Site, gateways: list, profile: cProfile
         marks_s.append(time.process_time())
         if profile:
             profile.disable()
-        costs.append([1e3 * (end - first) for first, end in zip(marks_s, marks_s[1:], strict=False)])
+        costs.append([1e3 * (end - first) for first, end in pairwise(marks_s)])
     stages = zip(("close", "requests", "copies", "votes"), zip(*costs[-WINDOWS:], strict=True), strict=True)
     print(
         "ms a window:", {name: round(statistics.median(ms), 1) for name, ms in stages}, node._ingest.counters

@@ -44,10 +44,11 @@ class Resends:
     def hear(self, peer: str, periods: Collection[Period]) -> None:
         self._of_peers[peer] = periods
 
-    def has_periods(self) -> bool:
+    def present(self) -> list[Period]:
+        """`own`, after a look at the cells."""
         if monotonic_s() >= self._fresh_until_s:
             self._look()
-        return bool(self._periods) or any(self._of_peers.values())
+        return self._periods
 
     def next_for(self, gateway: str, holders: Collection[str] = ()) -> Period | None:
         """A receipt has room for one, so they take turns, newest first.
@@ -55,10 +56,8 @@ class Resends:
         One period over them all would have gateways send their whole spool after every outage. `holders` are
         the nodes that its reports are forwarded to, which it may never call itself.
         """
-        if not self.has_periods():
-            return None
         theirs = [period for holder in holders for period in self._of_peers.get(holder, ())]
-        if not (periods := self._periods + _merged(theirs) if theirs else self._periods):
+        if not (periods := self.present() + _merged(theirs) if theirs else self.present()):
             return None
         self._told[gateway] += 1
         return periods[-self._told[gateway] % len(periods)]

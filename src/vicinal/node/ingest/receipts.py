@@ -41,12 +41,13 @@ class Receipts:
         at_s, routes, resends = monotonic_s(), self._routes, self._resends
         common, answers = self._common(at_s), dict[object, tuple[int, bytes]]()
         plan, schedule, ordered = routes.plan_to_know(), routes.schedule_to_know(), self.orders.gateways()
-        resend, resending = None, resends.has_periods()
+        periods, apart = resends.present() or [None], routes.holders_apart(self._node.name)
         self.outcomes.update(chain.from_iterable([each.outcomes for each in submissions]))
         for each in submissions:
             batch, held_s = each.batch, (at_s - each.read_s) // HELD_STEP_S * HELD_STEP_S
-            if resending:
-                resend = resends.next_for(batch.gateway, routes.holders_apart(batch.gateway, self._node.name))
+            resend = periods[0]
+            if len(periods) > 1 or batch.gateway in apart:
+                resend = resends.next_for(batch.gateway, apart.get(batch.gateway, ()))
             behind = 0 < batch.plan < plan or (batch.schedule is not None and batch.schedule < schedule)
             if behind or each.refusal or (ordered and batch.gateway in ordered):
                 each.reply(*self._answer(common, each, held_s, resend))

@@ -152,8 +152,8 @@ class Routes:
                 return Assignment(number, listing.first_window, route.roster, links, kinds=kinds)
         return None
 
-    def holders_apart(self, gateway: str, node: str) -> tuple[str, ...]:
-        """The replicas of those cells that are not on this node, and that have or had the gateway."""
+    def holders_apart(self, node: str) -> dict[str, tuple[str, ...]]:
+        """For each gateway: the replicas of those cells that are not on this node, and that have or had it."""
         site = self._site
         if self._holders[0] != len(site.configurations):
             oldest = site.due(
@@ -167,7 +167,7 @@ class Routes:
                 len(site.configurations),
                 by_gateway(each for each in groups if node not in each[1]),
             )
-        return self._holders[1].get(gateway, ())
+        return self._holders[1]
 
     def _retired(self, gateway: str) -> ListedGateway | None:
         """A gateway that has lost its sensors may have late data still, so it must learn of new nodes."""
