@@ -56,5 +56,5 @@ def test_a_gateway_that_has_left_a_cell_on_other_nodes_is_still_told_of_their_ou
     former, routes = site.plans[0].cells[0].replicas, Routes(site, Background(), time.time)
     decide(site, int(time.time()) // 10 - 100, retire_nodes=former, recut=True)
     node = site.newest.cells[0].replicas[0]
-    assert routes.holders_apart("g0", node) == former
-    assert not Routes(site, Background(), lambda: time.time() + 40 * 86_400).holders_apart("g0", node)
+    assert routes.holders_apart(node).get("g0") == former
+    assert not Routes(site, Background(), lambda: time.time() + 40 * 86_400).holders_apart(node).get("g0")

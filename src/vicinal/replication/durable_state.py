@@ -6,7 +6,7 @@ of its serial or a later one is on this disk. So whatever this replica acknowled
 
 import asyncio
 import hashlib
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Any, TypeVar
@@ -16,7 +16,18 @@ from vicinal.aio import Signal, monotonic_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.messages import Accept, Commit, Decided, Done, Nack, Prepare, Promise
-from vicinal.replication.store import FOREVER, ID_BYTES, Mended, Store, StoredReport, Stub, Value, Vote
+from vicinal.replication.store import (
+    FOREVER,
+    ID_BYTES,
+    Mended,
+    Store,
+    StoredReport,
+    Stub,
+    Value,
+    Vote,
+    by_window,
+    split_ids,
+)
 
 T = TypeVar("T")
 WRITE_FAILURE_MEMORY_S = 15.0
@@ -188,7 +199,7 @@ class DurableState:
     async def _drop_reports(self, value: Value) -> None:
         window = value.window
         waiting = self.waiting.get(window)
-        absorbed = waiting.ids & value.used_ids() if waiting else set()
+        absorbed = waiting.ids.intersection(split_ids(value.used)) if waiting else set()
         if waiting and absorbed:
             waiting.ids -= absorbed
             self.waiting_reports -= len(absorbed)
@@ -206,13 +217,12 @@ class DurableState:
             if len(later) < len(votes):
                 await self._write(self.store.drop_votes(window, value.serial))
 
-    def _note_waiting(self, reports: Iterable[StoredReport]) -> None:
-        for report in reports:
-            waiting = self.waiting.get(report.window)
-            if waiting is None:
-                waiting = self.waiting[report.window] = Waiting(monotonic_s())
-            self.waiting_reports += report.id not in waiting.ids
-            waiting.ids.add(report.id)
+    def _note_waiting(self, reports: Sequence[StoredReport]) -> None:
+        for window, ids in by_window(reports, [report.id for report in reports]).items():
+            waiting = self.waiting.setdefault(window, Waiting(monotonic_s()))
+            before = len(waiting.ids)
+            waiting.ids.update(ids)
+            self.waiting_reports += len(waiting.ids) - before
 
     def _vote(self, window: int, serial: int) -> Vote:
         return self.votes.get(window, {}).get(serial) or Vote(window, serial)

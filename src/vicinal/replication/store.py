@@ -1,8 +1,9 @@
 """What the protocol keeps on disk, and the narrow interface that it keeps it through."""
 
 import hashlib
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 import msgspec
 import numpy as np
@@ -11,6 +12,7 @@ from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import FOREVER as FOREVER
 from vicinal.core.timing import SPAN as SPAN
 
+T = TypeVar("T")
 ID_BYTES = 8
 MORE_TO_LOAD = b"more"
 """Begins the `used` of a loaded block, unless its window is the last of the recording."""
@@ -35,6 +37,17 @@ class StoredReport(msgspec.Struct, array_like=True, frozen=True, gc=False):
     @classmethod
     def of(cls, window: int, body: bytes) -> "StoredReport":
         return cls(window, hashlib.blake2b(body, digest_size=ID_BYTES).digest(), body)
+
+
+def by_window(reports: Sequence[StoredReport], items: Iterable[T]) -> Mapping[int, Iterable[T]]:
+    """Groups the items, one for each report, by their reports' windows. There is nearly always only one."""
+    windows = [report.window for report in reports]
+    if len(set(windows)) == 1:
+        return {windows[0]: items}
+    grouped: defaultdict[int, list[T]] = defaultdict(list)
+    for window, item in zip(windows, items, strict=True):
+        grouped[window].append(item)
+    return grouped
 
 
 class Value(msgspec.Struct, array_like=True, frozen=True):

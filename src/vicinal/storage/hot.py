@@ -11,8 +11,9 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 import msgspec
+import numpy as np
 
-from vicinal.replication.store import ID_BYTES, StoredReport, Vote, split_ids
+from vicinal.replication.store import ID_BYTES, StoredReport, Vote, by_window, split_ids
 from vicinal.storage.database import Database, Row, explained, insert
 
 REPORTS_A_ROW_MAX = 400
@@ -75,12 +76,15 @@ def apply(hot: Database, changes: Sequence[Change]) -> Counter[int]:
 
 def _add_reports(connection: sqlite3.Connection, reports: list[StoredReport]) -> dict[int, int]:
     """Returns how many of each window's were new."""
-    new: defaultdict[int, dict[bytes, bytes]] = defaultdict(dict)
-    for report in reports:
-        new[report.window][report.id] = report.body
+    pairs = [(report.id, report.body) for report in reports]
+    new = {window: dict(some) for window, some in by_window(reports, pairs).items()}
+    held: defaultdict[int, list[bytes]] = defaultdict(list)
     for window, joined in _ids_by_row(connection, new):
-        for repeated in new[window].keys() & split_ids(joined):
-            del new[window][repeated]
+        held[window].append(joined)
+    for window, rows in held.items():
+        ids = np.sort(np.frombuffer(b"".join([*rows, *new[window]]), f"u{ID_BYTES}"))
+        for repeated in split_ids(ids[1:][ids[1:] == ids[:-1]].tobytes()):
+            new[window].pop(repeated, None)
     insert(connection, "reports", [row for window in new for row in _rows(window, new[window])], "ABORT")
     return {window: len(bodies) for window, bodies in new.items()}
 

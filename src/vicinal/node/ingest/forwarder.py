@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Mapping, Set
 from contextlib import suppress
 from functools import partial
+from sys import intern
 
 from msgspec.structs import replace
 
@@ -16,7 +17,7 @@ from vicinal.node.ingest.halo import HaloTable
 from vicinal.node.rpc.peers import SITE, AskInheritance, Forward, Halo, Inheritance, Mesh
 from vicinal.replication.messages import Share, Withheld
 from vicinal.replication.recovery.tokens import PartlyAcknowledged
-from vicinal.replication.store import StoredReport
+from vicinal.replication.store import StoredReport, by_window
 from vicinal.site.plan import Cell, Configuration
 from vicinal.site.site import Site
 
@@ -139,11 +140,13 @@ class Forwarder:
     def hear_halo(self, share: Share) -> None:
         """Passes live reports of any cell to those of this node's cells that want them as evidence."""
         wanted: defaultdict[tuple[str, int], dict[str, bytes]] = defaultdict(dict)
-        tables = {window: self._tables_of(window) for window in {report.window for report in share.reports}}
-        for report, gateway in zip(share.reports, share.gateways, strict=True):
-            for table in tables[report.window]:
-                for cell in table.own_cells.get(gateway, ()):
-                    wanted[cell, report.window][gateway] = report.body
+        named = zip(map(intern, share.gateways), share.reports, strict=True)
+        for window, some in by_window(share.reports, named).items():
+            heard = dict(some)
+            for table in self._tables_of(window):
+                for gateway in filter(table.own_cells.__contains__, heard):
+                    for cell in table.own_cells[gateway]:
+                        wanted[cell, window][gateway] = heard[gateway].body
         for (cell, window), reports in wanted.items():
             if cell in self._cells:
                 with suppress(Unavailable):

@@ -1,6 +1,7 @@
 """What a node's ingest tells one cell's replica."""
 
 from collections.abc import Set
+from sys import intern
 
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.frontends import Frontends
@@ -43,8 +44,8 @@ class CellIntake(Intake):
         cell = next((cell for cell in cells if cell.id == self._config.cell), None)
         if cell and cell is not self._cell:
             self._count_cells()
-            own = frozenset(cell.gateways)
-            self._cell, self._gateways = cell, (own, own.union(cell.halo))
+            own = frozenset(map(intern, cell.gateways))
+            self._cell, self._gateways = cell, (own, own.union(map(intern, cell.halo)))
             self._others = [
                 other.replicas
                 for other in cells

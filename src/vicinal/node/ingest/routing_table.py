@@ -153,7 +153,7 @@ class Routes:
         return None
 
     def holders_apart(self, node: str) -> dict[str, tuple[str, ...]]:
-        """For each gateway: the replicas of those cells that are not on this node, and that have or had it."""
+        """By gateway: the replicas of those cells that are not on this node, and that have or had it."""
         site = self._site
         if self._holders[0] != len(site.configurations):
             oldest = site.due(

@@ -9,6 +9,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Collection, Coroutine
 from contextlib import suppress
+from sys import intern
 from typing import Any
 
 from vicinal.aio import Background, monotonic_s
@@ -20,7 +21,7 @@ from vicinal.replication.messages import AskMissing, Found, Share
 from vicinal.replication.peers import Peers
 from vicinal.replication.permissions import VOTE, ReplicaPermissions
 from vicinal.replication.scheduling.watermark import LIVE_S, Arrivals, stands_out
-from vicinal.replication.store import StoredReport
+from vicinal.replication.store import StoredReport, by_window
 
 BEHIND_S = 6.0
 """After a close. Past this, a replica that is behind builds from what it has."""
@@ -78,6 +79,8 @@ class Gatherer:
         """By window and replica: the gateways whose reports it took."""
         self._homes: dict[str, set[str]] = {}
         """The same for the last calm window. Gateways return to those, and a slow one passes theirs on."""
+        self._broke: tuple[object, bool] = None, False
+        """What `_path_broke` last went by, and its answer."""
         self.resumed_s = monotonic_s()
         """When this process last started, or went on after a pause or a leap of the clocks."""
         self._troubled_s: dict[str, float] = {}
@@ -91,10 +94,9 @@ class Gatherer:
         if (now_s := self._clock.now_s(monotonic_s())) is None:
             return False
         first = self._config.timing.window_at(now_s - LIVE_S)
-        recent: defaultdict[int, dict[str, StoredReport]] = defaultdict(dict)
-        for report, gateway in zip(share.reports, share.gateways, strict=True):
-            if report.window >= first:
-                recent[report.window][gateway] = report
+        # Each name goes into many sets, which compare interned ones without reading them.
+        named = by_window(share.reports, zip(map(intern, share.gateways), share.reports, strict=True))
+        recent = {window: dict(each) for window, each in named.items() if window >= first}
         self.backlog_taken += len(share.reports) - sum(map(len, recent.values()))
         if not recent:
             self.arrivals.note_return(set(share.gateways))
@@ -264,13 +266,21 @@ class Gatherer:
         until_s = resumed_s + RECONNECT_S
         if resumed_s < LAST_CALL_S:
             until_s = min(until_s, max(LAST_CALL_S, self.arrivals.all_back_s(window, resumed_s)))
-        missing, paths = self.arrivals.missing(window), self._via.get(window - 1, {})
-        broken = self._peers.has_slow_link() or stands_out(
-            missing, paths, suspects=paths.keys() - self._healthy()
-        )
-        if broken or ((settling := self._settling(window)) and stands_out(missing, self._homes, settling)):
-            return max(until_s, RECONNECT_S)
+        if until_s < RECONNECT_S and (self._peers.has_slow_link() or self._path_broke(window)):
+            return RECONNECT_S
         return until_s
+
+    def _path_broke(self, window: int) -> bool:
+        """It takes a pass over the gateways, and is asked far more often than its answer can change."""
+        missing, paths = self.arrivals.missing(window), self._via.get(window - 1, {})
+        suspects, settling = paths.keys() - self._healthy(), self._settling(window)
+        sizes = [len(each) for each in (missing, *paths.values(), *self._homes.values())]
+        if self._broke[0] != (asked := (window, sizes, suspects, settling)):
+            broke = stands_out(missing, paths, suspects) or (
+                bool(settling) and stands_out(missing, self._homes, settling)
+            )
+            self._broke = asked, broke
+        return self._broke[1]
 
     def _healthy(self) -> set[str]:
         return {self._config.node, *(peer for peer, said in self._peers.prompt().items() if not said.slow)}

@@ -47,8 +47,7 @@ class Arrivals:
         self._last_delay_s: dict[int, float] = {}
         self._habits_s: deque[dict[str, float]] = deque(maxlen=HABIT_WINDOWS)
         self._typical_s: deque[float] = deque(maxlen=HABIT_WINDOWS)
-        self._slow_links_s: dict[str, float] = {}
-        """The usual delay of each gateway that is much slower than the typical one."""
+        self._slow_links: list[tuple[float, str]] | None = None
         self._slowest_s: deque[list[float]] = deque(maxlen=MEMORY_WINDOWS)
         """Each window's few longest delays, the longest first."""
         self._limit_s = min(GRACE_S_MAX, timing.window_s * 0.8)
@@ -130,11 +129,23 @@ class Arrivals:
         """When, after the close, to stop waiting for the missing gateways."""
         grace_s, missing = self.grace_s, self.missing(window)
         if self._typical_s:
-            slow_s = [usual_s for gateway, usual_s in self._slow_links_s.items() if gateway in missing]
-            usual_s = max([median_low(self._typical_s), *slow_s])
+            slow_s = next((usual_s for usual_s, gateway in self._slowest_links() if gateway in missing), 0.0)
+            usual_s = max(median_low(self._typical_s), slow_s)
             grace_s = max(min(grace_s, PATIENCE * usual_s), self._with_margin(usual_s))
         grace_s += FAILOVER_S * failing_over
         return min(max(grace_s, self._last_delay_s.get(window, 0.0) + LULL_S), self._limit_s)
+
+    def _slowest_links(self) -> list[tuple[float, str]]:
+        """The usual delay of each gateway that is much slower than the typical one, the longest first.
+
+        Only a replica that publishes asks, so it is worked out then.
+        """
+        if self._slow_links is None:
+            habits_s, slow_s = self._habits_s, max(2 * self._typical_s[-1], GRACE_S_MIN / 2)
+            slow = [gateway for gateway, s in habits_s[-1].items() if s > slow_s]
+            usual_s = (median_low([each[name] for each in habits_s if name in each]) for name in slow)
+            self._slow_links = sorted(zip(usual_s, slow, strict=True), reverse=True)
+        return self._slow_links
 
     def _with_margin(self, delay_s: float) -> float:
         margin_s = min(delay_s * (0.2 + 1 / len(self._slowest_s)) + 0.05, MARGIN_S_MAX)
@@ -147,21 +158,19 @@ class Arrivals:
         """
         delays_s = self._delays_s.get(window, {})
         expected, limit_s = self.expected or delays_s.keys(), self._limit_s
-        habit = {gateway: s for gateway, s in delays_s.items() if s < limit_s and gateway in expected}
+        habit = delays_s.copy()
+        for gateway in [name for name, s in delays_s.items() if s >= limit_s or name not in expected]:
+            del habit[gateway]
         if not habit:
             return
         rising_s, stragglers = list(habit.values()), STRAGGLER_SHARE * len(habit)
         self._habits_s.append(habit)
-        self._typical_s.append(typical_s := rising_s[len(rising_s) // 2])
+        self._typical_s.append(rising_s[len(rising_s) // 2])
         self._slowest_s.append(slowest_s := rising_s[::-1][: math.ceil(2 * stragglers)])
         pooled_s = sorted((s for each in self._slowest_s for s in each), reverse=True)
         share = 0.5 if len(slowest_s) > 1 else stragglers
         self.grace_s = self._with_margin(pooled_s[int(share * len(pooled_s))])
-        slow = (gateway for gateway, s in habit.items() if s > max(2 * typical_s, GRACE_S_MIN / 2))
-        self._slow_links_s = {
-            gateway: median_low([each[gateway] for each in self._habits_s if gateway in each])
-            for gateway in slow
-        }
+        self._slow_links = None
 
 
 def stands_out(missing: Set[str], paths: Mapping[str, Set[str]], suspects: Set[str]) -> bool:
