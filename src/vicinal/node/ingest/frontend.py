@@ -30,6 +30,8 @@ REQUESTS_AT_ONCE, BYTES_AT_ONCE = 192, 1 << 19
 """The main process needs about 10 ms for so many, and serves its peers before the next."""
 LINGER_S = 0.02
 """A request waits this long for others, since each hand-over has a fixed cost of several reports."""
+GATHER_S = 0.008
+"""Between looks at the sockets, since waking for a request costs more than reading it."""
 BEHIND_S = 1.0
 """While requests wait this long, no handshake is begun, since its request would only join them."""
 STALE_S = 6.0
@@ -148,6 +150,7 @@ async def main(link: socket.socket, site_path: str, node: str, channel: str) -> 
         socket.socket.close,
         relay.hold_back,
         hellos_max=HANDSHAKES_A_JOB,
+        gather_s=GATHER_S,
     )
 
     async def handle(request: AskLoad | Drain) -> Load | Ready:

@@ -41,11 +41,11 @@ class Receipts:
         at_s, routes, resends = monotonic_s(), self._routes, self._resends
         common, answers = self._common(at_s), dict[object, tuple[int, bytes]]()
         plan, schedule, ordered = routes.plan_to_know(), routes.schedule_to_know(), self.orders.gateways()
-        periods, apart = resends.present() or [None], routes.holders_apart(self._node.name)
+        periods, apart = resends.present(), routes.holders_apart(self._node.name)
         self.outcomes.update(chain.from_iterable([each.outcomes for each in submissions]))
         for each in submissions:
             batch, held_s = each.batch, (at_s - each.read_s) // HELD_STEP_S * HELD_STEP_S
-            resend = periods[0]
+            resend = periods[0] if periods else None
             if len(periods) > 1 or batch.gateway in apart:
                 resend = resends.next_for(batch.gateway, apart.get(batch.gateway, ()))
             behind = 0 < batch.plan < plan or (batch.schedule is not None and batch.schedule < schedule)

@@ -15,7 +15,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from operator import attrgetter
-from time import monotonic
+from time import monotonic, sleep
 from typing import Protocol, cast
 
 from vicinal.aio import Signal
@@ -160,7 +160,10 @@ class GatewayServer:
         on_peer: Callable[[socket.socket], None],
         pass_on: PassOn = keep_all,
         hellos_max: int = HELLOS_MAX,
+        gather_s: float = 0.0,
     ) -> None:
+        """With `gather_s`, the whole event loop sleeps so that it reads no more often than that."""
+        self._gather_s = gather_s
         self._context, self._receiver, self._on_peer = context, receiver, on_peer
         self._pass_on, self._hellos_max = pass_on, min(hellos_max, connections_max() // 2)
         self._pass_again: asyncio.Handle | None = None
@@ -249,7 +252,9 @@ class GatewayServer:
         self._selector.close()
 
     def keep(self, stream: Stream) -> None:
-        if self._proven.pop(stream, False) is None or self._unproven.pop(stream, False) is None:
+        if stream in self._proven:
+            self._proven.move_to_end(stream)
+        elif self._unproven.pop(stream, False) is None:
             self._proven[stream] = None
 
     def distrust(self, stream: Stream) -> None:
@@ -317,6 +322,8 @@ class GatewayServer:
 
     def _wake(self) -> None:
         if self._next_slice is None:
+            if (left_s := self._selector.served_until_s + self._gather_s - monotonic()) > 0:
+                sleep(left_s)
             self._slice()
 
     def _schedule(self, turns: int = 1) -> None:
