@@ -44,13 +44,10 @@ class Layout:
         ]
 
     @cached_property
-    def roster_kinds(self) -> dict[str, bytes]:
+    def roster_kinds(self) -> list[bytes]:
         """The kinds of each gateway's sensors, in roster order."""
-        city, kinds = self.city, self.city.kind.astype(np.uint8)
-        return {
-            name: kinds[members].tobytes()
-            for name, members in zip(city.gateway_ids, city.members, strict=True)
-        }
+        kinds = self.city.kind.astype(np.uint8)
+        return [kinds[members].tobytes() for members in self.city.members]
 
     @cached_property
     def hygrometer(self) -> Ints:

@@ -19,11 +19,6 @@ class Indices:
         self.readings = layout.timing.readings
         self.totals = len(layout.total_size)
         self.gateways = gateways
-        self.gateway_of = {
-            name: place
-            for place, name in enumerate(zip(city.gateway_ids, layout.roster_digests, strict=True))
-        }
-        """By id and roster digest."""
         self._members, self.gateway_size = np.concatenate(city.members), np.bincount(city.gateway)
         self._members_end = np.cumsum(self.gateway_size)
         self.has_leq = has_leq(layout.kinds)[city.kind]

@@ -7,9 +7,9 @@ from operator import itemgetter
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.errors import InputError
 from vicinal.core.estimates import Observations
-from vicinal.core.report import Report, decode_report, part_filled, received_counts
+from vicinal.core.report import Report, part_filled, received_counts
+from vicinal.core.report_list import ReportList
 from vicinal.publisher.indices import Indices
 from vicinal.results.block import Block
 from vicinal.results.columns import rounded_up
@@ -146,26 +146,16 @@ class Received:
         A tie goes to what was heard already, and then to the report whose bytes sort first. Halo reports
         never speak for owned sensors, since this cell has not acknowledged them. Their errors are not read.
         """
-        gateway_of, skipped = self.indices.gateway_of, 0
-        found: list[tuple[int, bytes, Report]] = []
-        for body in bodies:
-            try:
-                report = decode_report(body)
-                gateway = gateway_of[report.gateway, report.roster]
-            except (InputError, KeyError):
-                skipped += 1
-                continue
-            if report.window == window:
-                found.append((gateway, body, report))
-            else:
-                skipped += 1
-        if found:
-            gateways, _, reports = zip(*found, strict=True)
-            if len(set(gateways)) == len(gateways):
-                self._merge(np.array(gateways), reports, calibration, halo)
-            else:
-                self._merge_in_rounds(found, calibration, halo)
-        return skipped
+        listed = ReportList(self.indices.layout)
+        skipped, gateways, reports = len(listed.add(bodies)), listed.gateways, listed.reports
+        if len(set(gateways)) == len(gateways) and {report.window for report in reports} == {window}:
+            self._merge(np.array(gateways), reports, calibration, halo)
+            return skipped
+        if found := [
+            each for each in zip(gateways, listed, reports, strict=True) if each[2].window == window
+        ]:
+            self._merge_in_rounds(found, calibration, halo)
+        return skipped + len(listed) - len(found)
 
     def _merge_in_rounds(
         self, found: list[tuple[int, bytes, Report]], calibration: GainsAndOffsets | None, halo: bool

@@ -14,6 +14,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.report import Report, decode_report, lower_triangle, part_filled
+from vicinal.core.report_list import ReportList
 from vicinal.core.reportcheck import out_of_range
 from vicinal.core.roster import Roster
 from vicinal.site.rosters import Rosters
@@ -68,14 +69,10 @@ class Remapper:
 
         It raises `Unavailable` for an unknown roster, so that the report stays stored and unused.
         """
-        layout, remapped = configuration.layout, []
-        for body in bodies:
-            if _is_for(layout, report := decode_report(body)):
-                remapped.append((body, report))
-            else:
-                rewritten = self._rewritten(report, self._roster_of(report), configuration)
-                remapped += zip(rewritten, map(decode_report, rewritten), strict=True)
-        checked, dropped = _in_range(remapped, layout)
+        listed = ReportList(configuration.layout)
+        for report in map(decode_report, listed.add(bodies)):
+            listed.add(self._rewritten(report, self._roster_of(report), configuration))
+        checked, dropped = in_range(listed, configuration.layout)
         self._out_of_range |= dropped
         return checked
 
@@ -112,24 +109,15 @@ def in_range(bodies: list[bytes], layout: Layout) -> tuple[list[bytes], dict[str
 
     Also returns those sensors, each with its window. Their gateways went by a wider range.
     """
-    decoded = zip(bodies, map(decode_report, bodies), strict=True)
-    return _in_range([each for each in decoded if _is_for(layout, each[1])], layout)
-
-
-def _is_for(layout: Layout, report: Report) -> bool:
-    gateway = layout.city.gateway_index.get(report.gateway)
-    return gateway is not None and layout.roster_digests[gateway] == report.roster
-
-
-def _in_range(decoded: list[tuple[bytes, Report]], layout: Layout) -> tuple[list[bytes], dict[str, int]]:
-    bodies, reports = [body for body, _ in decoded], [report for _, report in decoded]
-    kinds, dropped = [layout.roster_kinds[report.gateway] for report in reports], dict[str, int]()
-    for at, places in out_of_range(reports, kinds, layout.timing, layout.kinds).items():
-        roster = layout.city.roster(layout.city.gateway_index[reports[at].gateway])
+    listed, dropped = ReportList(layout), dict[str, int]()
+    listed.add(bodies)
+    kinds = list(map(layout.roster_kinds.__getitem__, listed.gateways))
+    for at, places in out_of_range(listed.reports, kinds, layout.timing, layout.kinds).items():
+        report, roster = listed.reports[at], layout.city.roster(listed.gateways[at])
         keys = [(roster.sensors[place], roster.kinds[place]) for place in places.tolist()]
-        bodies[at] = translated(reports[at], roster, roster, layout.timing.readings, layout.kinds, keys)
-        dropped |= {sensor: reports[at].window for sensor, _ in keys}
-    return bodies, dropped
+        listed.rewrite(at, translated(report, roster, roster, layout.timing.readings, layout.kinds, keys))
+        dropped |= {sensor: report.window for sensor, _ in keys}
+    return listed, dropped
 
 
 def translated(

@@ -1,0 +1,43 @@
+"""A cell's reports, decoded once for all the stages of a build."""
+
+from collections.abc import Iterable
+
+from vicinal.core.errors import InputError
+from vicinal.core.layout import Layout
+from vicinal.core.report import Report, decode_report
+
+
+class ReportList(list[bytes]):
+    """The encoded reports that were made for one layout's rosters."""
+
+    def __init__(self, layout: Layout) -> None:
+        self.layout = layout
+        self.reports: list[Report] = []
+        self.gateways: list[int] = []
+        """Each one's place in the layout."""
+
+    def add(self, bodies: Iterable[bytes]) -> list[bytes]:
+        """Returns those that cannot be read, or were made for another roster."""
+        if isinstance(bodies, ReportList) and bodies.layout is self.layout:
+            self.extend(bodies)
+            self.reports += bodies.reports
+            self.gateways += bodies.gateways
+            return []
+        others, index, digests = [], self.layout.city.gateway_index, self.layout.roster_digests
+        for body in bodies:
+            try:
+                gateway = index[(report := decode_report(body)).gateway]
+            except (InputError, KeyError):
+                others.append(body)
+                continue
+            if digests[gateway] == report.roster:
+                self.append(body)
+                self.reports.append(report)
+                self.gateways.append(gateway)
+            else:
+                others.append(body)
+        return others
+
+    def rewrite(self, place: int, body: bytes) -> None:
+        """The new report must be for the same roster."""
+        self[place], self.reports[place] = body, decode_report(body)
