@@ -4,6 +4,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.core.nearest import nearest_chosen
 
 WITNESSES = 12
 SAMPLE = 300
@@ -32,8 +33,10 @@ class Neighbours:
 
     def among(self, sensors: Ints, heard: Ints) -> Ints:
         """Their nearest others of the `heard`, which include them and at least two more."""
-        found = KDTree(self._xy_m[heard]).query(self._xy_m[sensors], min(WITNESSES + 1, len(heard)))[1]
-        return _others(heard[found], sensors)
+        places, count = self._xy_m[sensors], min(WITNESSES + 1, len(heard))
+        if found := nearest_chosen(self._tree, heard, places, count):
+            return _others(found[1], sensors)
+        return _others(heard[KDTree(self._xy_m[heard]).query(places, count)[1]], sensors)
 
 
 def _others(nearest: Ints, sensors: Ints) -> Ints:

@@ -6,6 +6,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.nearest import nearest_chosen
 from vicinal.estimator.covariance.geometry import Geometry, distinct, halve, shallow_tree
 
 NEAR_EACH = 5
@@ -52,6 +53,8 @@ def nearest(tree: KDTree, chosen: Ints, places: Floats, count: int) -> tuple[Flo
     if not len(chosen):
         return np.zeros((len(places), 0)), np.zeros((len(places), 0), np.int64)
     if len(chosen) < tree.n:
+        if found := nearest_chosen(tree, chosen, places, count):
+            return found
         tree = shallow_tree(tree.data.take(chosen, axis=0))
     distance, index = tree.query(places, range(1, min(count, len(chosen)) + 1))
     return distance, chosen[index]

@@ -109,7 +109,9 @@ class Exposure:
         if not (close and geometry.clustered):
             # A sensor may be far from the others of its live cluster. And the few that a source reaches pass
             # for faulty, so they show nothing at the rim.
-            heard, xy = np.setdiff1d(np.flatnonzero(dark_s == 0), targets), geometry.sites.xy[targets]
+            live = dark_s == 0
+            live[targets] = False
+            heard, xy = np.flatnonzero(live), geometry.sites.xy[targets]
             silent, reach = dark_s[targets] > 0, min(2 * width_m / geometry.spacing_m, geometry.span)
             to_live, to_suspect, to_silent = (
                 nearest(geometry.tree, some, xy, 1)[0].min(axis=1, initial=geometry.span)
