@@ -100,7 +100,13 @@ class Layout:
 
     def total_sums(self, by_row: Floats | Ints | Bools) -> Floats:
         """For each district row, the sum of a figure over its sensor rows."""
-        return np.asarray(np.bincount(self.row_total, by_row)[: len(self.total_channel)], np.float64)
+        totals = len(self.total_channel)
+        if by_row.dtype != bool:
+            return np.asarray(np.bincount(self.row_total, by_row)[:totals], np.float64)
+        # Nearly all rows are set, or nearly none, so it counts the others.
+        most = 2 * np.count_nonzero(by_row) > len(by_row)
+        few = np.bincount(self.row_total.compress(by_row != most), minlength=totals)[:totals]
+        return np.asarray(self.total_size - few if most else few, np.float64)
 
     def by_row(self, by_total: NDArray[Any]) -> NDArray[Any]:
         """For each sensor row, the figure of its district row. Evidence gets zero, or False."""

@@ -30,7 +30,7 @@ def first_holes(
 ) -> list[DistrictError]:
     """A hole for each district row that has silent sensors: the offered one, if it can be published."""
     layout, silent = indices.layout, rows.count == 0
-    meanless = sums(layout.row_total, np.isnan(rows.mean), indices.totals) > 0
+    meanless = layout.total_sums(np.isnan(rows.mean)) > 0
     by_total = {int(hole.total): hole for hole in offered}
     holes = []
     for total in np.flatnonzero(layout.total_sums(silent)).tolist():

@@ -7,7 +7,7 @@ from vicinal.core.channels import kind_of
 from vicinal.core.estimates import Evidence, Reason
 from vicinal.publisher.district_errors import energy, level_db
 from vicinal.publisher.indices import Indices
-from vicinal.publisher.observations import Received, sums
+from vicinal.publisher.observations import Received
 from vicinal.results.block import CADENCE_S_MAX, Block, Cause, DistrictRows, Doubt, Heard, View
 from vicinal.results.rollup import SIDES
 from vicinal.screening.memory import NEVER, Memory
@@ -32,9 +32,7 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
     made_up = np.where(read, gateways[layout.city.gateway], memory.made_up & recent)
     simulated = _simulated(indices, read | awaited, recent, made_up) | trial
     if before:  # The memory may have moved on since, and no longer know what the estimates rested on.
-        simulated = np.where(
-            sums(layout.row_total, read[sensor], indices.totals), simulated, before.simulated
-        )
+        simulated = np.where(layout.total_sums(read[sensor]), simulated, before.simulated)
 
     strikes, cause, since = block.standing.spread(len(read))
     sound = ~rows.suspect & (cause[sensor] == 0) & (layout.by_row(simulated) | ~made_up[sensor])
@@ -95,8 +93,7 @@ def _simulated(indices: Indices, current: Bools, recent: Bools, made_up: Bools) 
     simulated = np.full(indices.totals, made_up.any() and not (recent & ~made_up).any())
     for counted in (recent, current) if made_up.any() else ():
         heard, real = (
-            sums(layout.row_total, each[layout.row_sensor], indices.totals) > 0
-            for each in (counted, counted & ~made_up)
+            layout.total_sums(each[layout.row_sensor]) > 0 for each in (counted, counted & ~made_up)
         )
         simulated = np.where(heard, ~real, simulated)
     return simulated
@@ -108,13 +105,12 @@ def _tainted(indices: Indices, made_up: Bools, used: Bools, evidence: list[Evide
     gateways = np.bincount(layout.city.gateway, made_up) > 0
     for each in evidence:
         clean[each.targets] = not (made_up[each.sensors].any() or gateways[each.gateways].any())
-    return sums(layout.row_total, ~used & (made_up | ~clean)[layout.row_sensor], indices.totals) > 0
+    return layout.total_sums(~used & (made_up | ~clean)[layout.row_sensor]) > 0
 
 
 def _means(indices: Indices, chosen: Bools, linear: Floats) -> tuple[Ints, Floats]:
-    total = indices.layout.row_total
-    count = sums(total, chosen, indices.totals)
-    mean = sums(total, np.where(chosen, linear, 0), indices.totals) / np.where(count > 0, count, np.nan)
+    count = indices.layout.total_sums(chosen)
+    mean = indices.layout.total_sums(np.where(chosen, linear, 0)) / np.where(count > 0, count, np.nan)
     return count.astype(np.int32), mean
 
 
@@ -202,7 +198,7 @@ def _missing(received: Received, memory: Memory, window: int, on_time: Bools) ->
     overdue = unread & ~never & (window - memory.window >= patience + patience // 2)
     sensor, slow = layout.row_sensor, (memory.pace > 1) & (memory.pace < -NEVER)
     chosen = overdue[sensor], never[sensor], on_time & slow[sensor]
-    counts = [sums(layout.row_total, each, indices.totals) for each in chosen]
+    counts = [layout.total_sums(each) for each in chosen]
     return np.column_stack(counts).astype(np.int32) if np.any(counts) else None
 
 

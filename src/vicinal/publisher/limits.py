@@ -11,7 +11,7 @@ import numpy as np
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.channels import limits_of
 from vicinal.core.layout import Layout
-from vicinal.publisher.observations import GainsAndOffsets, sums
+from vicinal.publisher.observations import GainsAndOffsets
 from vicinal.results.block import Block, View
 
 
@@ -30,11 +30,9 @@ def with_calibrated_limits(layout: Layout, block: Block, calibration: GainsAndOf
         return block
     sensors, summary, totals = block.view(View.SCREENED), block.summary, len(layout.total_size)
     own = of_rows(layout, calibration, np.arange(len(layout.row_sensor)))
-    means = (
-        np.column_stack([sums(layout.row_total, end, totals) for end in own.T]) / layout.total_size[:, None]
-    )
+    means = np.column_stack([layout.total_sums(end) for end in own.T]) / layout.total_size[:, None]
     bounded = (sensors.count < layout.timing.readings) | (sensors.sd > 0)
-    touched = sums(layout.row_total, bounded, totals) > 0
+    touched = layout.total_sums(bounded) > 0
     of_sensors = _widened(layout, layout.row_channel[bounded], own[bounded])
     of_districts = _widened(layout, layout.total_channel[touched], means[touched])
     summary = replace(

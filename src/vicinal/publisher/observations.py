@@ -93,9 +93,12 @@ class Received:
     def fullness(self) -> Floats:
         return fullness(self.count, self.sd, self.indices.readings)
 
-    def rank(self) -> Ints:
+    def rank(self, sensors: Ints | slice = slice(None)) -> Ints:
         """For each sensor, a number that rises whenever it is taken from a later report."""
-        return _rank(self.count + self.extra.astype(np.int64), self.fullness())
+        count, extra = self.count[sensors], self.extra[sensors]
+        if not (count.any() or extra.any()):
+            return np.zeros(len(count), np.int64)
+        return _rank(count + extra.astype(np.int64), fullness(count, self.sd[sensors], self.indices.readings))
 
     def stored_extra(self) -> Ints | None:
         """`Block.extra`. Halo reports are not part of a block."""
@@ -177,7 +180,7 @@ class Received:
         count = np.frombuffer(b"".join([report.counts for report in reports]), "<u2")
         inexact = part_filled(reports, count, indices.readings)
         received = received_counts(reports)
-        fuller = _rank(received, fullness(count, inexact, indices.readings)) > self.rank().take(sensors)
+        fuller = _rank(received, fullness(count, inexact, indices.readings)) > self.rank(sensors)
         if any(report.periods_s for report in reports):
             periods_s = b"".join([report.periods_s or bytes(len(report.means)) for report in reports])
             fuller &= np.frombuffer(periods_s, "<u4") == 0

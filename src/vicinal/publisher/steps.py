@@ -11,7 +11,7 @@ from itertools import product
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.publisher.observations import LEQ_OVER_PLAIN, Received, sums
+from vicinal.publisher.observations import LEQ_OVER_PLAIN, Received
 from vicinal.screening.memory import Memory
 
 SUDDEN = 2.0
@@ -28,8 +28,9 @@ def steps_in(received: Received, memory: Memory, window: int) -> Floats | None:
     indices = received.indices
     own, steps = _moves(received, memory, window), np.zeros(indices.totals, np.float32)
     for group, counted in _comparisons(received):
-        step = _step(*(sums(group, each, group.max() + 1)[group] for each in own * counted))
-        np.maximum.at(steps, indices.pair_total, np.abs(step))
+        step = _step(*(np.bincount(group, each) for each in own * counted))
+        if step.any():
+            np.maximum.at(steps, indices.pair_total, np.abs(step[group]))
     return steps if steps.any() else None
 
 
@@ -77,8 +78,8 @@ def _moves(received: Received, memory: Memory, window: int) -> Floats:
     """(3, pairs): how many sensors were just heard, and the sums of their moves and usual steps."""
     indices, move = received.indices, received.mean - memory.value
     at = np.flatnonzero((memory.window == window - 1) & ~received.suspect & ~np.isnan(move))
-    terms = np.ones(len(at)), move[at], memory.step[at]
-    return np.array([sums(indices.sensor_pair[at], each, indices.pairs) for each in terms])
+    pair, terms = indices.sensor_pair.take(at), (None, move.take(at), memory.step.take(at))
+    return np.array([np.bincount(pair, each, indices.pairs)[: indices.pairs] for each in terms], np.float64)
 
 
 def _step(heard: Floats, moved: Floats, usual: Floats) -> Floats:

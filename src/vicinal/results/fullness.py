@@ -10,4 +10,7 @@ def fullness(count: Ints, error: Floats | Bools, readings: Ints | int) -> Floats
 
     That is how a sensor is heard and yet not complete where the window is one period.
     """
-    return np.asarray(count - 0.5 * ((count == readings) & (error > 0)))
+    short = (count == readings) & (error > 0)
+    return np.asarray(
+        count - 0.5 * short if short.any() else np.broadcast_to(count, short.shape).astype(float)
+    )
