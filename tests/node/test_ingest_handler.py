@@ -332,7 +332,7 @@ def test_a_batch_that_waited_out_the_nodes_pause_is_not_blamed_on_the_gateways_c
 
     def blamed(gateway, sent_s, now_s):
         ingest = lone.node._ingest
-        ingest._note(SimpleNamespace(batch=Batch(gateway, sent_s, [], plan=1), refusal=""), now_s)
+        ingest._statuses.note([SimpleNamespace(batch=Batch(gateway, sent_s, [], plan=1), refusal="")], now_s)
         return any("off by" in str(each.notices) for each in ingest.gateway_statuses())
 
     async def story():

@@ -28,7 +28,7 @@ def with_calibrated_limits(layout: Layout, block: Block, calibration: GainsAndOf
     """For a window's first block. Its revisions keep them."""
     if calibration is None:
         return block
-    sensors, summary, totals = block.view(View.SCREENED), block.summary, len(layout.total_size)
+    sensors, summary = block.view(View.SCREENED), block.summary
     own = of_rows(layout, calibration, np.arange(len(layout.row_sensor)))
     means = np.column_stack([layout.total_sums(end) for end in own.T]) / layout.total_size[:, None]
     bounded = (sensors.count < layout.timing.readings) | (sensors.sd > 0)

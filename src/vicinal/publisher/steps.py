@@ -11,7 +11,7 @@ from itertools import product
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.publisher.observations import LEQ_OVER_PLAIN, Received
+from vicinal.publisher.observations import LEQ_OVER_PLAIN, Received, sums
 from vicinal.screening.memory import Memory
 
 SUDDEN = 2.0
@@ -28,7 +28,7 @@ def steps_in(received: Received, memory: Memory, window: int) -> Floats | None:
     indices = received.indices
     own, steps = _moves(received, memory, window), np.zeros(indices.totals, np.float32)
     for group, counted in _comparisons(received):
-        step = _step(*(np.bincount(group, each) for each in own * counted))
+        step = _step(*(sums(group, each, group.max() + 1) for each in own * counted))
         if step.any():
             np.maximum.at(steps, indices.pair_total, np.abs(step[group]))
     return steps if steps.any() else None
