@@ -14,12 +14,13 @@ from verification.simulation.whole.outcome import run
 from verification.simulation.whole.shape import Shape
 from vicinal.core.process import core_count
 
+ROUNDS = 50
 SHOWN = ("acknowledged reports", "reads", "alerts", "power cuts", "files that lost writes")
 
 
 def play(options, seed):
     folder = options.keep and options.keep / str(seed)
-    found = run(seed, options.mutant, options.fault, folder)
+    found = run(seed, options.mutant, options.fault * ROUNDS, folder)
     if folder and options.schedules > 1 and not (found.violations or found.doubts):
         shutil.rmtree(folder)
     return found

@@ -4,12 +4,11 @@ import asyncio
 import pkgutil
 import signal
 import time
-from functools import cache, partial
+from functools import partial
 from pathlib import Path
 
 from verification.simulation.whole.system.disk import Disk
 from verification.simulation.whole.system.kernel import Machine, Process
-from vicinal.live import warm
 from vicinal.live.supervisor import Census, Job
 from vicinal.testing.chaos import fault_shim, gateways
 from vicinal.testing.chaos.cluster import FEW, MOST, Cluster
@@ -19,7 +18,7 @@ from vicinal.testing.readers import http
 
 POWER_CUT_SHARE = 0.6
 """Of the kills of a node or a gateway."""
-PROBE_S, WARMING_S = 2.0, 6.0
+PROBE_S = 2.0
 
 
 class Supervisor:
@@ -85,8 +84,6 @@ class SimulatedCluster(Cluster):
         self._rewritten = set()
         """The nodes whose folders have been written from outside since they last ran."""
         self.power_cuts = self.files_lost = 0
-        warm.time_needed_s = lambda *_: WARMING_S
-        http.client_context = cache(http.client_context)
         super().__init__(site_path)
         self.outdated = set(self.nodes if old_package else ())
         # The gateways share this interpreter, and their machines have the clocks.

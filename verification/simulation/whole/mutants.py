@@ -3,37 +3,43 @@
 A mutant's name is that of the bug's note in `journal/bugs`, unless its docstring says where else to look.
 """
 
+import time
 from collections.abc import Callable
 from typing import NamedTuple
 from unittest.mock import patch
 
+import numpy as np
+
 from verification.simulation import clock_mutants
-from vicinal.alerts.notify.snapshot import Snapshot
+from verification.simulation.whole.shape import Shape
+from vicinal.alerts.judging.corrections import Reviewer
+from vicinal.alerts.judging.drafts import Drafts
 from vicinal.api.query.catalog import Catalog
-from vicinal.api.query.coordinator import Coordinator
 from vicinal.core.errors import InputError
-from vicinal.node import node
+from vicinal.gateway.spool import spool
 from vicinal.publisher import heard
+from vicinal.replication.recovery import voting_floor
 from vicinal.replication.scheduling import gathering
 from vicinal.storage.database import Database, FileDamaged
 from vicinal.storage.maintenance import backup
 
 
 class Mutant(NamedTuple):
-    patch: Callable
+    patches: Callable
     faults: tuple[str, ...]
     """Those under which it shows soonest."""
+    window_s: int
 
     def suits(self, shape):
-        return not shape.upgrade and bool(shape.spares) == ("replace" in self.faults)
+        return shape == Shape(spares=int("replace" in self.faults), window_s=self.window_s)
 
 
 MUTANTS = {}
 
 
-def mutant(*faults):
+def mutant(*faults, times=20, window_s=10):
     def register(function):
-        MUTANTS[function.__name__.replace("_", "-")] = Mutant(function, faults)
+        MUTANTS[function.__name__.replace("_", "-")] = Mutant(function, faults * times, window_s)
 
     return register
 
@@ -42,33 +48,23 @@ def mutant(*faults):
 def reads_use_the_first_list():
     """They gave another sensor's exact value. See `journal/history-check.md`."""
     index = Catalog.index
-    return patch.object(Catalog, "index", lambda catalog, cell, _: index(catalog, cell, None))
+    yield patch.object(Catalog, "index", lambda catalog, cell, _: index(catalog, cell, None))
 
 
-@mutant("clocks-jump")
+@mutant("clocks-jump", times=1)
 def long_leap_leaves_misdated_exact_windows():
-    return clock_mutants.MUTANTS["a jump that the gateways share is followed"]()
-
-
-@mutant("roll")
-def restarted_node_is_safe_to_stop_too_soon():
-    """The next was stopped before readers had found it again. See commit 2c0c5c8c."""
-    return patch.object(node, "RETURN_S", 0.0)
+    yield clock_mutants.MUTANTS["a jump that the gateways share is followed"]()
 
 
 @mutant("stall")
 def stall_estimates_live_sensors():
-    return patch.object(gathering.Gatherer, "_limit_s", lambda *_: gathering.RECONNECT_UNTIL_S)
-
-
-@mutant("isolate")
-def cut_off_node_fires_resolved_alert_again():
-    return patch.object(Snapshot, "is_newest", Snapshot.is_fresh)
+    yield patch.object(gathering, "LIVE_S", 600)  # A later fix, which hides it.
+    yield patch.object(gathering.Gatherer, "_limit_s", lambda *_: gathering.RECONNECT_UNTIL_S)
 
 
 @mutant("damage")
 def damaged_file_gives_500():
-    return patch.object(FileDamaged, "__reduce__", Exception.__reduce__)
+    yield patch.object(FileDamaged, "__reduce__", Exception.__reduce__)
 
 
 @mutant("kill")
@@ -77,18 +73,8 @@ def one_broken_sensor_opens_alert():
         sensors, shifts = oddest(*given)
         return sensors, 0 * shifts
 
-    return patch.object(heard, "_oddest", no_room)
-
-
-@mutant("replace")
-def reads_crash_after_hand_over():
-    def sources(self, cell, turn=0, sound=Coordinator._sources):
-        replicas = self._catalog.site.cell(cell).replicas
-        if cell in self._first_choice and self._name not in replicas:
-            replicas.index(self._first_choice[cell][0])
-        return sound(self, cell, turn)
-
-    return patch.object(Coordinator, "_sources", sources)
+    yield patch.object(heard, "_oddest", no_room)
+    yield patch.object(heard, "_doubted", lambda indices, *_: np.zeros((indices.totals, 2)))
 
 
 @mutant("replace", *["restore"] * 9)
@@ -98,11 +84,42 @@ def restore_refuses_a_replaced_nodes_backup():
             return cells
         raise InputError(f"{folder} has none of the cells of {name}")
 
-    return patch.object(backup, "_cells_for", cells_for)
+    yield patch.object(backup, "_cells_for", cells_for)
+
+
+@mutant("gateway-clocks")
+def leap_deletes_a_gateways_delivered_reports():
+    """Late readings then have nothing to join. See `journal/history-check.md`."""
+
+    def tidy(self, sound=spool.Spool.tidy):
+        for number, segment in list(self._segments.items()):
+            if spool._is_done(segment) and time.time() - segment.path.stat().st_mtime > spool.KEEP_S:
+                self._delete(number)
+        sound(self)
+
+    yield patch.object(spool.Spool, "tidy", tidy)
+
+
+@mutant("second-restarts")
+def hold_over_missed_window_is_late():
+    yield patch.object(Drafts, "fill", lambda *_: False)
+
+
+@mutant("slow-disks", "blackout")
+def spell_in_missed_windows_waits_for_late_data():
+    touch = Reviewer.touch
+    yield patch.object(
+        Reviewer, "touch", lambda self, first, last, now, urgent=False: touch(self, first, last, now)
+    )
+
+
+@mutant("blackout", window_s=60)
+def long_window_restart_stops_publishing():
+    yield patch.object(voting_floor, "MARGIN_S", voting_floor.MARGIN_S + 60)
 
 
 @mutant("blackout")
 def nothing_is_synced():
     """No release had this one. It shows that the power cuts bite, which `vicinal chaos` cannot."""
     writing = Database.writing
-    return patch.object(Database, "writing", lambda database, synced=True: writing(database, False))
+    yield patch.object(Database, "writing", lambda database, synced=True: writing(database, False))

@@ -10,7 +10,6 @@ import msgspec
 
 ROOT = Path(__file__).parents[3]
 FILE, TRANSCRIPT = "outcome.json", "transcript.txt"
-LIMIT_S = 3600
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -39,7 +38,6 @@ def run(seed, mutant="", kinds=(), keep=None):
                 env=os.environ | variables,
                 stdout=transcript,
                 stderr=transcript,
-                timeout=LIMIT_S,
             ).returncode
         if code:
             last_words = (folder / TRANSCRIPT).read_text().strip().rpartition("\n")[2]

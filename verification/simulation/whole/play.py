@@ -1,6 +1,9 @@
 """SEED FOLDER MUTANT [FAULT...]: turns this interpreter into the simulated system, and runs one schedule."""
 
+import faulthandler
 import os
+import resource
+import signal
 import sys
 from pathlib import Path
 
@@ -11,9 +14,13 @@ from verification.simulation.whole.system.kernel import Kernel, Machine, Process
 from verification.simulation.whole.system.network import Network
 
 EPOCH_S = 1_700_000_000
+CPU_S_MAX = 500
+"""Then the run is killed, and fails. A node that works without end would never be late here."""
 
 
 def main(seed, folder, mutant, *kinds):
+    resource.setrlimit(resource.RLIMIT_CPU, (CPU_S_MAX, CPU_S_MAX + 1))
+    faulthandler.register(signal.SIGXCPU)
     shape, leave = Shape.of(seed), os._exit
     old_package = releases.add_level_before(folder / "before") if shape.old_release else ""
     kernel = Kernel(seed, EPOCH_S)
@@ -26,8 +33,8 @@ def main(seed, folder, mutant, *kinds):
     def test():
         from verification.simulation.whole import mutants, schedule
 
-        if mutant:
-            mutants.MUTANTS[mutant].patch().start()
+        for patch in mutants.MUTANTS[mutant].patches() if mutant else ():
+            patch.start()
         schedule.run(seed, kinds, folder, kernel, network, old_package)
 
     tester.start(test)

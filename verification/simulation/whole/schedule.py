@@ -1,7 +1,6 @@
 """One seed's run of `vicinal chaos` on the simulated system, and its verdict."""
 
 import hashlib
-import itertools
 import re
 import resource
 import time
@@ -13,6 +12,7 @@ from verification.simulation.whole import faults, outcome
 from verification.simulation.whole.cluster import SimulatedCluster
 from verification.simulation.whole.shape import Shape
 from verification.simulation.whole.store import FolderStore
+from verification.simulation.whole.workload import GATEWAYS, MINUTES, READS_PER_S, lighten
 from vicinal.core import levels
 from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.node.messages.worker import WARM_WINDOWS
@@ -24,19 +24,19 @@ from vicinal.testing.chaos.history import FAULTS, RECEIVED, SENT
 from vicinal.testing.chaos.nemesis import Nemesis
 from vicinal.testing.readers.log import load_body, load_reads
 
-GATEWAYS, MINUTES, READS_PER_S = 8, 4, 2
-HISTORY, EVICTED_WINDOWS = 20, 10
+HISTORY, EVICTED_WINDOWS, WINDOWS_MIN = 20, 10, 15
 
 
 def run(seed, kinds, folder, kernel, network, old_package):
     """`kinds` are faults to take in turn, in place of those that the seed draws."""
     shape, chance, site = Shape.of(seed), Random(f"schedule {seed}"), folder / "site"
     print(f"Seed {seed}: {shape}.")
+    lighten()
     store = _prepare(seed, shape, chance, site)
     began_s = time.time()
     with SimulatedCluster(site, kernel, network, old_package) as cluster:
         print(f"The faults' times count from {cluster.story.start_s}.")
-        order = itertools.cycle(kinds) if kinds else faults.kinds(shape, chance, cluster.story.end_s)
+        order = iter(kinds) if kinds else faults.kinds(shape, chance, cluster.story.end_s)
         ended = chaos.play(Nemesis(cluster, seed, store), order, faults.STRIKES, READS_PER_S, print)
     simulated_s = time.time() - max(began_s, cluster.boot_s)
     verdict = judge(site, [cluster.records], cluster.records / FAULTS, ended)
@@ -66,9 +66,10 @@ def _prepare(seed, shape, chance, site):
         "zones": shape.zones,
         "spares": shape.spares * (not shape.upgrade),
     }
-    trial = chaos.Trial(GATEWAYS, MINUTES, seed, history=history, **pool)
+    minutes = max(MINUTES, WINDOWS_MIN * shape.window_s / 60)
+    trial = chaos.Trial(GATEWAYS, minutes, seed, window_s=shape.window_s, history=history, **pool)
     after_hour_s = (
-        (2 * WARM_WINDOWS - 3) * trial.window_s if shape.archive else -120 * MINUTES * chance.random()
+        (2 * WARM_WINDOWS - 3) * trial.window_s if shape.archive else -120 * minutes * chance.random()
     )
     time.sleep(
         DAY_S - time.time() % DAY_S + HOUR_S * chance.choice((24, chance.randint(1, 23))) + after_hour_s

@@ -18,6 +18,7 @@ class Shape:
     old_release: bool = False
     """Whether its nodes begin on that level's own code."""
     reader_tls: bool = False
+    window_s: int = 10
 
     @classmethod
     def of(cls, seed):
@@ -28,8 +29,9 @@ class Shape:
         old_release = upgrade and chance.random() < 0.4
         cells, archive = chance.choice((1, 1, 2)), chance.random() < 0.3 and not old_release
         levels = {"upgrade": upgrade, "old_release": old_release}
-        return cls(**pool, **levels, cells=cells, archive=archive, reader_tls=chance.random() < 0.2)
+        reader_tls, window_s = chance.random() < 0.2, 60 if chance.random() < 0.15 and not archive else 10
+        return cls(**pool, **levels, cells=cells, archive=archive, reader_tls=reader_tls, window_s=window_s)
 
     def __str__(self):
-        features = ((name.replace("_", " "), value) for name, value in vars(self).items() if value)
-        return ", ".join(name if value is True else f"{value} {name}" for name, value in features)
+        features = ((name, value) for name, value in vars(self).items() if value)
+        return " ".join(name if value is True else f"{name}={value}" for name, value in features)

@@ -29,7 +29,7 @@ from verification.simulation.whole.system.network import Socket
 from verification.simulation.whole.system.programs import Programs
 from verification.simulation.whole.system.threads import EventLoop, Lock, ThreadPool, start_thread
 
-COLLECT_S = 60.0
+COLLECT_S = 5.0
 DISK_BYTES = 1 << 40
 
 
