@@ -177,7 +177,8 @@ class Times:
         if not all(each.majority for each in early):
             return
         self.kinds[fault.kind].resume_max_s = _worse(self.kinds[fault.kind].resume_max_s, took_s)
-        if took_s > RESUME_S:
+        next_close_s = self.close_s(self._story.timing.window_at(fault.end_s))  # It matters for long windows.
+        if took_s > max(RESUME_S, next_close_s + DEADLINE_S - fault.end_s):
             findings.broke(Promise.RESUMES, f"it took {took_s:.1f} s after {fault}")
 
 
