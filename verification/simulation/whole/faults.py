@@ -14,6 +14,7 @@ from vicinal.testing.chaos.faults import catalog, healing, operations
 from vicinal.testing.chaos.history import Fault
 from vicinal.testing.chaos.network import CUT, Condition
 
+JOINING_S = 5
 OVERLAP_S = 15, 45
 """The least and the most that overlapping faults go on."""
 OVERLAP_SHARE, FEATURE_SHARE = 0.2, 0.4
@@ -54,7 +55,9 @@ def kinds(shape, chance, end_s):
 def add_spare(s):
     start_s = operations._await_plan(s)
     options = ("--add-spare", *loopback_addresses(1), "--replace-after", healing.REPLACE_AFTER_S)
-    return operations._changed(s, start_s, operations.run_command("apply", s.cluster.site.path, *options))
+    fault = operations._changed(s, start_s, operations.run_command("apply", s.cluster.site.path, *options))
+    time.sleep(JOINING_S)  # The nodes make it a registrar, which the operator's folder then fetches.
+    return operations._changed(s, start_s, fault.stuck or operations._apply(s))
 
 
 def finish_upgrade(s):
@@ -88,7 +91,8 @@ def second_restarts(s):
     time.sleep(chance.choice((5, 20, 45)))
     healing._bring_back(cluster, [away])
     cluster.network.heal()
-    return replace(fault, undone_s=time.time())
+    # After a clean stop, reports of the windows around it are promised only once the third is back.
+    return replace(fault, undone_s=time.time(), held_s=(began_s, time.time()) if cleanly else None)
 
 
 class Overlap:

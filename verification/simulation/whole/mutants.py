@@ -93,7 +93,10 @@ def leap_deletes_a_gateways_delivered_reports():
 
     def tidy(self, sound=spool.Spool.tidy):
         for number, segment in list(self._segments.items()):
-            if spool._is_done(segment) and time.time() - segment.path.stat().st_mtime > spool.KEEP_S:
+            if (
+                spool._is_done(segment)
+                and time.time() > 10 * (number + 1) * spool.SEGMENT_WINDOWS + spool.KEEP_S
+            ):
                 self._delete(number)
         sound(self)
 

@@ -24,7 +24,7 @@ from vicinal.testing.chaos.history import FAULTS, RECEIVED, SENT
 from vicinal.testing.chaos.nemesis import Nemesis
 from vicinal.testing.readers.log import load_body, load_reads
 
-HISTORY, EVICTED_WINDOWS, WINDOWS_MIN = 20, 10, 15
+HISTORY, EVICTED_WINDOWS, WINDOWS_MIN = 20, 10, 12
 
 
 def run(seed, kinds, folder, kernel, network, old_package):
@@ -67,7 +67,9 @@ def _prepare(seed, shape, chance, site):
         "spares": shape.spares * (not shape.upgrade),
     }
     minutes = max(MINUTES, WINDOWS_MIN * shape.window_s / 60)
-    trial = chaos.Trial(GATEWAYS, minutes, seed, window_s=shape.window_s, history=history, **pool)
+    trial = chaos.Trial(
+        GATEWAYS, minutes, seed, window_s=shape.window_s, history=history, mixed=shape.mixed, **pool
+    )
     after_hour_s = (
         (2 * WARM_WINDOWS - 3) * trial.window_s if shape.archive else -120 * minutes * chance.random()
     )

@@ -19,6 +19,8 @@ class Shape:
     """Whether its nodes begin on that level's own code."""
     reader_tls: bool = False
     window_s: int = 10
+    mixed: bool = False
+    """Whether some sensors are slow, send means or are only evidence, which needs the newest level."""
 
     @classmethod
     def of(cls, seed):
@@ -28,9 +30,16 @@ class Shape:
         upgrade = chance.random() < 0.3 and "zones" not in pool
         old_release = upgrade and chance.random() < 0.4
         cells, archive = chance.choice((1, 1, 2)), chance.random() < 0.3 and not old_release
-        levels = {"upgrade": upgrade, "old_release": old_release}
-        reader_tls, window_s = chance.random() < 0.2, 60 if chance.random() < 0.15 and not archive else 10
-        return cls(**pool, **levels, cells=cells, archive=archive, reader_tls=reader_tls, window_s=window_s)
+        return cls(
+            **pool,
+            cells=cells,
+            archive=archive,
+            upgrade=upgrade,
+            old_release=old_release,
+            reader_tls=chance.random() < 0.2,
+            window_s=60 if chance.random() < 0.1 and not archive else 10,
+            mixed=chance.random() < 0.4 and not upgrade,
+        )
 
     def __str__(self):
         features = ((name, value) for name, value in vars(self).items() if value)
