@@ -2,6 +2,7 @@ import gzip
 import json
 from itertools import pairwise
 
+import numpy as np
 import pytest
 
 from tests.site.cities import grid_city, vicinal
@@ -82,7 +83,7 @@ def one_sensor(lon, lat):
     ],
 )
 def test_a_boundary_in_or_near_which_a_sensor_stands_is_taken(ring, lon, lat):
-    assert distance_m([[ring]], lon, lat) < 200
+    assert distance_m([np.array(ring)], lon, lat) < 200
     check_boundaries({"d": District("d", [[ring]])}, one_sensor(lon, lat))
 
 

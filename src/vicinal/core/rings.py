@@ -40,10 +40,10 @@ def as_geojson(polygons: list[list[Ring]]) -> list[list[list[list[float]]]]:
     return [[wound(ring, at > 0) for at, ring in enumerate(part)] for part in parts]
 
 
-def distance_m(polygons: list[list[Ring]], lon: float, lat: float) -> float:
-    """How far a point is from the nearest of the polygons' outer rings, or 0 within one."""
+def distance_m(rings: list[Floats], lon: float, lat: float) -> float:
+    """How far a point is from the nearest of the rings, or 0 within one."""
     nearest_m = np.inf
-    for ring in (np.array(polygon[0]) for polygon in polygons):
+    for ring in rings:
         east = (unwrapped(ring[:, 0], float(unwrapped(ring[:1, 0], lon)[0])) - lon) * np.cos(np.radians(lat))
         corners = (east + 1j * (ring[:, 1] - lat)) * M_A_DEGREE
         starts, ends = corners[:-1], corners[1:]

@@ -1,7 +1,8 @@
 """Gives each row of a sensor list that names no district the one whose boundary holds it."""
 
 import itertools
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import cache
 
 import numpy as np
 import shapely
@@ -42,6 +43,22 @@ def with_districts(
                 else:
                     cells[_DISTRICT] = found
         yield from (each for each in batch if each[1][_DISTRICT])
+
+
+def locator(districts: Mapping[str, District]) -> Callable[[Floats], list[str]]:
+    """Gives the district of each longitude and latitude. It raises `InputError` if any has none."""
+    index = cache(lambda: _BoundaryIndex(districts))
+
+    def locate(lon_lat: Floats) -> list[str]:
+        if not districts:
+            raise InputError("district_id is empty")
+        moved = np.diff(lon_lat, axis=0, prepend=np.nan).any(axis=1)  # A device's rows follow one another.
+        found = [each for each in index().locate(lon_lat[moved]) if isinstance(each, str)]
+        if len(found) < moved.sum():
+            raise InputError("not every position has one district")
+        return list(map(found.__getitem__, (moved.cumsum() - 1).tolist()))
+
+    return locate
 
 
 class _BoundaryIndex:

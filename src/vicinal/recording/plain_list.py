@@ -6,6 +6,7 @@ explains nothing. For any other list, and any with a mistake, the reader of rows
 
 import csv
 from collections.abc import Callable, Iterator
+from itertools import zip_longest
 from pathlib import Path
 
 import numpy as np
@@ -47,49 +48,54 @@ def read_plain_list(
     header: TableHeader,
     columns: Columns,
     parse_id: Callable[[str, str], str],
-    parse_kind: Callable[[str], int],
+    parse_kinds: Callable[[str], list[int]],
+    locate: Callable[[Floats], list[str]],
 ) -> tuple[City, Columns] | None:
     """None unless it is plain, and each row is right. `parse_id` takes the name of the column too."""
     ids: list[str] = []
     stated, gateways, districts, kinds = repeated = [_Repeated() for _ in range(4)]
     positions: list[Floats] = []
     try:
-        for sensors, *rest, lat, lon, traits in _batches(path, header, columns):
+        for sensors, served_by, named, labels, lat, lon, traits in _batches(path, header, columns):
             ids += [parse_id("sensor_id", name) for name in _texts(sensors)]
-            for column, cells in zip(repeated, (traits, *rest), strict=True):
-                column.add(cells)
             positions.append(_positions(lat, lon))
+            if (blank := pc.equal(named, "").to_numpy(zero_copy_only=False)).any():
+                named = pc.replace_with_mask(
+                    named, pa.array(blank), pa.array(locate(positions[-1][::-1, blank].T))
+                )
+            for column, cells in zip(repeated, (traits, served_by, named, labels), strict=True):
+                column.add(cells)
         gateway_ids, gateway = numbered([parse_id("gateway_id", name) for name in gateways.values])
         district_ids, district = numbered([parse_id("district_id", name) for name in districts.values])
-        kind = kinds.mapped(np.array(list(map(parse_kind, kinds.values)), np.uint8))
+        source, kind = _for_each_kind(kinds, list(map(parse_kinds, kinds.values)))
         parser = TraitsParser(rows := [tuple(map(str.strip, each.split('"'))) for each in stated.values])
         packed = stated.mapped(np.array(list(map(parser.packed, rows)), np.uint32))
     except (ValueError, OSError, InputError, pa.ArrowException):
         return None
     lat, lon = np.concatenate(positions, axis=1)
     positions.clear()
-    city = City(
-        ids,
-        gateway_ids,
-        district_ids,
-        gateways.mapped(gateway),
-        districts.mapped(district),
-        kind,
-        lat,
-        lon,
-        packed,
-    )
+    gateway, district = gateways.mapped(gateway), districts.mapped(district)
+    if len(source) > len(ids):
+        ids = list(map(ids.__getitem__, source.tolist()))
+        gateway, district, lat, lon, packed = (each[source] for each in (gateway, district, lat, lon, packed))
+    city = City(ids, gateway_ids, district_ids, gateway, district, kind, lat, lon, packed)
     distinct = np.diff(np.sort(city.id_hashes + city.kind)).all()
     return (city, columns.with_traits(parser.used)) if distinct else None
+
+
+def _for_each_kind(cells: _Repeated, codes: list[list[int]]) -> tuple[Ints, Ints]:
+    """Each sensor's row and kind, given the kinds that each of the cells' values names."""
+    table = np.array(list(zip_longest(*codes, fillvalue=-1)), np.int8).T
+    rows, places = np.nonzero((by_row := cells.mapped(table)) >= 0)
+    return rows, by_row[rows, places].astype(np.uint8)
 
 
 def _batches(path: Path, header: TableHeader, columns: Columns) -> Iterator[list[pa.Array]]:
     """The text of `COLUMNS`, and then that of the traits joined by quotes, some rows at a time."""
     names = [str(at) for at in range(len(header.names))]
     first_trait = len(COLUMNS) + len(CALIBRATION)
-    chosen = [header.position(path, name) for name in columns.chosen[:first_trait] if name]
-    traits = [header.position(path, name) if name else None for name in columns.chosen[first_trait:]]
-    if not all(columns.chosen[: len(COLUMNS)]) or header.encoding != "utf-8-sig":
+    chosen = [header.position(path, name) if name else None for name in columns.chosen]
+    if header.encoding != "utf-8-sig":
         raise ValueError("not a plain list")
     with pyarrow.csv.open_csv(
         path,
@@ -98,12 +104,13 @@ def _batches(path: Path, header: TableHeader, columns: Columns) -> Iterator[list
         pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
     ) as reader:
         for batch in filter(len, reader):
-            calibrated = any(_longest(batch.column(at)) for at in chosen[len(COLUMNS) :])
+            empty = pa.repeat("", len(batch))
+            cells = [empty if at is None else batch.column(at) for at in chosen]
+            calibrated = any(map(_longest, cells[len(COLUMNS) : first_trait]))
             quoted = any(pc.any(pc.match_substring(each, '"')).as_py() for each in batch.columns)
             if calibrated or quoted or max(map(_longest, batch.columns)) > csv.field_size_limit():
                 raise ValueError("not a plain list")
-            stated = (pa.repeat("", len(batch)) if at is None else batch.column(at) for at in traits)
-            yield [*map(batch.column, chosen[: len(COLUMNS)]), pc.binary_join_element_wise(*stated, '"')]
+            yield [*cells[: len(COLUMNS)], pc.binary_join_element_wise(*cells[first_trait:], '"')]
 
 
 def _longest(cells: pa.Array) -> int:

@@ -22,7 +22,7 @@ from vicinal.core.kinds import DEFAULT_KINDS, HUMIDITY, Kinds, KindSpec
 from vicinal.core.labels import VALUE_CHARACTERS_MAX, Labels
 from vicinal.core.roster import SENSORS_MAX
 from vicinal.recording.list_columns import CALIBRATION, COLUMNS, TERMS, Columns, ListFormat, choose_columns
-from vicinal.recording.locating import Row, with_districts
+from vicinal.recording.locating import Row, locator, with_districts
 from vicinal.recording.plain_list import read_plain_list
 from vicinal.recording.positions import misplaced, parse_position
 from vicinal.recording.stated import Cells, TraitsParser, without_members
@@ -145,7 +145,11 @@ def _by_columns(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> Se
         return None
     header = read_header(path, form.known_names(), form.encoding, enough=len(COLUMNS))
     columns = choose_columns(path, header.written, form, of_site)
-    found = read_plain_list(path, header, columns, _parse_id, lambda label: parse_kind(label, kinds).code)
+
+    def parse_kinds(cell: str) -> list[int]:
+        return [parse_kind(name, kinds).code for name in _kind_names(cell)]
+
+    found = read_plain_list(path, header, columns, _parse_id, parse_kinds, locator(form.boundaries))
     if found is None or any(_problems(found[0], of_site)):
         return None
     return SensorList(found[0], (), found[1], Labels())

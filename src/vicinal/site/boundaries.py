@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from vicinal.core.arrays import Floats
 from vicinal.core.city import City
 from vicinal.core.configuration import District, Ring
 from vicinal.core.errors import InputError
@@ -70,31 +71,32 @@ def read_districts(
 
 def check_boundaries(districts: dict[str, District], city: City) -> None:
     """Refuses a boundary that is not where its district's sensors are: alerts would name the wrong area."""
+    outer = {name: [np.array(polygon[0]) for polygon in own.polygons] for name, own in districts.items()}
     samples = {}
     order = np.argsort(city.district, kind="stable")
     members = np.split(order, np.cumsum(np.bincount(city.district))[:-1])
     for name, sensors in zip(city.district_ids, members, strict=True):
-        if not (polygons := districts.get(name, District(name)).polygons):
+        if not (rings := outer.get(name)):
             continue
         points = list(zip(city.lon[sensors].tolist(), city.lat[sensors].tolist(), strict=True))
-        if any(distance_m(polygons, *point) <= OUTSIDE_M_MAX for point in points[:: len(points) // 500 + 1]):
+        if any(distance_m(rings, *point) <= OUTSIDE_M_MAX for point in points[:: len(points) // 500 + 1]):
             samples[name] = points[:: len(points) // SAMPLE + 1]
             continue
         cause = "check its id, and that it is in WGS 84 (EPSG:4326)"
-        if distance_m(polygons, *points[0][::-1]) < distance_m(polygons, *points[0]) / 10:
+        if distance_m(rings, *points[0][::-1]) < distance_m(rings, *points[0]) / 10:
             cause = "it seems to have latitude first, and GeoJSON has longitude first"
         raise InputError(
             f"the boundary of district {name!r} holds none of its sensors, and is "
-            f"{distance_m(polygons, *points[0]) / 1000:,.1f} km from {city.sensor_ids[sensors[0]]!r}; {cause}"
+            f"{distance_m(rings, *points[0]) / 1000:,.1f} km from {city.sensor_ids[sensors[0]]!r}; {cause}"
         )
-    _refuse_mix_up(districts, samples)
+    _refuse_mix_up(outer, samples)
 
 
-def _refuse_mix_up(districts: dict[str, District], samples: dict[str, list[tuple[float, float]]]) -> None:
+def _refuse_mix_up(outer: dict[str, list[Floats]], samples: dict[str, list[tuple[float, float]]]) -> None:
     """Neighbours' boundaries under each other's ids are near too. `samples` are each district's sensors."""
 
     def holds_most(name: str, points: list[tuple[float, float]]) -> bool:
-        near = sum(distance_m(districts[name].polygons, *point) <= ACROSS_M_MAX for point in points)
+        near = sum(distance_m(outer[name], *point) <= ACROSS_M_MAX for point in points)
         return 2 * near > len(points)
 
     astray = [name for name, points in samples.items() if not holds_most(name, points)]
