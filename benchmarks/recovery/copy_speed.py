@@ -1,6 +1,6 @@
-"""How fast a node with an empty disk copies a cell's history, with no gateways or readers.
+"""How fast a node with an empty disk copies a cell's history, with no readers or live windows.
 
-Usage: python benchmarks/recovery/copy_speed.py [--gateways 200] [--days 1.5]
+Usage: python benchmarks/recovery/copy_speed.py [--gateways 200] [--windows 17280]
 
 `catch_up.py` measures the same under load, and checks the answers.
 """
@@ -18,14 +18,14 @@ from pathlib import Path
 import typer
 from catch_up import write_past
 
-from vicinal.core.timing import DAY_S, Timing
+from vicinal.core.timing import Timing
 from vicinal.site.site import Site
 from vicinal.testing.chaos import city
 
 DONORS_START_S = 6
 
 
-def main(gateways: int = 200, days: float = 1.5) -> None:
+def main(gateways: int = 200, windows: int = 17_280) -> None:
     with tempfile.TemporaryDirectory(prefix="vicinal-copy-") as folder, ExitStack() as nodes:
 
         def start(node: str, log: int) -> "subprocess.Popen[str]":
@@ -34,9 +34,9 @@ def main(gateways: int = 200, days: float = 1.5) -> None:
             nodes.callback(process.terminate)
             return process
 
-        story = city.prepare(Path(folder), gateways, 1, 0, timing := Timing(), 3, history=30)
+        story = city.prepare(Path(folder), gateways, 30, 0, timing := Timing(300, 30), 3, history=30)
         site, end = Site.open(folder), timing.window_at(time.time())
-        past = range(end - round(days * DAY_S / timing.window_s), end)
+        past = range(end - windows, end)
         asyncio.run(write_past(site, story, site.data_dir("n2"), past))
         shutil.copytree(site.data_dir("n2"), site.data_dir("n3"))
         os.sync()

@@ -98,6 +98,15 @@ class FakeStore:
     async def votes(self):
         return list(self._read().votes.values())
 
+    async def values(self, windows, bytes_max):
+        values, size = [], 0
+        for window in windows:
+            if size >= bytes_max or not (value := await self.value(window)):
+                break
+            values.append(value)
+            size += len(value.summary) + len(value.detail)
+        return values
+
     async def value(self, window):
         await asyncio.sleep(0)
         return self._read().values.get(window)

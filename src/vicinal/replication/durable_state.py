@@ -194,7 +194,8 @@ class DurableState:
 
     async def settle(self, value: Value) -> None:
         """Drops what a committed value on this disk has made needless. The two drops share a write."""
-        await asyncio.gather(self._drop_reports(value), self._drop_votes(value))
+        if any(value.window in each for each in (self.waiting, self.votes, self._locks)):
+            await asyncio.gather(self._drop_reports(value), self._drop_votes(value))
 
     async def _drop_reports(self, value: Value) -> None:
         window = value.window

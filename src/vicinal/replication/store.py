@@ -182,6 +182,9 @@ class Store(Protocol):
     async def value(self, window: int) -> Value | None:
         """For an evicted one it raises `NotOnDisk`, and has the span brought back for a later try."""
 
+    async def values(self, windows: Sequence[int], bytes_max: int) -> list[Value]:
+        """The `value` of each, until one has none or they have this size."""
+
     def has_blocks(self, span: int) -> bool:
         """Whether any of the span's values are on the disk."""
 

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
-from itertools import groupby
+from itertools import groupby, takewhile
 from pathlib import Path
 from typing import TypeVar
 
@@ -137,15 +137,20 @@ class SqliteStore:
         await self._write(_Commit(list(values)))
 
     async def value(self, window: int) -> Value | None:
+        return next(iter(await self.values([window], 0)), None)
+
+    async def values(self, windows: Sequence[int], bytes_max: int) -> list[Value]:
         self._check()
-        serial = self._serials.serial(window)
-        if not serial:
-            return None
-        self._require_on_disk(window)
-        value = await self._read(self._history_thread, partial(self._unless_pruned, window, serial))
-        if value and value.serial > self._serials.serial(window):
+        serials = {
+            window: self._serials.serial(window) for window in takewhile(self._serials.serial, windows)
+        }
+        for window in serials:
+            self._require_on_disk(window)
+        read = partial(self._read_values, serials, bytes_max)
+        values = await self._read(self._history_thread, read) if serials else []
+        if any(value.serial > self._serials.serial(value.window) for value in values):
             await self._write(_Commit([]))  # Its commit is about to return, and digests must not trail it.
-        return value
+        return values
 
     def has_blocks(self, span: int) -> bool:
         return bool(self._local(span))
@@ -358,13 +363,18 @@ class SqliteStore:
         self._hot = self._hot or Database(self.files.hot)
         return self._hot
 
-    def _unless_pruned(self, window: int, serial: int) -> Value | None:
-        try:
-            return self._history.value(window, serial)
-        except VicinalError:
-            if self._is_pruned(window // SPAN):
-                return None
-            raise
+    def _read_values(self, serials: dict[int, int], bytes_max: int) -> list[Value]:
+        values, size = [], 0
+        for window, serial in serials.items():
+            try:
+                values.append(value := self._history.value(window, serial))
+            except VicinalError:
+                if self._is_pruned(window // SPAN):
+                    break
+                raise
+            if (size := size + len(value.summary) + len(value.detail)) >= bytes_max:
+                break
+        return values
 
     def _verify_span(self, span: Span) -> None:
         try:

@@ -40,7 +40,6 @@ PAGE_BYTES = 1 << 20
 PAGE_WINDOWS = 64
 PAGES_MAX, PAGES_S = 8, 0.1
 """Several pages of values come together, and share a sync, while they hold up the link for only this long."""
-READS_AT_ONCE = 16
 PAGE_REPORTS = 512
 PAGE_SPANS = 32
 PAGE_TIMEOUT_S = 30.0
@@ -338,14 +337,6 @@ async def _open_page(state: DurableState, windows: list[int]) -> OpenWindows:
 
 
 async def _page(state: DurableState, windows: list[int], bytes_max: int) -> Values:
-    values, size = [], 0
-    for at in range(0, len(windows), READS_AT_ONCE):
-        reads = (state.read(state.store.value(window)) for window in windows[at : at + READS_AT_ONCE])
-        for value in await asyncio.gather(*reads, return_exceptions=True):
-            if not isinstance(value, Value):
-                raise value or Unavailable("the window has passed out of retention")
-            values.append(value)
-            size += len(value.summary) + len(value.detail)
-            if size >= bytes_max:
-                return Values(values)
+    if not (values := await state.read(state.store.values(windows, bytes_max))):
+        raise Unavailable("the window has passed out of retention")
     return Values(values)
