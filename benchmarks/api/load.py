@@ -5,7 +5,8 @@
 Latency runs from when a request was due, and a reader gives up after two seconds. A few districts and sensors
 are far busier than the rest. SITE comes from stage.py, which must be running. `--pause` stops the first
 node's processes for that long, five seconds in. `--points` asks for spots that are all different, in
-the staged window of half an hour before.
+the staged window of half an hour before. With `--newest` they are of the newest window, for a site that
+`vicinal bench --reads 0 --keep` is running, whose own figures then show whether points delay a window.
 """
 
 import argparse
@@ -56,7 +57,8 @@ async def offer(options, rate, new, start_s, seed):
         if options.points:
             near = rng.integers(len(city))
             lat, lon = (each.item(near) + rng.normal(0, 4e-4) for each in (city.lat, city.lon))
-            path, name = f"/v1/point?lat={lat}&lon={lon}&at={due_s - 1800:.0f}", f"{lat},{lon}"
+            path, name = f"/v1/point?lat={lat}&lon={lon}", f"{lat},{lon}"
+            path += "" if options.newest else f"&at={due_s - 1800:.0f}"
         try:
             async with asyncio.timeout(due_s + PATIENCE_S - time.time()):
                 reader = idle[node].pop() if idle[node] else await connect(node)
@@ -132,6 +134,7 @@ def main():
         parser.add_argument(f"--{name}", type=float, default=default)
     parser.add_argument("--nodes", type=int, default=3, help="how many to read from")
     parser.add_argument("--points", action="store_true")
+    parser.add_argument("--newest", action="store_true")
     options = parser.parse_args()
     everywhere = os.sched_getaffinity(0)
     os.sched_setaffinity(
