@@ -14,7 +14,7 @@ other replicas, which then trusted nothing until the heir had answered.
 | How do registrars agree on a step? | The proposer sends facts, and each checks each. That is a second copy of every rule | `next_step` is a pure function. Each endorses a step only if it arrives at the same one. Views that differ cost a retry a second later |
 | Where is the epoch checked? | A number for each cell on each request | The check that edits already had: a request names its sender's newest configuration, and a move is in use at once. It is stricter, and changed no message |
 | The dead node may hold the only copy | The design had a flag, `whole`, and *live only* heirs that neither give nor take a catch-up. It left open how the old node would ever give its data back | A move has *sources*: former replicas that every catch-up must also pull from. A returning node opens its store for just that. A planned move keeps its source too, so it costs no redundancy |
-| Registrars after a replacement, on four nodes | Keep all four: one more failure and a restart would stop publishing, which three nodes survive. Shrink to three at once, as first built: a model tester destroyed a second node and restarted the first, which then stood idle beside a cell that lacked a replica | Keep four for an hour, while a return is likely, and then shrink. Both at once are impossible: if two nodes may start alone, the others must not have been able to replace one of them |
+| Registrars after a replacement, on four nodes | Keep all four: one more failure and a restart would stop publishing, which three nodes survive. Shrink to three at once, as first built: a model tester destroyed a second node and restarted the first, which then stood idle beside a cell that lacked a replica | Keep four for an hour, while a return is likely, and then shrink. That left nothing safe to stop, so a question to `/safe-to-stop` now ends the hour. Both at once are impossible: if two nodes may start alone, the others must not have been able to replace one of them |
 | Retiring a dead one of three registrars | Refuse, as W = 3 cannot be met. That is the commonest site | Lower that one outgoing quorum on the operator's word, and state the limit. Nodes never do this themselves |
 | `--add-node` with `--in-seconds` | Always move. Nine scripts for the last release wait for a new plan | A scheduled change is still a recut, unless a holder is dead |
 | The founding settings in the first entry | They would replace the votes in `founding.py`. But the manual lets operators edit `alerts.toml` on the nodes after `init` | The votes stay. See [the start read](start-read.md) |
@@ -28,6 +28,8 @@ other replicas, which then trusted nothing until the heir had answered.
 - **Steps seemed harmless on a new site.** If a spare was late and no gateway had called, marking it out gave the chain a second entry.
   Every new disk then counted as lost, and waited for `apply`. Only a node with a sound disk now takes steps.
 - **An edit's note of who must confirm it outlived those nodes,** so `apply` would have failed for ever after one was replaced.
+- **An heir seemed always to be a lost disk.** Beside a survivor on an empty disk, that raised "data may be lost" although the source had everything.
+  The alarm now comes only if the source is given up.
 - The simulation's first reader skipped the node's check of reads, and at once saw versions go back on a replaced node and a
   survivor with an old disk. That is the trap that the start read closes.
 

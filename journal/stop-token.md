@@ -34,11 +34,18 @@ and redeemed while a move waits for its source, and the heir copies the blocks m
 Closing the gap by itself, with a rebuild's floor on the gap's versions, would keep versions right. But it could lose a report that only the dead node has, so
 that stays the operator's decision.
 
+## Reads across the gap
+
+A default history or a plain export got 503 for the sake of a few windows. Calling those unpublished would nearly always be true, but could take back what a reader
+has seen. Starting after the gap would hide the history that the token had saved. So a read with no start goes around the gap, and names it. A chosen range, and CSV, which
+can name nothing, are still whole or refused.
+
 ## Checks
 
 | Check | Result |
 |---|---|
 | `stop.pml`, with 3 restarts and 2 tokens | No violation for votes, reports or reads, in 13, 1.4 and 2.0 million states. Each of 10 removals fails |
+| `moves.pml`, with a token and 2 restarts | No violation for reports, in 27 million states. For reads none either, with only the owner restarting, and there the removal fails. Wider searches of votes and reads were stopped at 7 and 10 GB |
 | `python -m verification.simulation --stops --schedules 500` | No violation in 1,215 clean stops, most with swapped disks. Each of 3 removals fails |
 
 The simulation did not catch the removal of the digest in 100 schedules, so that rule has a story of its own among the tests.

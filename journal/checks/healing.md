@@ -1,6 +1,6 @@
 # Chaos on sites with zones and spares
 
-Every run, on three cores of a shared machine. All but 8 and 9 have `--gateways 24 --window 5 --reads 20 --nodes 6 --cells 2`, three zones and
+Every run, on three or four cores of a shared machine. All but 8 and 9 have `--gateways 24 --window 5 --reads 20 --nodes 6 --cells 2`, three zones and
 three spares. "Healing" is `--fault replace --fault zone --fault replaced-returns --fault zone`. Each replacement is followed by a second
 fault, which is counted too.
 
@@ -16,6 +16,10 @@ fault, which is counted too.
 | 8 | f457eb31 | All, 12, on three nodes and one spare, with no zones | 9 | 29 | 3 | Pass |
 | 9 | Never landed | 101, on a site that lacked its spares | | 0 | 0 | Stopped, with no verdict |
 | 10 | d56b5bcc | Healing, 1 | 20 | 53 | 17 | **Fail:** three refused reads |
+| 11 | d56b5bcc | All, 21 | 20 | 75 | 5 | Pass |
+| 12 | d56b5bcc | All, 22 | 20 | 73 | 5 | **Fail:** `restore` refused a backup |
+| 13 | 9208892d | Healing, 31 | 20 | 48 | 16 | **Fail:** six slow reads |
+| 14 | c8814c50 | Healing, 32 | | 0 | 0 | Stopped after 6 s, as it lacked the fix for run 13 |
 
 So 94 faults with 6 replacements are in runs that passed, against a target of 200 with 20. No judged run lost an acknowledged report, or gave
 a version two values.
@@ -43,4 +47,11 @@ its replica. It now moves on once that has missed a pulse for 2 s, which a test 
 a node was killed, in the run's first seconds, and its cause is not known.
 
 **Run 10** repeated run 5 with that fix. No read of history was slow, nothing was lost, and the worst wait was 3.6 s. But three reads of past windows, on three
-nodes, were asked 4.1 s after one zone was cut off, and got 503 three seconds later. The cause has not been traced. This is open, and has no test yet.
+nodes, were asked 4.1 s after one zone was cut off, and got 503 three seconds later. Late data was revising those windows, so the live peer denied the reads' claims. The replica
+then waited 2 s for the cut-off peer before it tried again, and four such waits held up all the cell's reads. It now waits only for a peer that is prompt, and then for 0.25 s.
+
+**Run 12.** Two nodes had become spares, so their backups had no cells, and `restore` took them for another node's. That is fixed in b8e01009.
+
+**Run 13.** Six reads of hours had no answer in 8 s, just after a zone was paused. Such a read first asks each replica whether it has the hours cached. The last to be asked
+got a whole minute, as if it were the only hope, and that was the paused one. This fits the record, in which one live replica had been an heir for 14 s, but the record
+does not show the refusals. A test on a virtual clock shows the wait, which now ends after 2.5 s.
