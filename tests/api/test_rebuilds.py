@@ -7,8 +7,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.api.rig import DARK, PERIOD, START_S, Stream, W
+from tests.archive.past import Past
 from tests.site.cities import vicinal
 from vicinal.admin.dating import empty_edit
+from vicinal.core.timing import SPAN
 from vicinal.site import paths
 from vicinal.site.plan import Contents, read_configurations, write_configuration
 from vicinal.site.pool import Pool, Rebuild
@@ -38,6 +40,15 @@ def diverged(rig):
     return rig
 
 
+def announce(rig, survivor, until_s, floor):
+    pool = Pool(rebuilds=(*rig.site.newest.pool.rebuilds, Rebuild((rig.cell,), until_s, floor)))
+    header = msgspec.structs.replace(empty_edit(rig.site, START_S + 30), pool=pool)
+    for folder in rig.site.path, rig.site.data_dir(survivor) / paths.LEARNED:
+        write_configuration(folder, header, Contents())
+    for site in rig.site, rig.protocols[survivor].handler.args[0].site:
+        site.extend(read_configurations(rig.site.path))
+
+
 def rebuild(rig, floor=FLOOR):
     """The survivor's read service runs on with all that it has cached. Heirs take the others' names."""
     rig.stop(*LOST)
@@ -45,12 +56,7 @@ def rebuild(rig, floor=FLOOR):
     for name in LOST:
         rig.run(rig.stores.pop((name, rig.cell)).close())
         shutil.rmtree(rig.site.data_dir(name))
-    pool = Pool(rebuilds=(*rig.site.newest.pool.rebuilds, Rebuild((rig.cell,), START_S + 35, floor)))
-    header = msgspec.structs.replace(empty_edit(rig.site, START_S + 30), pool=pool)
-    for folder in rig.site.path, rig.site.data_dir("n3") / paths.LEARNED:
-        write_configuration(folder, header, Contents())
-    for site in rig.site, rig.protocols["n3"].handler.args[0].site:
-        site.extend(read_configurations(rig.site.path))
+    announce(rig, "n3", START_S + 35, floor)
     rig.start(*LOST)
     rig.run(rig.commit(rig.cell, kept, LOST))
 
@@ -94,3 +100,14 @@ def test_the_feed_and_exports_show_the_raised_versions(diverged, tmp_path):
     exported = pq.read_table(out)
     assert set(exported["scope"].to_pylist()) == {"sensor", "district"}
     assert set(exported["version"].to_pylist()) == {FLOOR + 1}
+
+
+def test_an_evicted_hours_version_is_still_the_sum_of_its_windows(tmp_path):
+    with Past(tmp_path, SPAN + 5) as past:
+        past.evict()
+        announce(past, "n1", START_S + 1000, FLOOR)
+        district = past.site.newest.cells[0].districts[0]
+        path = f"/v1/districts/{district}/history?kind=pm25&stat=avg&from={START_S}&to={START_S + 3600}"
+        windows = versions(past, path, "n1")
+        assert sum(version > FLOOR for version in windows) == 100
+        assert versions(past, f"{path}&step=hour", "n1") == [PERIOD + sum(windows)]
