@@ -25,11 +25,33 @@ seventh worse. Witnesses and edges cost 2% to 3%, and exist for events that thes
 
 **A wrong guess:** that dropping the room would be nearly all of it. A third of what is then left is slack, which only a promise for every run needs.
 
+## Less for districts
+
+Districts then scored 0.93 of inverse distance, and the target was 0.9. The rim, the witnesses and the edges each take a district's silent sensors to err
+together, which is a worst case. These are districts' scores over those before, in 40 runs of 100 gateways with no fire (seeds from 3100000) and 7 of `intel-lab`.
+
+| Change | `synth` | `heldout` | `varied` | `intel-lab` | Runs under 93% | For some kind |
+|---|---|---|---|---|---|---|
+| None | 1 | 1 | 1 | 1 | 1 | 5 |
+| No slack | 0.98 | 0.97 | 0.96 | 0.96 | 3 | 13 |
+| 0.2 of the rim | 0.97 | 0.98 | 0.98 | 1.00 | 1 | 5 |
+| 0.3 of the witnesses | 0.95 | 0.98 | 0.98 | 1.00 | 1 | 7 |
+| Half of the edges | 0.98 | 0.96 | 1.00 | 0.92 | 1 | 5 |
+| **0.25, 0.35 and a half** | 0.91 | 0.93 | 0.96 | 0.91 | 1 | 7 |
+
 ## What it misses
 
-On `intel-lab` in 5-minute windows it still scores worse than inverse distance on changes, whose width is chosen with hindsight for each run. A run there has
-only a few outages, and the range is ready for a sunlit thermometer in each. That cause is a guess, and nothing was tuned for that row. On the recording's first 60%
-(seeds 12000 and 12001), one run also scored 1.1 against values, and the other held only 92%.
+On `intel-lab` in 5-minute windows it scores worse in some runs than inverse distance on changes, whose width is chosen with hindsight for each run. Before that
+last change, in 16 runs (seeds from 500), its score was 0.66 of the peer's for sensors and 0.80 for districts, and it lost 2 and 5 runs. A run has about six
+outages, and when none meets the morning sun, the peer is told so.
+
+| Tried on those runs | Score | Runs lost | Runs under 93% |
+|---|---|---|---|
+| × 0.85 | 0.61, 0.70 | 1, 2 | 2, 1 |
+| × 0.7 | 0.59, 0.63 | 1, 2 | 8, 4 |
+| Narrower as the live sensors have strayed less than usual, to the power 0.3 | 0.63, 0.75 | 1, 5 | 4, 2 |
+
+We expected the last to work, since nights are calm. But the sun reaches a few thermometers at a time, so the live ones can be calm while the silent ones are not. No width wins every run.
 
 ## Hours
 
