@@ -56,9 +56,10 @@ covers 0 to 100%. That is wide, and only for as long as the humidity is missing.
 
 ## Columns that old lists may have
 
-Asset lists do have a `role`, such as `roadside`, and a `period`. Refusing them would break lists that worked. A `role` column that
-names no evidence would change nothing, so it is left unused, and `init` says so. `reading_type` is treated alike. The other two
-have names that carry their meaning. A `period` is never guessed to be in seconds.
+Asset lists do have a `role`, such as `roadside`, and a `period`. Refusing them would break lists that worked. So a list states
+nothing until one cell names a period, evidence or a mean, and `init` says so. At first each column was judged alone. A model that
+tested it wrote `role=reference` beside a period, and the station became a member. Now all three are strict once any is in use.
+A `period` is never guessed to be in seconds.
 
 ## Sources
 

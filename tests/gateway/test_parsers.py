@@ -105,7 +105,8 @@ def floats(*values):
 @pytest.mark.parametrize(
     ("change", "message"),
     [
-        ({"format": 5}, "format 5"),
+        ({"format": 6}, "format 6"),
+        ({"periods_s": b"\x07"}, "means must be"),
         ({"extra": b"\0\0\0\0"}, "extra readings"),
         ({"short": b"\xff\0"}, "short sensors"),
         ({"gateway": "other"}, "cannot report for"),

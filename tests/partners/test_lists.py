@@ -80,6 +80,11 @@ def test_what_makes_no_sense_is_named_and_makes_no_site(tmp_path, row, problem):
     assert not (tmp_path / "site").exists()
 
 
+def test_a_list_that_states_a_period_must_spell_its_roles_right(tmp_path):
+    with pytest.raises(InputError, match="role must be member or evidence"):
+        listed(tmp_path, OURS, SLOW.replace("member", "reference"))
+
+
 def test_level_1_refuses_traits_and_keeps_its_encoding(tmp_path):
     with pytest.raises(InputError, match="upgrade --finish"):
         site_of(tmp_path, OURS, SLOW, level=1)

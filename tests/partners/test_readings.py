@@ -2,11 +2,13 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.gateway.pole import START
 from tests.partners.pipeline import LIST, Pipeline, epa
 from tests.publisher.town import seen_by_reader
 from vicinal.core.timing import Timing
+from vicinal.gateway.inputs.readings import Sensors
 from vicinal.results.raw import hygrometer_rows, raw_values
 from vicinal.results.table import sensor_values
 
@@ -72,9 +74,27 @@ def test_means_within_a_window_fill_the_periods_that_they_cover(tmp_path, monkey
     assert (found["status"], found["mean"], found["version"]) == ("exact", 12, 2)
 
 
-def test_a_gateway_of_hourly_sensors_is_silent_only_once_they_are_overdue(line):
+def test_a_gateway_of_hourly_sensors_is_silent_only_once_they_are_overdue(tmp_path, monkeypatch):
+    line = Pipeline(tmp_path, monkeypatch, Timing(60, 10))
     line.run(3 * 3600)
-    assert max(line.blocks) * 10 - START == pytest.approx(2.5 * 3600, abs=20) and len(line.blocks) > 890
+    assert max(line.blocks) * 60 - START == 2.5 * 3600 and len(line.blocks) > 150
+
+
+def test_a_new_gateway_reports_nothing_before_its_first_window(line):
+    line.file = replace(line.file, added_window=START // 10 + 3)
+    line.start()
+    line.run(60)
+    assert min(line.blocks) == line.file.added_window
+
+
+def test_a_mean_counts_if_its_sensor_was_listed_before_its_period_ended(line):
+    before = line.layout.city.take(np.arange(2)).roster(0)
+    line.file = replace(line.file, previous=before, first_window=START // 10 - 6)
+    line.start()
+    assert list(Sensors(line.file).kinds_at("meter", START - 900)) == ["noise"]
+    assert line.give(("meter", "noise", START - 900, 50)) == []
+    assert line.block_before(START).means.mean[0] == 50
+    assert line.give(("meter", "noise", START - 1800, 50)) == ["unknown_sensor"]
 
 
 def test_a_reading_without_its_humidity_is_bounded_for_any_and_exact_once_that_comes(line):

@@ -107,10 +107,18 @@ def test_each_gateways_bundle_has_its_own_secrets_and_no_others(site, tmp_path):
 
 def test_a_sources_secrets_go_only_to_its_gateways(site, tmp_path):
     text = '[http]\n[sources.agency]\nprotocol = "http"\ngateways = ["g1"]\n'
+    text += (
+        '[sources.air]\nurl = "mqtts://broker.invalid/t"\ngateways = ["g2"]\npassword_file = "inputs/air"\n'
+    )
+    (site.path / "inputs").mkdir()
+    (site.path / "inputs/air").write_text("sesame")
     (site.path / paths.INPUTS).write_text(text)
     bundle_gateways(site, tmp_path / "all")
     assert files_in(tmp_path / "all/g0/inputs") == {"g0.token"}
     assert files_in(tmp_path / "all/g1/inputs") == {"g1.token", "g1.agency.token"}
+    assert files_in(tmp_path / "all/g2/inputs") == {"g2.token", "air"}
+    assert (tmp_path / "all/g0" / paths.INPUTS).read_text() == "[http]\n", "which an old gateway reads too"
+    assert list(read_inputs(tmp_path / "all/g2").sources) == ["air"]
     (site.path / paths.INPUTS).write_text(text.replace("g1", "g11"))
     with pytest.raises(InputError, match="the gateway 'g11', which the site lacks"):
         bundle(site, Role.GATEWAY, "g0", tmp_path / "one")

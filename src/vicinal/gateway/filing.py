@@ -18,6 +18,7 @@ from vicinal.gateway.spool.spool import UNSAVED_BYTES_MAX, Entry, Spool
 from vicinal.gateway.stamper import Stamper
 from vicinal.gateway.windowing.arrivals import SLACK_S
 from vicinal.gateway.windowing.fair_queue import TURN_GAP_S, FairQueue, Job
+from vicinal.gateway.windowing.means import singled_out
 from vicinal.gateway.windowing.open_windows import OpenWindows, filed_by
 from vicinal.gateway.windowing.quarantine import Quarantine
 from vicinal.gateway.windowing.rhythms import Rhythms
@@ -68,6 +69,10 @@ class Filing:
             windows.confine(range(first, end), file, now_s)
             self._rhythms.teach(windows.buffer)
             self.lists.append(windows)
+        buffers = (each.buffer for each in self.lists if each.buffer.means)
+        self._mean_names = {
+            name for own in buffers for name, row in own.rows.items() if own.means.period_s[row]
+        }
         for each in old:
             each.flush(now_s)
 
@@ -116,16 +121,26 @@ class Filing:
 
     def objection(self, sensor: str, kind: str, time_s: float, value: float, came_s: float) -> str:
         """Which of `DROPS` a reading that waits is sure to meet, if any."""
-        buffer = self.windows_at(self.timing.window_at(time_s)).buffer
-        if (row := buffer.full_rows.get(f"{sensor}/{kind}")) is not None and buffer.means.period_s[row]:
-            time_s = buffer.means.filed_at_s(row, time_s)
-            if cause := self._objection_to_mean(time_s, came_s):
+        if (filed_s := self._mean_filed_at_s(f"{sensor}/{kind}", True, time_s)) is not None:
+            if cause := self._objection_to_mean(filed_s, came_s):
                 return cause
+            time_s = filed_s
         window, allowed = self.timing.window_at(time_s), self._allowed_at(came_s)
         if window not in allowed and not self._may_yet_be(time_s):
             return "too_old" if window < allowed.start else "too_early"
         spec = self.file.term_at(window).kinds.named(kind)
         return "" if spec.low <= value <= spec.high else "impossible"
+
+    def _mean_filed_at_s(self, name: str, qualified: bool, stamp_s: float) -> float | None:
+        """None for a sample. It goes by the list under which its period ends, or else by its stamp's."""
+        for buffer in (each.buffer for each in reversed(self.lists)):
+            row = (buffer.full_rows if qualified else buffer.rows).get(name)
+            if row is not None and buffer.means.period_s[row]:
+                filed_s = buffer.means.filed_at_s(row, stamp_s)
+                times_s = [stamp_s] if math.isnan(filed_s) else [stamp_s, filed_s]
+                if any(self.timing.window_at(each) in buffer.windows for each in times_s):
+                    return filed_s
+        return None
 
     def _objection_to_mean(self, filed_at_s: float, came_s: float) -> str:
         if math.isnan(filed_at_s):
@@ -286,21 +301,20 @@ class Filing:
 
     def _file_piece(self, piece: Datagram, job: Job) -> int:
         """Returns the work that it took."""
-        buffer, work = self.windows_at(self.timing.window_at(piece.time_s)).buffer, 0
-        if not buffer.means:
+        if not self._mean_names or self._mean_names.isdisjoint(piece.sensors):
             return self._file_readings(piece, job, piece.time_s)
-        for part, at_s in buffer.means.split(piece, buffer.full_rows if piece.qualified else buffer.rows):
-            if at_s is not None and (
-                cause := self._objection_to_mean(at_s, math.inf if job.basis else job.came_s)
-            ):
-                self.tally.add(cause, part.sensors[0])
-                job.drops.setdefault((part.sensors[0], cause), part.time_s)
+        work = 0
+        for part in singled_out(piece, self._mean_names):
+            name, stamp_s = part.sensors[0], part.time_s
+            if (filed_s := self._mean_filed_at_s(name, part.qualified, stamp_s)) is None:
+                work += self._file_readings(part, job, stamp_s)
+            elif cause := self._objection_to_mean(filed_s, math.inf if job.basis else job.came_s):
+                self.tally.add(cause, name)
+                job.drops.setdefault((name, cause), stamp_s)
                 work += PIECE_WORK
             else:
-                work += self._file_readings(
-                    part if at_s is None else replace(part, time_s=at_s), job, part.time_s
-                )
-        return work + PIECE_WORK
+                work += self._file_readings(replace(part, time_s=filed_s), job, stamp_s)
+        return work
 
     def _file_readings(self, piece: Datagram, job: Job, stamp_s: float) -> int:
         """`stamp_s` is the time that its sender gave it."""

@@ -59,12 +59,11 @@ class Columns(NamedTuple):
     unused: list[str]
     labels: Sequence[str] = ()
 
-    def with_traits(self, used: Sequence[bool]) -> "Columns":
-        """A copy in which only these of the traits' columns are chosen."""
-        others, found = self.chosen[: -len(used)], self.chosen[-len(used) :]
-        kept = [name if ours else None for name, ours in zip(found, used, strict=True)]
-        unused = [name for name in found if name and name not in (*others, *kept, *self.labels)]
-        return Columns(others + kept, self.unused + unused, self.labels)
+    def with_traits(self, used: bool) -> "Columns":
+        """Unless they are `used`, a copy in which the traits' columns are not chosen."""
+        others, found = self.chosen[: -len(traits.COLUMNS)], self.chosen[-len(traits.COLUMNS) :]
+        unused = [name for name in found if name and name not in self.labels]
+        return self if used else Columns(others + [None] * len(found), self.unused + unused, self.labels)
 
     def meanings(self) -> list[str]:
         pairs = zip(self.chosen, ALL_COLUMNS, strict=True)
@@ -84,6 +83,7 @@ def choose_columns(path: Path, written: Sequence[str], form: ListFormat, calibra
                 f"`init` and `apply` take another name with {_OPTIONS[column]}"
                 + (", or find the districts from the boundaries of --districts" * (column == "district_id"))
             )
+    chosen |= dict.fromkeys(set(traits.COLUMNS).intersection(map(column_name, form.columns.values())))
     if not any(chosen[name] for name in TERMS):
         chosen["calibrated_from"] = None
     elif calibrated:

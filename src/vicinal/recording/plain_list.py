@@ -80,7 +80,7 @@ def read_plain_list(
         gateway, district, lat, lon, packed = (each[source] for each in (gateway, district, lat, lon, packed))
     city = City(ids, gateway_ids, district_ids, gateway, district, kind, lat, lon, packed)
     distinct = np.diff(np.sort(city.id_hashes + city.kind)).all()
-    return (city, columns.with_traits(parser.used)) if distinct else None
+    return (city, columns.with_traits(parser.is_used)) if distinct else None
 
 
 def _for_each_kind(cells: _Repeated, codes: list[list[int]]) -> tuple[Ints, Ints]:

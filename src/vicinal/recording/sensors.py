@@ -204,7 +204,7 @@ def _by_rows(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> Senso
     mistakes.raise_any()
     labels = Labels.of(city, columns.labels, map(labelled.__getitem__, rows))
     return SensorList(
-        city, _in_force([each for _, each in dated.values()]), columns.with_traits(parser.used), labels
+        city, _in_force([each for _, each in dated.values()]), columns.with_traits(parser.is_used), labels
     )
 
 

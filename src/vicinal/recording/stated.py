@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterator
 from enum import IntEnum
+from functools import cache
 from typing import TypeVar
 
 import numpy as np
@@ -16,25 +17,18 @@ Cells = tuple[str, ...]
 """One row's, under `core.traits.COLUMNS`."""
 E = TypeVar("E", bound=IntEnum)
 _SIGNS = "", "mean", "evid"
-"""A column is ours only if one of its cells begins so. Asset lists have a `role` of their own, such as
-`roadside`, and one that names no evidence would change nothing anyway."""
+"""A list states traits only if a cell begins so. Asset lists have their own `role`, such as roadside."""
 
 
 class TraitsParser:
     def __init__(self, rows: Collection[Cells]) -> None:
         """`rows` are the list's distinct ones."""
-        self.used = [
-            not sign or any(row[at].lower().startswith(sign) for row in rows)
-            for at, sign in enumerate(_SIGNS)
-        ]
-        self._known: dict[Cells, int] = {}
+        cells = (pair for row in rows for pair in zip(row, _SIGNS, strict=True))
+        self.is_used = any(cell and cell.lower().startswith(sign) for cell, sign in cells)
+        self.packed = cache(self._packed)
 
-    def packed(self, row: Cells) -> int:
-        if row not in self._known:
-            self._known[row] = _parse(
-                *(cell * used for cell, used in zip(row, self.used, strict=True))
-            ).packed()
-        return self._known[row]
+    def _packed(self, row: Cells) -> int:
+        return _parse(*row).packed() if self.is_used else 0
 
 
 def _parse(period: str, reading_type: str, role: str) -> Traits:
@@ -55,7 +49,10 @@ def _choice(column: str, text: str, choices: type[E]) -> E:
         return choices[text.upper()] if text else choices(0)
     except KeyError:
         *others, last = (each.name.lower() for each in choices)
-        raise InputError(f"{column} must be {', '.join(others)} or {last}, not {text!r}") from None
+        raise InputError(
+            f"{column} must be {', '.join(others)} or {last}, not {text!r}; "
+            "if the column means something else, rename it"
+        ) from None
 
 
 def without_members(city: City) -> Iterator[tuple[int, str]]:
@@ -81,5 +78,9 @@ def described(city: City, unused: Collection[str]) -> Iterator[str]:
         yield "No role is 'evidence', so every sensor counts in its district."
     if "reading_type" in unused:
         yield "No reading_type is 'mean_start' or 'mean_end', so every reading is a sample."
-    if alike := [name for name in unused if name.startswith(("period", "reading_period", "interval"))]:
+    if alike := [
+        name for name in unused if name.startswith(("period", "interval")) or name == "reading_period"
+    ]:
         yield f"If {alike[0]} has the seconds between a sensor's readings, name it reading_period_s."
+    if alike := [name for name in unused if "humid" in name]:
+        yield f"If {alike[0]} corrects readings for humidity, name it calibration_humidity."

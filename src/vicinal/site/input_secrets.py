@@ -4,6 +4,8 @@ import glob
 import re
 import secrets
 import tomllib
+from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
@@ -25,6 +27,7 @@ _SECRETS = {
 }
 """For each input's secrets, the setting that can name one for each gateway."""
 SOURCE_NAME = re.compile(r"[a-z0-9][a-z0-9_-]{0,31}")
+_SOURCE_HEADING = re.compile(rf"""\s*\[\s*sources\s*\.\s*["']?({SOURCE_NAME.pattern})""")
 SOURCES_MAX = 16
 """For one gateway. Each has its own buffers, and one with a broker its own thread."""
 
@@ -36,6 +39,18 @@ class Section(NamedTuple):
     source: str
     """Its name under `sources`, or empty."""
     settings: dict[str, Any]
+
+    @property
+    def files(self) -> list[str]:
+        return [str(self.settings[key]) for key in self.settings.keys() & FILE_KEYS]
+
+    @property
+    def gateways(self) -> list[str]:
+        """Empty if it is for all."""
+        return list(self.settings.get("gateways", ()) if self.source else ())
+
+    def serves(self, gateway: str) -> bool:
+        return gateway in (self.gateways or [gateway])
 
     @property
     def heading(self) -> str:
@@ -95,15 +110,14 @@ def own_path(pattern: str, gateway: str) -> str:
 def make_secrets(site_path: Path, gateway: str) -> None:
     """In the operator's folder, makes up the gateway's own tokens and key if they are named and missing."""
     for section in sections_of(read_table(site_path)) if (site_path / paths.AUTHORITY_KEY).exists() else ():
-        gateways = section.settings.get("gateways", [])
-        if unknown := [name for name in gateways if not paths.gateway_file(site_path, name).exists()]:
+        if unknown := [name for name in section.gateways if not paths.gateway_file(site_path, name).exists()]:
             raise InputError(
                 f"{site_path / paths.INPUTS}: {section.heading} is for the gateway {unknown[0]!r}, which the "
                 "site lacks; correct that, or first add its sensors with `vicinal apply`"
             )
         pattern = str(section.settings.get(_MADE_UP.get(section.protocol, ""), ""))
         path = site_path / own_path(pattern, gateway)
-        if _is_own_in_site(pattern) and gateway in (gateways or [gateway]) and not path.exists():
+        if _is_own_in_site(pattern) and section.serves(gateway) and not path.exists():
             make_folder(path.parent)
             write_new(path, f"{secrets.token_hex(24)}\n".encode(), SECRET)
 
@@ -113,7 +127,7 @@ class InputFiles:
 
     def __init__(self, site_path: Path) -> None:
         self._site_path, sections = site_path, sections_of(read_table(site_path))
-        named = [str(own[key]) for *_, own in sections for key in own.keys() & FILE_KEYS]
+        named = [path for each in sections for path in each.files]
         self._own = [_own_part(pattern) for pattern in named if _is_own_in_site(pattern)]
         wildcards = (glob.escape(pattern).replace(GATEWAY, "*") for pattern in self._own)
         anyones = {file for each in wildcards for path in site_path.glob(each) for file in _files(path)}
@@ -128,17 +142,50 @@ class InputFiles:
             if any(part.partition(".")[0] in ids for part in file.relative_to(folder).parts)
         }
         anyones -= {site_path / path for path in named}
-        self._common = [*_files(site_path / paths.INPUTS), *_files(folder) - anyones]
+        self._common, self._sections = _files(folder) - anyones, sections
 
     def of(self, gateway: str) -> list[Path]:
         make_secrets(self._site_path, gateway)
         own = (_files(self._site_path / own_path(pattern, gateway)) for pattern in self._own)
-        return sorted(set(self._common).union(*own))
+        needed, others = (
+            {
+                self._site_path / path
+                for each in self._sections
+                if each.serves(gateway) == ours
+                for path in each.files
+            }
+            for ours in (True, False)
+        )
+        return sorted((self._common - (others - needed)).union(*own))
+
+    def settings_of(self, gateway: str) -> bytes | None:
+        """`inputs.toml` without other gateways' sources, whose secrets it is not to have."""
+        if not (path := self._site_path / paths.INPUTS).exists():
+            return None
+        others = frozenset(each.source for each in self._sections if not each.serves(gateway))
+        return _without_sources(path.read_bytes(), others) if others else path.read_bytes()
+
+
+@lru_cache
+def _without_sources(data: bytes, names: frozenset[str]) -> bytes:
+    """It cuts the text at its headings, so that the rest stays as the operator wrote it."""
+    tables = re.split(r"(?m)^(?=[ \t]*\[)", text := data.decode("utf-8-sig"))
+    kept = "".join(
+        each for each in tables if not (found := _SOURCE_HEADING.match(each)) or found[1] not in names
+    )
+    wanted = tomllib.loads(text)
+    wanted["sources"] = {name: own for name, own in wanted["sources"].items() if name not in names}
+    with suppress(ValueError):
+        if {"sources": {}} | tomllib.loads(kept) == wanted:
+            return kept.encode()
+    raise InputError(f"in {paths.INPUTS}, write each source under its own heading, as [sources.{min(names)}]")
 
 
 def refuse_shared_secrets(site_path: Path) -> None:
     """For a site with several gateways. A secret that works only on a gateway's own machine does no harm."""
     for each in sections_of(read_table(site_path)):
+        if len(each.gateways) == 1:
+            continue
         name, source, section = each
         host, given = str(section.get("host", "127.0.0.1" if name == "http" else "")), dict(section)
         if name == "mqtt":

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, TypeGuard
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import KindSpec
 from vicinal.core.schedule import place_of
+from vicinal.core.traits import ReadingType, Traits
 from vicinal.gateway.inputs.missing_kinds import Contents
 from vicinal.site.gateway_file import GatewayFile
 
@@ -103,9 +104,23 @@ class Sensors:
         self._ids = set[str]().union(*self._kinds)
         self._lowered, self._folded = _spellings(self._ids, str.lower), _spellings(self._ids, _fold)
         self._added_window, self._newcomers = file.added_window, frozenset(file.newcomers)
+        self._lasts_s = {
+            sensor: traits.period_s
+            for term in self._terms
+            for sensor, traits in zip(
+                term.roster.sensors, map(Traits.unpacked, term.roster.traits), strict=False
+            )
+            if traits.reading_type is ReadingType.MEAN_START
+        }
 
     def kinds_at(self, sensor: str, time_s: float) -> dict[str, KindSpec]:
-        """By name. Empty if the gateway did not have the sensor then."""
+        """By name. Empty if the gateway did not have the sensor then, nor at the end of a mean from then."""
+        kinds = self._listed_at(sensor, time_s)
+        if sensor in self._lasts_s:
+            return kinds | self._listed_at(sensor, time_s + self._lasts_s[sensor] - 1)
+        return kinds
+
+    def _listed_at(self, sensor: str, time_s: float) -> dict[str, KindSpec]:
         if self.precedes_gateway(sensor, time_s):
             return {}
         return self._kinds[self._place(time_s)].get(sensor, {})

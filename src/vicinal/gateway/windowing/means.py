@@ -4,7 +4,7 @@ A mean is filed as one reading, in the last of the site's periods that it covers
 late arrivals are dealt with as any reading's are.
 """
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import replace
 
 import numpy as np
@@ -30,23 +30,8 @@ class MeanSensors:
         return len(self._rows) > 0
 
     def filed_at_s(self, row: int, stamp_s: float) -> float:
-        """The time under which a reading with this stamp is filed. NaN for a mean at no period's edge."""
-        if not self.period_s[row]:
-            return stamp_s
+        """The time under which a mean with this stamp is filed. NaN if that is at no period's edge."""
         return float(period_ends_s(self._traits[row], np.array(stamp_s))) - self._timing.period_s
-
-    def split(self, piece: Datagram, rows: dict[str, int]) -> Iterator[tuple[Datagram, float | None]]:
-        """Its samples, and then each of its means with its `filed_at_s`. `rows` are by name."""
-        places = [at for at, name in enumerate(piece.sensors) if name in rows and self.period_s[rows[name]]]
-        if len(places) < len(piece.sensors):
-            samples = piece.values.copy()
-            samples[places] = np.nan
-            yield replace(piece, values=samples), None
-        for number, step in np.argwhere(~np.isnan(piece.values[places])).tolist():
-            at, stamp_s = places[number], piece.time_s + step * piece.step_s
-            name, value = piece.sensors[at], piece.values[at : at + 1, step : step + 1]
-            mean = replace(piece, sensors=(name,), time_s=stamp_s, values=value, span_s=None)
-            yield mean, self.filed_at_s(rows[name], stamp_s)
 
     def spread(self, window: int, readings: Floats) -> tuple[Floats, Ints | None]:
         """The readings with each mean in every period that it covers, and `Report.periods_s` if it has any.
@@ -64,3 +49,13 @@ class MeanSensors:
             filed & (period_s > self._timing.window_s) & np.isfinite(own[:, -1])
         )
         return spread, periods_s if periods_s.any() else None
+
+
+def singled_out(piece: Datagram, names: Container[str]) -> Iterator[Datagram]:
+    """The readings of the other sensors, and then each one of these by itself."""
+    if others := [at for at, name in enumerate(piece.sensors) if name not in names]:
+        yield replace(piece, sensors=tuple(piece.sensors[at] for at in others), values=piece.values[others])
+    for at, name in enumerate(piece.sensors):
+        for step in np.flatnonzero(~np.isnan(piece.values[at])).tolist() if name in names else ():
+            stamp_s, value = piece.time_s + step * piece.step_s, piece.values[at : at + 1, step : step + 1]
+            yield replace(piece, sensors=(name,), time_s=stamp_s, values=value, span_s=None)

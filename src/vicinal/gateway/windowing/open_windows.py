@@ -94,7 +94,11 @@ class OpenWindows:
             self.report(window, now_s)
         elif self._record(window) and (early := self._spool.unsent(window)):
             self._made.append(early)  # It was spooled before it ended, as at a restart.
-        elif arrivals.any_in_touch(window) and not self._record(window):
+        elif (
+            window >= self._gateway_file.added_window
+            and arrivals.any_in_touch(window)
+            and not self._record(window)
+        ):
             # It spares the centre its wait, and shows that the sensors are only slow or late.
             self._file(window, self._aggregator.silence(window, self._simulated), b"")
 

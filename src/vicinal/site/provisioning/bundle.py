@@ -100,6 +100,8 @@ def _gateway(site: Site, name: str, draft: Path, revoked: tuple[str, ...], input
         file = file.with_limits(signed.kinds, signed.lateness_days)
     write_new(path, msgspec.structs.replace(file, revoked=revoked).encode(), SECRET)
     _copy(site, draft, inputs.of(name), SECRET)
+    if (settings := inputs.settings_of(name)) is not None:
+        write_new(draft / paths.INPUTS, settings, SECRET)
 
 
 def _input_files(site: Site) -> InputFiles:
