@@ -50,3 +50,9 @@ registrars are the first cell's own replicas.
 A new cell waited 30 windows for the last ones of its predecessor, so an all-clear came 250 s late if that had died. It now waits so long only for
 a district of which it has inherited nothing. The all-clear came 10 s after it was due, as the other districts' did. That also ended the wait
 after a recut in a site's first 30 s.
+
+## `dark` on one node and not yet on the next
+
+The whole simulation found that each node served its own file of stoppages. A reader could see an alert vanish for 3 s by changing nodes, and for
+as long as a disk was full. Calling such districts `unavailable` was not built, since that needs a lease from the survey to the read process. A read now
+has its node ask the others first, while any cell is overdue or has just returned. That costs it 30 ms, or 0.5 s with a peer paused.

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import time
+from types import SimpleNamespace
 from xml.etree import ElementTree
 
 import pytest
@@ -12,7 +13,7 @@ from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reads, just_after, make_site
 from tests.alerts.town import HEAT, UNKNOWN, WARY, broken
-from vicinal.alerts.stoppages import Stoppage, write_stoppages
+from vicinal.alerts.stoppages import Stoppage
 from vicinal.api.http.server import application
 from vicinal.api.node import ReadNode
 
@@ -36,11 +37,14 @@ def city(tmp_path_factory):
     return site, cells, corrected
 
 
-def ask(city, story, down=False, now_s=time.time, trusted_from=-1):
+def ask(city, story, down=False, now_s=time.time, trusted_from=-1, stoppages=()):
+    async def known():
+        return list(stoppages)
+
     async def run():
         site, cells, _ = city
         name = site.settings.nodes[0].name
-        node = ReadNode(site, name, site.data_dir(name), upstream=None)
+        node = ReadNode(site, name, site.data_dir(name), SimpleNamespace(stoppages=known))
         real, node.reads = node.reads, Reads(cells)
         node.access.now_s = now_s
         node.reads.trusted = dict.fromkeys(cells, trusted_from)
@@ -281,9 +285,8 @@ def test_a_stopped_cells_districts_are_dark_and_the_others_alerts_are_still_in_c
     (lost, quiet), (_, hot) = cells.items()
     quiet.run(9)
     hot.run(9, mean=36, only=None)
-    names, window, folder = site.cell(lost).districts, quiet.window, site.data_dir("n1")
-    folder.mkdir(parents=True, exist_ok=True)
-    write_stoppages(folder, [Stoppage(lost, 0, names, window - 3, (window - 1) * is_back)])
+    names, window = site.cell(lost).districts, quiet.window
+    known = [Stoppage(lost, 0, names, window - 3, (window - 1) * is_back)]
 
     async def story(get):
         answer = await get("/v1/alerts", district=names[0])
@@ -304,4 +307,28 @@ def test_a_stopped_cells_districts_are_dark_and_the_others_alerts_are_still_in_c
             await get(link.get("href"))
         await get("/v1/alerts/cap", 200 if is_back else 503, partial="false")
 
-    ask((site, cells, None), story, down=() if is_back else [lost], now_s=lambda: just_after(hot))
+    ask(
+        (site, cells, None),
+        story,
+        down=() if is_back else [lost],
+        now_s=lambda: just_after(hot),
+        stoppages=known,
+    )
+
+
+def test_stoppages_are_asked_for_while_a_cell_is_overdue_and_not_in_calm_times(tmp_path, monkeypatch):
+    monkeypatch.setattr("vicinal.api.query.stoppages.SETTLE_S", 0)
+    site, cells = make_site(tmp_path, windows_ago=9)
+    [(name, cell)], known, late_s = cells.items(), [], [0]
+    cell.run(9)
+
+    async def story(get):
+        for _ in range(2):
+            await asyncio.sleep(0.01)
+            await get("/v1/alerts")
+        known.append(Stoppage(name, 0, ("north",), cell.window))
+        assert (await get("/v1/alerts"))["open"] == []
+        late_s[0] = 30
+        assert [each["rule"] for each in (await get("/v1/alerts"))["open"]] == ["dark"]
+
+    ask((site, cells, None), story, now_s=lambda: just_after(cell) + late_s[0], stoppages=known)

@@ -9,7 +9,7 @@ import pytest
 from tests.admin.editing import decide
 from tests.alerts.town import town
 from verification.simulation.loop import VirtualLoop
-from vicinal.aio import monotonic_s
+from vicinal.aio import Background, monotonic_s
 from vicinal.alerts.notify.receiver import Receiver
 from vicinal.alerts.stoppages import FILE, read_stoppages
 from vicinal.core.errors import Unavailable
@@ -41,7 +41,13 @@ class Nodes:
         for name in names:
             (self._path / name).mkdir(exist_ok=True)
             self._watches[name] = watch = StoppageWatch(
-                self.site, name, self._path / name, self.now_s, *self._wiring(name), lambda: SETTINGS
+                self.site,
+                name,
+                self._path / name,
+                self.now_s,
+                *self._wiring(name),
+                lambda: SETTINGS,
+                Background(),
             )
             self._tasks[name] = self._runner.get_loop().create_task(watch.run())
 
@@ -78,6 +84,9 @@ class Nodes:
 
     def told(self):
         return [(each["event"], each["alert"]["rule"], each["alert"]["district"]) for each in self.hook]
+
+    def read(self, name):
+        return [(each.cell, bool(each.ended)) for each in self._runner.run(self._watches[name].known())]
 
     def stored(self):
         return {tuple(read_stoppages(self._path / name)) for name in self._watches}
@@ -163,3 +172,13 @@ def test_a_webhook_that_was_down_gets_both_steps_in_order(nodes):
     nodes.wait(20)
     assert list(dict.fromkeys(nodes.told())) == steps(nodes, "opened", "cleared")
     assert len({each["key"] for each in nodes.hook}) == 2
+
+
+def test_a_node_that_has_missed_every_survey_shows_what_its_peers_have_shown(nodes):
+    nodes._tasks.pop("n6").cancel()
+    nodes.kill("n4", "n5")
+    nodes.wait(85)
+    assert nodes.read("n1") == nodes.read("n6") == [(nodes.cell.id, False)]
+    nodes.start("n4")
+    nodes.wait(10)
+    assert nodes.read("n1") == nodes.read("n6") == [(nodes.cell.id, True)]

@@ -133,7 +133,7 @@ def test_a_node_fetches_the_past_alerts_of_a_cell_that_it_never_held(tmp_path):
             raise Unavailable("it is switched off")
         return Inheritance([summary], None, WINDOW, True)
 
-    notifier = Notifier(site, "newcomer", tmp_path / "data", time.time, dict, call, read_outages=None)
+    notifier = Notifier(site, "newcomer", tmp_path / "data", time.time, dict, call, None, Background())
     with closing(LocalReads(tmp_path / "data", dict, notifier.fetch)) as reads:
         assert asyncio.run(reads.window(cell.id, WINDOW)).summary.alerts == decode_summary(summary).alerts
 

@@ -177,6 +177,9 @@ class Protocol:
     async def obstacles_to_stopping(self):
         return []
 
+    async def stoppages(self):
+        return []
+
     async def submit(self, authorization, body):
         return 200, msgspec.msgpack.encode({"authorization": authorization, "size": len(body)})
 

@@ -135,8 +135,9 @@ class Node:
             member.check_read,
             member.is_steady,
             self._stop_safety.obstacles,
+            lambda: self._notifier.stoppages.known(),
         )
-        self._notifier = Notifier(
+        self._notifier: Notifier = Notifier(
             site,
             name,
             data_dir,
@@ -146,6 +147,7 @@ class Node:
             },
             call=mesh.call,
             read_outages=self._reads.outages,
+            background=background,
         )
         self.clean_stop = CleanStop(self._context, self._cells, self._reads, self._ingest, self._notifier)
 

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.aio import Background, together
+from vicinal.alerts.stoppages import Stoppage
 from vicinal.api.http.server import Drain, serve
 from vicinal.core.errors import Unavailable
 from vicinal.core.process import start_logging
@@ -149,6 +150,10 @@ class ParentUpstream:
     async def obstacles_to_stopping(self) -> list[str]:
         told: Obstacles = await self.connection.call(AskToStop(), SUBMIT_S)
         return told.reasons
+
+    async def stoppages(self) -> list[Stoppage]:
+        told: reader.Stoppages = await self.connection.call(reader.AskStoppages(), SUBMIT_S)
+        return told.stoppages
 
     async def submit(self, authorization: str, body: bytes) -> tuple[int, bytes]:
         submitted: reader.Submitted = await self.connection.call(reader.Submit(authorization, body), SUBMIT_S)

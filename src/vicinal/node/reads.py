@@ -10,6 +10,7 @@ from contextlib import contextmanager, suppress
 import msgspec
 
 from vicinal.aio import Background, Batcher, Signal, monotonic_s, together, until_tick_s
+from vicinal.alerts.stoppages import Stoppage
 from vicinal.core.errors import Unavailable
 from vicinal.node.cell import HeldCell
 from vicinal.node.messages import reader as asks
@@ -48,6 +49,7 @@ class ReadProcess:
         check_plan: Callable[[int], None],
         may_last: Callable[[int], bool],
         obstacles: Callable[[], Awaitable[list[str]]],
+        stoppages: Callable[[], Awaitable[list[Stoppage]]],
     ) -> None:
         """`check_plan` refuses an asker who knows too few plans. Every answer is checked once it is made.
 
@@ -62,6 +64,7 @@ class ReadProcess:
         self._check_plan = check_plan
         self._may_last = may_last
         self._obstacles = obstacles
+        self._stoppages = stoppages
         self.listening_since_s: float | None = None
         self._withdrawals: int | None = None
         """The pipe on which lasting answers are withdrawn."""
@@ -162,6 +165,8 @@ class ReadProcess:
                 return asks.Decidable(replica.decidable() & replica.gaps.readable)
             case AskToStop():
                 return Obstacles(await self._obstacles())
+            case asks.AskStoppages():
+                return asks.Stoppages(await self._stoppages())
             case asks.Listening():
                 self.listening_since_s = monotonic_s()
                 return Done()

@@ -1,12 +1,15 @@
 """What the read service needs from the replica process of its node."""
 
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from typing import Any, Protocol
+from typing import TYPE_CHECKING, Any, Protocol
 
 import msgspec
 
 from vicinal.replication.store import Claim
 from vicinal.replication.trust import Windows
+
+if TYPE_CHECKING:
+    from vicinal.alerts.stoppages import Stoppage
 
 OUTAGE_NEWS = "outage news"
 """In place of a cell, for the handler of `answer_with`: the node's own notifier asks about all cells."""
@@ -138,6 +141,9 @@ class Upstream(Protocol):
 
     async def obstacles_to_stopping(self) -> list[str]:
         """Why this node must not be stopped now, by what its peers say after this call began."""
+
+    async def stoppages(self) -> "list[Stoppage]":
+        """Those of this node, and of the peers that answer it after this call began."""
 
     async def submit(self, authorization: str, body: bytes) -> tuple[int, bytes]:
         """Handles `POST /v1/reports`. Returns the status and the body of the answer."""

@@ -6,17 +6,17 @@ from collections.abc import Sequence
 from contextlib import suppress
 from weakref import WeakKeyDictionary
 
-from vicinal.alerts import stoppages
 from vicinal.alerts.judging.corrections import corrected_verdicts
 from vicinal.alerts.judging.suspects import SuspectSensors
 from vicinal.alerts.judging.verdicts import Judge, index_of
 from vicinal.alerts.notify import cap
 from vicinal.alerts.records import RecordReader
-from vicinal.alerts.state import Alert, Key, Known, StoppageAlert, Terms, Track, Verdict, decode
+from vicinal.alerts.state import Alert, Key, Known, Terms, Track, Verdict, decode
 from vicinal.alerts.status import Entry, Head, Status, StatusReader
 from vicinal.alerts.views import AlertView, Verdicts, Views, map_url
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
+from vicinal.api.query.stoppages import StoppageReader
 from vicinal.core.errors import InputError
 from vicinal.core.layout import Layout
 from vicinal.core.timing import SPAN
@@ -39,24 +39,10 @@ class AlertReader:
         self.past = RecordReader(lambda: catalog.site, node.reads, node.reads.expired_records)
         self._verdicts: WeakKeyDictionary[Head, Verdicts] = WeakKeyDictionary()
         self._settings, self._loaded_s = AlertSettings(), float("-inf")
-        self._stoppage_alerts: list[StoppageAlert] = []
-        self.stoppages_edition: tuple[int, ...] = ()
-        """It changes whenever `stoppage_alerts` does."""
+        self.stoppages = StoppageReader(node)
 
     async def status(self) -> Status:
         return await self._statuses.status(self._access.now_s())
-
-    def stoppage_alerts(self) -> list[StoppageAlert]:
-        """Those that are open, and those that have ended."""
-        try:
-            found = (self._data_dir / stoppages.FILE).stat()
-        except OSError:
-            return []
-        if (edition := (found.st_ino, found.st_mtime_ns, found.st_size)) != self.stoppages_edition:
-            kept, site_id = stoppages.read_stoppages(self._data_dir), self._catalog.site.id
-            self._stoppage_alerts = [alert for each in kept for alert in each.alerts(site_id)]
-            self.stoppages_edition = edition
-        return self._stoppage_alerts
 
     async def status_at(self, window: int) -> Status:
         """The alerts' status, as that window's blocks alone tell it."""

@@ -87,14 +87,14 @@ async def alerts(node: ReadNode, request: web.Request) -> web.Response:
         page = await reader.past.page(status, chosen.has, first, end, limit)
         if page.unread and (state == "past" or end is not None):
             raise Unavailable(f"some past alerts of district {min(page.unread)} cannot be confirmed")
-    stopped = [alert for alert in reader.stoppage_alerts() if chosen.has(DARK, alert.district)]
+    stopped = [alert for alert in await reader.stoppages.alerts(status) if chosen.has(DARK, alert.district)]
     if state != "open":
         _add_ended(page, stopped, first, end, limit)
     dark = [alert for alert in stopped if alert.is_open]
     key = (
         "alerts",
         status.edition,
-        reader.stoppages_edition,
+        reader.stoppages.edition,
         chosen,
         state,
         first,
@@ -149,20 +149,23 @@ async def verdicts(node: ReadNode, request: web.Request) -> web.Response:
     chosen, corrected = _Chosen.of(node, request, status), Corrected()
     for head in () if at is None else _heads(status, chosen):
         corrected |= await reader.corrected(head)
+    stopped = [] if at is None else await reader.stoppages.alerts(status)
 
     def make() -> bytes:
         answer = _verdicts(reader, status, chosen, corrected)
         if at is not None:
-            answer.open = _open_at(reader, status, chosen, window)
+            answer.open = _open_at(reader, status, stopped, chosen, window)
         return encode(answer)
 
     return _shared(node, ("verdicts", status.edition, chosen), JSON, make)
 
 
-def _open_at(reader: AlertReader, status: Status, chosen: "_Chosen", window: int) -> list[AlertView]:
+def _open_at(
+    reader: AlertReader, status: Status, stopped: Sequence[Alert], chosen: "_Chosen", window: int
+) -> list[AlertView]:
     views = reader.views()
     found = [reader.view(views, status, *each) for each in status.open if chosen.has(*each[0].key)]
-    for alert in (each for each in reader.stoppage_alerts() if chosen.has(DARK, each.district)):
+    for alert in (each for each in stopped if chosen.has(DARK, each.district)):
         if alert.steps[0].window <= window and (alert.is_open or window < alert.steps[-1].window):
             found.append(views.alert(msgspec.structs.replace(alert, steps=alert.steps[:1])))
     return found
@@ -193,7 +196,7 @@ async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
     snapshot = Snapshot(judged_s, status, page.links, views, 0.0)
     past, stopped = (
         Page([link for link in page.links if not _misleads(link, snapshot)]),
-        reader.stoppage_alerts(),
+        await reader.stoppages.alerts(status),
     )
     _add_ended(
         past,
@@ -205,7 +208,7 @@ async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
     present = [*(alert for _, alert in status.listed), *(alert for alert in stopped if alert.is_open)]
     links = [*map(cap.link_of, present), *past.links[:LIMIT_DEFAULT]]
     public, updated = list(filter(cap.is_public, links)), datetime.fromtimestamp(judged_s, UTC)
-    key = ("cap", status.edition, reader.stoppages_edition, frozenset(page.unread))
+    key = ("cap", status.edition, reader.stoppages.edition, frozenset(page.unread))
     return _shared(
         node, key, ATOM, lambda: reader.cap_writer().feed(public, updated, sorted(status.unavailable))
     )
@@ -215,7 +218,7 @@ async def cap_message(node: ReadNode, request: web.Request) -> web.Response:
     reader, wanted = reader_of(node), request.match_info["identifier"]
     window, status = wanted.rpartition(".")[2], await reader.status()
     links = [*status.orphans, *(cap.link_of(alert) for _, alert in status.listed)]
-    for alert in reader.stoppage_alerts():
+    for alert in await reader.stoppages.alerts(status):
         links += map(cap.link_of, (alert, msgspec.structs.replace(alert, steps=alert.steps[:1])))
     if window.isascii() and window.isdigit() and len(window) <= 12:
         for state in (await reader.past.states_at(int(window), status.unavailable)).values():

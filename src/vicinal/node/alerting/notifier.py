@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from vicinal.aio import monotonic_s, together
+from vicinal.aio import Background, monotonic_s, together
 from vicinal.alerts.notify.progress import SILENCE, Progress
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.alerting.departed import Departed
@@ -59,6 +59,7 @@ class Notifier:
         newest: Callable[[], dict[str, int]],
         call: Callable[[str, str, AlertRequest | AskInheritance, float], Awaitable[Any]],
         read_outages: Callable[[bytes], Awaitable[bytes]],
+        background: Background,
     ) -> None:
         """`newest` gives the newest window of each cell on this disk. `read_outages` asks the read process.
 
@@ -72,7 +73,9 @@ class Notifier:
         except InputError as error:
             self._settings, self._mistake = alerts_file.load_kept(site.path, data_dir), str(error)
         self._newest, self._departed = newest, Departed(site, data_dir, now_s)
-        self._stoppages = StoppageWatch(site, name, data_dir, now_s, newest, call, lambda: self._settings)
+        self.stoppages = StoppageWatch(
+            site, name, data_dir, now_s, newest, call, lambda: self._settings, background
+        )
         self._own: dict[str, int] = {}
         self._theirs: dict[str, int] = {}
         """Each cell's newest window, here and on other nodes. The thread reads them: replace them whole."""
@@ -91,7 +94,7 @@ class Notifier:
 
     def answer(self, request: AlertRequest) -> AlertReply:
         if isinstance(request, AskFindings):
-            return self._stoppages.answer(request)
+            return self.stoppages.answer(request)
         if isinstance(request, AskAlertStatus):
             return AlertStatus(self._own, self._digests())
         running = self._running
@@ -133,10 +136,10 @@ class Notifier:
             found.append(
                 f"node {peer} has another {', '.join(names)} in {paths.ALERTS}; give all the same file"
             )
-        return found + self._departed.problems() + self._stoppages.problems()
+        return found + self._departed.problems() + self.stoppages.problems()
 
     async def run(self) -> None:
-        await together(self._deliver(), self._survey(), self._departed.run(), self._stoppages.run())
+        await together(self._deliver(), self._survey(), self._departed.run(), self.stoppages.run())
 
     async def _deliver(self) -> None:
         while True:

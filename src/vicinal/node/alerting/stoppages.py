@@ -10,8 +10,8 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from vicinal.aio import Background, until_tick_s
-from vicinal.alerts.stoppages import Detector, read_stoppages, write_stoppages
+from vicinal.aio import Background, Batcher, outcome, until_tick_s
+from vicinal.alerts.stoppages import Detector, Stoppage, read_stoppages, write_stoppages
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages.alerts import AskFindings, Found
 from vicinal.node.rpc.peers import SITE
@@ -24,6 +24,8 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 SURVEY_S = 3.0
 ASK_S = 2.0
+READ_S, LINGER_S = 0.5, 0.03
+"""A read waits so long for a peer, and so long for other reads to share its round."""
 
 
 class StoppageWatch:
@@ -36,6 +38,7 @@ class StoppageWatch:
         newest: Callable[[], dict[str, int]],
         call: Callable[[str, str, AskFindings, float], Awaitable[Any]],
         settings: Callable[[], AlertSettings],
+        background: Background,
     ) -> None:
         """`newest` gives the newest window of each cell on this disk."""
         self._site, self._name, self._data_dir, self._now_s = site, name, data_dir, now_s
@@ -44,6 +47,15 @@ class StoppageWatch:
         self._detector = Detector(site, name, self._saved)
         self._senders: tuple[AlertSettings | None, list[StoppageSender]] = None, []
         self._sending: dict[str, asyncio.Task[None]] = {}
+        self._rounds: Batcher[None] = Batcher(background, self._catch_up, LINGER_S)
+
+    async def known(self) -> list[Stoppage]:
+        """With all that the peers in reach knew when this was called, and so may have shown to a reader."""
+        await outcome(self._rounds.add([]))
+        return self._detector.stoppages
+
+    async def _catch_up(self, _: list[None]) -> None:
+        await self._ask_all(READ_S)
 
     def answer(self, request: AskFindings) -> Found:
         stoppages = [] if request.digest == self._digest() else self._detector.stoppages
@@ -70,26 +82,31 @@ class StoppageWatch:
                             sending = sender.send(stoppages, rank, self._now_s())
                             self._sending[sender.receiver.id] = background.spawn(sending)
 
-    async def _survey(self) -> int:
-        """Returns how many of the nodes that answered come before this one."""
+    async def _ask_all(self, timeout_s: float) -> dict[str, Found]:
+        """Also merges the stoppages of those that answer."""
         answers, request = dict[str, Found](), AskFindings(self._digest())
 
         async def ask(peer: str) -> None:
             with suppress(Unavailable, TimeoutError):
-                async with asyncio.timeout(ASK_S):
-                    answers[peer] = await self._call(peer, SITE, request, ASK_S)
+                async with asyncio.timeout(timeout_s):
+                    answers[peer] = await self._call(peer, SITE, request, timeout_s)
+                    self._detector.merge(answers[peer].stoppages)
 
         await asyncio.gather(*map(ask, sorted(self._site.membership.needed() - {self._name})))
+        return answers
+
+    async def _survey(self) -> int:
+        """Returns how many of the nodes that answered come before this one."""
+        answers = await self._ask_all(ASK_S)
         newest = dict(self._newest())
         for answer in answers.values():
             newest |= {cell: max(window, newest.get(cell, -1)) for cell, window in answer.newest.items()}
-            self._detector.merge(answer.stoppages)
         findings = {peer: answer.findings for peer, answer in answers.items()}
         self._detector.survey(self._now_s(), SURVEY_S, newest, findings)
         return sum(peer < self._name for peer in answers)
 
     async def _save(self) -> None:
-        """The read process goes by the file. A full disk holds back no message."""
+        """A full disk holds back no message, and no read."""
         if (stoppages := self._detector.stoppages) != self._saved:
             try:
                 await asyncio.to_thread(write_stoppages, self._data_dir, stoppages)

@@ -1,5 +1,6 @@
 """What passes between a node and a read process. `schema.upstream` says what each call means."""
 
+from vicinal.alerts.stoppages import Stoppage
 from vicinal.node.messages.restarts import AskToStop, Obstacles
 from vicinal.replication.messages import Done, Message
 from vicinal.replication.store import Claim
@@ -65,6 +66,14 @@ class Status(Message, frozen=True, tag="Status"):
     status: NodeStatus
 
 
+class AskStoppages(Message, frozen=True, tag="AskStoppages"):
+    """Answered by `Stoppages`."""
+
+
+class Stoppages(Message, frozen=True, tag="Stoppages"):
+    stoppages: list[Stoppage]
+
+
 class Submit(Message, frozen=True, tag="Submit"):
     authorization: str
     body: bytes
@@ -116,8 +125,19 @@ class Credentials(Message, frozen=True, tag="Credentials"):
     now_s: float
 
 
-Ask = Confirm | AskStatus | AskTrust | AskDecidable | Submit | CopyModel | Verify | Listening | AskToStop
-Told = Confirmed | Status | Trust | Decidable | Submitted | Copied | Obstacles | Done
+Ask = (
+    Confirm
+    | AskStatus
+    | AskTrust
+    | AskDecidable
+    | Submit
+    | CopyModel
+    | Verify
+    | Listening
+    | AskToStop
+    | AskStoppages
+)
+Told = Confirmed | Status | Trust | Decidable | Submitted | Copied | Obstacles | Stoppages | Done
 ToNode = Ask | Relayed | Done
 ToReader = Told | Committed | Configured | Credentials | Drain | Relay
 PeerRequest = Holds | Relay
