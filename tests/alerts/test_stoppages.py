@@ -174,11 +174,12 @@ def test_a_webhook_that_was_down_gets_both_steps_in_order(nodes):
     assert len({each["key"] for each in nodes.hook}) == 2
 
 
-def test_a_node_that_has_missed_every_survey_shows_what_its_peers_have_shown(nodes):
-    nodes._tasks.pop("n6").cancel()
+def test_a_node_that_has_yet_to_survey_shows_what_its_peers_have_shown(nodes):
     nodes.kill("n4", "n5")
     nodes.wait(85)
-    assert nodes.read("n1") == nodes.read("n6") == [(nodes.cell.id, False)]
+    assert nodes.read("n1") == [(nodes.cell.id, False)]
     nodes.start("n4")
+    assert nodes.read("n4") == [(nodes.cell.id, False)]
     nodes.wait(10)
-    assert nodes.read("n1") == nodes.read("n6") == [(nodes.cell.id, True)]
+    nodes.start("n5")
+    assert nodes.read("n5") == nodes.read("n1") == [(nodes.cell.id, True)]
