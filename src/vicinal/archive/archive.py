@@ -9,7 +9,7 @@ import msgspec
 
 from vicinal.archive import documents, manifest
 from vicinal.archive.copies import Copies
-from vicinal.archive.encoding import Upload
+from vicinal.archive.encoding import Upload, release_memory
 from vicinal.archive.manifest import HOURS_MANIFEST, MANIFEST, Generation, parse_object
 from vicinal.archive.span import ArchivedSpan, check_sha256
 from vicinal.archive.store import PATIENT, ObjectStore, Patience, open_stores
@@ -81,6 +81,7 @@ class Archive:
 
         It empties `upload.files`, to make room for that.
         """
+        release_memory()
         listed = upload.manifest
         span = self.open(listed.cell, listed.span, Generation.parse(listed.generation))
         span.manifest = listed

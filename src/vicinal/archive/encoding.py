@@ -8,6 +8,7 @@ from typing import NamedTuple
 from zoneinfo import ZoneInfo
 
 import numpy as np
+import pyarrow as pa
 
 from vicinal.archive import hours, manifest
 from vicinal.archive.manifest import File, Generation, Manifest, Part
@@ -66,6 +67,7 @@ def encode(
         table for scope, source in sources.items() for table in hours.tables([source], scope, *hours_s)
     )
     files[manifest.RECORDS] = Encoded(records.write(each.summary for each in rests), [])
+    release_memory()
     files |= _window_files(runs, rests)
     listed = {n: File(len(f.data), hashlib.sha256(f.data).hexdigest(), f.ranges) for n, f in files.items()}
     lists = [layouts.encode(run.index) for run in runs]
@@ -80,15 +82,20 @@ def encode(
     )
 
 
+def release_memory() -> None:
+    """Gives back to the system what has been freed, since the next step's large arrays cannot reuse it."""
+    pa.system_memory_pool().release_unused()
+
+
 def _window_files(runs: list[Run], rests: list[Value]) -> dict[str, Encoded]:
     summaries = ([blocks.decompressed(each.summary)] for each in rests)
     remainders = ([each.used, blocks.decompressed(each.detail)] for each in rests)
     return {
+        manifest.SENSORS: windows.write_sensors(runs),  # First, since it needs the most memory.
         manifest.DISTRICTS: results.write(table for run in runs for table in results.plain_windows(run)),
         manifest.CURVES: windows.write_curves(runs),
         manifest.SUMMARIES: windows.write_bytes(summaries, ["summary"], BYTES_GROUP_WINDOWS),
         manifest.BLOCKS: windows.write_bytes(remainders, ["used", "remainder"], BYTES_GROUP_WINDOWS),
-        manifest.SENSORS: windows.write_sensors(runs),
     }
 
 

@@ -17,7 +17,7 @@ from vicinal.results.means import by_means
 from vicinal.results.periods import windows_of
 from vicinal.results.rollup import Tally
 
-TABLE_ROWS = 16_000
+TABLE_ROWS = 5_000
 
 
 class Source(NamedTuple):

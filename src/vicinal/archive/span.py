@@ -22,7 +22,7 @@ from vicinal.results.block import SENSOR_COLUMNS, View
 from vicinal.results.codec import decode_overlay
 from vicinal.results.index import Index
 
-REBUILD_VALUES = 5_000_000
+REBUILD_VALUES = 3_500_000
 """Rows times windows that are turned back into blocks at once. Each such batch reads all the sensors."""
 
 T = TypeVar("T")

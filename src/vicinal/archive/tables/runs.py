@@ -13,7 +13,7 @@ from vicinal.results.block import DistrictRows, PeriodMeans, SensorRows, View
 from vicinal.results.codec import PackedDistricts, PackedSensors
 from vicinal.results.index import Index
 
-SLICE_VALUES = 600_000
+SLICE_VALUES = 400_000
 """Rows times windows that are unpacked at once."""
 
 

@@ -23,7 +23,7 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
 from vicinal.replication.store import digest_of
-from vicinal.results.block import DistrictRows, SensorRows, View
+from vicinal.results.block import SENSOR_COLUMNS, DistrictRows, SensorRows, View
 from vicinal.results.index import Index
 from vicinal.results.means import plus_means, views_of
 from vicinal.results.rollup import TALLY_TERMS, Samples, Tally
@@ -143,7 +143,7 @@ def _slices(run: Run, scope: str, places: list[Ints], chunk_rows: int) -> Iterat
     for rows in (every[at : at + wide] for at in range(0, len(every), wide)):
         taken = [run.take(scope, rows, view) for view in views]
         for some in (np.arange(at, min(at + step, len(rows))) for at in range(0, len(rows), step)):
-            summed = (_tally(run, scope, each, rows, some, places) for each in taken)
+            summed = _of_views(run, scope, taken, rows, some, places)
             layout, pairs = run.index.layout, zip(summed, views, strict=True)
             yield Tally.concatenate(
                 [plus_means(tally, layout, rows[some], view, means) for tally, view in pairs]
@@ -152,6 +152,24 @@ def _slices(run: Run, scope: str, places: list[Ints], chunk_rows: int) -> Iterat
 
 def _views(run: Run, scope: str) -> list[View]:
     return [View.READ, *sorted(views_of(run.means(scope)).union(run.views(scope)[1:]))]
+
+
+def _of_views(
+    run: Run, scope: str, taken: list[SensorRows | DistrictRows], rows: Ints, some: Ints, places: list[Ints]
+) -> Iterator[Tally]:
+    """`_tally` of each view. Few sensors differ from what was read, and only those are summed again."""
+    yield (read := _tally(run, scope, taken[0], rows, some, places))
+    for view in taken[1:]:
+        differs = np.full(len(some), not isinstance(view, SensorRows))
+        for name in SENSOR_COLUMNS if isinstance(view, SensorRows) else ():
+            ours, theirs = (vars(each)[name].reshape(-1, len(rows))[:, some] for each in (taken[0], view))
+            differs |= (ours.view(f"u{ours.itemsize}") != theirs.view(f"u{ours.itemsize}")).any(0)
+        if not differs.any():
+            yield read
+            continue
+        order = np.arange(len(some) * len(places))
+        order[differs.repeat(len(places))] = len(order) + np.arange(differs.sum() * len(places))
+        yield Tally.concatenate([read, _tally(run, scope, view, rows, some[differs], places)]).take(order)
 
 
 def _tally(
