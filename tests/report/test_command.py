@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tests.admin.editing import decide
-from tests.api.rig import DARK, ODD_IDS, START_S, Rig, W, small_city
+from tests.api.rig import DARK, ODD_IDS, START_S, Rig, small_city
 from tests.api.test_recuts import WITHOUT_S9
 from tests.archive.past import vicinal
 from vicinal.core.places import Places
@@ -90,7 +90,7 @@ def test_users_text_stays_text_and_their_limits_apply(morning, tmp_path):
         (("--tz", "Mars"), "IANA time zone"),
         (("--lden-hours", "7,23,19"), "three rising hours"),
         (("--limits", "nowhere.csv"), "there is no file"),
-        (("--out", __file__), "must name a folder"),
+        (("--out", __file__), "needs a folder"),
     ],
 )
 def test_a_mistake_is_named_and_writes_nothing(morning, tmp_path, options, message):
@@ -99,16 +99,23 @@ def test_a_mistake_is_named_and_writes_nothing(morning, tmp_path, options, messa
     assert (done.returncode, list(tmp_path.iterdir())) == (2, []) and message in done.stderr
 
 
-def test_an_hour_with_an_edit_and_one_with_a_recut_count_whole(tmp_path):
-    rig = Rig(tmp_path / "site")
-    decide(rig.site, W + 300, WITHOUT_S9)
-    decide(rig.site, W + 500, recut=True)
+def test_it_replaces_an_earlier_report_but_no_list_of_the_same_name(morning, tmp_path):
+    (ours := tmp_path / "sensors.csv").write_text("our list")
+    done = vicinal("report", morning.site.path, "--from", START_S, "--to", START_S + 3600, "--out", tmp_path)
+    assert "another folder" in done.stderr and ours.read_text() == "our list"
+    (tmp_path / "limits-used.csv").touch()
+    assert len(report(morning, tmp_path, 1)["sensors"]) == 36
+
+
+def test_an_edit_and_a_recut_in_one_span_cost_no_hour(tmp_path):
+    rig, first = Rig(tmp_path / "site", timing=Timing(60, 6)), START_S // 60
+    decide(rig.site, first + 50, WITHOUT_S9)
+    decide(rig.site, first + 80, recut=True)
     with rig:
-        rig.publish(range(W, W + 500))
-        rig.publish(range(W + 500, W + 720), seed=1)
-        sensors = report(rig, tmp_path / "out", 2)["sensors"]
+        rig.publish(range(first, first + 80))
+        rig.publish(range(first + 80, first + 180), seed=1)
+        sensors = report(rig, tmp_path / "out", 3)["sensors"]
         hours = rig.client().sensor_history("s10", START_S, step="hour", stat="avg")["mean"]
-    assert numbers(sensors, "s10", "pm25", "hours_measured", "mean_measured") == pytest.approx(
-        [2, np.mean(hours)]
-    )
-    assert numbers(sensors, "s9", "temperature", "hours_measured", "hours_unknown") == [1, 1]
+    found = numbers(sensors, "s10", "pm25", "hours_measured", "mean_measured")
+    assert found == pytest.approx([3, np.mean(hours)])
+    assert numbers(sensors, "s9", "temperature", "hours_measured", "hours_unknown") == [1, 2]

@@ -18,9 +18,10 @@ def test_the_table_that_a_report_writes_reads_back_the_same(tmp_path):
     assert read(tmp_path, csv_head(table.schema) + csv_rows(table)) == limits and len(limits) == 16
 
 
-def test_a_table_as_a_european_spreadsheet_saves_it(tmp_path):
-    text = "Our limits\r\nName;Kind;Statistic;Limit\r\nWHO;PM25;Mean;5,5\r\n;;;\r\n"
-    assert read(tmp_path, text.encode("utf-8-sig")) == [Limit("WHO", "pm25", "µg/m³", "mean", 5.5, None)]
+@pytest.mark.parametrize(("encoding", "unit"), [("utf-8-sig", "ug/m3"), ("cp1252", "µg/m³"), ("utf-16", "")])
+def test_a_table_as_a_european_spreadsheet_saves_it(tmp_path, encoding, unit):
+    text = f"Our limits\r\nName;Kind;Unit;Statistic;Limit\r\nSanté;PM2.5;{unit};Mean;5,5\r\n;;;;\r\n"
+    assert read(tmp_path, text.encode(encoding)) == [Limit("Santé", "pm25", "µg/m³", "mean", 5.5, None)]
 
 
 def test_no_default_applies_to_a_kind_in_another_unit():
@@ -30,7 +31,7 @@ def test_no_default_applies_to_a_kind_in_another_unit():
 @pytest.mark.parametrize(
     ("row", "message"),
     [
-        ("b,pm2.5,,day,25,", "kind must be one of"),
+        ("b,dust,,day,25,", "'dust' is not one of"),
         ("b,pm25,,week,25,", "statistic must be one of"),
         ("b,pm25,,lden,25,", "for sound levels"),
         ("b,no2,ppb,day,25,", "convert the limit"),

@@ -97,10 +97,13 @@ def city_of(sensors: list[SensorRow]) -> City:
     return City.from_columns(ids, gateways, districts, np.array(kinds), np.array(lat), np.array(lon))
 
 
+def any_kind(label: str, kinds: Kinds) -> KindSpec:
+    return kinds.named(_KIND_SPELLINGS.get(label.lower(), label.lower()))
+
+
 def parse_kind(label: str, kinds: Kinds) -> KindSpec:
-    name = label.lower()
-    if (spec := kinds.named(_KIND_SPELLINGS.get(name, name))).derived:
-        raise InputError(f"{name} is derived from temperature and humidity, so list sensors of those")
+    if (spec := any_kind(label, kinds)).derived:
+        raise InputError(f"{spec.name} is derived from temperature and humidity, so list sensors of those")
     return spec
 
 

@@ -1,5 +1,7 @@
 """The table of limits that a report counts exceedances of."""
 
+import codecs
+import unicodedata
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -8,7 +10,8 @@ import pyarrow as pa
 
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
-from vicinal.recording.tables.table import Mistakes, parse_number, read_header, read_rows
+from vicinal.recording.sensors import any_kind
+from vicinal.recording.tables.table import NOT_TEXT, Mistakes, parse_number, read_header, read_rows
 from vicinal.schema.csv import as_written
 from vicinal.schema.text import one_of
 
@@ -45,7 +48,7 @@ def read_limits(path: Path, kinds: Kinds) -> list[Limit]:
 
 
 def _read(path: Path, kinds: Kinds, mistakes: Mistakes) -> list[Limit]:
-    header, limits = read_header(path, COLUMNS), dict[tuple[str, str], Limit]()
+    header, limits = read_header(path, COLUMNS, _encoding_of(path)), dict[tuple[str, str], Limit]()
     columns = [None if name in OPTIONAL and name not in header.names else name for name in COLUMNS]
     for row, cells in read_rows(path, columns, mistakes, header):
         try:
@@ -59,14 +62,29 @@ def _read(path: Path, kinds: Kinds, mistakes: Mistakes) -> list[Limit]:
     return list(limits.values())
 
 
+def _encoding_of(path: Path) -> str:
+    """Units have letters outside ASCII, and Excel on Windows saves those in cp1252 unless told otherwise."""
+    try:
+        if path.is_file() and path.suffix.lower() not in (*NOT_TEXT, ".gz"):
+            path.read_bytes().decode()
+    except UnicodeError:
+        return "utf-16" if path.read_bytes().startswith(codecs.BOM_UTF16_LE) else "cp1252"
+    return "utf-8-sig"
+
+
+def _plain(unit: str) -> str:
+    """As a keyboard has it, such as ug/m3."""
+    return unicodedata.normalize("NFKC", unit).lower().replace("μ", "u").replace("°", "")
+
+
 def _limit(cells: Sequence[str], kinds: Kinds) -> Limit:
     name, kind, unit, statistic, limit, allowed = as_written(pa.array(cells)).to_pylist()
-    spec = kinds.by_name[one_of("kind", kind.lower(), list(kinds.by_name))]
+    spec = any_kind(kind, kinds)
     statistic = one_of("statistic", statistic.lower(), STATISTICS)
     times = parse_number("allowed", allowed or "0")
     if not name:
         raise InputError("give the limit a name")
-    if unit not in ("", spec.unit):
+    if _plain(unit) not in ("", _plain(spec.unit)):
         raise InputError(f"this site has {spec.name} in {spec.unit}, not {unit}; convert the limit")
     if statistic in NOISE and not spec.has_leq:
         raise InputError(f"{statistic} is for sound levels, which {spec.name} is not")

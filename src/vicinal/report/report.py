@@ -21,6 +21,8 @@ from vicinal.schema.csv import csv_head, csv_rows
 from vicinal.site.files import make_folder, write_atomic
 
 PAGE = "report.html"
+TABLES = ("limits-used", "districts", "places", "sensors", "exceedances", "alerts", "outages")
+"""The first is written first, and shows that the others are a report's, and not a user's own lists."""
 YEAR_DAYS = range(365, 368)
 
 
@@ -32,10 +34,20 @@ class Report:
     notes: list[str]
 
     def write(self, folder: Path) -> None:
+        check_folder(folder)
         make_folder(folder)
         for name, table in self.tables.items():
             write_atomic(folder / f"{name}.csv", csv_head(table.schema) + csv_rows(table))
         write_atomic(folder / PAGE, self.page.encode())
+
+
+def check_folder(folder: Path) -> None:
+    """Raises `InputError` unless a report can be written there without loss."""
+    if not next(each for each in (folder, *folder.absolute().parents) if each.exists()).is_dir():
+        raise InputError(f"a report needs a folder, and {folder} is a file or lies under one")
+    mark, *others = (folder / name for name in (*(f"{table}.csv" for table in TABLES), PAGE))
+    if not mark.exists() and (taken := next(filter(Path.exists, others), None)):
+        raise InputError(f"{taken} would be replaced, and is not part of a report; choose another folder")
 
 
 def make_report(
@@ -52,15 +64,16 @@ def make_report(
     if not (kinds := HourReader(client, site, calendar, confidence).figures(limits, advance)):
         raise InputError(f"no results are published for {page.period_text(calendar)}, so nothing was written")
     events = read_events(client, calendar.start_s, calendar.end_s, time.time())
-    found = {
-        "districts": tables.with_names(tables.figures_table(kinds, "district"), site.district_names),
-        "places": tables.figures_table(kinds, "place"),
-        "sensors": tables.with_listing(tables.figures_table(kinds, "sensor"), client.sensors()),
-        "exceedances": tables.exceedances_table(kinds),
-        "alerts": tables.alerts_table(events, calendar),
-        "outages": tables.outages_table(events, calendar),
-        "limits-used": tables.limits_table(limits),
-    }
+    made = (
+        tables.limits_table(limits),
+        tables.with_names(tables.figures_table(kinds, "district"), site.district_names),
+        tables.figures_table(kinds, "place"),
+        tables.with_listing(tables.figures_table(kinds, "sensor"), client.sensors()),
+        tables.exceedances_table(kinds),
+        tables.alerts_table(events, calendar),
+        tables.outages_table(events, calendar),
+    )
+    found = dict(zip(TABLES, made, strict=True))
     notes = list(_notes(calendar, kinds, events))
     return Report(found, page.render(calendar, confidence, kinds, found, notes), notes)
 

@@ -73,7 +73,7 @@ async def _build(worker: Worker, cell: str, key: cache.Key, day: days.Day | None
         await (
             worker.run(days.build, cell, day) if day else worker.run(cache.build, cell, key.table, key.span)
         )
-    except VicinalError as error:
+    except (VicinalError, RuntimeError) as error:  # The second is a bug, which must not stop the reads.
         log.warning("cannot build %s of cell %s: %s", key.file_name, cell, error)
         await asyncio.sleep(FAILURE_PAUSE_S)
 

@@ -82,7 +82,13 @@ class HourSource:
             others or not digest
         ):  # If a block was revised meanwhile, this claim is false, and it is read again.
             return Tabled(hours, 0, [])
-        return Tabled(hours, digest, list(hour_tables.from_tallies(sources, hours, confidence)))
+        # An hour that has no window here may be another cell's.
+        own = [
+            hour
+            for hour, extent in zip(hours, extents, strict=True)
+            if _digest_of(sources["sensor"], *extent)
+        ]
+        return Tabled(hours, digest, list(hour_tables.from_tallies(sources, own, confidence)))
 
     def _from_windows(self, hours: list[Period], first: int, confidence: float) -> Tabled:
         runs = self._cache.runs(SCOPES, first, first + len(hours))

@@ -37,15 +37,14 @@ def command(
     from vicinal.report.calendar import Calendar, DayParts
     from vicinal.report.limits import FILE
     from vicinal.report.page import period_text
-    from vicinal.report.report import PAGE, make_report
+    from vicinal.report.report import PAGE, check_folder, make_report
     from vicinal.schema.text import time_s
 
     zone = zone_of(tz, "--tz")
     start_s, end_s = time_s(start, "--from", zone), time_s(end, "--to", zone)
     if start_s >= end_s:
         raise InputError("--from must be before --to; for one whole day, give the next day as --to")
-    if not next(each for each in (out, *out.absolute().parents) if each.exists()).is_dir():
-        raise InputError(f"--out must name a folder, and {out} is a file or lies under one")
+    check_folder(out)
     calendar = Calendar(start_s, min(end_s, time.time()), zone, DayParts.parse(lden_hours, "--lden-hours"))
     limits = limits or (site / FILE if (site / FILE).exists() else None)
     with Client.for_site(site, timeout_s=OUTAGE_S) as client, progress_bars() as progress:
