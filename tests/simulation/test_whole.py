@@ -4,12 +4,44 @@ import sys
 
 import pytest
 
-from verification.simulation.whole.outcome import run
+from verification.simulation.whole.mutants import MUTANTS
+from verification.simulation.whole.outcome import Schedule, run
+from verification.simulation.whole.shape import Shape
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="the simulated system needs epoll and /proc")
 
 
-def test_a_seed_keeps_every_promise_and_replays_exactly(tmp_path):
-    first, again = run(1), run(1, keep=tmp_path / "elsewhere")
-    assert not first.violations and not first.doubts
+def passed(schedule, keep=None):
+    outcome = run(schedule, keep)
+    assert (outcome.violations, outcome.doubts) == ([], [])
+    assert outcome.faults.keys() >= set(schedule.faults) - {"upgrade", "finish-upgrade"}
+    assert outcome.evidence["alerts due at the webhook"]
+    return outcome
+
+
+def test_two_runs_of_a_seed_give_one_history(tmp_path):
+    schedule = Schedule(1, Shape(windows=9, reader_tls=True), ("forgetful-disk", "lossy-links", "overlap"))
+    first, again = passed(schedule), passed(schedule, keep=tmp_path / "elsewhere")
     assert first.history == again.history
+
+
+def test_a_mixed_fleet_keeps_every_promise_through_an_edit_a_blackout_and_wrong_clocks():
+    faults = ("edit", "blackout", "partition", "clocks-jump", "pause")
+    assert passed(Schedule(2, Shape(windows=18, mixed=True), faults)).evidence["exact hours from means"]
+
+
+def test_an_upgraded_site_evicts_its_history_and_replaces_a_node():
+    shape = Shape(spares=1, archive=True, upgrade=True, windows=20)
+    passed(Schedule(3, shape, ("roll", "finish-upgrade", "add-spare", "replace", "store-down")))
+
+
+@pytest.mark.parametrize("name", ["reads-use-the-first-list", "long-leap-leaves-misdated-exact-windows"])
+def test_an_earlier_bug_is_found_once_its_fix_is_taken_out(name):
+    assert MUTANTS[name].violation(8)
+
+
+@pytest.mark.parametrize("name", MUTANTS)
+def test_each_mutant_still_fits_the_code(name):
+    for patch in MUTANTS[name].patches():
+        with patch as replacement:
+            assert getattr(patch.target, patch.attribute) is replacement

@@ -1,7 +1,6 @@
 """python -m verification.simulation.whole [--schedules N] [--first SEED] [--keep FOLDER] [--mutants]"""
 
 import argparse
-import itertools
 import secrets
 import shutil
 import sys
@@ -10,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 from verification.simulation.whole.mutants import MUTANTS
-from verification.simulation.whole.outcome import run
+from verification.simulation.whole.outcome import Schedule, run
 from verification.simulation.whole.shape import Shape
 from vicinal.core.process import core_count
 
@@ -20,7 +19,7 @@ SHOWN = ("acknowledged reports", "reads", "alerts", "power cuts", "files that lo
 
 def play(options, seed):
     folder = options.keep and options.keep / str(seed)
-    found = run(seed, options.mutant, options.fault * ROUNDS, folder)
+    found = run(Schedule(seed, Shape.of(seed), tuple(options.fault * ROUNDS), options.mutant), folder)
     if folder and options.schedules > 1 and not (found.violations or found.doubts):
         shutil.rmtree(folder)
     return found
@@ -40,13 +39,12 @@ def check(pool, options):
 
 def check_mutants(pool, options):
     def first_failure(name):
-        mutant = MUTANTS[name]
-        seeds = (seed for seed in itertools.count(options.first) if mutant.suits(Shape.of(seed)))
-        outcomes = (run(seed, name, mutant.faults) for seed in itertools.islice(seeds, options.schedules))
-        tries, found = next(((n, each) for n, each in enumerate(outcomes, 1) if each.violations), (0, None))
-        caught = found and f"schedule {tries}, seed {found.seed}, {found.violations[0]}"
-        print(f"{name}: {caught or 'NOT CAUGHT'}", flush=True)
-        return found
+        for seed in range(options.first, options.first + options.schedules):
+            if violation := MUTANTS[name].violation(seed):
+                print(f"{name}: seed {seed}, {violation}", flush=True)
+                return True
+        print(f"{name}: NOT CAUGHT", flush=True)
+        return False
 
     return not all(list(pool.map(first_failure, [options.mutant] if options.mutant else MUTANTS)))
 

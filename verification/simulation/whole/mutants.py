@@ -8,76 +8,56 @@ from collections.abc import Callable
 from typing import NamedTuple
 from unittest.mock import patch
 
-import numpy as np
-
 from verification.simulation import clock_mutants
+from verification.simulation.whole.outcome import Schedule, run
 from verification.simulation.whole.shape import Shape
-from vicinal.alerts.judging.corrections import Reviewer
-from vicinal.alerts.judging.drafts import Drafts
 from vicinal.api.query.catalog import Catalog
 from vicinal.core.errors import InputError
 from vicinal.gateway.spool import spool
-from vicinal.publisher import heard
 from vicinal.replication.recovery import voting_floor
-from vicinal.replication.scheduling import gathering
-from vicinal.storage.database import Database, FileDamaged
+from vicinal.storage.database import Database
 from vicinal.storage.maintenance import backup
+from vicinal.testing.chaos.checkers.verdict import Promise
 
 
 class Mutant(NamedTuple):
+    name: str
     patches: Callable
+    breaks: Promise
     faults: tuple[str, ...]
-    """Those under which it shows soonest."""
-    window_s: int
+    shape: Shape
+    """With these two it shows soonest."""
 
-    def suits(self, shape):
-        return shape == Shape(spares=int("replace" in self.faults), window_s=self.window_s)
+    def violation(self, seed):
+        """How it broke its promise in this seed's schedule, if it did."""
+        outcome = run(Schedule(seed, self.shape, self.faults, self.name))
+        return next((each for each in outcome.violations if each.startswith(self.breaks)), None)
 
 
 MUTANTS = {}
 
 
-def mutant(*faults, times=20, window_s=10):
+def mutant(breaks, faults, **shape):
     def register(function):
-        MUTANTS[function.__name__.replace("_", "-")] = Mutant(function, faults * times, window_s)
+        name = function.__name__.replace("_", "-")
+        MUTANTS[name] = Mutant(name, function, breaks, tuple(faults), Shape(**shape))
 
     return register
 
 
-@mutant("edit")
+@mutant(Promise.ONCE, ["edit"], windows=8)
 def reads_use_the_first_list():
     """They gave another sensor's exact value. See `journal/history-check.md`."""
     index = Catalog.index
     yield patch.object(Catalog, "index", lambda catalog, cell, _: index(catalog, cell, None))
 
 
-@mutant("clocks-jump", times=1)
+@mutant(Promise.TRUE, ["clocks-jump"], windows=10)
 def long_leap_leaves_misdated_exact_windows():
     yield clock_mutants.MUTANTS["a jump that the gateways share is followed"]()
 
 
-@mutant("stall")
-def stall_estimates_live_sensors():
-    yield patch.object(gathering, "LIVE_S", 600)  # A later fix, which hides it.
-    yield patch.object(gathering.Gatherer, "_limit_s", lambda *_: gathering.RECONNECT_UNTIL_S)
-
-
-@mutant("damage")
-def damaged_file_gives_500():
-    yield patch.object(FileDamaged, "__reduce__", Exception.__reduce__)
-
-
-@mutant("kill")
-def one_broken_sensor_opens_alert():
-    def no_room(*given, oddest=heard._oddest):
-        sensors, shifts = oddest(*given)
-        return sensors, 0 * shifts
-
-    yield patch.object(heard, "_oddest", no_room)
-    yield patch.object(heard, "_doubted", lambda indices, *_: np.zeros((indices.totals, 2)))
-
-
-@mutant("replace", *["restore"] * 9)
+@mutant(Promise.RECOVERS, ["replace", *["restore"] * 30], spares=1)
 def restore_refuses_a_replaced_nodes_backup():
     def cells_for(site, name, folder, manifest):
         if cells := [cell.id for cell in site.cells_of(name) if cell.id in manifest.cells]:
@@ -87,7 +67,7 @@ def restore_refuses_a_replaced_nodes_backup():
     yield patch.object(backup, "_cells_for", cells_for)
 
 
-@mutant("gateway-clocks")
+@mutant(Promise.ONCE, ["gateway-clocks"] * 20)
 def leap_deletes_a_gateways_delivered_reports():
     """Late readings then have nothing to join. See `journal/history-check.md`."""
 
@@ -103,25 +83,12 @@ def leap_deletes_a_gateways_delivered_reports():
     yield patch.object(spool.Spool, "tidy", tidy)
 
 
-@mutant("second-restarts")
-def hold_over_missed_window_is_late():
-    yield patch.object(Drafts, "fill", lambda *_: False)
-
-
-@mutant("slow-disks", "blackout")
-def spell_in_missed_windows_waits_for_late_data():
-    touch = Reviewer.touch
-    yield patch.object(
-        Reviewer, "touch", lambda self, first, last, now, urgent=False: touch(self, first, last, now)
-    )
-
-
-@mutant("blackout", window_s=60)
+@mutant(Promise.RESUMES, ["blackout"] * 3, window_s=60, windows=9)
 def long_window_restart_stops_publishing():
     yield patch.object(voting_floor, "MARGIN_S", voting_floor.MARGIN_S + 60)
 
 
-@mutant("blackout")
+@mutant(Promise.VERSION, ["blackout"] * 20)
 def nothing_is_synced():
     """No release had this one. It shows that the power cuts bite, which `vicinal chaos` cannot."""
     writing = Database.writing

@@ -8,8 +8,18 @@ from pathlib import Path
 
 import msgspec
 
+from verification.simulation.whole.shape import Shape
+
 ROOT = Path(__file__).parents[3]
 FILE, TRANSCRIPT = "outcome.json", "transcript.txt"
+
+
+class Schedule(msgspec.Struct, frozen=True):
+    seed: int
+    shape: Shape
+    faults: tuple[str, ...] = ()
+    """In place of those that the seed draws."""
+    mutant: str = ""
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -24,7 +34,7 @@ class Outcome(msgspec.Struct, frozen=True):
     cpu_s: float = 0.0
 
 
-def run(seed, mutant="", kinds=(), keep=None):
+def run(schedule, keep=None):
     """`keep` is a new folder that is left with the site, its logs and the record."""
     with tempfile.TemporaryDirectory(prefix="vicinal-simulation-") as scratch:
         folder = Path(keep or scratch).resolve()
@@ -33,7 +43,7 @@ def run(seed, mutant="", kinds=(), keep=None):
         variables = {"PYTHONHASHSEED": "0", "OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
         with (folder / TRANSCRIPT).open("w") as transcript:
             code = subprocess.run(
-                [sys.executable, "-uX", "faulthandler", "-m", module, str(seed), folder, mutant, *kinds],
+                [sys.executable, "-uX", "faulthandler", "-m", module, msgspec.json.encode(schedule), folder],
                 cwd=ROOT,
                 env=os.environ | variables,
                 stdout=transcript,
@@ -41,5 +51,5 @@ def run(seed, mutant="", kinds=(), keep=None):
             ).returncode
         if code:
             last_words = (folder / TRANSCRIPT).read_text().strip().rpartition("\n")[2]
-            return Outcome(seed, [f"the run ended with {code}: {last_words}"])
+            return Outcome(schedule.seed, [f"the run ended with {code}: {last_words}"])
         return msgspec.json.decode((folder / FILE).read_bytes(), type=Outcome)

@@ -1,4 +1,4 @@
-"""SEED FOLDER MUTANT [FAULT...]: turns this interpreter into the simulated system, and runs one schedule."""
+"""SCHEDULE FOLDER: turns this interpreter into the simulated system, and runs one schedule."""
 
 import faulthandler
 import os
@@ -7,8 +7,10 @@ import signal
 import sys
 from pathlib import Path
 
+import msgspec
+
 from verification.simulation.whole import releases
-from verification.simulation.whole.shape import Shape
+from verification.simulation.whole.outcome import Schedule
 from verification.simulation.whole.system.install import install
 from verification.simulation.whole.system.kernel import Kernel, Machine, Process
 from verification.simulation.whole.system.network import Network
@@ -18,12 +20,12 @@ CPU_S_MAX = 500
 """Then the run is killed, and fails. A node that works without end would never be late here."""
 
 
-def main(seed, folder, mutant, *kinds):
+def main(asked, folder):
     resource.setrlimit(resource.RLIMIT_CPU, (CPU_S_MAX, CPU_S_MAX + 1))
     faulthandler.register(signal.SIGXCPU)
-    shape, leave = Shape.of(seed), os._exit
+    shape, mutant, leave = asked.shape, asked.mutant, os._exit
     old_package = releases.add_level_before(folder / "before") if shape.old_release else ""
-    kernel = Kernel(seed, EPOCH_S)
+    kernel = Kernel(asked.seed, EPOCH_S)
     network = Network(kernel)
     tester = kernel.process = Process(kernel, Machine("tester", EPOCH_S), "tester", sys.stdout)
     install(kernel, network, folder / "site")
@@ -35,7 +37,7 @@ def main(seed, folder, mutant, *kinds):
 
         for patch in mutants.MUTANTS[mutant].patches() if mutant else ():
             patch.start()
-        schedule.run(seed, kinds, folder, kernel, network, old_package)
+        schedule.run(asked, folder, kernel, network, old_package)
 
     tester.start(test)
     kernel.run(tester)
@@ -43,4 +45,4 @@ def main(seed, folder, mutant, *kinds):
 
 
 if __name__ == "__main__":
-    main(int(sys.argv[1]), Path(sys.argv[2]), *sys.argv[3:])
+    main(msgspec.json.decode(sys.argv[1], type=Schedule), Path(sys.argv[2]))

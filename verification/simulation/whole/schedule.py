@@ -10,9 +10,8 @@ import msgspec
 
 from verification.simulation.whole import faults, outcome
 from verification.simulation.whole.cluster import SimulatedCluster
-from verification.simulation.whole.shape import Shape
 from verification.simulation.whole.store import FolderStore
-from verification.simulation.whole.workload import GATEWAYS, MINUTES, READS_PER_S, lighten
+from verification.simulation.whole.workload import GATEWAYS, READS_PER_S, lighten
 from vicinal.core import levels
 from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.node.messages.worker import WARM_WINDOWS
@@ -24,12 +23,12 @@ from vicinal.testing.chaos.history import FAULTS, RECEIVED, SENT
 from vicinal.testing.chaos.nemesis import Nemesis
 from vicinal.testing.readers.log import load_body, load_reads
 
-HISTORY, EVICTED_WINDOWS, WINDOWS_MIN = 20, 10, 12
+HISTORY, EVICTED_WINDOWS = 20, 10
 
 
-def run(seed, kinds, folder, kernel, network, old_package):
-    """`kinds` are faults to take in turn, in place of those that the seed draws."""
-    shape, chance, site = Shape.of(seed), Random(f"schedule {seed}"), folder / "site"
+def run(schedule, folder, kernel, network, old_package):
+    seed, shape, kinds = schedule.seed, schedule.shape, schedule.faults
+    chance, site = Random(f"schedule {seed}"), folder / "site"
     print(f"Seed {seed}: {shape}.")
     lighten()
     store = _prepare(seed, shape, chance, site)
@@ -66,7 +65,7 @@ def _prepare(seed, shape, chance, site):
         "zones": shape.zones,
         "spares": shape.spares * (not shape.upgrade),
     }
-    minutes = max(MINUTES, WINDOWS_MIN * shape.window_s / 60)
+    minutes = shape.windows * shape.window_s / 60
     trial = chaos.Trial(
         GATEWAYS, minutes, seed, window_s=shape.window_s, history=history, mixed=shape.mixed, **pool
     )

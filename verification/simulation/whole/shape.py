@@ -19,6 +19,7 @@ class Shape:
     """Whether its nodes begin on that level's own code."""
     reader_tls: bool = False
     window_s: int = 10
+    windows: int = 24
     mixed: bool = False
     """Whether some sensors are slow, send means or are only evidence, which needs the newest level."""
 
@@ -37,7 +38,7 @@ class Shape:
             upgrade=upgrade,
             old_release=old_release,
             reader_tls=chance.random() < 0.2,
-            window_s=60 if chance.random() < 0.1 and not archive else 10,
+            **{"window_s": 60, "windows": 12} if chance.random() < 0.1 and not archive else {},
             mixed=chance.random() < 0.4 and not upgrade,
         )
 
