@@ -8,7 +8,10 @@ from msgspec.structs import replace
 
 from vicinal.admin.dating import empty_edit
 from vicinal.core import levels
+from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import InputError, TooNew
+from vicinal.core.rules import Rule
+from vicinal.node.cluster import start_read
 from vicinal.site import paths, shared
 from vicinal.site.plan import Contents, write_configuration
 from vicinal.site.provisioning.create import create_site
@@ -66,4 +69,12 @@ def test_the_default_settings_are_encoded_as_at_level_1(site):
     assert (
         hashlib.sha256(msgspec.msgpack.encode(typed, order="deterministic")).hexdigest()[:16]
         == "8a4ef96a575f7fea"
+    )
+
+
+def test_nodes_of_both_levels_find_that_they_first_started_with_the_same_settings():
+    """The digest is that which level 1 gives."""
+    assert (
+        start_read._digest(SharedSettings(rules=(Rule("loud", "noise", 60),))).hex()[:16]
+        == "dd7f8db9ed6428ad"
     )

@@ -273,6 +273,9 @@ class StartRead:
 
 @lru_cache(2)
 def _digest(settings: SharedSettings) -> bytes:
-    """Equal settings have one digest, even if one has 35 where the other was read back as 35.0."""
+    """Equal settings have one digest, even if one has 35 where the other was read back as 35.0.
+
+    That holds between releases too. A struct's own encoding changes with its number of fields, even unused.
+    """
     typed = msgspec.msgpack.decode(msgspec.msgpack.encode(settings), type=SharedSettings)
-    return hashlib.sha256(msgspec.msgpack.encode(typed, order="deterministic")).digest()
+    return hashlib.sha256(msgspec.msgpack.encode(msgspec.to_builtins(typed, order="deterministic"))).digest()
