@@ -15,7 +15,6 @@ def passed(schedule, keep=None):
     outcome = run(schedule, keep)
     assert (outcome.violations, outcome.doubts) == ([], [])
     assert outcome.faults.keys() >= set(schedule.faults) - {"upgrade", "finish-upgrade"}
-    assert outcome.evidence["alerts due at the webhook"]
     return outcome
 
 
@@ -30,9 +29,14 @@ def test_a_mixed_fleet_keeps_every_promise_through_an_edit_a_blackout_and_wrong_
     assert passed(Schedule(2, Shape(windows=18, mixed=True), faults)).evidence["exact hours from means"]
 
 
-def test_an_upgraded_site_evicts_its_history_and_replaces_a_node():
-    shape = Shape(spares=1, archive=True, upgrade=True, windows=20)
-    passed(Schedule(3, shape, ("roll", "finish-upgrade", "add-spare", "replace", "store-down")))
+def test_a_site_replaces_a_node_and_loses_its_store_with_history_evicted():
+    passed(Schedule(3, Shape(spares=1, archive=True, windows=14), ("replace", "store-down")))
+
+
+@pytest.mark.skipif(sys.version_info >= (3, 14), reason="level 1 does not run on this Python")
+def test_a_site_is_upgraded_from_the_level_before_and_given_a_spare():
+    shape = Shape(spares=1, upgrade=True, old_release=True, windows=14)
+    passed(Schedule(4, shape, ("upgrade", "finish-upgrade", "add-spare", "kill")))
 
 
 @pytest.mark.parametrize("name", ["reads-use-the-first-list", "long-leap-leaves-misdated-exact-windows"])

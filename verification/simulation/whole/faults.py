@@ -6,7 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
+from verification.simulation.whole.system import programs
 from vicinal.core import levels
+from vicinal.replication.recovery.voting_floor import MARGIN_S
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.testing.chaos import fault_shim, run
 from vicinal.testing.chaos.cluster import SIDES, between
@@ -42,7 +44,7 @@ def kinds(shape, chance, end_s):
         return chance.choice(features if features and share > 1 - FEATURE_SHARE else common)
 
     if shape.old_release:
-        yield "upgrade"
+        yield from ("upgrade", "finish-upgrade")  # The first does nothing if Git lacks that release.
     elif shape.upgrade:
         yield from (draw(of_level_1) for _ in range(chance.randrange(3)))
         yield "finish-upgrade"
@@ -79,6 +81,7 @@ def second_restarts(s):
     healing._take_away(cluster, [away], way)
     time.sleep(chance.uniform(0, s.window_s))
     s.await_moment()
+    stop_s = time.time()
     if cleanly:
         cluster.processes(second)[0].send_signal(signal.SIGTERM)
         cluster.processes(second)[0].wait()
@@ -91,8 +94,8 @@ def second_restarts(s):
     time.sleep(chance.choice((5, 20, 45)))
     healing._bring_back(cluster, [away])
     cluster.network.heal()
-    # After a clean stop, reports of the windows around it are promised only once the third is back.
-    return replace(fault, undone_s=time.time(), held_s=(began_s, time.time()) if cleanly else None)
+    unvouched_s = stop_s, fault.end_s + max(programs.START_S) + MARGIN_S
+    return replace(fault, undone_s=time.time(), unvouched_s=unvouched_s if cleanly else None)
 
 
 class Overlap:

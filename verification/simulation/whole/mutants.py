@@ -45,7 +45,7 @@ def mutant(breaks, faults, **shape):
     return register
 
 
-@mutant(Promise.ONCE, ["edit"], windows=8)
+@mutant(Promise.ONCE, ["edit"], windows=11)
 def reads_use_the_first_list():
     """They gave another sensor's exact value. See `journal/history-check.md`."""
     index = Catalog.index

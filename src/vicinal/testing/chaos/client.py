@@ -126,7 +126,7 @@ class _Recorder:
     async def _watch(self, window: int, node: str, first: asyncio.Event) -> None:
         close_s = self._story.timing.close_s(window)
         while await self._ask(self._questions.watch(window), node) != 200:
-            if (waited_s := time.time() - close_s) > WATCH_S:
+            if (waited_s := time.time() - close_s) > max(WATCH_S, 4 * self._story.timing.window_s):
                 return
             await asyncio.sleep(0.05 if waited_s < 5 else 0.25)
         if not first.is_set():

@@ -44,6 +44,8 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     """The gateways whose reports must wait for its end. By default all, if it `strands` or `divides`."""
     held_s: tuple[float, float] | None = None
     """From when to when they must wait, if that is not while the fault lasts."""
+    unvouched_s: tuple[float, float] | None = None
+    """Around a clean stop with a replica away. Reports of windows that close then wait until `undone_s`."""
     divides: bool = False
     """Whether it parts cells that each keep a majority. No node can then serve a window of the whole city."""
     began_s: float | None = None

@@ -123,6 +123,11 @@ class Times:
                 continue
             held = [f.held_s or (_began_s(f), f.end_s) for f in self._faults if f.delays(each.gateway)]
             held += ((o.start_s, o.end_s) for o in outages if (o.target, o.id) == ("gateway", each.gateway))
+            held += (
+                (close_s, f.undone_s or f.end_s)
+                for f in self._faults
+                if f.unvouched_s and f.unvouched_s[0] < close_s < f.unvouched_s[1]
+            )
             if (waited_s := _time_outside_s(from_s, each.settled_s, held)) > DELIVERY_S:
                 what = f"{each.gateway}'s report due at {close_s} took {each.settled_s - close_s:.0f} s"
                 findings.broke(Promise.DELIVERED, f"{what}, {waited_s:.0f} of them with a majority in reach")
@@ -180,6 +185,16 @@ class Times:
         next_close_s = self.close_s(self._story.timing.window_at(fault.end_s))  # It matters for long windows.
         if took_s > max(RESUME_S, next_close_s + DEADLINE_S - fault.end_s):
             findings.broke(Promise.RESUMES, f"it took {took_s:.1f} s after {fault}")
+        elif took_s > RESUME_S:
+            self._check_last_missed(fault, findings)
+
+    def _check_last_missed(self, fault: Fault, findings: Findings) -> None:
+        """No long window need close in time, so the last that was missed stands in, once all are back."""
+        window, back_s = self.timing.window_at(fault.end_s) - 1, fault.undone_s or fault.end_s
+        took_s = min(self._served_s[window].values()) - back_s
+        struck = any(0 < _began_s(each) - back_s < RESUME_S for each in self._faults)
+        if window in self.measured and took_s > RESUME_S and not struck:
+            findings.broke(Promise.RESUMES, f"the last missed window took {took_s:.1f} s after {fault}")
 
 
 def _began_s(fault: Fault) -> float:
