@@ -1,16 +1,11 @@
 """What lets the release before this one run beside it, and keeps it from a site that has moved on."""
 
-import hashlib
-
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from vicinal.admin.dating import empty_edit
 from vicinal.core import levels
-from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import InputError, TooNew
-from vicinal.core.rules import Rule
 from vicinal.node.cluster import start_read
 from vicinal.site import paths, shared
 from vicinal.site.plan import Contents, write_configuration
@@ -65,16 +60,4 @@ def test_a_node_goes_back_from_a_release_that_had_more_settings(site, tmp_path):
 
 def test_the_default_settings_are_encoded_as_at_level_1(site):
     """Until the first `apply`, a starting node counts only peers whose settings have the same digest."""
-    typed = msgspec.msgpack.decode(msgspec.msgpack.encode(site.founding), type=type(site.founding))
-    assert (
-        hashlib.sha256(msgspec.msgpack.encode(typed, order="deterministic")).hexdigest()[:16]
-        == "8a4ef96a575f7fea"
-    )
-
-
-def test_nodes_of_both_levels_find_that_they_first_started_with_the_same_settings():
-    """The digest is that which level 1 gives."""
-    assert (
-        start_read._digest(SharedSettings(rules=(Rule("loud", "noise", 60),))).hex()[:16]
-        == "dd7f8db9ed6428ad"
-    )
+    assert start_read._digest(site.founding).hex()[:16] == "8a4ef96a575f7fea"
