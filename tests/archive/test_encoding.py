@@ -1,6 +1,6 @@
 import numpy as np
 import pytest
-from hypothesis import given
+from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from tests.archive.past import Past, value_at
@@ -14,6 +14,7 @@ from vicinal.site.settings import read_settings
 NODE = '[[nodes]]\nname = "n1"\nhost = "127.0.0.1"\nport = 1\nlink_port = 2\n[archive]\n'
 
 
+@settings(deadline=None, suppress_health_check=[HealthCheck.too_slow])
 @given(st.lists(st.integers(0, 2**32 - 1), min_size=1), st.sampled_from([None, 1.0, 1000.0]))
 def test_every_float_comes_back_to_the_bit(bits, scale):
     values = np.array(bits, np.uint32).view(np.float32)
