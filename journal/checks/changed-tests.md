@@ -45,3 +45,6 @@ Each is by a model tester who did not write the change.
 | Commit | Change | Verdict |
 |---|---|---|
 | e31d7bd2 | A cliff excuses at most twelve microphones, and a late successor has 5 s after its predecessor's ending | Stricter than its parent: each edit only narrows an excuse, and three cases fail without it. Against c7dd648, a lone microphone needs 11.6 dB in place of 8. Two excuses remain that c7dd648 lacked: up to twelve microphones atop a cliff of 23.2 dB, and a successor while the receiver still holds its predecessor |
+| ad3c1baf | The alerts' schedules gain `cut_off_for` | The existing tests are unchanged, since the default gives the old condition. Seeds 3129 and 3191 still break the checker, and a test pins that as a limit. Their ids leave the list with no ending, which a later `withdrawn` could prevent, so the reader would call it a known issue |
+| cc93ec45 | Yates's correction in `stands_out` | No test changed. With 12 gateways, a replica that is no suspect yet no longer stands out when all four of its own are missing |
+| 0ec1c91b | A node that has just started sends after its peers | It only adds a test |
