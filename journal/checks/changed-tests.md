@@ -48,3 +48,8 @@ Each is by a model tester who did not write the change.
 | ad3c1baf | The alerts' schedules gain `cut_off_for` | The existing tests are unchanged, since the default gives the old condition. Seeds 3129 and 3191 still break the checker, and a test pins that as a limit. Their ids leave the list with no ending, which a later `withdrawn` could prevent, so the reader would call it a known issue |
 | cc93ec45 | Yates's correction in `stands_out` | No test changed. With 12 gateways, a replica that is no suspect yet no longer stands out when all four of its own are missing |
 | 0ec1c91b | A node that has just started sends after its peers | It only adds a test |
+| c8814c50 | Those two seeds become a strict expected failure | As strict, with the checker unchanged |
+| d830b91c | The rebuild's simulation also forbids a read that goes back | Stricter. Its mutants may now be caught by any of three seeds, where one had to |
+| d5b94335 | A mixed fleet in chaos | As strict. Without `--mixed` there is no evidence, mean or humidity, so every new mask is empty, and the same liars are chosen. With it, a run is in doubt unless it saw an exact hour from means |
+| fe1e22ba | A token outlasts the third replica's move | The rule changed on purpose. The test still demands that the holder's move ends it |
+| 5c0fd5d4, b0396e6d, 24425e70 | Faults follow the present replicas; a renamed hook; one more case | As strict |
