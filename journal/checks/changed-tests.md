@@ -53,3 +53,5 @@ Each is by a model tester who did not write the change.
 | d5b94335 | A mixed fleet in chaos | As strict. Without `--mixed` there is no evidence, mean or humidity, so every new mask is empty, and the same liars are chosen. With it, a run is in doubt unless it saw an exact hour from means |
 | fe1e22ba | A token outlasts the third replica's move | The rule changed on purpose. The test still demands that the holder's move ends it |
 | 5c0fd5d4, b0396e6d, 24425e70 | Faults follow the present replicas; a renamed hook; one more case | As strict |
+| d2ab6930 | On long windows, publishing has until the next window's deadline to resume | The same for windows of up to 15 s. Longer ones could not meet the old rule, which timed the first new window. Nothing times a long window that closed during the fault, which was reported |
+| c10f3166 | `second_restarts` excuses late reports after a clean stop | **Wider than the guarantees,** which excuse only the windows from the stop until 5 s after the start. Reported |

@@ -16,10 +16,22 @@ from urllib.parse import parse_qs, urlsplit
 
 import numpy as np
 
-from verification.blackbox.city import CYCLE, KINDS, SENSORS, SPELL, City, close_s, window_at
+from verification.blackbox.city import (
+    CYCLE,
+    KINDS,
+    OUTAGE,
+    OUTAGE_CYCLE,
+    SENSORS,
+    SPELL,
+    City,
+    close_s,
+    window_at,
+)
 from verification.blackbox.record import Entry, entries
 
 DEADLINE_S, RESUME_S = 15, 30
+OUTAGE_HOLD = 4
+"""The windows after which an outage counts, or is over."""
 Row = dict[str, Any]
 
 
@@ -85,6 +97,7 @@ class Judge:
         self._messages: list[tuple[float, Row]] = []
         self._no_majority: list[tuple[float, float]] = []
         self._unheard: set[tuple[int, int]] = set()
+        self._outage_messages: list[tuple[float, Row]] | None = None
         self._windows = range(0)
 
     def expect(self, promise: str, kept: bool, *evidence: object) -> None:
@@ -107,6 +120,8 @@ class Judge:
                 }
             case "webhook":
                 self._message(entry["time"], entry["message"])
+            case "outages are told":
+                self._outage_messages = []
             case "no majority":
                 self._no_majority.append((entry["since"], entry["time"]))
             case "gateway down":
@@ -141,8 +156,16 @@ class Judge:
         elif purpose in self._whole and entry["path"].startswith("/v1/windows/"):
             self._whole[purpose] |= rows
         elif urlsplit(entry["path"]).path == "/v1/alerts":
-            for alert in body["open"] + body["past"]:
-                self._alert(alert, entry)
+            self._list(body["open"] + body["past"], entry)
+
+    def _list(self, alerts: list[Row], entry: Entry) -> None:
+        for alert in alerts:
+            self._alert(alert, entry)
+        if entry["purpose"] == "final":
+            ids = {alert["id"] for alert in alerts}
+            for time_s, message in self._messages:
+                if message["event"] == "opened" and time_s < entry["asked"] - DEADLINE_S:
+                    self.expect("No alert vanishes", message["alert"]["id"] in ids, entry["node"], message)
 
     def _row(self, row: Row, view: str, entry: Entry) -> Result:
         start_s, end_s = seconds(row["window_start"]), seconds(row["window_end"])
@@ -194,6 +217,9 @@ class Judge:
         subject = event, alert.get("id")
         earlier = self._values.setdefault(message["key"], subject)
         self.expect("A webhook's key names one message", earlier == subject, message["key"])
+        self.expect("No message tells of the future", seconds(message["time"]) < time_s + 1, message)
+        if "outage" in message:
+            self._outage_messages.append((time_s, message))
         if alert.get("rule") == "haze":
             self._alert(alert, {"time": time_s})
             if earlier is subject:
@@ -209,6 +235,8 @@ class Judge:
         self._deadlines()
         self._final_results()
         self._alerts()
+        if self._outage_messages is not None:
+            self._outages()
         for result, row in self._whole["backed up"].items():
             restored = self._whole["restored"].get(result, {"version": 0})
             self.expect(
@@ -225,13 +253,16 @@ class Judge:
                 due_s = max(due_s, until + RESUME_S)
         return due_s
 
+    def _had_majority(self, window: int) -> bool:
+        return self._due_s(window) == close_s(window) + DEADLINE_S
+
     def _deadlines(self) -> None:
         waits = [0.0]
         for window in self._windows:
             wait_s = self._readable_s.get(window, math.inf) - close_s(window)
             allowed_s = self._due_s(window) - close_s(window)
             promise = "Publishing resumes within 30 s of a majority's return"
-            if allowed_s == DEADLINE_S:
+            if self._had_majority(window):
                 promise = "Every window is readable within 15 s"
                 waits.append(wait_s)
             self.expect(
@@ -277,7 +308,7 @@ class Judge:
                 if not self._city.hazy(district, start) or self._city.hazy(district, start - 1):
                     continue
                 sure = [each for each in range(start, start + CYCLE) if (each, name) in self._exact_at_first]
-                live = [each for each in sure if self._due_s(each) == close_s(each) + DEADLINE_S]
+                live = list(filter(self._had_majority, sure))
                 if over := [each for each in live if each < start + SPELL]:
                     kept = any(_open_at(told, close_s(over[0]) + wait_s) for wait_s in range(DEADLINE_S + 1))
                     self.expect("An alert comes within 15 s", kept, name, clock(close_s(over[0])))
@@ -286,6 +317,21 @@ class Judge:
                     self.expect(
                         "An alert ends when its hazard has", not left, left, clock(close_s(start + CYCLE))
                     )
+
+    def _outages(self) -> None:
+        last = f"g{self._city.gateways - 1}"
+        for start in self._windows[:-OUTAGE_CYCLE]:
+            if start % OUTAGE_CYCLE or not all(
+                map(self._had_majority, range(start, start + OUTAGE + OUTAGE_HOLD))
+            ):
+                continue
+            for event, first in ("outage_started", start), ("outage_ended", start + OUTAGE):
+                kept = any(
+                    close_s(first) < time_s <= self._due_s(first + OUTAGE_HOLD - 1)
+                    for time_s, each in self._outage_messages
+                    if each["event"] == event and any(one["id"] == last for one in each["outage"]["gateways"])
+                )
+                self.expect("An outage's start and end are told", kept, event, clock(close_s(first)))
 
 
 def _open_at(messages: list[tuple[float, Row]], time_s: float) -> set[str]:

@@ -24,6 +24,8 @@ clear_s = 10
 """
 CYCLE, SPELL = 12, 4
 """Each district is over the rule's threshold for `SPELL` windows of every `CYCLE`."""
+OUTAGE_CYCLE, OUTAGE = 17, 6
+"""A substation is out for `OUTAGE` windows of every `OUTAGE_CYCLE`."""
 
 
 def window_at(time_s: float) -> int:
@@ -78,10 +80,11 @@ class City:
         return _readings(gateway, window, self.hazy(self.district(gateway), window))
 
     def lost(self, gateway: int, window: int) -> np.ndarray:
-        """Which readings are never sent. The first gateway loses some, and the last is dead at times."""
+        """Which readings are never sent. The first gateway loses some, and the last 7.5% have outages."""
         if gateway == 0:
             return np.random.default_rng(window).random((SENSORS, WINDOW_S)) < 0.02
-        return np.full((SENSORS, WINDOW_S), gateway == self.gateways - 1 and window % 17 < 6)
+        dead = gateway >= int(0.925 * self.gateways) and window % OUTAGE_CYCLE < OUTAGE
+        return np.full((SENSORS, WINDOW_S), dead)
 
 
 @lru_cache(maxsize=50_000)

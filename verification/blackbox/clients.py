@@ -157,18 +157,19 @@ class Clients:
                         position = f"cursor={quote(cursor)}" if cursor else position
 
     def read_everything(self, windows: range, purpose: str) -> None:
-        """Every result of each window from one node in turn, and the districts' history from every node."""
+        """Every result of each window from one node in turn, and districts and alerts from every node."""
         period = f"from={windows.start * WINDOW_S}&to={windows.stop * WINDOW_S}"
         nodes = [node for node in self._deployment.nodes if node in self._deployment.processes]
         asks = [(nodes[each % len(nodes)], f"/v1/windows/{each * WINDOW_S}") for each in windows]
         for node, district, step in itertools.product(nodes, range(self._city.districts), ("window", "hour")):
             asks.append((node, f"/v1/districts/d{district}/history?{period}&step={step}"))
+        asks += [(node, "/v1/alerts?limit=1000&rule=haze") for node in nodes]
         for node, path in asks:
             while path:
                 status, body = self.read(node, path, purpose, timeout_s=60)
                 if status != 200:
                     raise StepFailed(f"{node} answered {path} with {status}: {body}")
-                path = json.loads(body).get("next")
+                path = "/history" in path and json.loads(body)["next"]
 
 
 def _post(connection: http.client.HTTPSConnection, file: dict[str, Any], reports: list[bytes]) -> list[str]:

@@ -177,6 +177,9 @@ def prepare(trial: Trial, port: int) -> None:
         *("--zones", ",".join(ZONES), "--spares", SPARES, "--replace-after", REPLACE_AFTER_S),
         *("--cell-sensors", trial.city.gateways * SENSORS // CELLS, "--places", places),
     )
+    alerts = trial.deployment.site / "alerts.toml"
+    alerts.write_text(f'outage_webhooks = ["{trial.webhook}"]\n{alerts.read_text()}')
+    trial.record.add("outages are told")
 
 
 def evict_to(store: Minio, site: Path) -> None:
