@@ -8,8 +8,6 @@ import hashlib
 import re
 from collections.abc import Sequence
 from datetime import UTC, datetime
-from functools import reduce
-from operator import xor
 from typing import NamedTuple
 
 import msgspec
@@ -50,14 +48,6 @@ class Generation(NamedTuple):
         number, digest, tag = text.split("-")
         return cls(int(number), int(digest, 16), tag)
 
-    @classmethod
-    def of_all(cls, texts: Sequence[str]) -> "Generation":
-        """That of a file which is made from several spans."""
-        numbers, digests, _ = zip(*map(cls.parse, texts), strict=True)
-        return cls(
-            sum(numbers), reduce(xor, digests), hashlib.sha256("".join(texts).encode()).hexdigest()[:12]
-        )
-
 
 def parse_object(name: str) -> tuple[Generation, str] | None:
     """The generation and the file that an object in a span's folder is, if it is one."""
@@ -77,8 +67,11 @@ def days_folder(cell: str) -> str:
     return f"days/{cell}"
 
 
-def day_object(start_s: int, generation: Generation, table: str) -> str:
-    return f"{stamp(start_s)}.{generation}.{table}"
+def day_object(start_s: int, generations: Sequence[str], table: str) -> str:
+    """A file of a compacted day, whose spans have these generations. Later ones give a higher name."""
+    number = sum(int(each.partition("-")[0]) for each in generations)
+    tag = hashlib.sha256("".join(generations).encode()).hexdigest()[:24]
+    return f"{stamp(start_s)}.{number:010}-{tag}.{table}"
 
 
 def stamp(time_s: int) -> str:

@@ -1,6 +1,6 @@
 """Windows of time. Window `w` is [w * window_s, (w + 1) * window_s) in Unix seconds."""
 
-from datetime import UTC, datetime
+import time
 from functools import lru_cache
 
 import msgspec
@@ -51,4 +51,4 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 @lru_cache(maxsize=4096)
 def time_text(time_s: float) -> str:
     """A Unix time in RFC 3339, to the second."""
-    return datetime.fromtimestamp(time_s, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time_s))

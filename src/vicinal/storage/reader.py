@@ -70,6 +70,8 @@ class BlockReader:
         self._index = _SpanTable(lambda: files.index, _indexed)
         self._stubs = _SpanTable(lambda: files.stubs, stubs.select)
         self._totals: tuple[object, object, dict[int, tuple[int, int]]] = None, None, {}
+        self._of_stubs: dict[int, tuple[int, int]] = {}
+        """Their part of `spans`, which is most of it, and which a commit does not change."""
         self._kept: tuple[Evicted | None, dict[int, bytes]] = None, {}
         """The summaries of the stub that was last read."""
 
@@ -125,14 +127,17 @@ class BlockReader:
         return self._patiently(self._stubs.all)
 
     def spans(self) -> dict[int, tuple[int, int]]:
-        """For each `window // SPAN` that has values: how many, and their digest."""
+        """For each `window // SPAN` that has values, rising: how many, and their digest. Do not change it."""
         local, evicted = self._patiently(lambda: (self._index.all(), self._stubs.all()))
+        if self._totals[1] is not evicted:
+            self._of_stubs = {n: (evicted[n].span.count, evicted[n].span.digest) for n in sorted(evicted)}
         if self._totals[0] is not local or self._totals[1] is not evicted:
-            spans = local | {
-                n: Held.of(local[n], e).span if n in local else e.span for n, e in evicted.items()
-            }
-            self._totals = local, evicted, {n: (spans[n].count, spans[n].digest) for n in sorted(spans)}
-        return dict(self._totals[2])
+            held = (Held.of(local[n], evicted.get(n)).span for n in sorted(local))
+            totals = self._of_stubs | {span.number: (span.count, span.digest) for span in held}
+            last_stub = next(reversed(self._of_stubs), 0)
+            in_order = all(n in evicted or n > last_stub for n in local)
+            self._totals = local, evicted, totals if in_order else dict(sorted(totals.items()))
+        return self._totals[2]
 
     def reports(self, window: int) -> list[bytes]:
         """Those that the replica has stored for a window, and that no block has absorbed."""

@@ -21,7 +21,7 @@ from vicinal.api.rollups.cache import WHOLE, Cache, Key, Read
 from vicinal.api.rollups.hourly import HourSource
 from vicinal.archive import manifest
 from vicinal.archive.encoding import cuts_of
-from vicinal.archive.manifest import SCOPES, Generation
+from vicinal.archive.manifest import SCOPES
 from vicinal.archive.store import Missing
 from vicinal.archive.tables import compaction, tallies
 from vicinal.core.errors import Damaged
@@ -190,7 +190,7 @@ class DayFiles:
 
     def _name(self, day: Day, table: str) -> str:
         pointers = (self._evicted[span].pointer for span in day.spans if span in self._spans)
-        return manifest.day_object(day.period[0], Generation.of_all([p.generation for p in pointers]), table)
+        return manifest.day_object(day.period[0], [each.generation for each in pointers], table)
 
     def _label(self, day: Day, table: str) -> str:
         return tallies.label_of(self._site.id, self._cell, day.key(table).table, day.digest)
