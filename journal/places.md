@@ -66,3 +66,18 @@ At first a place that was unknown made its district dark.
 
 At 1,000 points a second, the slowest hundredth took 215 ms while each request made its own rows. Making the rows of a whole batch together, and gathering for
 15 ms in place of 10, brought that to 62 ms. Both were measured on a busy machine.
+
+## Many cells
+
+Finding a spot's cell reads only the positions in the sensor list, once for each configuration: 0.2 s for a million sensors. What grew with the city was the weights. A cell's
+take 0.9 s to solve, and a node keeps those of 32 cells, so points all over a larger site would have solved them again and again. On a site of over 8 cells, every node now passes a point to the
+first replica of its cell. That was tested on three read services, and not at that size.
+
+## What did not make places cheaper
+
+In a calm window 10,000 places take 15 to 20 ms, beside 35 to 50 for the rest, and about 150 ms more the first time that each variogram is chosen. No step has over a fifth of that.
+
+| Tried | Result |
+|---|---|
+| The weights as sparse matrices, kept for each blend | No gain: 14 to 22 ms, against 15 to 21 |
+| Choosing the variogram on 375 hidden sensors, in place of 1,500 | A cell's first point took 0.5 s in place of 1.2. But the choice wavered, and 7 of 23 windows solved anew, in place of 3 |

@@ -6,6 +6,9 @@ from msgspec.structs import replace
 
 from tests.api.rig import DARK, PERIOD, START_S, Rig, Stream, W
 from tests.site.cities import grid_city, vicinal
+from vicinal.api.query.local_replica import LocalReplica
+from vicinal.api.query.quorum import Quorum
+from vicinal.api.query.requests import Point
 from vicinal.core.places import Places
 from vicinal.core.rules import Rule
 from vicinal.site.places import located
@@ -56,6 +59,29 @@ def test_a_point_takes_a_time_and_a_kind(rig):
     assert (row["window_start"], "version" in row) == ("2023-11-15T00:00:10Z", False)
     assert row["lo"] < 12 < row["hi"]
     assert rig.get(f"/v1/point?lat=50&lon=4&at={START_S + 9999}", expect=404)["error"] == "not_published"
+
+
+def test_among_many_cells_one_replica_works_a_point_out_for_all_and_the_next_takes_over(rig, monkeypatch):
+    path, answer, workers = "/v1/point?lat=50.002&lon=4.003&likely=true&stat=leq", LocalReplica.answer, []
+    alone = rig.get(path)
+
+    def noted(replica, request):
+        if isinstance(request, Point):
+            workers.append((replica.cell, replica._upstream.node))
+        return answer(replica, request)
+
+    monkeypatch.setattr("vicinal.api.routes.places.CELLS_ALONE_MAX", 1)
+    monkeypatch.setattr(LocalReplica, "answer", noted)
+    # A replica that is merely slow on a busy machine must not be passed over.
+    monkeypatch.setattr(Point, "patience_s", Point.deadline_s)
+    monkeypatch.setattr(Quorum, "lags", lambda *_: False)
+    assert [rig.get(path, name) for name in rig.names] == [alone] * 3
+    first, second, third = rig.site.cell(workers[0][0]).replicas
+    assert [name for _, name in workers] == [first] * 3
+    assert rig.get(f"{path}&at={START_S + 9999}", expect=404)["error"] == "not_published"
+    monkeypatch.setattr(rig, "cut", {first})
+    assert rig.get(path, third) == alone
+    assert workers[-1][1] == second
 
 
 @pytest.mark.parametrize("query", ["lon=4", "lat=91&lon=4", "lat=nan&lon=4", "lat=50,1&lon=4", "lat=&lon=4"])

@@ -21,7 +21,7 @@ from vicinal.api.query import remote
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import Coordinator
 from vicinal.api.query.local_replica import LocalReplica, floor_of, series_cache
-from vicinal.api.query.requests import Readable
+from vicinal.api.query.requests import Point, Readable
 from vicinal.api.workers import Workers
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import time_text
@@ -83,6 +83,11 @@ class ReadNode:
 
         return Points(self.catalog, self.limits.renders)
 
+    async def point(self, cell: str, asked: Point) -> bytes | None:
+        """Works the answer out on this node, from a confirmed block."""
+        entry = await self.reads.block(cell, asked.window)
+        return await self.points.answer(entry, asked.spot, asked.selection) if entry else None
+
     def due(self) -> Configuration:
         """The configuration that is due now. A label or a name applies from then, whatever is published."""
         return self.site.due(self.site.settings.timing.window_at(self.access.now_s()))
@@ -94,7 +99,7 @@ class ReadNode:
             raise Unavailable(f"node {self.name} is not a replica of cell {cell}")
         if cell not in self._replicas:
             self._replicas[cell] = LocalReplica(
-                cell, self.catalog, self.upstream, self._disk, self.workers, self._series
+                cell, self.catalog, self.upstream, self._disk, self.workers, self._series, self.point
             )
         return self._replicas[cell]
 

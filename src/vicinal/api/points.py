@@ -6,8 +6,10 @@ from collections.abc import Awaitable, Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import lru_cache, partial
+from operator import attrgetter
 from typing import Any, TypeVar
 
+import msgspec
 import numpy as np
 from cachetools import LRUCache
 from scipy.spatial import KDTree
@@ -16,7 +18,7 @@ from vicinal.api.http.admission import Gate
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.entry import Entry
-from vicinal.api.rows import Result, results_of
+from vicinal.api.rows import PointResult, PointResults, Result, results_of
 from vicinal.core.arrays import Floats
 from vicinal.core.configuration import Name
 from vicinal.core.places import geocentric_m
@@ -34,6 +36,7 @@ Spot = tuple[float, float]
 """Latitude and longitude."""
 Question = tuple[Spot, Selection]
 T = TypeVar("T")
+_point_fields = attrgetter(*PointResult.__struct_fields__)
 
 
 class Points:
@@ -60,9 +63,11 @@ class Points:
                 best_m, best = min((best_m, best), (tree.query(position)[0], cells[at]))
         return best
 
-    async def results(self, entry: Entry, spot: Spot, selection: Selection) -> list[Result]:
+    async def answer(self, entry: Entry, spot: Spot, selection: Selection) -> bytes:
+        """`PointResults` as JSON."""
         batches = await self._once(entry.key, partial(self._batches_for, entry))
-        return await batches.join((spot, selection))
+        results = await batches.join((spot, selection))
+        return msgspec.json.encode(PointResults([PointResult(*_point_fields(row)) for row in results]))
 
     def close(self) -> None:
         self._thread.shutdown(wait=False, cancel_futures=True)

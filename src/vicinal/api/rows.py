@@ -53,6 +53,17 @@ class Results(msgspec.Struct):
     results: list[Result]
 
 
+PointResult: Any = msgspec.defstruct(
+    "PointResult",
+    [
+        (each.name, Literal["point"] if each.name == "scope" else each.type, each.default)
+        for each in msgspec.structs.fields(Result)
+        if each.name != "version"
+    ],
+)
+PointResults = msgspec.defstruct("PointResults", [("results", list[PointResult])])
+
+
 class CityResults(Results, kw_only=True):
     unavailable: list[str] = []
     """Only with `partial`: the districts that are left out. Their lack of rows is no all-clear."""

@@ -29,6 +29,7 @@ from vicinal.api.query.requests import (
     Floor,
     Heavy,
     Mark,
+    Point,
     Pulse,
     Records,
     Serials,
@@ -211,6 +212,10 @@ class Coordinator:
             return None
         return await self._join(cell, window, detail)
 
+    async def block(self, cell: str, window: int | None) -> Entry | None:
+        """One window with its detail, or the newest."""
+        return await (self.newest(cell, True) if window is None else self.window(cell, window, True))
+
     async def expired_records(self, cell: str, window: int) -> WindowRecords | None:
         """The alerts and outages of a window that reads as not published."""
         site = self._catalog.site
@@ -335,6 +340,8 @@ class Coordinator:
         sources, optional = self._sources(cell, turn), getattr(request, "cached", False)
         if optional:
             sources = [sources[0], *(each for each in sources[1:] if not self.quorum.lags(each))]
+        if isinstance(request, Point):  # All nodes ask one replica, so that only that one keeps the weights.
+            sources = sorted(self._catalog.site.cell(cell).replicas, key=self.quorum.lags)
         last_hope = None if optional else sources[-1]
         patience_s = max(request.patience_s, request.hold_s + self._pace.slow_s(time.monotonic()))
         try:
@@ -349,7 +356,7 @@ class Coordinator:
             raise refusal from None
         if request.is_confirmed():
             breaker.succeeded()
-        if not isinstance(request, Pulse | Heavy | FetchEvicted | Records):
+        if not isinstance(request, Pulse | Heavy | FetchEvicted | Records | Point):
             self._pace.note(asked_s, time.monotonic())
             if source != sources[0]:
                 self._first_choice[cell] = (source, time.monotonic())

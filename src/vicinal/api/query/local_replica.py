@@ -29,6 +29,7 @@ from vicinal.api.query.requests import (
     HourTables,
     Mark,
     Piece,
+    Point,
     Pulse,
     Readable,
     Records,
@@ -83,6 +84,7 @@ class LocalReplica:
         disk: Executor,
         workers: Workers,
         series_seen: LRUCache[Hashable, Rows],
+        points: Callable[[str, Point], Awaitable[bytes | None]],
     ) -> None:
         self.cell = cell
         self.workers = workers
@@ -95,6 +97,7 @@ class LocalReplica:
         self._committed = asyncio.Event()
         self._spans: dict[int, tuple[int, int]] = {}
         self._series_seen = series_seen
+        self._points = points
         self._model = ModelCopy(upstream, cell)
         self._repair: asyncio.Task[None] | None = None
 
@@ -121,6 +124,9 @@ class LocalReplica:
         if floor != self._highest_floor():
             raise Unavailable(f"cell {self.cell} has just been rebuilt; try again")
         return answer
+
+    async def _point(self, request: Point) -> bytes | None:
+        return await self._points(self.cell, request)
 
     def _highest_floor(self) -> int:
         return self._catalog.site.serial_floor(self.cell, 0)
@@ -397,6 +403,7 @@ class LocalReplica:
         FetchEvicted: _fetch,
         Floor: _floor,
         Readable: _readable,
+        Point: _point,
         Pulse: _pulse,
         Serials: _serials,
         Spans: _confirmed_spans,

@@ -199,6 +199,20 @@ class Suppose(Heavy, frozen=True, tag="Suppose"):
     confidence: float
 
 
+class Point(Request, frozen=True, tag="Point"):
+    """A spot's results as JSON, in one window or the newest. None if that is not published. From level 2."""
+
+    answer: ClassVar[Any] = bytes | None
+    patience_s: ClassVar[float] = 2.0
+    deadline_s: ClassVar[float] = 15.0
+    window: int | None
+    spot: tuple[float, float]
+    selection: Selection
+
+    def before_any(self) -> None:
+        return None
+
+
 AnyRequest = (
     Suppose
     | Fetch
@@ -213,4 +227,5 @@ AnyRequest = (
     | Tallies
     | HourTables
     | Records
+    | Point
 )

@@ -1,19 +1,16 @@
 """Any spot's results, and the people at listed places."""
 
-from operator import attrgetter
-from typing import Any, Literal
-
 import msgspec
 from aiohttp import web
 
 from vicinal.api.http.params import KIND, LIKELY, STAT, confidence_of, format_of, selection_of
-from vicinal.api.http.routing import Param, Route, json_response
+from vicinal.api.http.routing import JSON, Param, Route, json_response
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
-from vicinal.api.query.entry import Entry
+from vicinal.api.query.requests import Point
 from vicinal.api.routes.excerpts import format_param
 from vicinal.api.routes.latest import AT
-from vicinal.api.rows import Result
+from vicinal.api.rows import PointResults
 from vicinal.core.errors import InputError
 from vicinal.places.exposure import Exposure, exposures
 from vicinal.schema.errors import NotPublished
@@ -21,16 +18,8 @@ from vicinal.schema.text import number, time_s
 from vicinal.site.plan import Plan
 
 DEGREES = {"lat": 90, "lon": 180}
-PointResult: Any = msgspec.defstruct(
-    "PointResult",
-    [
-        (each.name, Literal["point"] if each.name == "scope" else each.type, each.default)
-        for each in msgspec.structs.fields(Result)
-        if each.name != "version"
-    ],
-)
-PointResults = msgspec.defstruct("PointResults", [("results", list[PointResult])])
-_point_fields = attrgetter(*PointResult.__struct_fields__)
+CELLS_ALONE_MAX = 8
+"""On a site with more cells, a point is worked out where its cell is held, so no node prepares all."""
 
 
 class Exposures(msgspec.Struct):
@@ -45,14 +34,12 @@ async def point(node: ReadNode, request: web.Request) -> web.StreamResponse:
     )
     window, plans = _when(node, request)
     for plan in plans:
-        if entry := await _entry(
-            node, await node.points.cell_of([cell.id for cell in plan.cells], spot), window
-        ):
-            break
-    else:
-        raise _not_published(request)
-    results = await node.points.results(entry, spot, selection)
-    return json_response(PointResults([PointResult(*_point_fields(row)) for row in results]))
+        cell = await node.points.cell_of([cell.id for cell in plan.cells], spot)
+        shared = len(plan.cells) > CELLS_ALONE_MAX and node.site.level >= 2
+        ask = node.reads.ask if shared else node.point
+        if body := await ask(cell, Point(window, spot, selection)):
+            return web.Response(body=body, content_type=JSON)
+    raise _not_published(request)
 
 
 async def exposure(node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -63,7 +50,7 @@ async def exposure(node: ReadNode, request: web.Request) -> web.StreamResponse:
     window, plans = _when(node, request)
     for plan in plans:
         cells = [cell.id for cell in plan.cells if homes is None or cell.id in homes]
-        if cells and all(entries := await gather(_entry(node, cell, window) for cell in cells)):
+        if cells and all(entries := await gather(node.reads.block(cell, window) for cell in cells)):
             break
     else:
         raise _not_published(request)
@@ -89,10 +76,6 @@ def _when(node: ReadNode, request: web.Request) -> tuple[int | None, list[Plan]]
         return None, node.site.plans[::-1]
     window = node.site.settings.timing.window_at(time_s(request.query["at"], "at"))
     return window, [node.site.plan_at(window)]
-
-
-async def _entry(node: ReadNode, cell: str, window: int | None) -> Entry | None:
-    return await (node.reads.newest(cell, True) if window is None else node.reads.window(cell, window, True))
 
 
 def _not_published(request: web.Request) -> NotPublished:
