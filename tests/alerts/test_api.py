@@ -48,7 +48,7 @@ def ask(city, story, down=False, now_s=time.time, trusted_from=-1, stoppages=())
         real, node.reads = node.reads, Reads(cells)
         node.access.now_s = now_s
         node.reads.trusted = dict.fromkeys(cells, trusted_from)
-        node.reads.down = set(cells if down is True else down or ())
+        node.reads.down = down if isinstance(down, set) else set(cells if down is True else down or ())
         async with Client(Server(application(node))) as client:
 
             async def get(path, status=200, **params):
@@ -332,3 +332,24 @@ def test_stoppages_are_asked_for_while_a_cell_is_overdue_and_not_in_calm_times(t
         assert [each["rule"] for each in (await get("/v1/alerts"))["open"]] == ["dark"]
 
     ask((site, cells, None), story, now_s=lambda: just_after(cell) + late_s[0], stoppages=known)
+
+
+@pytest.mark.parametrize("has_ended", [True, False])
+def test_a_lost_cell_keeps_only_the_alerts_that_were_open_just_before(tmp_path, monkeypatch, has_ended):
+    monkeypatch.setattr("vicinal.api.query.alerts.FOLLOW_S", 0)
+    site, cells = make_site(tmp_path, windows_ago=12, sensors_max=1)
+    (name, lost), (_, other), down = *cells.items(), set()
+    lost.run(4, mean=36, only=None)
+    other.run(12)
+
+    async def story(get):
+        [alert] = (await get("/v1/alerts"))["open"]
+        assert "unconfirmed" not in alert
+        lost.run(8, mean=20 if has_ended else 36, only=None)
+        for _ in range(100):
+            await asyncio.sleep(0)
+        down.add(name)
+        listed = [(each["id"], each["unconfirmed"]) for each in (await get("/v1/alerts"))["open"]]
+        assert listed == ([] if has_ended else [(alert["id"], True)])
+
+    ask((site, cells, None), story, down=down, now_s=lambda: just_after(other))

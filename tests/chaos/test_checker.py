@@ -486,6 +486,18 @@ def test_an_open_twin_names_an_open_alert_of_its_district_and_is_closed_in_the_e
     assert bool(findings.examples) != sound
 
 
+@pytest.mark.parametrize(
+    ("state", "to_s", "owed"), [("replaced", 40, False), ("replaced", 60, True), ("cleared", 40, True)]
+)
+def test_a_twin_is_owed_by_the_page_in_which_its_ending_was_issued(state, to_s, owed):
+    pages, findings = [alerts(START_S + 70, closed_ids=["a"]), alerts(START_S + 70)], Findings()
+    pages[0]["past"][0] |= {"state": state, "issued": stamp(START_S + 50)}
+    paths = "/v1/alerts", f"/v1/alerts?to={START_S + to_s}"
+    reads = (SimpleNamespace(node="n1", asked_s=at, done_s=at, path=path) for at, path in enumerate(paths))
+    no_alert_vanishes(zip(reads, (json.dumps(page).encode() for page in pages), strict=True), [], 5, findings)
+    assert bool(findings.examples) == owed
+
+
 def test_a_higher_version_may_revise_an_opening_or_merge_a_twin():
     record = faultless()
     shows_versions(record, {"version": 5, "provisional": True, "opened": stamp(START_S + 10)}, {"version": 6})

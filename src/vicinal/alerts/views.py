@@ -125,6 +125,10 @@ class AlertView(msgspec.Struct, tag="alert"):
     """The id of the twin that it is merged into. Until it is closed, the merge may yet go the other way."""
     advice: str | msgspec.UnsetType = msgspec.UNSET
     """The rule's, as plain text, while its warning or alert is open."""
+    unconfirmed: bool | msgspec.UnsetType = msgspec.UNSET
+    """True if its district is `unavailable`. This is the last that the node saw, and may be out of date."""
+    issued: datetime | msgspec.UnsetType = msgspec.UNSET
+    """When its ending was recorded, if that was after `closed`, as for a twin. Pages go by this."""
 
     @property
     def text(self) -> str:
@@ -273,6 +277,7 @@ class Views:
             terms=rule_view(alert.terms) if alert.terms else None,
             steps=steps,
             replaced_by=alert.replaced_by,
+            issued=self.time(last.window) if last.window > last.known.window else msgspec.UNSET,
             advice=self._advice(alert, last.window),
         )
 

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING
 import msgspec
 from cachetools import LRUCache
 
+from vicinal.aio import Background
 from vicinal.api.feed.watcher import Watchers
 from vicinal.api.http.admission import Limits
 from vicinal.api.http.certificate import CityCertificate
@@ -61,6 +62,7 @@ class ReadNode:
         self.workers = Workers(site.path, data_dir)
         self.reads = Coordinator(name, self.catalog, self.replica, upstream, self.limits)
         self.watchers = Watchers(self.reads, self.catalog)
+        self.background = Background()
         self.rendered: LRUCache[Hashable, bytes] = LRUCache(RENDERED_BYTES_MAX, _size_of_fragment)
         """Fragments of answers. A key names a serial, so what it holds is never out of date."""
         self.owner_rows: dict[Hashable, bytes] = {}
@@ -200,6 +202,7 @@ class ReadNode:
         return await asyncio.shield(self._rendering[key])
 
     async def close(self) -> None:
+        await self.background.stop()
         self.watchers.close()
         self.reads.close()
         for replica in self._replicas.values():

@@ -17,13 +17,14 @@ from vicinal.alerts.views import AlertView, Verdicts, Views, map_url
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.stoppages import StoppageReader
-from vicinal.core.errors import InputError
+from vicinal.core.errors import InputError, VicinalError
 from vicinal.core.layout import Layout
 from vicinal.core.timing import SPAN
 from vicinal.results.block import Summary
 from vicinal.site import alerts_file
 from vicinal.site.alerts_file import AlertSettings
 
+FOLLOW_S = 5.0
 SETTINGS_S = 2.0
 """How long the node's copy of the settings is taken to stand."""
 
@@ -40,9 +41,22 @@ class AlertReader:
         self._verdicts: WeakKeyDictionary[Head, Verdicts] = WeakKeyDictionary()
         self._settings, self._loaded_s = AlertSettings(), float("-inf")
         self.stoppages = StoppageReader(node)
+        self._background = node.background
+        self._following: asyncio.Task[None] | None = None
 
     async def status(self) -> Status:
-        return await self._statuses.status(self._access.now_s())
+        status = await self._statuses.status(self._access.now_s())
+        if status.listed and (self._following is None or self._following.done()):
+            self._following = self._background.spawn(self._follow())
+        return status
+
+    async def _follow(self) -> None:
+        """Reads on until no alert is open. A lost cell keeps those last seen, which must be recent."""
+        while True:
+            await asyncio.sleep(min(self._catalog.site.timing.window_s / 2, FOLLOW_S))
+            with suppress(VicinalError):
+                if not (await self._statuses.status(self._access.now_s())).listed:
+                    return
 
     async def status_at(self, window: int) -> Status:
         """The alerts' status, as that window's blocks alone tell it."""
@@ -79,6 +93,8 @@ class AlertReader:
         unseen = alert.district in status.stale or alert.district in status.unavailable
         view = views.present(alert, track, self.verdicts(head), unseen)
         view.provisional = head.is_provisional(alert)
+        if alert.district in status.unavailable or alert.district in status.doubtful:
+            view.unconfirmed = True
         return view
 
     async def corrected(self, head: Head) -> Corrected:

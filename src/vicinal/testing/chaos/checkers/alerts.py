@@ -21,6 +21,15 @@ class Alert(msgspec.Struct, frozen=True):
     version: int | None = None
     """None from a release that had none."""
     replaced_by: str | None = None
+    state: str = ""
+    issued: datetime | None = None
+
+    @property
+    def paged_at(self) -> datetime | None:
+        """Its end. Only one that others went on without may be recorded later, and then pages go by that."""
+        if self.closed and self.issued and self.state in ("replaced", "withdrawn"):
+            return max(self.closed, self.issued)
+        return self.closed
 
     @property
     def value(self) -> tuple[object, ...]:

@@ -33,7 +33,7 @@ def no_alert_vanishes(
 ) -> None:
     """The answers come in the order in which they were asked for. The last reads begin at `final_s`."""
     pages = list(_decoded(answers, findings))
-    ends_s = {a.id: a.closed.timestamp() for _, page in pages for a in page.alerts if a.closed}
+    ends_s = {a.id: a.paged_at.timestamp() for _, page in pages for a in page.alerts if a.paged_at}
     known, running = dict[str, Alert](), list[tuple[float, int]]()
     for number, (read, page) in enumerate(pages):
         while running and running[0][0] < read.asked_s:
@@ -73,5 +73,5 @@ def _owed(read: Read, page: Page, known: Iterable[Alert], ends_s: dict[str, floa
     from_s = page.next.timestamp() if page.next else -math.inf
     owed = [a for a in known if a.district not in page.unavailable and ends_s.get(a.id, math.inf) >= from_s]
     if to := parse_qs(urlsplit(read.path).query).get("to"):
-        return [alert for alert in owed if alert.closed and alert.closed.timestamp() < float(to[0])]
+        return [alert for alert in owed if alert.paged_at and alert.paged_at.timestamp() < float(to[0])]
     return owed
