@@ -98,6 +98,7 @@ class Judge:
         self._no_majority: list[tuple[float, float]] = []
         self._unheard: set[tuple[int, int]] = set()
         self._outage_messages: list[tuple[float, Row]] | None = None
+        self._unconfirmed: Counter[bool] = Counter()
         self._windows = range(0)
 
     def expect(self, promise: str, kept: bool, *evidence: object) -> None:
@@ -156,11 +157,16 @@ class Judge:
         elif purpose in self._whole and entry["path"].startswith("/v1/windows/"):
             self._whole[purpose] |= rows
         elif urlsplit(entry["path"]).path == "/v1/alerts":
-            self._list(body["open"] + body["past"], entry)
+            self._list(body, entry)
 
-    def _list(self, alerts: list[Row], entry: Entry) -> None:
-        for alert in alerts:
+    def _list(self, body: Row, entry: Entry) -> None:
+        for alert in (alerts := body["open"] + body["past"]):
             self._alert(alert, entry)
+            if alert.get("unconfirmed"):
+                named = alert["district"] in body["unavailable"]
+                self.expect(
+                    "Only an unavailable district's alert is unconfirmed", named, clock(entry["time"]), alert
+                )
         if entry["purpose"] == "final":
             ids = {alert["id"] for alert in alerts}
             for time_s, message in self._messages:
@@ -206,11 +212,11 @@ class Judge:
             earlier = self._values.setdefault((alert["id"], alert["version"]), value)
             where = clock(entry["time"]), entry.get("node"), alert["id"], alert["version"], value
             self.expect("One version of an alert has one value", earlier == value, *where, "was", earlier)
-            self.expect(
-                "No alert's version goes back",
-                self._rising.holds(alert["id"], alert["version"], entry),
-                *where,
-            )
+            rose = self._rising.holds(alert["id"], alert["version"], entry)
+            if alert.get("unconfirmed"):
+                self._unconfirmed[rose] += 1
+            else:
+                self.expect("No confirmed alert's version goes back", rose, *where)
 
     def _message(self, time_s: float, message: Row) -> None:
         alert, event = message.get("alert") or {}, message["event"]
@@ -242,6 +248,9 @@ class Judge:
             self.expect(
                 "A backup restores what had been read", restored["version"] >= row["version"], row, restored
             )
+        self.figures["Unconfirmed alerts that were out of date"] = (
+            f"{self._unconfirmed[False]} of {self._unconfirmed.total()}"
+        )
         if held := list(self._held.values()):
             self.figures["Coverage at 95%"] = f"{np.mean(held):.1%} of {len(held)} estimates"
             self.expect("Bounds hold the requested share, minus 2 points", np.mean(held) >= 0.93)
