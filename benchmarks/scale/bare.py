@@ -109,6 +109,9 @@ class Line:
         self.socket.bind((f"127.1.{os.getpid() >> 8 & 255}.{os.getpid() & 255}", 0))
         self.socket.connect_ex(("127.0.0.1", port))
 
+    def is_shaking_hands(self) -> bool:
+        return isinstance(self.socket, ssl.SSLSocket) and not self.secure
+
 
 class Fleet:
     def __init__(self, story: Story, gateways: list[StandIn]) -> None:
@@ -160,7 +163,10 @@ class Fleet:
     def deliver(self, gateway: StandIn, window: int, turn: int) -> None:
         if window in gateway.unsent and window >= self.live:
             ports, gateway.turn = sorted(gateway.ports, key=lambda port: port not in gateway.lines), turn
-            self.ask(gateway, ports[turn % len(ports)], [window])
+            if turn > 3 or not any(line.is_shaking_hands() for line in gateway.lines.values()):
+                self.ask(gateway, ports[turn % len(ports)], [window])
+            elif not turn:
+                self.ask(gateway, ports[0], [window])
             self.at(time.time() + HEDGE_S, self.deliver, gateway, window, turn + 1)
 
     def probe(self, gateway: StandIn, port: int) -> None:
@@ -256,8 +262,10 @@ def send(site: str, story: Story, folder: str, name: str) -> None:
     fleet = Fleet(story, [StandIn(*each) for each in pickle.loads(Path(site, f"{name}.pickle").read_bytes())])
     fleet.gateways.sort(key=lambda gateway: gateway.digest)
     for number in story.played:
+        fleet.at(
+            story.at_s(number) + 5.5, lambda: Path(folder, f"{name}.{ACKS}").write_bytes(encode(fleet.acks))
+        )
         fleet.play(number)
-    Path(folder, f"{name}.{ACKS}").write_bytes(encode(fleet.acks))
     fleet.run_until(story.end_s + 3600)
 
 

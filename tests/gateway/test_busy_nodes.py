@@ -9,6 +9,7 @@ import uvloop
 
 from tests.gateway.centre import Centre, until
 from tests.gateway.test_service import gateway_of
+from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import Batch
 from vicinal.core.timing import Timing
@@ -111,3 +112,22 @@ def test_a_hedge_that_connects_after_the_receipt_does_not_send_the_report_again(
     first.delay = second.delay = lambda: 0.5
     run_until(centre, lambda: len(late) >= 6)
     assert not repeated
+
+
+@pytest.mark.parametrize("patience_s", [0.0, 60.0])
+def test_no_other_node_is_dialled_while_a_handshake_is_in_a_healthy_nodes_queue(centre, patience_s):
+    async def story():
+        link, node, accepted = Link(centre.file), centre.file.links[0], []
+        async with centre.running(), Background() as background:
+            await centre.replicas[0].stop()
+            async with await asyncio.start_server(lambda _, end: accepted.append(end), node.host, node.port):
+                background.spawn(link.connect(0, patience_s))
+                await until(lambda: accepted and link._shaking_s)
+                hedge = background.spawn(link.connect(1, patience_s))
+                await asyncio.wait([hedge], timeout=0.5 if patience_s else None)
+                assert hedge.done() == (not patience_s)
+                accepted[0].transport.abort()
+                await hedge
+        link.close()
+
+    uvloop.run(story())

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import os
 import shutil
 import signal
 from contextlib import suppress
@@ -15,11 +16,14 @@ from tests.site.cities import vicinal
 from vicinal.core.errors import VicinalError
 from vicinal.gateway import control
 from vicinal.recording.sensors import write_sensors
-from vicinal.site import sensor_file
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.site.site import Site
 
 pytestmark = pytest.mark.live
+PATCH_EVERY_EDIT = """
+from vicinal.site import sensor_file
+sensor_file.PATCH_FROM_SENSORS, sensor_file.PATCH_SHARE_MAX = 0, 10
+"""
 
 
 @pytest.fixture
@@ -41,8 +45,8 @@ def open_rules(client):
 @pytest.mark.parametrize("patched", [False, True])
 def test_sensors_are_added_moved_and_retired_with_a_node_down_as_it_begins(tier, monkeypatch, patched):
     if patched:
-        monkeypatch.setattr(sensor_file, "PATCH_FROM_SENSORS", 0)
-        monkeypatch.setattr(sensor_file, "PATCH_SHARE_MAX", 10)
+        (tier.root / "sitecustomize.py").write_text(PATCH_EVERY_EDIT)
+        monkeypatch.setenv("PYTHONPATH", str(tier.root), prepend=os.pathsep)
     client, began = tier.client(), now() + 1
     first, second, offline, leaving = list(tier.files)[:4]
     retired, moved, kept, gone = map(tier.temperature_sensor, (first, second, offline, leaving))

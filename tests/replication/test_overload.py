@@ -120,7 +120,7 @@ def test_no_reports_are_taken_while_a_block_is_about_to_miss_its_deadline(build_
     play(story)
 
 
-@pytest.mark.parametrize(("last_s", "whole"), [(7.5, True), (14.0, False)])
+@pytest.mark.parametrize(("last_s", "whole"), [(7.5, True), (9.5, True), (14.0, False)])
 def test_a_crowd_of_gateways_is_waited_for_only_if_its_pace_leaves_time_to_publish(last_s, whole):
     async def story(world, *_):
         fleet = CrowdedFleet(world, 900)

@@ -27,7 +27,6 @@ from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Entry, Spool, sync
 from vicinal.gateway.spool.trial import set_trial_aside
 from vicinal.gateway.uplink.http import Link, tls_context
-from vicinal.gateway.uplink.replica_selection import until_quiet_s
 from vicinal.gateway.uplink.sender import Uplink
 from vicinal.gateway.windowing.fair_queue import TURN_GAP_S
 from vicinal.site import paths
@@ -248,7 +247,7 @@ class Gateway(asyncio.DatagramProtocol):
         chance = random.SystemRandom().random
         await asyncio.sleep(1 + 2 * chance())
         while True:
-            await asyncio.sleep(until_quiet_s(time.time(), core.timing, chance()))
+            await asyncio.sleep(self._uplink.until_quiet_s())
             await self._follow_changes(core)
             self._uplink.warm()
             await self._keep_house(core)

@@ -29,6 +29,8 @@ SURPLUS_S = 30.0
 REQUEST_S_MAX = 10.0
 CONNECT_S_MAX = 5.0
 HANDSHAKE_S_MAX = 20.0
+HANDSHAKE_PATIENCE = 2.0
+"""How much longer a healthy node may take over all its gateways' handshakes than over their reports."""
 QUEUE_WAIT_S = 0.1
 """When another request takes the new connection, wait this long for it before opening one more."""
 ANSWER_BYTES_MAX = 4 << 20
@@ -50,6 +52,8 @@ def tls_context(ca_pem: str, curve: str = CURVES[0]) -> ssl.SSLContext:
 class _Connection(asyncio.Protocol):
     def __init__(self) -> None:
         self.reusable, self.used_s = False, 0.0
+        self.new = True
+        """Until its first answer."""
         self.serial = ""
         """Of the node's certificate."""
         self._transport: asyncio.Transport | None = None
@@ -97,6 +101,7 @@ class _Connection(asyncio.Protocol):
         parser, self._parser = self._parser, None
         if parser and self._answer and not self._answer.done():
             self.reusable, self.used_s = parser.should_keep_alive(), time.monotonic()
+            self.new = False
             self._answer.set_result((parser.get_status_code(), self._body))
 
     def _fail(self, reason: str) -> None:
@@ -124,21 +129,21 @@ class Link:
         self._dialling: dict[int, asyncio.Task[str]] = {}
         self._requests: dict[_Connection, tuple[int, float]] = {}
         """Those that are under way: to which replica, and since when."""
+        self._shaking_s: dict[int, float] = {}
+        """Since when each replica that has accepted a connection owes its part of the handshake."""
         self._sparing_until_s = 0.0
         self._closed = False
 
     async def connect(self, replica: int, patience_s: float = 0.0) -> None:
         """Returns when `post` can be called, at once. Raises `Unavailable`.
 
-        It waits for a connection whose request is younger than `patience_s`. That is in the node's queue,
-        which another handshake would only make longer.
+        `patience_s` is how long a healthy node may keep a request in its queue.
         """
         deadline_s = time.monotonic() + REQUEST_S_MAX
         while not self._has_idle(replica):
             if self._closed or time.monotonic() >= deadline_s:
                 raise self._unavailable(replica, "")
-            since_s = time.monotonic() - patience_s
-            if any(to == replica and began_s > since_s for to, began_s in self._requests.values()):
+            if self._is_queueing(replica, patience_s):
                 await asyncio.sleep(QUEUE_WAIT_S)
                 continue
             if self.sparing:
@@ -218,6 +223,19 @@ class Link:
             while len(idle) > (replica in wanted) and time.monotonic() - idle[0].used_s > SURPLUS_S:
                 idle.pop(0).abort()
 
+    def _is_queueing(self, replica: int, patience_s: float) -> bool:
+        """Whether it already waits in a node's queue, which a new connection would only make longer.
+
+        Another replica's queue counts only for a handshake and the request after it. When all gateways
+        connect at once, no node is quicker than another.
+        """
+        now_s = time.monotonic()
+        shaking_s = [began_s for to, began_s in self._shaking_s.items() if to != replica]
+        return any(now_s - began_s < HANDSHAKE_PATIENCE * patience_s for began_s in shaking_s) or any(
+            now_s - began_s < (patience_s if to == replica else connection.new * patience_s / 2)
+            for connection, (to, began_s) in self._requests.items()
+        )
+
     def _has_idle(self, replica: int) -> bool:
         idle = self._idle[replica]
         while idle and not (idle[-1].reusable and time.monotonic() - idle[-1].used_s < KEEP_ALIVE_S):
@@ -239,13 +257,17 @@ class Link:
                 plain, _ = await loop.create_connection(asyncio.Protocol, link.host, link.port)
             if plain.is_closing():
                 return "the connection was closed"
+            self._shaking_s[replica] = time.monotonic()
             secure = await loop.start_tls(
                 plain, connection, context, server_hostname=link.name, ssl_handshake_timeout=HANDSHAKE_S_MAX
             )
         except (OSError, UnicodeError) as error:
             if type(error) is ssl.SSLError:
                 self._curves[replica] = (self._curves[replica] + 1) % len(CURVES)
+            self._shaking_s.pop(replica, None)
             return str(error) or "no connection in time"
+        # The request that waits for it needs a few turns of the event loop to begin.
+        loop.call_later(QUEUE_WAIT_S, self._shaking_s.pop, replica, None)
         if secure is None or secure.is_closing():
             return "the connection was closed"
         connection.connection_made(secure)

@@ -11,7 +11,7 @@ HEDGE_S_QUICK_LINK_MAX = 0.4
 RETRY_S_MIN, RETRY_S_MAX = 0.1, 3.0
 HEARTBEAT_S = 25.0
 STANDBY_S = 240.0
-QUIET_BEFORE_S, QUIET_AFTER_S = 1.0, 1.5
+QUIET_BEFORE_S, QUIET_AFTER_S, QUIET_AFTER_S_MAX = 1.0, 1.5, 3.0
 
 
 @dataclass
@@ -127,9 +127,12 @@ def retry_s(failures: int, chance: float) -> float:
     return float(min(RETRY_S_MIN * 2 ** min(failures, 10), RETRY_S_MAX) * (0.5 + chance / 2))
 
 
-def until_quiet_s(now_s: float, timing: Timing, chance: float) -> float:
-    """How long background traffic must wait to stay clear of a window's close."""
+def until_quiet_s(now_s: float, timing: Timing, chance: float, patience_s: float = 0.0) -> float:
+    """How long background traffic must wait to stay clear of a window's close.
+
+    Nodes that ask for more `patience_s` need longer to publish.
+    """
     scale = min(1.0, timing.window_s / 10)
     phase_s = (now_s + QUIET_BEFORE_S * scale) % timing.window_s
-    busy_s = (QUIET_BEFORE_S + QUIET_AFTER_S) * scale
+    busy_s = (QUIET_BEFORE_S + min(max(QUIET_AFTER_S, patience_s), QUIET_AFTER_S_MAX)) * scale
     return busy_s - phase_s + chance * scale if phase_s < busy_s else 0.0

@@ -105,9 +105,11 @@ class Uplink:
                     tries = SLOWEST_TRY if core.clock.error_s else failures
                     await self._recovered.wait(retry_s(tries, self._random.random()))
 
+    def until_quiet_s(self) -> float:
+        return until_quiet_s(time.time(), self._core.timing, self._random.random(), self.router.patience_s)
+
     def _backlog_pause_s(self) -> float:
-        quiet_s = until_quiet_s(time.time(), self._core.timing, self._random.random())
-        return max(quiet_s, self._not_before_s - time.monotonic())
+        return max(self.until_quiet_s(), self._not_before_s - time.monotonic())
 
     async def _drain(self) -> bool:
         """Sends one batch. It is never hedged, since nobody is waiting for it."""

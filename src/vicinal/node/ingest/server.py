@@ -23,7 +23,7 @@ from vicinal.node.ingest.ranked_selector import RankedSelector
 from vicinal.rpc.acceptor import has_left
 from vicinal.site.auth.tls import PEER_MARK
 
-BACKLOG, HELLOS_MAX = 4096, 8192
+BACKLOG, HELLOS_MAX = 4096, 16_384
 """A few seconds' worth. Others wait outside, at no cost. Inside, each would time out and call again.
 
 Callers that the kernel turns away come back in bursts, between which a short backlog leaves the node idle.
@@ -165,7 +165,7 @@ class GatewayServer:
         """With `gather_s`, the whole event loop sleeps so that it reads no more often than that."""
         self._gather_s = gather_s
         self._context, self._receiver, self._on_peer = context, receiver, on_peer
-        self._pass_on, self._hellos_max = pass_on, min(hellos_max, connections_max() // 2)
+        self._pass_on, self._hellos_max = pass_on, min(hellos_max, connections_max() * 7 // 8)
         self._pass_again: asyncio.Handle | None = None
         self._loop = asyncio.get_running_loop()
         self._listening = listening
@@ -390,7 +390,7 @@ class GatewayServer:
         if len(self._hellos) > CROWD:
             self._crowded_s = monotonic()
         while (
-            self._pass_hellos_on() and self._answering < 2 and not self._paused and self._selector.keeps_up()
+            not self._paused and self._pass_hellos_on() and self._answering < 2 and self._selector.keeps_up()
         ):
             streams = [self._hellos.pop() for _ in range(min(len(self._hellos), HANDSHAKES_A_JOB))]
             streams = list(filter(self._wrap, streams))

@@ -29,8 +29,6 @@ HUNG_S = 3.0
 """While one job lasts longer than this, the worker's cells give up their turns."""
 SETTLE_S = 1.0
 """The pause after a commit, which leaves the cores to its readers. At most a tenth of a window."""
-ESTIMATES_BY_S = 9.0
-"""After its close. A live window whose estimates would be later than this goes without."""
 BUILD_ABSORBS = 8
 """A build with estimates takes about as long as absorbing this many blocks, which every replica does."""
 OVERLOAD_MEMORY_S = 60.0
@@ -109,7 +107,7 @@ class WorkerBuilder:
         async with self._worker.queue.turn(urgency, jobs.Built, later_s=live * self._build_s):
             if await self._replica.state.serial(window):
                 raise Unavailable("a peer has published it meanwhile")
-            late = live and gatherer.age_s(window) + self._build_s > ESTIMATES_BY_S
+            late = live and gatherer.age_s(window) + self._build_s > gatherer.estimates_by_s(window)
             late = late or gatherer.lacks(window, len(reports), live)
             overloaded, began_s = late or not self._warm.is_set(), monotonic_s()
             if window - 1 in self._unseen and not overloaded:

@@ -25,8 +25,13 @@ from vicinal.replication.store import StoredReport, by_window
 
 BEHIND_S = 6.0
 """After a close. Past this, a replica that is behind builds from what it has."""
-CATCH_UP_S = 8.5
-"""But it waits on for many that are missing, while they come at a pace that would bring them all by this."""
+CATCH_UP_S, CATCH_UP_AGAIN_S = 10.5, 8.5
+"""But it waits on for many that are missing, while they come at a pace that would bring them all by this.
+
+The second applies if an earlier window was late too, so that the overload may last.
+"""
+ESTIMATES_BY_S, CAUGHT_UP_ESTIMATES_BY_S = 9.0, 12.0
+"""After its close. A live window whose estimates would be later than this goes without."""
 RECONNECT_S = 3.5
 """A gateway that could not deliver, or has had no answer, tries again or elsewhere within this."""
 RECONNECT_UNTIL_S = 12.0
@@ -71,6 +76,8 @@ class Gatherer:
         self._drained = drained
         self._cut_short = -1
         """The newest window whose reports could not be waited for."""
+        self._caught_up = -1
+        """The newest for which it waited out a burst of work, such as all gateways reconnecting."""
         self._late = -1
         """The newest that took as long, whoever published it, with no break to blame."""
         self._reports: defaultdict[int, dict[str, StoredReport]] = defaultdict(dict)
@@ -181,8 +188,13 @@ class Gatherer:
 
     def pressed(self) -> bool:
         """Whether live windows are short of time, so that late work should keep to its share."""
-        late = max(self._cut_short, self._late)
-        return self._intake.crowded() or 0 <= self.age_s(late) < PRESSED_S
+        return self._intake.crowded() or self._was_late()
+
+    def estimates_by_s(self, window: int) -> float:
+        return CAUGHT_UP_ESTIMATES_BY_S if window == self._caught_up else ESTIMATES_BY_S
+
+    def _was_late(self) -> bool:
+        return 0 <= self.age_s(max(self._cut_short, self._late)) < PRESSED_S
 
     def taking_s(self) -> float:
         """For how long gateways have been able to deliver here without a break."""
@@ -209,8 +221,8 @@ class Gatherer:
             if age_s - min(self.taking_s(), RECONNECT_S + 1) > LIVE_S:
                 raise Unavailable("its time ran out in a break, so it waits for the gateways' backlog")
             limit_s = min(max(BEHIND_S, due_s + 0.5), self._limit_s(window))
-            if missing > LACKING_MIN:
-                limit_s = max(limit_s, CATCH_UP_S * (1 - missing / max(len(arrivals.expected), missing)))
+            if missing > LACKING_MIN or window == self._caught_up:
+                limit_s = self._with_catching_up_s(window, limit_s)
             if (left_s := limit_s - age_s) <= 0:
                 self._cut_short = window
             elif (wait_s := until_s(window) - age_s) > 0:
@@ -224,6 +236,14 @@ class Gatherer:
                             arrivals.concluded.add(window)
                         return
                 await asyncio.sleep(0.001)
+
+    def _with_catching_up_s(self, window: int, limit_s: float) -> float:
+        missing, again = len(self.arrivals.missing(window)), self._was_late()
+        heard_share = 1 - missing / max(len(self.arrivals.expected), missing)
+        paced_s = heard_share * (CATCH_UP_AGAIN_S if again else CATCH_UP_S)
+        if limit_s <= self.age_s(window) < paced_s and not again:
+            self._caught_up = window
+        return limit_s if self.age_s(window) < limit_s else max(limit_s, paced_s)
 
     def _limit_s(self, window: int) -> float:
         """The age at which time runs out. If a break took nearly all of it, gateways may still reconnect."""

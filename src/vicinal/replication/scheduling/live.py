@@ -27,7 +27,7 @@ IN_ORDER_S = 2.0
 """A window waits this long for those before it, so that replicas do not both open one alert."""
 TURN_S = 2.0
 """It waits on while they are decided this close together, as after a stall, until `TAKE_OVER_S`."""
-HURRY_S = 7.0, 11.0
+HURRY_S = 7.0
 """After a close. While a block is this late, the node takes no reports, which would starve its worker."""
 READ_S = 2.0
 """Nor does it for this long afterwards, so that the block can be read."""
@@ -235,9 +235,9 @@ class LiveScheduler:
 
     async def _hurry(self, window: int) -> None:
         """Runs beside a proposal."""
-        gatherer, (first_s, last_s) = self._gatherer, HURRY_S
-        await asyncio.sleep(first_s - gatherer.age_s(window))
-        while gatherer.age_s(window) < last_s:
+        gatherer = self._gatherer
+        await asyncio.sleep(HURRY_S - gatherer.age_s(window))
+        while gatherer.age_s(window) < gatherer.estimates_by_s(window) + READ_S:
             if gatherer.is_over(window):
                 self._intake.pause(READ_S)
             await asyncio.sleep(RETRY_S)

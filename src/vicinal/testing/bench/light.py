@@ -28,7 +28,6 @@ from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.intake import Intake
 from vicinal.gateway.service import CHORES_S, Gateway
 from vicinal.gateway.spool.spool import Entry
-from vicinal.gateway.uplink.replica_selection import until_quiet_s
 from vicinal.live.field.feeder import Fed
 from vicinal.live.field.sensor_feed import TALLY
 from vicinal.live.scenario import Story
@@ -84,7 +83,7 @@ class LightGateway(Gateway):
     async def _do_chores(self, core: GatewayCore) -> None:
         await asyncio.sleep(1 + 2 * random.random())
         while True:
-            await asyncio.sleep(until_quiet_s(time.time(), core.timing, random.random()))
+            await asyncio.sleep(self._uplink.until_quiet_s())
             await self._follow_changes(core)
             self._uplink.warm()
             await asyncio.sleep(CHORES_S * (0.5 + random.random()))
