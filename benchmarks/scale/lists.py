@@ -14,7 +14,9 @@ from pathlib import Path
 import psutil
 import typer
 
+from vicinal.live.harness import usable_cores
 from vicinal.site.site import Site
+from vicinal.testing.bench.run import share_cores
 
 VICINAL = [sys.executable, "-m", "vicinal"]
 MAKE = """
@@ -48,6 +50,8 @@ def answers(url: str) -> bool:
 def start(site: Site, name: str, running: ExitStack) -> psutil.Popen:
     with (site.path / f"{name}.log").open("w") as log:
         node = psutil.Popen([*VICINAL, "central", site.path, "--node", name], stderr=log)
+    names = [each.name for each in site.settings.nodes]
+    node.cpu_affinity(share_cores(names, 2, usable_cores())[0][name])
     running.callback(node.kill)
     return node
 

@@ -1,17 +1,25 @@
 """Stored lists, whole or patched, must answer as the plain list does."""
 
+import time
 from collections import Counter
+from dataclasses import replace
 
+import msgspec
+import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from tests.admin.editing import decide
+from tests.node.tier import until
 from vicinal.core.errors import Damaged
+from vicinal.core.packed_ids import PackedIds
 from vicinal.recording.sensors import city_of
-from vicinal.site import sensor_file
-from vicinal.site.cells import gateway_replicas
+from vicinal.site import cell_lists, paths, sensor_file
+from vicinal.site.cells import gateway_replicas, layout_of
+from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.list_edit import ListEdit
+from vicinal.site.provisioning import enrolment, last_update
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.rosters import ListedGateways
 from vicinal.site.sensor_file import SensorFile, encode_sensors
@@ -124,3 +132,52 @@ def test_a_mapped_file_that_is_overwritten_is_checked_again_and_one_that_is_dele
     file.open()
     path.unlink()
     assert rows_of(file.open().whole()) == rows_of(city)
+
+
+@given(st.lists(st.text()), st.data())
+def test_packed_ids_read_as_the_list_does(ids, data):
+    packed, part = PackedIds(ids), data.draw(st.slices(len(ids)))
+    assert (list(packed), len(packed), packed[part]) == (ids, len(ids), ids[part])
+    assert [packed[at] for at in range(-len(ids), len(ids))] == 2 * ids
+    assert packed == ids != PackedIds([*ids, ""])
+    for at in len(ids), -len(ids) - 1:
+        with pytest.raises(IndexError):
+            packed[at]
+
+
+def test_a_patch_costs_only_its_own_cells_a_new_layout(tmp_path, patching, monkeypatch):
+    site = create_site(tmp_path / "site", city := make_city(300, 0, 4), sensors_max=100)
+    before = {cell.id: site.layout(cell.id, None) for cell in site.newest.cells}
+    gateway, made = city.gateway_ids[city.gateway[0]], []
+    decide(site, 2, replace(city, lat=city.lat + 1e-9 * (np.arange(len(city)) == 0)))
+    monkeypatch.setattr(cell_lists, "layout_of", lambda *given: made.append(given[1].id) or layout_of(*given))
+    changed = [cell for cell in before if site.layout(cell, site.newest.name) is not before[cell]]
+    assert made == changed == [cell.id for cell in site.newest.cells if gateway in cell.gateways + cell.halo]
+    assert len(made) < len(before)
+
+
+def test_a_large_site_reads_only_the_gateways_files_that_may_be_outdated(tmp_path, patching, monkeypatch):
+    monkeypatch.setattr(last_update, "GATEWAYS_MIN", 0)
+    site = create_site(tmp_path / "site", city := make_city(40), sensors_max=700)
+    edited, lost, restored = city.gateway_ids[:3]
+    note, sensors = site.path / last_update.NAME, city.of_gateways(city.gateway_ids)
+
+    def outdated():
+        return last_update.maybe_outdated(site, last_update.basis(site, time.time()))
+
+    def update():
+        enrolment.update_gateways(site)
+        until(lambda: note.touch() or outdated() == [edited])  # File times are coarse.
+
+    decide(site, 2, city := city.take(np.setdiff1d(sensors, city.of_gateways([edited])[:1])))
+    until(lambda: note.touch() or outdated() == [edited])
+    update()
+    paths.gateway_file(site.path, lost).unlink()
+    stale = msgspec.structs.replace(GatewayFile.read(site.path, restored), lateness_days=999)
+    paths.gateway_file(site.path, restored).write_bytes(stale.encode())
+    assert outdated() == [edited, lost, restored]
+    update()
+    files = [GatewayFile.read(site.path, name) for name in city.gateway_ids]
+    assert [file.roster for file in files] == list(map(city.roster, range(len(files))))
+    assert {file.lateness_days for file in files} == {site.shared.lateness_days}
+    assert last_update.maybe_outdated(site, b"other limits or replicas") == city.gateway_ids

@@ -21,7 +21,7 @@ class City:
     A sensor is an id and a kind. A device that measures several kinds has an entry for each, under one id.
     """
 
-    sensor_ids: list[str]
+    sensor_ids: Sequence[str]
     gateway_ids: list[str]
     district_ids: list[str]
     gateway: Ints
@@ -122,7 +122,7 @@ class City:
     def members(self) -> list[Ints]:
         """For each gateway, its sensors in roster order."""
         by_kind = np.argsort(self.kind, kind="stable").tolist()
-        by_id = np.array(sorted(by_kind, key=self.sensor_ids.__getitem__), dtype=np.int64)
+        by_id = np.array(sorted(by_kind, key=list(self.sensor_ids).__getitem__), dtype=np.int64)
         grouped = by_id[np.argsort(self.gateway[by_id], kind="stable")]
         return list(np.split(grouped, np.cumsum(np.bincount(self.gateway))[:-1]))
 
@@ -149,9 +149,14 @@ def hashes_of(names: Sequence[str]) -> Ints:
 
 def project_m(lat: Floats, lon: Floats) -> Floats:
     """Equirectangular positions about the points' mean. Safe across the 180th meridian."""
+    points = np.empty((len(lat), 2), np.result_type(lat, lon, 1.0))
     east = (lon - lon[0] + 180.0) % 360.0 - 180.0
-    degrees = np.column_stack([(east - east.mean()) * np.cos(np.radians(lat.mean())), lat - lat.mean()])
-    return np.asarray(np.radians(degrees) * EARTH_RADIUS_M)
+    east -= east.mean()
+    np.multiply(east, np.cos(np.radians(lat.mean())), out=points[:, 0])
+    np.subtract(lat, lat.mean(), out=points[:, 1])
+    np.radians(points, out=points)
+    points *= EARTH_RADIUS_M
+    return points
 
 
 def _renumbered(ids: list[str], places: Ints) -> tuple[list[str], Ints]:

@@ -31,7 +31,8 @@ class Layout:
     def same_as(self, other: "Layout") -> bool:
         ours, theirs = ([getattr(each.city, part.name) for part in fields(City)] for each in (self, other))
         return (self.owned, self.timing, self.kinds) == (other.owned, other.timing, other.kinds) and all(
-            a == b if isinstance(a, list) else np.array_equal(a, b) for a, b in zip(ours, theirs, strict=True)
+            np.array_equal(a, b) if isinstance(a, np.ndarray) else a == b
+            for a, b in zip(ours, theirs, strict=True)
         )
 
     @cached_property

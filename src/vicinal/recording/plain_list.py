@@ -23,6 +23,8 @@ from vicinal.recording.stated import TraitsParser
 from vicinal.recording.tables.table import TableHeader
 
 BLOCK_BYTES = 4 << 20
+_ORDINARY_ID = "^[0-9A-Za-z_.:/-]{1,99}$"
+"""Such an id needs no further check."""
 
 
 class _Repeated:
@@ -30,17 +32,17 @@ class _Repeated:
 
     def __init__(self) -> None:
         self.values: dict[str, int] = {}
-        self._parts: list[Ints] = []
+        self._codes = bytearray()
 
     def add(self, cells: pa.Array) -> None:
         coded = cells.dictionary_encode()
         codes = [self.values.setdefault(each, len(self.values)) for each in _texts(coded.dictionary)]
-        self._parts.append(np.array(codes, np.int32)[coded.indices.to_numpy()])
+        self._codes += np.array(codes, np.int32)[coded.indices.to_numpy()].tobytes()
 
     def mapped(self, to: Ints) -> Ints:
         """The whole column, given a number for each of `values`."""
-        parts, self._parts = self._parts, []
-        return np.asarray(to[np.concatenate(parts)])
+        codes, self._codes = self._codes, bytearray()
+        return np.asarray(to[np.frombuffer(codes, np.int32)])
 
 
 def read_plain_list(
@@ -54,14 +56,18 @@ def read_plain_list(
     """None unless it is plain, and each row is right. `parse_id` takes the name of the column too."""
     ids: list[str] = []
     stated, gateways, districts, kinds = repeated = [_Repeated() for _ in range(4)]
-    positions: list[Floats] = []
+    lats, lons = bytearray(), bytearray()  # They grow in place, and so need no joining.
     try:
         for sensors, served_by, named, labels, lat, lon, traits in _batches(path, header, columns):
-            ids += [parse_id("sensor_id", name) for name in _texts(sensors)]
-            positions.append(_positions(lat, lon))
+            for name in _texts(sensors.filter(pc.invert(pc.match_substring_regex(sensors, _ORDINARY_ID)))):
+                parse_id("sensor_id", name)
+            ids += sensors.to_numpy(zero_copy_only=False).tolist()
+            positions = _positions(lat, lon)
+            lats += positions[0].tobytes()
+            lons += positions[1].tobytes()
             if (blank := pc.equal(named, "").to_numpy(zero_copy_only=False)).any():
                 named = pc.replace_with_mask(
-                    named, pa.array(blank), pa.array(locate(positions[-1][::-1, blank].T))
+                    named, pa.array(blank), pa.array(locate(positions[::-1, blank].T))
                 )
             for column, cells in zip(repeated, (traits, served_by, named, labels), strict=True):
                 column.add(cells)
@@ -72,19 +78,21 @@ def read_plain_list(
         packed = stated.mapped(np.array(list(map(parser.packed, rows)), np.uint32))
     except (ValueError, OSError, InputError, pa.ArrowException):
         return None
-    lat, lon = np.concatenate(positions, axis=1)
-    positions.clear()
+    lat, lon = np.frombuffer(lats), np.frombuffer(lons)
     gateway, district = gateways.mapped(gateway), districts.mapped(district)
-    if len(source) > len(ids):
+    if source is not None:
         ids = list(map(ids.__getitem__, source.tolist()))
-        gateway, district, lat, lon, packed = (each[source] for each in (gateway, district, lat, lon, packed))
+        gateway, district, packed = gateway[source], district[source], packed[source]
+        lat, lon = lat[source], lon[source]
     city = City(ids, gateway_ids, district_ids, gateway, district, kind, lat, lon, packed)
     distinct = np.diff(np.sort(city.id_hashes + city.kind)).all()
     return (city, columns.with_traits(parser.is_used)) if distinct else None
 
 
-def _for_each_kind(cells: _Repeated, codes: list[list[int]]) -> tuple[Ints, Ints]:
-    """Each sensor's row and kind, given the kinds that each of the cells' values names."""
+def _for_each_kind(cells: _Repeated, codes: list[list[int]]) -> tuple[Ints | None, Ints]:
+    """Each sensor's row, unless every row has one, and its kind. `codes` has those of the cells' values."""
+    if all(len(each) == 1 for each in codes):
+        return None, cells.mapped(np.array(codes, np.uint8).ravel())
     table = np.array(list(zip_longest(*codes, fillvalue=-1)), np.int8).T
     rows, places = np.nonzero((by_row := cells.mapped(table)) >= 0)
     return rows, by_row[rows, places].astype(np.uint8)

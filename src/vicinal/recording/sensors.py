@@ -85,7 +85,7 @@ def write_sensors(city: City, path: Path | str, kinds: Kinds = DEFAULT_KINDS) ->
         write_rows(Path(path), COLUMNS, rows)
 
 
-def not_listed(target: str, name: str, listed: list[str]) -> str:
+def not_listed(target: str, name: str, listed: Sequence[str]) -> str:
     """Says that a sensor or gateway is unknown, and why if a spreadsheet took its id for a number."""
     alike = [other for other in listed if other.lstrip("0") == name.lstrip("0")] if name.isdigit() else []
     hint = f", but {alike[0]!r} is; store ids as text, to keep their leading zeros" if alike else ""

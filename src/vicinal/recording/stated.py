@@ -73,7 +73,7 @@ def described(city: City, unused: Collection[str]) -> Iterator[str]:
         ("Means over a period", means),
     ):
         if chosen.any():
-            yield f"{what}: {np.count_nonzero(chosen):,}, such as {city.sensor_ids[chosen.argmax()]!r}."
+            yield f"{what}: {np.count_nonzero(chosen):,}, such as {city.sensor_ids[int(chosen.argmax())]!r}."
     if "role" in unused:
         yield "No role is 'evidence', so every sensor counts in its district."
     if "reading_type" in unused:

@@ -23,6 +23,10 @@ class CellLists:
         self._layouts: WeakValueDictionary[tuple[str, int, Kinds], Layout] = (
             loaded._layouts if loaded else WeakValueDictionary()
         )
+        self._by_source: WeakValueDictionary[object, Layout] = (
+            loaded._by_source if loaded else WeakValueDictionary()
+        )
+        """The same, by all that they are made from."""
         self._of_cells: dict[tuple[str, int], CellConfiguration] = loaded._of_cells if loaded else {}
 
     def homes(self, scope: str, name: str) -> list[str]:
@@ -67,11 +71,17 @@ class CellLists:
         listed_in, kinds = self._chain.layout_key(configuration)
         if (layout := self._layouts.get((cell_id, listed_in, kinds))) is None:
             cell = next(cell for cell in configuration.cells if cell.id == cell_id)
-            city = configuration.sensors.of_gateways(cell.gateways + cell.halo)
-            fresh = layout_of(city, cell, self._chain.timing, kinds)
-            others = (each for key, each in list(self._layouts.items()) if key[0] == cell_id)
-            layout = next((each for each in others if each.same_as(fresh)), fresh)
-            self._layouts[cell_id, listed_in, kinds] = layout
+            gateways, file = cell.gateways + cell.halo, configuration.sensor_file
+            if file.base and configuration.sensors.replaced.isdisjoint(gateways):
+                file = file.base
+            source = file, cell_id, cell.districts, gateways, kinds
+            if (layout := self._by_source.get(source)) is None:
+                fresh = layout_of(
+                    configuration.sensors.of_gateways(gateways), cell, self._chain.timing, kinds
+                )
+                others = (each for key, each in list(self._layouts.items()) if key[0] == cell_id)
+                layout = next((each for each in others if each.same_as(fresh)), fresh)
+            self._layouts[cell_id, listed_in, kinds] = self._by_source[source] = layout
         return layout
 
     def _forget_old_layouts(self) -> None:

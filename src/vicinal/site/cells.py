@@ -3,6 +3,7 @@
 import math
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
 from functools import cache
 
 import msgspec
@@ -13,6 +14,7 @@ from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
+from vicinal.core.packed_ids import PackedIds
 from vicinal.core.timing import Timing
 from vicinal.site.list_edit import ListEdit
 from vicinal.site.placement import Zones, place
@@ -122,7 +124,8 @@ def layout_of(city: City, cell: Cell, timing: Timing, kinds: Kinds) -> Layout:
         city.gateway, [city.gateway_index[name] for name in cell.gateways + cell.halo], kind="table"
     )
     order = np.concatenate([np.flatnonzero(owned), np.flatnonzero(heard & ~owned)])
-    return Layout(city.take(order), int(owned.sum()), timing, kinds)
+    city = city.take(order)
+    return Layout(replace(city, sensor_ids=PackedIds(city.sensor_ids)), int(owned.sum()), timing, kinds)
 
 
 def gateway_replicas(city: City, cells: Sequence[Cell]) -> list[tuple[str, ...]]:

@@ -153,12 +153,16 @@ class Chain:
         due = self.due(self.timing.window_at(now_s))
         return [self.shared_settings(each) for each in self.configurations[due.number - 1 :]]
 
+    def linked_plan(self, now_s: float) -> Plan:
+        """The plan whose nodes gateways need besides the newest one's."""
+        return self.plan_at(self.timing.window_at(now_s + SOON_S))
+
     def links_for(self, gateway: str, replicas: tuple[str, ...], now_s: float) -> tuple[str, ...]:
         """A gateway's nodes. `replicas` need not run long before their plan begins, so present ones follow.
 
         Those are the nodes of its own cells, so that it depends on no other cell meanwhile.
         """
-        present = self.plan_at(self.timing.window_at(now_s + SOON_S))
+        present = self.linked_plan(now_s)
         if present.number == self.plans[-1].number:
             return replicas
         cells = self.last_of(present).cells

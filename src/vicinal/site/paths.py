@@ -45,7 +45,11 @@ def plan_file(site_path: Path, number: int) -> Path:
 
 
 def gateway_file(site: Path, gateway: str) -> Path:
-    return site / GATEWAYS / f"{safe_name(gateway)}.json"
+    return site / GATEWAYS / gateway_file_name(gateway)
+
+
+def gateway_file_name(gateway: str) -> str:
+    return f"{safe_name(gateway)}.json"
 
 
 def reader_file(site: Path, reader: str) -> Path:

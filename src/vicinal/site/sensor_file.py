@@ -69,21 +69,21 @@ class Sensors:
         patchable: bool = True,
     ) -> None:
         self._own: SensorTable = own
-        self._base, self._replaced, self._patchable = base, frozenset(replaced), patchable
+        self._base, self.replaced, self._patchable = base, frozenset(replaced), patchable
         self._hidden = (
             [at for at in map(base._own.gateway_number, replaced) if at is not None] if base else []
         )
 
     @cached_property
     def gateway_ids(self) -> list[str]:
-        kept = [name for name in self._base.gateway_ids if name not in self._replaced] if self._base else []
+        kept = [name for name in self._base.gateway_ids if name not in self.replaced] if self._base else []
         return sorted(kept + self._own.gateway_ids)
 
     @cached_property
     def district_ids(self) -> list[str]:
         if not self._base:
             return self._own.district_ids
-        kept = self._base._own.district_sizes() - self._base.district_sizes(self._replaced)
+        kept = self._base._own.district_sizes() - self._base.district_sizes(self.replaced)
         return sorted({*kept, *self._own.district_ids})
 
     def whole(self) -> City:
@@ -139,14 +139,14 @@ class Sensors:
 
     def patch_for(self, city: City, gateways: Collection[str]) -> Patch | None:
         """The next list, which differs from this one in these gateways. None if it is best stored whole."""
-        replaced = sorted(self._replaced.union(gateways))
+        replaced = sorted(self.replaced.union(gateways))
         small = len(replaced) <= PATCH_SHARE_MAX * len(city.gateway_ids)
         if self._patchable and small and len(city) >= PATCH_FROM_SENSORS:
             return Patch(city.take(city.of_gateways(replaced)), replaced)
         return None
 
     def _table_of(self, gateway: str) -> SensorTable:
-        return self._own if self._base is None or gateway in self._replaced else self._base._own
+        return self._own if self._base is None or gateway in self.replaced else self._base._own
 
     def _rows(self, choose: Callable[[SensorTable], Ints]) -> Iterator[tuple[SensorTable, Ints]]:
         if self._base is not None:
@@ -187,6 +187,7 @@ class SensorFile:
         """Only a patch has a `base`."""
         self.path, self.base = path, base
         self._opened: Callable[[], Sensors | None] = lambda: None
+        self._mapping: Callable[[], mmap.mmap | None] = lambda: None
         self._mapped: dict[Path, tuple[int, int, int]] = {}
         """The `version_of` each file that is mapped for it."""
 
@@ -201,6 +202,12 @@ class SensorFile:
     @cached_property
     def city(self) -> City:
         return self.open().whole()
+
+    def release_pages(self) -> None:
+        """Call it after a pass over the whole list, so that the mapped files do not stay resident."""
+        for file in filter(None, (self, self.base)):
+            if (mapping := file._mapping()) is not None:
+                mapping.madvise(mmap.MADV_DONTNEED)
 
     def check(self) -> None:
         """Raises `Damaged` or `OSError`."""
@@ -218,6 +225,8 @@ class SensorFile:
         version = version_of(self.path)
         mapped = {self.path: version} if version[2] >= MAPPED_FROM_BYTES else {}
         format_, body = self._unwrapped(bool(mapped))
+        if isinstance(body.obj, mmap.mmap):
+            self._mapping = weakref.ref(body.obj)
         if format_ == 1:
             stored = msgspec.msgpack.decode(body)
             stored |= {name: np.frombuffer(stored[name], kind) for name, kind in _COLUMNS.items()}

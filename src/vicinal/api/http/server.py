@@ -5,6 +5,7 @@ import gc
 import logging
 import sys
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -215,6 +216,14 @@ def _load_sensors(node: ReadNode) -> None:
         log.warning("the sensors will be loaded when they are first read: %s", error)
 
 
+async def _load_other_cells(node: ReadNode) -> None:
+    """Or the first read of a large site's districts would hold up all other reads for seconds."""
+    newest = node.site.newest
+    with suppress(VicinalError, OSError):  # A read that needs them will meet that again, and report it.
+        for cell in newest.cells:
+            await asyncio.to_thread(lambda name: node.site.layout(name, newest.name).published, cell.id)
+
+
 async def _look_after(node: ReadNode) -> None:
     """Tunes the interpreter, so that the collector never walks the sensors, and starts a worker."""
     sys.setswitchinterval(SWITCH_S)
@@ -222,6 +231,7 @@ async def _look_after(node: ReadNode) -> None:
     gc.set_threshold(GC_OBJECTS, 2, 100)
     await asyncio.sleep(WORKER_DELAY_S)
     node.workers.ready_one()
+    await _load_other_cells(node)
     while True:
         for _ in range(GC_SKIPS_MAX + 1):
             await asyncio.sleep(GC_S)

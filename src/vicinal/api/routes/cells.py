@@ -77,7 +77,7 @@ async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamRespon
             rows = {row for name in names for row in index.rows_of("sensor", name) if row < owned}
             city, owned = city.take(np.array(sorted(rows), np.intp)), len(rows)
         sensors = Sensors(
-            city.sensor_ids[:owned],
+            list(city.sensor_ids[:owned]),
             [city.gateway_ids[gateway] for gateway in city.gateway[:owned].tolist()],
             [city.district_ids[district] for district in city.district[:owned].tolist()],
             [layout.kinds[kind].name for kind in city.kind[:owned].tolist()],

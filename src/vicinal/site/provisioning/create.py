@@ -33,7 +33,7 @@ from vicinal.site.plan import (
     write_configuration,
 )
 from vicinal.site.pool import REPLACE_AFTER_S, Pool, new_pool
-from vicinal.site.provisioning import port_allocation
+from vicinal.site.provisioning import last_update, port_allocation
 from vicinal.site.settings import Settings, write_settings
 from vicinal.site.site import Site
 
@@ -123,6 +123,8 @@ def create_site(
             grants += [grant, Grant(Role.NODE, node.name, serial)]
         write_grants(draft, grants)
         write_settings(draft, settings)
+    if len(city.gateway_ids) >= last_update.GATEWAYS_MIN:
+        last_update.note_update(made := Site.open(path), last_update.basis(made, time.time()))
     return Site.open(path)
 
 

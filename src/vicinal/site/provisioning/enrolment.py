@@ -4,6 +4,7 @@ import re
 import time
 import tomllib
 from collections.abc import Sequence
+from itertools import islice
 from pathlib import Path
 
 import msgspec
@@ -13,7 +14,7 @@ from vicinal.site.auth.credentials import editing, rotate
 from vicinal.site.auth.grants import Role, read_signed, write_grants
 from vicinal.site.files import SECRET, write_atomic
 from vicinal.site.gateway_file import GatewayFile, links_to
-from vicinal.site.provisioning import port_allocation
+from vicinal.site.provisioning import last_update, port_allocation
 from vicinal.site.provisioning.bundle import holders
 from vicinal.site.provisioning.create import new_gateway
 from vicinal.site.rosters import ListedGateways
@@ -42,16 +43,16 @@ def update_gateways(site: Site) -> list[str]:
     newest, settings = site.listing, site.settings
     if site.newest.number == 1:
         return []
-    new, taken = [], []
+    new, basis = [], last_update.basis(site, time.time())
+    outdated = last_update.maybe_outdated(site, basis)
     limits = site.shared.kinds, site.shared.lateness_days
-    for roster, own, _ in filter(None, map(ListedGateways(newest).get, newest.sensors.gateway_ids)):
+    for roster, own, _ in filter(None, map(ListedGateways(newest).get, outdated)):
         replicas = site.links_for(roster.gateway, own, time.time())
         path = paths.gateway_file(site.path, roster.gateway)
         if not path.exists():
             new.append((roster, replicas))
             continue
         stored, links = GatewayFile.read(site.path, roster.gateway), links_to(replicas, settings)
-        taken.append(stored.udp_port)
         file = stored
         if (file.roster, {link.name for link in file.links}) != (roster, set(replicas)):
             file = file.assigned(
@@ -62,6 +63,10 @@ def update_gateways(site: Site) -> list[str]:
     _update_retired(site)
     if new:
         ca_pem = (site.path / paths.AUTHORITY).read_text(encoding="latin-1")
+        others = set(newest.sensors.gateway_ids).difference(roster.gateway for roster, _ in new)
+        taken = [
+            GatewayFile.read(site.path, name).udp_port for name in islice(others, len(port_allocation.PORTS))
+        ]
         udp_ports = port_allocation.radio_ports(len(new), settings.nodes, taken)
         made = [
             new_gateway(newest, *each, port, settings, ca_pem)
@@ -80,7 +85,10 @@ def update_gateways(site: Site) -> list[str]:
                 file.with_limits(*limits), added_window=newest.first_window, newcomers=newcomers
             )
             write_atomic(paths.gateway_file(site.path, grant.name), file.encode(), SECRET)
-    return sorted(holders(site, Role.GATEWAY).intersection(roster.gateway for roster, _ in new))
+    last_update.note_update(site, basis)
+    return (
+        sorted(holders(site, Role.GATEWAY).intersection(roster.gateway for roster, _ in new)) if new else []
+    )
 
 
 def _update_retired(site: Site) -> None:

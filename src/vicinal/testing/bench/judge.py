@@ -123,7 +123,7 @@ def score_cell(site_path: str, story: Story, folder: str, cell_id: str) -> None:
             counts[read.windows[0]] = _count_unheard(scene, read.windows[0], table)
             unknown.update(_count_unknown(table))
         scorer.collect(table)
-    own = pa.array(city.sensor_ids + city.district_ids)
+    own = pa.array(list(city.sensor_ids) + city.district_ids)
     for path in records.glob("crowd*/"):
         for table in _tables(path):
             if len(site.plans[0].cells) > 1:

@@ -1,0 +1,33 @@
+"""A list of ids in a sixth of the memory, for those that are kept for long and seldom read."""
+
+from array import array
+from collections.abc import Iterator, Sequence
+from itertools import accumulate
+from typing import overload
+
+
+class PackedIds(Sequence[str]):
+    def __init__(self, ids: Sequence[str]) -> None:
+        self._text = "".join(ids)
+        self._edges = array("I", accumulate(map(len, ids), initial=0))
+
+    def __len__(self) -> int:
+        return len(self._edges) - 1
+
+    @overload
+    def __getitem__(self, place: int) -> str: ...
+
+    @overload
+    def __getitem__(self, place: slice) -> list[str]: ...
+
+    def __getitem__(self, place: int | slice) -> str | list[str]:
+        if isinstance(place, slice):
+            return list(self)[place]
+        first = place - 1 if place < 0 else place
+        return self._text[self._edges[first] : self._edges[first + 1]]
+
+    def __iter__(self) -> Iterator[str]:
+        return map(self._text.__getitem__, map(slice, self._edges, self._edges[1:]))
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, PackedIds | list) and list(self) == list(other)
