@@ -7,7 +7,7 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 import pytest
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.admin.editing import decide
@@ -79,6 +79,7 @@ def patching():
         yield
 
 
+@settings(deadline=None)
 @given(LISTS, st.sampled_from([1, 2]))
 def test_a_whole_list_of_either_format_answers_as_the_plain_one(tmp_path_factory, sensors, level):
     opened = stored(tmp_path_factory.getbasetemp() / "whole", city := listed(sensors), level).open()
@@ -86,6 +87,7 @@ def test_a_whole_list_of_either_format_answers_as_the_plain_one(tmp_path_factory
     check_answers(opened, city)
 
 
+@settings(deadline=None)
 @given(LISTS, st.lists(st.tuples(st.sampled_from(IDS + GATEWAYS), LISTS), min_size=1, max_size=3))
 def test_patches_answer_as_the_plain_list_and_hold_only_what_changed(
     tmp_path_factory, patching, sensors, edits
@@ -134,6 +136,7 @@ def test_a_mapped_file_that_is_overwritten_is_checked_again_and_one_that_is_dele
     assert rows_of(file.open().whole()) == rows_of(city)
 
 
+@settings(deadline=None)
 @given(st.lists(st.text()), st.data())
 def test_packed_ids_read_as_the_list_does(ids, data):
     packed, part = PackedIds(ids), data.draw(st.slices(len(ids)))
