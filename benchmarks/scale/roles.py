@@ -93,7 +93,7 @@ def prepare(
 @app.command("record")
 def record_reports(site: roles.SitePath, share: roles.Share, of: roles.Shares) -> None:
     """Make the reports that `gateways --light` will send from this machine, and keep them in the site."""
-    gateways = sorted(Site.open(site).plans[0].city.gateway_ids)
+    gateways = Site.open(site).plans[0].sensors.gateway_ids
     tape.record(site, gateways[share::of], len(harness.usable_cores()))
 
 
@@ -185,7 +185,7 @@ def observe(
         story, records = live.story, Records.load(live.records)
         outcome = gather([records], story)
         about = {
-            "sensors": len(live.site.plans[0].city),
+            "sensors": sum(cell.sensors for cell in cells),
             "gateways": len(live.gateways),
             "dead_gateways": len(story.dark),
             "late_gateways": len(story.late),
@@ -240,7 +240,7 @@ def summarise(records: Annotated[list[Path], typer.Argument(help="Every role's J
 def _avoid_ports(site: Site, taken: set[int]) -> None:
     if not taken:
         return
-    files = [GatewayFile.load(site.path, name, site.settings) for name in site.plans[0].city.gateway_ids]
+    files = [GatewayFile.load(site.path, name, site.settings) for name in site.plans[0].sensors.gateway_ids]
     spare = iter(sorted(set(PORTS) - taken - {file.udp_port for file in files}))
     for file in files:
         if file.udp_port in taken:
