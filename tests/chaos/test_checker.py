@@ -634,6 +634,7 @@ SPOILERS = {
     Promise.SECOND_NODE: [refuses_while_a_peer_restarts],
     Promise.TOLD_ONCE: [repeats_a_message_after_a_restart],
     Promise.SCREENED: [keeps_broken_sensors_from_the_operator, believes_broken_sensors],
+    Promise.HEAT_PLAN: [],  # This town has no hygrometers, so those are in `test_heat_checker.py`.
     Promise.TOLD_AFTER: [spell_in_an_outage],
     Promise.CORRECTED: [never_corrects_a_spell, corrects_part_of_a_spell, merges_a_calm_into_a_correction],
     Promise.PROVISIONAL: [

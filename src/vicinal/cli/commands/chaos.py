@@ -24,7 +24,7 @@ def command(
         bool, typer.Option("--archive", help="Evict history to MinIO, and fail that too.")
     ] = False,
     mixed: Annotated[
-        bool, typer.Option("--mixed", help="Add partners' sensors: evidence, slow ones, and hourly means.")
+        bool, typer.Option("--mixed", help="Add partners' sensors, such as hourly means, and a heat plan.")
     ] = False,
     recuts: Annotated[
         bool, typer.Option("--recuts", help="Every fourth step adds or retires nodes, or recuts the city.")

@@ -2,6 +2,7 @@
 
 import gc
 import math
+import time
 from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
@@ -23,7 +24,7 @@ from vicinal.site import paths
 from vicinal.site.provisioning.port_allocation import loopback_addresses, parse_address
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
-from vicinal.testing.chaos import fault_shim, liars
+from vicinal.testing.chaos import fault_shim, heat_plan, liars
 
 HISTORY_REPORTS_MAX = 40_000
 """A city that is small enough gets an hour of history, so that its rolling hours can be exact."""
@@ -36,6 +37,8 @@ AVERAGE_WINDOWS = 3
 RETENTION_DAYS = 36
 """Less than the greatest error of a clock."""
 SPARE_GATEWAYS = 4
+WARM_UP_S = 120
+"""About how long after its site is written a story starts."""
 
 
 def prepare(
@@ -58,7 +61,8 @@ def prepare(
     """
     hour = 3600 // timing.window_s
     if history is None:
-        history = hour if gateways * hour <= HISTORY_REPORTS_MAX else harness.HISTORY
+        long = heat_plan.history_windows(timing) if mixed else hour
+        history = long if gateways * hour <= HISTORY_REPORTS_MAX else harness.HISTORY
     lead_in_s = min(harness.LEAD_IN_S, 8 + 1.2 * timing.window_s)
     story = harness.prepare(
         path,
@@ -106,6 +110,9 @@ def _write_rules(path: Path, story: Story, city: City, receiver: str) -> None:
         for name, average, hold, shares in sorts
         for number, level in enumerate(np.quantile(levels, shares))
     ]
+    if story.mixed:
+        turn_s = time.time() + WARM_UP_S + story.windows * window_s / 2
+        rules.append(heat_plan.rules(story.timing, turn_s))
     receivers = [f'{sort} = ["http://{receiver}/"]' for sort in ("webhooks", "alertmanagers")]
     (path / paths.ALERTS).write_text("\n".join([*receivers, *rules, liars.choose(path, story, city)]))
 

@@ -107,12 +107,18 @@ class Received(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Rule(msgspec.Struct, frozen=True):
-    """An alert rule on the districts' noise level."""
+    """An alert rule on the districts' noise level, or with a `time_zone` one of the heat plan."""
 
     name: str
     threshold: float
-    duration_s: int
+    duration_s: int = 0
     average_s: int = 0
+    kind: str = "noise"
+    time_zone: str = ""
+    hours: str = ""
+    daily: str = ""
+    days: int = 1
+    advice: str = ""
 
 
 class AlertFile(msgspec.Struct, frozen=True):

@@ -15,8 +15,10 @@ from vicinal.core.arrays import Bools, Floats
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome, decode_report
+from vicinal.live import warm
 from vicinal.live.scenario import Story
 from vicinal.recording.periods import Outage
+from vicinal.site import paths
 from vicinal.site.site import Site
 from vicinal.testing.chaos import history as record
 from vicinal.testing.chaos import liars, partners
@@ -24,6 +26,7 @@ from vicinal.testing.chaos.checkers import reads as check_reads
 from vicinal.testing.chaos.checkers.alerts import alerts_tell_one_story
 from vicinal.testing.chaos.checkers.deliveries import Bound, alerts_reach_the_receivers, corrections_take_s
 from vicinal.testing.chaos.checkers.estimates import bounds_hold, live_sensors_are_heard, prompt_gateways
+from vicinal.testing.chaos.checkers.heat import HeatPlan
 from vicinal.testing.chaos.checkers.means import expect_means
 from vicinal.testing.chaos.checkers.microphones import Microphones, room_db
 from vicinal.testing.chaos.checkers.observations import EXACT, KINDS, LEQ, ROW, UNKNOWN, Rows, Things
@@ -79,6 +82,8 @@ class History:
     outages: Sequence[Outage] = ()
     """Those that the story has, whatever the faults."""
     posts: Sequence[partners.Post] = ()
+    warmed: bool = False
+    """Whether the story's history is known to have been written whole."""
 
     @property
     def final_s(self) -> float:
@@ -123,10 +128,18 @@ def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence
         spares_due=lambda window: len(site.due(window).city) == len(city),
         outages=late_outages(story, city),
         posts=partners.load_posts(folders),
+        warmed=_warmed(site) == {story.history},
     )
     if silent := set(city.gateway_ids) - set(story.dark) - {each.gateway for each in history.sent}:
         raise InputError(f"the record lacks what {len(silent)} gateways sent, such as {min(silent)}")
     return history
+
+
+def _warmed(site: Site) -> set[int]:
+    """How many windows of history the cells were given. Zero if no disk here says."""
+    cells = site.plans[0].cells
+    records = ([warm.record(paths.node_data(site.path, n), cell.id) for n in cell.replicas] for cell in cells)
+    return {max((int(path.read_text()) for path in own if path.exists()), default=0) for own in records}
 
 
 def check(history: History) -> Verdict:
@@ -152,9 +165,14 @@ def check(history: History) -> Verdict:
     settled_s = max((each.settled_s for each in history.sent if each.window in story.measured), default=0)
     corrected = history.watch.listened_s >= settled_s + corrections_take_s(story.timing)
     first, final, clearing = results.levels, results.final_levels, results.clearing_levels
-    alerts_reach_the_receivers(
-        history.rules, first, final, history.received, times, findings, clearing, corrected
+    rolling = [rule for rule in history.rules if not rule.time_zone]
+    webhook = alerts_reach_the_receivers(
+        rolling, first, final, history.received, times, findings, clearing, corrected
     )
+    plan = HeatPlan([rule for rule in history.rules if rule.time_zone], results.heat_index, times, findings)
+    plan.check_answers(history.body(read) for read in reads if read.ask is Ask.ALERTS and read.status == 200)
+    live = story.timing.window_at(story.live_s)
+    plan.check_messages(webhook, results.humidex, range(live - story.history * history.warmed, live))
     if history.alertmanagers and not any(each.alertmanager for each in history.received):
         findings.broke(Promise.TOLD, "nothing was posted to Alertmanager")
     for ending in history.ended:
@@ -199,7 +217,7 @@ class _Results:
 
     def __init__(self, history: History, parts: Mapping[str, int], findings: Findings) -> None:
         self._history, self._findings, self._timing = history, findings, history.story.timing
-        self._things = Things(history.city, history.spares)
+        self._things = Things(history.city, history.spares, any(rule.time_zone for rule in history.rules))
         self._checks = RowChecks(self._things, history.reads, findings, history.additions_s)
         of_districts = np.array([parts[district] for district in history.city.district_ids])
         self._part = np.concatenate([of_districts[history.city.district], of_districts.repeat(KINDS)])
@@ -210,6 +228,9 @@ class _Results:
         self.levels: dict[str, dict[int, Bound]] = defaultdict(dict)
         self.clearing_levels: dict[str, dict[int, Bound]] = defaultdict(dict)
         self.final_levels: dict[str, dict[int, Bound]] = defaultdict(dict)
+        self.heat_index: dict[str, dict[int, float]] = defaultdict(dict)
+        self.humidex: dict[str, dict[int, Bound]] = defaultdict(dict)
+        """The first is the truth, and the second as first published."""
         self._last = np.array(
             [r.ask is Ask.WINDOW and r.asked_s >= self._settled_s + ABSORB_S for r in history.reads], bool
         )
@@ -316,6 +337,18 @@ class _Results:
                     lo, mean, hi, room_db(self._shares.get(district, 0.0), row["observed"])
                 )
 
+    def _note_heat(self, window: int, rows: Rows, expected: Expected) -> None:
+        city, derived = self._history.city, self._things.derived
+        for thing in derived["heat_index"].tolist():
+            district = city.district_ids[(thing - len(city)) // KINDS]
+            self.heat_index[district][window] = expected.total[thing] / expected.readings[thing]
+        rows = rows[
+            np.isin(rows["thing"], derived["humidex"]) & (rows["status"] != UNKNOWN) & ~rows["suspect"]
+        ]
+        for row in rows[(rows["version"] == 1) & (rows["confidence"].round(3) == 0.95)]:
+            district = city.district_ids[(row["thing"] - len(city)) // KINDS]
+            self.humidex[district][window] = Bound(*(float(row[name]) for name in ("lo", "mean", "hi")))
+
     def _gather(self) -> tuple[Rows, dict[int, list[int]]]:
         """The rows of the small answers, and the places of each window's large ones."""
         small, large = [np.empty(0, ROW)], defaultdict(list)
@@ -354,6 +387,7 @@ class _Results:
         self._checks.among_themselves(rows)
         known = rows if len(answers) > 1 else rows[~self._things.edited[rows["thing"]]]
         self._checks.against(known, Expected(*(column[known["thing"]] for column in expected)))
+        self._note_heat(window, rows, expected)
         if window not in self._history.story.measured:
             return
         self._note_levels(window, rows)

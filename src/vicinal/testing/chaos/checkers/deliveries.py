@@ -68,8 +68,8 @@ def alerts_reach_the_receivers(
     findings: Findings,
     clearing: Levels | None = None,
     corrected: bool = True,
-) -> None:
-    """`corrected` says whether the receivers waited for the last corrections.
+) -> messages.Knowledge:
+    """Returns what the webhook knows. `corrected` says whether it waited for the last corrections.
 
     `clearing` has the first results at the 99% confidence that an all-clear needs, if they differ.
     """
@@ -83,18 +83,19 @@ def alerts_reach_the_receivers(
         rule = by_name.get(name, Rule(name, math.nan, 0))  # of a built-in rule, only the times are checked
         span, last = _windows_in(rule.average_s, times.timing), final.get(district, {})
         bounds = _averages(first.get(district, {}), last, span, times.was_live)
-        series = _Series(rule, district, bounds, times, findings)
+        series = Series(rule, district, bounds, times, findings)
         series.check_due("the webhook", webhook[key], times.measured)
         series.check_told(webhook[key])
         bounds = _averages((clearing or first).get(district, {}), last, span, times.was_live)
-        calm = _Series(rule, district, bounds, times, findings)
+        calm = Series(rule, district, bounds, times, findings)
         calm.check_ends("the webhook", webhook[key])
         if has_alertmanager:
             series.check_due("Alertmanager", alertmanager[key], list(filter(times.was_live, times.measured)))
             calm.check_ends("Alertmanager", alertmanager[key])
         bounds = _averages(last, last, span, lambda _: True)
         if corrected:
-            _Series(rule, district, bounds, times, findings).check_record(webhook[key])
+            Series(rule, district, bounds, times, findings).check_record(webhook[key])
+    return webhook
 
 
 def _check_liars(webhook: messages.Knowledge, broke_s: float, findings: Findings) -> None:
@@ -139,7 +140,7 @@ def _averages(
 
 
 @dataclass
-class _Series:
+class Series:
     """One rule in one district."""
 
     rule: Rule

@@ -11,19 +11,19 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from vicinal.core.city import City
-from vicinal.core.kinds import DEFAULT_KINDS, HUMIDITY, Kind
+from vicinal.core.kinds import DEFAULT_KINDS, DERIVED, HUMIDITY, Kind
 from vicinal.core.traits import mean_periods_s
 
 STATS = AVG, SUM, LEQ = range(3)
 STATUSES = EXACT, PARTIAL, UNKNOWN = range(3)
 _LABELS = {
     "scope": ["sensor", "district"],
-    "kind": [*(kind.label for kind in Kind), "humidity"],
+    "kind": [*(kind.label for kind in Kind), "humidity", *DERIVED],
     "stat": ["avg", "sum", "leq"],
     "status": ["exact", "partial", "unknown"],
 }
 KINDS = len(_LABELS["kind"])
-_WET = KINDS - 1
+_WARM, _WET = map(_LABELS["kind"].index, ("temperature", "humidity"))
 _NUMBERS = ("version", "observed", "confidence", "mean", "lo", "hi", "suspect")
 ROW = np.dtype(
     [
@@ -64,7 +64,7 @@ _CODES = {name: {label: code for code, label in enumerate(labels)} for name, lab
 class Things:
     """The city's sensors in order, and then each kind of each district."""
 
-    def __init__(self, city: City, spares: Collection[str] = ()) -> None:
+    def __init__(self, city: City, spares: Collection[str] = (), derives: bool = False) -> None:
         self.city = city
         self.spare = np.isin(city.sensor_ids, list(spares))
         """The sensors that edits retire and bring back, all together."""
@@ -82,6 +82,14 @@ class Things:
             sizes, 1
         )
         """Of each district's sensors of a kind."""
+        firsts = np.arange(len(city), self.count, KINDS)
+        firsts = firsts[(sizes[firsts + _WARM] * sizes[firsts + _WET] > 0) & derives]
+        self.sources = firsts + np.array([[_WARM], [_WET]])
+        self.derived = {name: firsts + _CODES["kind"][name] for name in DERIVED}
+        """With `sources`: the things of each derived kind, and the two that each is derived from."""
+        for things in self.derived.values():
+            self.edited[things] = self.edited[self.sources[0]]
+            self.spare_share[things] = self.spare_share[self.sources[0]]
         self._ids = pa.array(city.sensor_ids), pa.array(city.district_ids)
         self._sensors = np.full((len(city), KINDS), -1)
         """By the first place of its id, and its kind."""

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats
+from vicinal.core.heat import FORMULAS
 from vicinal.core.report import Outcome, decode_report
 from vicinal.testing.chaos.checkers.observations import Things
 from vicinal.testing.chaos.history import Sent
@@ -55,5 +56,11 @@ def expect(
             things.district_of, of_sensors * (listed & ~city.is_evidence), things.count
         ).astype(np.float64)
         column[: len(city)] = of_sensors * listed
+        for derived in things.derived.values():
+            column[derived] = column[things.sources].sum(axis=0)
         columns.append(column)
-    return Expected(*columns)
+    expected = Expected(*columns)
+    means = expected.total[things.sources] / expected.readings[things.sources]
+    for name, derived in things.derived.items():
+        expected.total[derived] = FORMULAS[name](*means) * expected.readings[derived]
+    return expected

@@ -33,6 +33,7 @@ class Promise(StrEnum):
     TOLD_TRULY = "no message contradicts the results, and no all-clear is out of date"
     CORRECTED = "alerts and their corrections agree with the final results"
     SCREENED = "broken sensors raise a notice, and no warning or alert"
+    HEAT_PLAN = "rules with hours or days open and end on time, keep their hours, and carry their advice"
     BOUNDS = "bounds hold the truth at their confidence, minus 2 points"
     HEARD = "at most 0.1% of sensors that reported on time are estimated"
     FIRST = "the first version of a revised result is kept"
