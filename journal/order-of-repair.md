@@ -36,6 +36,7 @@ at 87%. The likely cause is that the block does not say which part of a bound is
 and sees the readings that it is scored on.
 
 A second set (9000 to 9035) gave 94%, and 95% with 800 gateways. There plumes were the weakest, at 84%, and the worst run reached 40%.
+A third (11000 to 11035), after the estimator's room had changed, gave 94% again, and 52% at worst.
 
 ## What if
 
@@ -51,5 +52,8 @@ Over 247 district rows its width was 1.01 times the real one at the median, and 
 hold-outs toward holes like it, which a what-if cannot. On a running site of three cells, it gave PM2.5 widths of 23.4, 15.6 and 7.4 µg/m³
 for a feeder that had been dead for 120 s. Its 14 gateways and a node were then killed, and 100 s later the widths were 18.2, 12.0 and 5.6,
 and still growing; by 130 s they were 22.1, 14.3 and 6.7.
+
+A second set (12000 to 12011) gave 1.00 at the median, and 0.28 and 1.65 at the extremes. The lowest were in one run, whose real PM2.5 bound had grown
+sevenfold in its last two windows, nearly all by its room. The what-if's was twice the earlier width. The cause of that leap was not traced.
 
 A small network's Kalman filter cannot forget a few windows, so its what-if goes by the kernel. How that differs from the filter was not measured.

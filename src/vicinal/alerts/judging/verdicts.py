@@ -234,7 +234,7 @@ class Judge:
         # But they may be those of sensors that have since turned suspect, of which a notice tells.
         even = (self.excess(newest) >= 0) & ~disputed
         judged["probability"] = np.maximum(probability_over(excess, offsets), even / 2)
-        judged["verdict"][off], judged["probability"][off] = Verdict.UNDER.value, 0
+        judged["verdict"][off], judged["probability"][off] = Verdict.UNDER.value, np.nan
         disputed[off] = disputed[self.daily] = False  # A notice names the suspects of the present.
         worst = value + self.side * (offsets * self._clear_weights).sum(-1)[:, 1]
         return Judgement(judged, whole.as_read, worst, pull, whole.gapped, whole.simulated, disputed)

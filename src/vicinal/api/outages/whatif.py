@@ -71,7 +71,7 @@ def suppose(
     )
     found, undecided = [], _undecided(supposed.summary)
     for row, actual in zip(*both, strict=True):
-        if (row["id"], row["kind"]) in served:
+        if any((row["id"], spec.name) in served for spec in layout.kinds.measuring(row["kind"])):
             row |= {
                 "silent_s": windows * layout.timing.window_s,
                 "actual": msgspec.convert(actual, Bound),
