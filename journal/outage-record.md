@@ -31,6 +31,8 @@ cell, and its order of repair needs a worker.
   gateway that heard nothing was therefore announced as unreachable. The hold is 40 s, and a test ties it to the gateway's constants.
 - **Dropping every short spell.** The property test found that an outage which had been told could vanish, if a builder restarted just before its
   end. A spell that begins with its page is now kept.
+- **Recuts.** An outage that ended in a new cell's first window was dated a hold too late. And when a recut gave the first cell to other nodes, those told the
+  last day's outages again, since they asked only each other. They now also ask the nodes that spoke at the time.
 - **The live test,** which failed once in ten runs on busy cores. It killed its gateways just after the site's start, when one cell had yet to hear one
   of them. So the outage was told 22 s after the kill, and the test revived the other before its silence counted. The test now waits until all report, and until
   both silences count. Its assertions and limits are the same.
@@ -50,4 +52,3 @@ block. The others are ranked once and cached, and a page of past ones ends early
   blocks are over twice their former size. Windows that are filled in have no record.
 - Receivers are not told when an open outage grows. Alertmanager's summary follows it.
 - A verdict that is undecided for another reason counts against any outage in its district.
-- An outage that ends just at a recut is dated up to 40 s late.

@@ -1,6 +1,7 @@
 """Three nodes' senders, a round at a time, against a real webhook."""
 
 import asyncio
+import math
 import time
 from datetime import UTC, datetime
 from types import SimpleNamespace
@@ -23,7 +24,7 @@ ENDED = replace(OPEN, end=datetime.now(UTC), outage={"state": "ended"})
 def with_nodes(story):
     def test(tmp_path):
         async def run():
-            site = SimpleNamespace(news=[OPEN], senders={}, hook=Hook(), ranked=[])
+            site = SimpleNamespace(news=[OPEN], senders={}, hook=Hook(), ranked=[], recut_s=math.inf)
 
             async def ask(peer, receiver, keys):
                 sender = site.senders.get(peer)
@@ -32,6 +33,9 @@ def with_nodes(story):
             async def outages(ranked):
                 site.ranked += ranked
                 return site.news
+
+            def speakers(_, time_s):
+                return NODES if time_s < site.recut_s else ("n4",)
 
             def start(name, kind=OutageWebhookSender):
                 (folder := tmp_path / name).mkdir(exist_ok=True)
@@ -44,7 +48,7 @@ def with_nodes(story):
                     Intervals(rank_s=0),
                     time.time,
                 )
-                context = SenderContext(*own, None, lambda _: NODES, None, None, ask, (0, 0), outages)
+                context = SenderContext(*own, None, None, speakers, None, ask, (0, 0), outages)
                 site.senders[name] = kind(Receiver("webhook", site.hook.url, for_outages=True), context)
                 return site.senders[name]
 
@@ -83,6 +87,18 @@ async def test_a_webhook_that_was_down_gets_the_start_before_the_end(site, start
     await sender.send()
     assert (keys(site), sender.receiver.error) == (["7-a.outage_started", "7-a.outage_ended"], None)
     assert site.hook.accepted[0]["text"].startswith("Delayed, and since ended")
+
+
+@with_nodes
+async def test_after_a_recut_to_other_nodes_only_those_send_and_they_repeat_nothing(site, start):
+    await start("n1").send()
+    site.recut_s, site.news = time.time(), [ENDED]
+    await site.senders["n1"].send()
+    assert keys(site) == ["7-a.outage_started"]
+    heir = start("n4")
+    await heir.send()
+    await heir.send()
+    assert keys(site) == ["7-a.outage_started", "7-a.outage_ended"]
 
 
 @with_nodes

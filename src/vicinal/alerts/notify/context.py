@@ -58,7 +58,7 @@ class SenderContext:
     snapshot: Callable[[], Awaitable[Snapshot]]
     replicas: Callable[[str | None], Sequence[str]]
     """The nodes that speak for a district, in order. For None, those that send the watchdog."""
-    replicas_at: Callable[[str, float], Sequence[str]]
+    replicas_at: Callable[[str | None, float], Sequence[str]]
     """Those that spoke for it at the close of a window."""
     senders: Callable[[], set[str]]
     """Every node that has spoken for a district in the last day."""

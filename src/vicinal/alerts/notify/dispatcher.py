@@ -195,9 +195,10 @@ class Dispatcher:
         cells = (cell for plan in site.plans for cell in plan.cells if site.span(cell.id)[1] > first)
         return {name for cell in cells for name in cell.replicas}
 
-    def _replicas_at(self, district: str, close_s: float) -> Sequence[str]:
+    def _replicas_at(self, district: str | None, close_s: float) -> Sequence[str]:
         site = self._host.site
-        cell = self._past.cell_of(district, site.settings.timing.window_at(close_s) - 1)
+        window = site.settings.timing.window_at(close_s) - 1
+        cell = site.plan_at(window).cells[0].id if district is None else self._past.cell_of(district, window)
         return site.cell(cell).replicas if cell else ()
 
     def _replicas(self, district: str | None) -> Sequence[str]:

@@ -1,10 +1,11 @@
 """Tells the receivers that ask for them of each outage's start and end.
 
-An outage may span cells, so the nodes that send the watchdog speak for the whole site. Each works the outages
+An outage may span cells, so the replicas of the first cell speak for the whole site. Each works the outages
 out from confirmed blocks, and so under the same ids. They then take turns exactly as they do for an alert.
 """
 
 import asyncio
+from collections.abc import Sequence
 from contextlib import suppress
 from datetime import datetime
 from typing import Any
@@ -21,14 +22,21 @@ from vicinal.alerts.notify.webhook import BACKLOG_S, FINISH_S, OLD_CONNECTIONS_M
 
 OUTAGE = "outage"
 STARTED, ENDED = "outage_started", "outage_ended"
+TOLD_BY_S = 120
+"""How long after its time an event has usually been told."""
 
 
 def _about(news: OutageNews, event: str) -> About:
     return f"{news.id}.{event}", event, OUTAGE, ""
 
 
+def _speakers(context: SenderContext) -> Sequence[str]:
+    """By the clock, since a node that a recut has left without cells never sees the next plan's blocks."""
+    return context.replicas_at(None, context.now_s())
+
+
 async def _news(context: SenderContext, ranked: list[str]) -> list[OutageNews]:
-    return await context.outages(ranked) if context.node in context.replicas(None) else []
+    return await context.outages(ranked) if context.node in _speakers(context) else []
 
 
 class OutageWebhookSender:
@@ -39,6 +47,8 @@ class OutageWebhookSender:
         self._saved: set[str] | None = None
         self._ours_s: dict[str, float] = {}
         """When each owed message falls to this node, by the monotonic clock."""
+        self._may_have_sent: dict[str, set[str]] = {}
+        """For each, the nodes that spoke for the site when it fell due. A recut may have changed them."""
         self._failed: set[str] = set()
         self._posting = asyncio.Lock()
 
@@ -87,24 +97,32 @@ class OutageWebhookSender:
     def _owed(self, outages: list[OutageNews]) -> dict[str, str]:
         """The outage of each message that the webhook lacks."""
         wanted = {
-            _about(each, event)[0]: each.id
+            _about(each, event)[0]: (each.id, time.timestamp())
             for each in outages
             if each.end is None or each.end.timestamp() >= self.since_s
-            for event in _events(each)
+            for event, time in _events(each).items()
         }
         self._receipts.renew(set(wanted), self._context.now_s())
-        return {key: name for key, name in wanted.items() if key not in self._receipts.keys}
+        owed = {key: each for key, each in wanted.items() if key not in self._receipts.keys}
+        self._may_have_sent = {
+            key: {
+                name for after_s in (0, TOLD_BY_S) for name in self._context.replicas_at(None, at_s + after_s)
+            }
+            for key, (_, at_s) in owed.items()
+        }
+        return {key: name for key, (name, _) in owed.items()}
 
     def _turn_s(self) -> float:
         """Each node needs a moment for the order of repair, so a turn is longer than for an alert."""
         context = self._context
-        rank = [*context.replicas(None), context.node].index(context.node)
+        rank = [*_speakers(context), context.node].index(context.node)
         return monotonic_s() + 3 * (rank + context.newcomer_turns()) * context.intervals.rank_s
 
     async def _left_to_us(self, keys: list[str]) -> list[str]:
         """Takes over the peers' receipts. One that is getting through its share has another turn."""
         context = self._context
-        answers = await context.ask_all(context.replicas(None), self.receiver.id, keys) if keys else []
+        peers = {name for key in keys for name in self._may_have_sent[key]}.union(_speakers(context))
+        answers = await context.ask_all(peers, self.receiver.id, keys) if keys else []
         if theirs := {key for answer in answers for key in answer.keys}:
             self.take_receipts(list(theirs))
             self._ours_s |= dict.fromkeys(keys, self._turn_s())
