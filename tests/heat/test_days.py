@@ -87,6 +87,12 @@ def test_one_hour_that_makes_the_last_day_over_opens_at_once_and_only_a_whole_da
     assert cell.story(state) == ["02T14:00 opened", "04T00:00 cleared"]
 
 
+def test_one_hot_hour_opens_on_a_sites_first_day_and_is_told_with_no_upper_bound():
+    cell = Summer(replace(HOT_DAYS, days=1))
+    [alert] = open_alerts(cell.until("01T13", 36)).values()
+    assert "36.0 °C (95% sure to be at least 36.0)" in Views(cell.timing, "").alert(alert).detail
+
+
 def test_a_days_mean_needs_three_quarters_of_its_hours_and_is_of_energy_for_noise():
     cell = Summer(replace(HOT_DAYS, kind="noise", threshold=55.0, daily="mean", days=1), kinds=(2,))
     assert np.isnan(cell.judged(cell.until("02T00", 70))["mean"])

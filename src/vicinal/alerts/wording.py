@@ -106,15 +106,24 @@ def detail(terms: Terms | None, known: Known, time: datetime) -> str:
     at, heard = f"At {time:%Y-%m-%d %H:%M:%S} UTC", f"{known.observed:.0%} of readings heard"
     if terms is None or known.mean is None:
         return f"{at}: {'no value, ' if terms else ''}{heard}."
-    bound = (
-        "exact" if known.lo == known.hi else f"{terms.confidence:.0%} bound {known.lo:.1f} to {known.hi:.1f}"
-    )
-    parts = [f"{known.mean:.1f} {terms.unit} ({bound})", heard]
+    parts = [f"{known.mean:.1f} {terms.unit} ({_bound(terms, known)})", heard]
     if known.probability is not None and _verdict(terms, known) == Verdict.UNDECIDED:
         parts.append(f"{known.probability:.0%} chance of being {_sides(terms)[0]}")
     if known.as_read is not None:
         parts.append(f"{known.as_read:.1f} with suspect sensors")
     return f"{at}: {', '.join(parts)}."
+
+
+def _bound(terms: Terms, known: Known) -> str:
+    """One hour may decide a daily rule, with the others unknown, so it gets only the side that decides."""
+    if known.lo == known.hi:
+        return "exact"
+    if terms.is_daily and (verdict := _verdict(terms, known)) != Verdict.UNDECIDED:
+        is_high = (verdict == Verdict.OVER) != terms.below
+        return f"{terms.confidence:.0%} sure to be " + (
+            f"at least {known.lo:.1f}" if is_high else f"at most {known.hi:.1f}"
+        )
+    return f"{terms.confidence:.0%} bound {known.lo:.1f} to {known.hi:.1f}"
 
 
 def stoppage(alert: Alert, time: datetime) -> str:

@@ -114,7 +114,7 @@ class MappedParser:
         for each in self._fields.values():
             kind_table.named(each.kind)
         self._frames, self._period_s = frames if settings.deduplicate else None, period_s
-        self._all_fields = self._fields_for({each.name: each for each in kind_table})
+        self._all_fields = self._fields_for({each.name: each for each in kind_table if not each.derived})
 
     def __call__(self, message: Message, sensors: Sensors) -> Parsed:
         """Parses a message. Raises `InputError` if it is wrong as a whole."""

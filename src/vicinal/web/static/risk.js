@@ -108,9 +108,16 @@ function lineLink(city, line, scale) {
   return made;
 }
 
+/** One hour may decide a daily rule, with the others unknown, so it gets only the side that decides. */
+function boundOf(known, { kind, daily, threshold }) {
+  if (known.lo === known.hi) return "exact";
+  const both = bound(known, kind), [low, high] = both.split(" to ");
+  return daily && known.lo >= threshold ? `at least ${low}` : daily && known.hi <= threshold ? `at most ${high}` : both;
+}
+
 function figures({ known, terms }) {
   if (known.mean === null) return element("span.quiet", "no value");
-  const range = element("span.quiet", ` (${known.lo < known.hi ? bound(known, terms.kind) : "exact"})`);
+  const range = element("span.quiet", ` (${boundOf(known, terms)})`);
   return element("span", element("b", figure(known.mean, terms.kind)), range);
 }
 
@@ -156,7 +163,7 @@ function judgement(city, line) {
   const about = {
     Rule: `${kindName(kind)} ${meaning(terms)}`,
     Value: terms.daily && (terms.days > 1 ? "that of the mildest of those days" : "that of the last day, and not of the present"),
-    [`${Number((100 * terms.confidence).toFixed(6))}% bound`]: known.mean !== null && (known.lo < known.hi ? bound(known, kind) : "exact"),
+    [`${Number((100 * terms.confidence).toFixed(6))}% bound`]: known.mean !== null && boundOf(known, terms),
     [`Chance ${side(terms)}`]: known.probability !== null && percent(known.probability),
     Heard: `${percent(known.observed)} of readings`,
     Suspects: known.suspects.length && element("span.chips", known.suspects.map((id) => link("sensor", id, kind))),
