@@ -14,7 +14,7 @@ from vicinal.api.http import server
 from vicinal.api.http.admission import Limits
 from vicinal.api.query import coordinator, pace, remote
 from vicinal.api.query.local_replica import LocalReplica
-from vicinal.api.query.requests import Blocks, Fetch, Pulse, Serials, Tallies
+from vicinal.api.query.requests import Blocks, Fetch, Heavy, Pulse, Serials, Tallies
 from vicinal.core.errors import Unavailable
 from vicinal.results.selection import Selection
 
@@ -179,3 +179,16 @@ def test_a_paused_replica_is_not_waited_for_just_because_it_might_have_the_hours
     with pytest.raises(Unavailable, match="yet to build"):
         cell.read(Tallies([], "sensor", {}, Selection(), cached=True))
     assert cell.loop.time() - began_s < 3 and not cell.reads._breaker("c").is_open
+
+
+def test_a_replica_whose_worker_has_yet_to_start_is_passed_over(spread, monkeypatch):
+    monkeypatch.setattr(Heavy, "patience_s", NEVER_S)
+    monkeypatch.setattr(server, "WORKER_DELAY_S", NEVER_S)
+    cell = next(cell for cell in spread.site.plans[0].cells if "n1" not in cell.replicas)
+    reads = spread.protocols["n1"].handler.args[0].reads
+    monkeypatch.setattr(reads, "_sources", lambda *_: list(cell.replicas))
+    spread.stop(slow := cell.replicas[0])
+    spread.start(slow)
+    for worker in spread.protocols[slow].handler.args[0].workers._all:
+        worker.call = lambda *_: asyncio.sleep(NEVER_S)
+    assert spread.get(f"/v1/history?id={cell.districts[0]}")["results"]

@@ -53,10 +53,16 @@ class Workers:
         self._unstarted = list(self._all)
         self._starting: asyncio.Task[None] | None = None
         self._idle: asyncio.LifoQueue[Worker] = asyncio.LifoQueue()
+        self._ready = asyncio.Event()
 
     def ready_one(self) -> None:
         if len(self._unstarted) == len(self._all):
             self._add()
+
+    async def until_ready(self) -> None:
+        """The first child has a low priority, so on a busy machine it can take many seconds to start."""
+        self.ready_one()
+        await self._ready.wait()
 
     async def run(
         self, job: Callable[Concatenate[Catalog, Args], Result], /, *args: Args.args, **kwargs: Args.kwargs
@@ -93,6 +99,7 @@ class Workers:
         """
         if self._unstarted and (self._starting is None or self._starting.done()):
             self._starting = self._spawn(self._unstarted.pop(), _load_sensors)
+            self._starting.add_done_callback(lambda _: self._ready.set())
 
     def _spawn(
         self, worker: Worker, job: Callable[..., Result], *args: Any, **kwargs: Any

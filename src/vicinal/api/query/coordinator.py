@@ -364,11 +364,11 @@ class Coordinator:
         return answer
 
     async def _ask_watching(self, source: str, cell: str, request: AnyRequest) -> Any:
-        """A heavy request gets its time only while its replica shows that it is alive."""
+        """A heavy request gets its time only while its replica shows that it is working."""
         async with Background() as background:
             answer = background.spawn(self._ask_one(source, cell, request))
             while not (await asyncio.wait([answer], timeout=QUIET_S))[0]:
-                pulse = background.spawn(self._ask_one(source, cell, Pulse((0, 0))))
+                pulse = background.spawn(self._ask_one(source, cell, Pulse((0, 0), heavy=True)))
                 ended, _ = await asyncio.wait([answer, pulse], timeout=PULSE_S, return_when="FIRST_COMPLETED")
                 if not ended:
                     raise Unavailable(f"{source} has stopped answering")

@@ -238,6 +238,8 @@ class LocalReplica:
             raise Unavailable(f"this replica of cell {self.cell} is still catching up")
 
     async def _pulse(self, request: Pulse) -> Mark:
+        if request.heavy:
+            await self.workers.until_ready()
         if request.seen == self._last:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(request.hold_s):

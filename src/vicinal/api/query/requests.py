@@ -98,6 +98,8 @@ class Pulse(Request, frozen=True, tag="Pulse"):
     hold_s: ClassVar[float] = 0.3
     patience_s: ClassVar[float] = 0.4
     seen: Mark
+    heavy: bool = False
+    """Whether to answer only once heavy requests can be worked on."""
 
 
 class Serials(Request, frozen=True, tag="Serials"):
