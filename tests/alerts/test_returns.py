@@ -135,6 +135,28 @@ def test_a_webhook_can_end_an_alert_that_opened_after_the_backup_of_all_nodes(tm
     assert sorted(each.district for each in inbox if each.event == "restored") == ["north", "south"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node knows which of two keys it came under")
+def test_an_opening_that_was_first_told_after_one_restore_has_the_same_key_after_another(tmp_path, inbox):
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+    cell = nodes.cell
+
+    async def story():
+        cell.run(4, mean=36)
+        for rank in range(3):
+            (tmp_path / str(rank)).mkdir()
+        for hot_windows in (4, 0):
+            backup_s = nodes.now_s()
+            go_back(nodes, dict(cell.summaries))
+            restore(nodes, backup_s, 0, 1, 2)
+            nodes.start(0, 1, 2)
+            await publish(cell, hot_windows, mean=36)
+            await publish(cell, 12)
+            await nodes.stop()
+
+    play(story())
+    assert len({each.key for each in inbox if each.event == "opened"}) == 1
+
+
 @pytest.mark.parametrize("ends_after_s", [0.1, 0.4, 0.7, 1.2, 2, 30])
 def test_no_alert_is_restated_after_a_restore_has_left_it_out(tmp_path, inbox, ends_after_s):
     nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
