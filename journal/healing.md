@@ -45,8 +45,21 @@ Planned moves of one cell are now two windows apart.
 
 `benchmarks/recovery/catch_up.py --replace --gateways 200 --days 1.5`, once, with all on three cores of a busy machine: the cell had three replicas
 25 s after the delay, with 549 MB copied, and live windows waited at most 1.6 s. That is 25 MB/s, so over about 3 GB the goal of 90 s plus
-100 MB/s is missed. There, the store alone wrote 63 MB/s in pages of 1 MB and 90 MB/s in pages of 7 MB, and read 240 MB/s. A catch-up fetches and writes
-in turn. Overlapping those is the next thing to try; several pages in flight would time out on a slow link.
+100 MB/s is missed. There, the store alone wrote 63 MB/s in pages of 1 MB and 90 MB/s in pages of 7 MB, and read 240 MB/s.
+
+`copy_speed.py` then ran on a quiet machine, three times alternately for each row. These are medians and ranges, in MB/s, from the node's start.
+
+| Change | Before | After |
+|---|---|---|
+| Fetch the next page while the last is written, and let pages grow to 8 MB while each takes under 0.1 s. With 10 s windows and no gateways | 28 (27–32) | 45 (39–48) |
+| Those, and read a page in one call to the store's thread, and skip the settling of windows with no votes. With no live windows | 52 (52–53) | 91 (89–99) |
+
+I had blamed the syncs. Timers showed the donor instead: a call to its thread for each block took 5.1 s for 366 MB, and one for each page takes 1.3 s.
+The first row's benchmark also spent a third of its time giving way to windows that waited for gateways, so the rows cannot be compared. The other changes were not timed alone.
+The writer now limits it too, at 120 to 140 MB/s, since the write-ahead log writes everything twice. Writing a whole span as a new file would be next. Several pages
+in flight were not tried, as they would time out on a slow link.
+
+With the heir killed a third of the way through 596 MB, the cell had three replicas 22 s after the delay. With a survivor killed, 18 s. Both records passed.
 
 The live tests first waited for `healthy`. With 28 nodes on three cores they failed 7 times of 7, as a node truly reports overload for minutes.
 They now allow that one report.
