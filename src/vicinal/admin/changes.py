@@ -82,7 +82,6 @@ def work_out(
     given = _given_list(site, request, settings)
     calibrations = _with_earlier(old.calibrations, given.calibrations or (), now_s)
     edit = None if given.city is None else ListEdit.of(old.sensors, given.city)
-    old.sensor_file.release_pages()
     district_ids = (given.city or old.sensors).district_ids
 
     def city() -> City:

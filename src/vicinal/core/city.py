@@ -149,14 +149,18 @@ def hashes_of(names: Sequence[str]) -> Ints:
 
 def project_m(lat: Floats, lon: Floats) -> Floats:
     """Equirectangular positions about the points' mean. Safe across the 180th meridian."""
-    points = np.empty((len(lat), 2), np.result_type(lat, lon, 1.0))
+    return np.column_stack([east_m(lat, lon), north_m(lat)])
+
+
+def east_m(lat: Floats, lon: Floats) -> Floats:
     east = (lon - lon[0] + 180.0) % 360.0 - 180.0
     east -= east.mean()
-    np.multiply(east, np.cos(np.radians(lat.mean())), out=points[:, 0])
-    np.subtract(lat, lat.mean(), out=points[:, 1])
-    np.radians(points, out=points)
-    points *= EARTH_RADIUS_M
-    return points
+    east *= np.cos(np.radians(lat.mean()))
+    return np.asarray(np.radians(east, out=east) * EARTH_RADIUS_M)
+
+
+def north_m(lat: Floats) -> Floats:
+    return np.asarray(np.radians(lat - lat.mean()) * EARTH_RADIUS_M)
 
 
 def _renumbered(ids: list[str], places: Ints) -> tuple[list[str], Ints]:

@@ -22,7 +22,7 @@ from vicinal.recording.positions import parse_position
 from vicinal.recording.stated import TraitsParser
 from vicinal.recording.tables.table import TableHeader
 
-BLOCK_BYTES = 4 << 20
+BLOCK_BYTES = 1 << 20
 _ORDINARY_ID = "^[0-9A-Za-z_.:/-]{1,99}$"
 """Such an id needs no further check."""
 
@@ -78,6 +78,7 @@ def read_plain_list(
         packed = stated.mapped(np.array(list(map(parser.packed, rows)), np.uint32))
     except (ValueError, OSError, InputError, pa.ArrowException):
         return None
+    pa.default_memory_pool().release_unused()
     lat, lon = np.frombuffer(lats), np.frombuffer(lons)
     gateway, district = gateways.mapped(gateway), districts.mapped(district)
     if source is not None:
@@ -85,7 +86,9 @@ def read_plain_list(
         gateway, district, packed = gateway[source], district[source], packed[source]
         lat, lon = lat[source], lon[source]
     city = City(ids, gateway_ids, district_ids, gateway, district, kind, lat, lon, packed)
-    distinct = np.diff(np.sort(city.id_hashes + city.kind)).all()
+    keys = city.id_hashes + city.kind
+    keys.sort()
+    distinct = (keys[1:] != keys[:-1]).all()
     return (city, columns.with_traits(parser.is_used)) if distinct else None
 
 

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints, group_means
-from vicinal.core.city import City
+from vicinal.core.city import City, east_m, north_m
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
@@ -40,12 +40,13 @@ def cut_cells(
     sizes = np.bincount(city.district)
     count = min(_cell_count(len(city), sensors_max, max(len(node_names), 1)), len(sizes))
     replicas = place(count, node_names, zones or {})
-    groups = _bisect(np.arange(len(sizes)), group_means(city.xy_m, city.district), sizes, count)
+    districts_m, gateways_m = _centres_m(city)
+    groups = _bisect(np.arange(len(sizes)), districts_m, sizes, count)
     cells = [
         Cell(f"p{number}-c{at + 1}", _names(city.district_ids, np.sort(districts)), replicas[at], (), ())
         for at, districts in enumerate(groups)
     ]
-    return _with_gateways(city, cells)
+    return _with_gateways(city, cells, gateways_m)
 
 
 class NeedsRecut(Exception):
@@ -67,7 +68,7 @@ def edited_cells(as_cut: Sequence[Cell], old: Configuration, edit: ListEdit, sen
         for sensor, district in _placed(edit.after):
             if sensor in was_in and home.setdefault(district, home[was_in[sensor]]) != home[was_in[sensor]]:
                 raise NeedsRecut(f"sensor {sensor!r} goes to a district of another cell")
-    centres = group_means(city.xy_m, city.district)
+    centres, gateways_m = _centres_m(city)
     settled = _places(city.district_index, list(home))
     for at, district in enumerate(city.district_ids):
         if district not in home:
@@ -77,7 +78,7 @@ def edited_cells(as_cut: Sequence[Cell], old: Configuration, edit: ListEdit, sen
         msgspec.structs.replace(cell, districts=tuple(sorted(name for name in home if home[name] == at)))
         for at, cell in enumerate(old.cells)
     ]
-    cells = _with_gateways(city, cells)
+    cells = _with_gateways(city, cells, gateways_m)
     for cell, first in zip(cells, as_cut, strict=True):
         if not 0 < cell.sensors <= GROWTH_MAX * max(sensors_max, first.sensors):
             raise NeedsRecut(f"cell {cell.id} would have {cell.sensors:,} sensors")
@@ -98,9 +99,19 @@ def _placed(city: City) -> Iterator[tuple[str, str]]:
     return zip(city.sensor_ids, _names(city.district_ids, city.district), strict=True)
 
 
-def _with_gateways(city: City, cells: Sequence[Cell]) -> list[Cell]:
+def _centres_m(city: City) -> tuple[Floats, Floats]:
+    """Those of the districts and of the gateways. One axis at a time needs half the memory of `City.xy_m`."""
+
+    def means(axis_m: Floats) -> list[Floats]:
+        return [group_means(axis_m[:, None], group) for group in (city.district, city.gateway)]
+
+    east, north = means(east_m(city.lat, city.lon)), means(north_m(city.lat))
+    return np.hstack([east[0], north[0]]), np.hstack([east[1], north[1]])
+
+
+def _with_gateways(city: City, cells: Sequence[Cell], gateways_m: Floats) -> list[Cell]:
     """Fills in what follows from each cell's districts."""
-    near = _nearest_gateways(city) if len(cells) > 1 else np.arange(len(city.gateway_ids))[:, None]
+    near = _nearest_gateways(gateways_m) if len(cells) > 1 else np.arange(len(city.gateway_ids))[:, None]
     filled, (gateway, owner, sizes) = [], _shares(city, cells)
     for index, cell in enumerate(cells):
         gateways, sensors = gateway[owner == index], int(sizes[owner == index].sum())
@@ -192,11 +203,10 @@ def _bisect(districts: Ints, centres: Floats, sizes: Ints, count: int) -> list[I
     return _bisect(ordered[:cut], centres, sizes, left) + _bisect(ordered[cut:], centres, sizes, right)
 
 
-def _nearest_gateways(city: City) -> Ints:
+def _nearest_gateways(centres: Floats) -> Ints:
     """(gateways, neighbours): each gateway's nearest ones, with itself first."""
     from scipy.spatial import cKDTree
 
-    centres = group_means(city.xy_m, city.gateway)
     ranks = range(1, min(HALO_NEIGHBOURS + 1, len(centres)) + 1)
     return np.asarray(cKDTree(centres).query(centres, k=list(ranks))[1])
 

@@ -24,10 +24,10 @@ class ListEdit:
 
     @classmethod
     def of(cls, old: Sensors, city: City) -> "ListEdit":
-        was: dict[str, int] = {}
+        now, was = _fingerprints(city), dict[str, int]()
         for at in range(0, len(old.gateway_ids), GATEWAYS_AT_ONCE):
             was |= _fingerprints(old.of_gateways(old.gateway_ids[at : at + GATEWAYS_AT_ONCE]))
-        changed = {name for name, _ in was.items() ^ _fingerprints(city).items()}
+        changed = {name for name, _ in was.items() ^ now.items()}
         ids = np.concatenate([old.of_gateways(changed).id_hashes, city.id_hashes[city.of_gateways(changed)]])
         sharing = np.unique(city.gateway[_among(city.id_hashes, ids)]).tolist()
         touched = changed.union(city.gateway_ids[at] for at in sharing)

@@ -187,7 +187,6 @@ class SensorFile:
         """Only a patch has a `base`."""
         self.path, self.base = path, base
         self._opened: Callable[[], Sensors | None] = lambda: None
-        self._mapping: Callable[[], mmap.mmap | None] = lambda: None
         self._mapped: dict[Path, tuple[int, int, int]] = {}
         """The `version_of` each file that is mapped for it."""
 
@@ -202,12 +201,6 @@ class SensorFile:
     @cached_property
     def city(self) -> City:
         return self.open().whole()
-
-    def release_pages(self) -> None:
-        """Call it after a pass over the whole list, so that the mapped files do not stay resident."""
-        for file in filter(None, (self, self.base)):
-            if (mapping := file._mapping()) is not None:
-                mapping.madvise(mmap.MADV_DONTNEED)
 
     def check(self) -> None:
         """Raises `Damaged` or `OSError`."""
@@ -225,8 +218,6 @@ class SensorFile:
         version = version_of(self.path)
         mapped = {self.path: version} if version[2] >= MAPPED_FROM_BYTES else {}
         format_, body = self._unwrapped(bool(mapped))
-        if isinstance(body.obj, mmap.mmap):
-            self._mapping = weakref.ref(body.obj)
         if format_ == 1:
             stored = msgspec.msgpack.decode(body)
             stored |= {name: np.frombuffer(stored[name], kind) for name, kind in _COLUMNS.items()}
