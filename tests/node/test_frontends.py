@@ -1,12 +1,14 @@
 """Real front-end processes, before a backend that echoes."""
 
 import asyncio
+import time
 from contextlib import asynccontextmanager
 from functools import partial
 
 import psutil
 import pytest
 
+from tests.gateway.centre import until
 from tests.node.tier import Tier
 from vicinal.aio import Background
 from vicinal.node.ingest import frontend
@@ -85,6 +87,7 @@ def test_each_request_gets_its_own_answer_and_a_drain_waits_for_them_all(port):
     async def run():
         async with port() as link:
             clients = [await link.relayed() for _ in range(10)]
+            link.frontends._paused_until_s = time.monotonic() + 1
             for number, client in enumerate(clients):
                 link.send(client, b"report %d" % number)
             await link.frontends.drained()
@@ -120,6 +123,7 @@ def test_front_ends_that_are_killed_are_replaced(port):
             assert not await reader.read()
             await link.frontends.drained()
             await link.relayed()
+            await until(lambda: not any(each.connection.closed.is_set() for each in link.frontends._running))
 
     asyncio.run(run())
 

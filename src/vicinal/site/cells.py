@@ -173,8 +173,9 @@ def _shares(city: City, cells: Sequence[Cell]) -> tuple[Ints, Ints, Ints]:
     owner = np.empty(len(city.district_ids), np.int32)
     for index, cell in enumerate(cells):
         owner[_places(city.district_index, cell.districts)] = index
+    narrowest = np.promote_types(np.min_scalar_type(-len(city.gateway_ids) * len(cells)), np.int32)
     pairs, sizes = np.unique(
-        city.gateway.astype(np.int64) * len(cells) + owner[city.district], return_counts=True
+        city.gateway.astype(narrowest) * len(cells) + owner[city.district], return_counts=True
     )
     return pairs // len(cells), pairs % len(cells), sizes
 
