@@ -144,12 +144,12 @@ def test_an_opening_that_was_first_told_after_one_restore_has_the_same_key_after
         cell.run(4, mean=36)
         for rank in range(3):
             (tmp_path / str(rank)).mkdir()
-        for hot_windows in (4, 0):
+        for mean in (36, 20):
             backup_s = nodes.now_s()
             go_back(nodes, dict(cell.summaries))
             restore(nodes, backup_s, 0, 1, 2)
             nodes.start(0, 1, 2)
-            await publish(cell, hot_windows, mean=36)
+            await publish(cell, 4, mean=mean)
             await publish(cell, 12)
             await nodes.stop()
 
