@@ -7,7 +7,6 @@ from collections.abc import Sequence
 import msgspec
 
 from vicinal.core.kinds import Kind, Kinds
-from vicinal.core.traits import Traits
 
 MEANS_FORMAT = 5
 """An older gateway would take a period's mean for a sample."""
@@ -46,6 +45,8 @@ class Roster(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def format(self) -> int:
         """The oldest gateway format that can serve it. Format 1 knows three kinds, and one for each id."""
+        from vicinal.core.traits import Traits  # It needs NumPy, which loading a gateway's file does not.
+
         if any(Traits.unpacked(each).reading_type for each in set(self.traits)):
             return MEANS_FORMAT
         return 1 if max(self.kinds) < len(Kind) and len(set(self.sensors)) == len(self.sensors) else 2
