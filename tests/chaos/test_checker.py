@@ -810,6 +810,22 @@ def test_the_share_heard_of_an_hour_may_fall_only_by_sensors_that_were_added(add
     assert record.verdict(spares=CITY.sensor_ids[:1], additions_s=[added_s]).verdict == verdict
 
 
+@pytest.mark.parametrize(
+    ("backfilled_s", "kept", "verdict"),
+    [
+        ((CLOSE_S - 1, CLOSE_S), 0.999, "pass"),
+        ((CLOSE_S - 7200, CLOSE_S), 0.999, "fail"),
+        ((CLOSE_S - 1, CLOSE_S + 10), 0.999, "fail"),
+        ((CLOSE_S - 1, CLOSE_S), 0.5, "fail"),
+    ],
+)
+def test_it_may_also_fall_by_retired_ones_as_their_old_windows_are_made(backfilled_s, kept, verdict):
+    record, district = faultless(), {"scope": "district", "id": CITY.district_ids[CITY.district[0]]}
+    record.add(Ask.SPAN, "n1", CLOSE_S + 1, [hour(5, 5)[0] | district])
+    record.add(Ask.SPAN, "n2", CLOSE_S + 2, [hour(5 * kept, 6)[0] | district])
+    assert record.verdict(spares=CITY.sensor_ids[:1], backfilled_s=backfilled_s).verdict == verdict
+
+
 @pytest.mark.parametrize(("after_s", "promises"), [(37.9, set()), (38.1, {Promise.TOLD})])
 def test_an_alert_that_loses_its_majority_is_due_30_s_after_that_returns(after_s, promises):
     record = faultless()

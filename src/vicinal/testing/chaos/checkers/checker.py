@@ -82,6 +82,8 @@ class History:
     outages: Sequence[Outage] = ()
     """Those that the story has, whatever the faults."""
     posts: Sequence[partners.Post] = ()
+    backfilled_s: tuple[float, float] | None = None
+    """If posts made windows before the history, and the spares were retired: when each of those began."""
     warmed: bool = False
     """Whether the story's history is known to have been written whole."""
 
@@ -103,6 +105,8 @@ def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence
     site, folder = Site.open(site_path), finished[0]
     city, story = site.plans[0].city, Story.load(folder)
     alert_file = record.load_alert_file(site_path)
+    fewer = (each for each in site.configurations if len(each.city) < len(city))
+    retired_s = [story.timing.start_s(each.first_window) for each in fewer]
     history = History(
         city,
         story,
@@ -128,6 +132,9 @@ def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence
         spares_due=lambda window: len(site.due(window).city) == len(city),
         outages=late_outages(story, city),
         posts=partners.load_posts(folders),
+        backfilled_s=(story.at_s(-story.lead_in - story.history), min(retired_s))
+        if story.mixed and retired_s
+        else None,
         warmed=_warmed(site) == {story.history},
     )
     if silent := set(city.gateway_ids) - set(story.dark) - {each.gateway for each in history.sent}:
@@ -218,7 +225,9 @@ class _Results:
     def __init__(self, history: History, parts: Mapping[str, int], findings: Findings) -> None:
         self._history, self._findings, self._timing = history, findings, history.story.timing
         self._things = Things(history.city, history.spares, any(rule.time_zone for rule in history.rules))
-        self._checks = RowChecks(self._things, history.reads, findings, history.additions_s)
+        self._checks = RowChecks(
+            self._things, history.reads, findings, history.additions_s, history.backfilled_s
+        )
         of_districts = np.array([parts[district] for district in history.city.district_ids])
         self._part = np.concatenate([of_districts[history.city.district], of_districts.repeat(KINDS)])
         self._held: dict[int, dict[int, set[int]]] = {}

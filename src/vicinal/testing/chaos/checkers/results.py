@@ -23,11 +23,17 @@ class RowChecks:
     """Checks rows against the promises. Each method takes every sighting of its periods."""
 
     def __init__(
-        self, things: Things, reads: Sequence[Read], findings: Findings, additions_s: Sequence[float]
+        self,
+        things: Things,
+        reads: Sequence[Read],
+        findings: Findings,
+        additions_s: Sequence[float],
+        backfilled_s: tuple[float, float] | None,
     ) -> None:
-        """`additions_s` are the times from which edits added sensors."""
+        """`additions_s` and `backfilled_s` are as in `History`."""
         self._things, self._reads, self._findings = things, reads, findings
         self._additions_s = np.array(additions_s)
+        self._backfilled_s = backfilled_s
         self._first = np.array([read.ask is Ask.FIRST for read in reads], bool)
         self._asked_s = np.where(self._first, -np.inf, [read.asked_s for read in reads])
         self._done_s = np.array([read.done_s for read in reads])
@@ -72,6 +78,8 @@ class RowChecks:
         added_s, until_s = self._additions_s[:, None], np.minimum(after["end_s"], self._done_s[after["read"]])
         grew = ((after["start_s"] < added_s) & (added_s < until_s)).any(axis=0)
         grew &= self._asked_s[before["read"]] < after["end_s"] + PUBLISHED_S
+        if self._backfilled_s:  # So does one that gains windows from before they were retired.
+            grew |= (after["start_s"] < self._backfilled_s[0]) & (self._backfilled_s[1] < until_s)
         falls = gain < -1e-12 - grew * self._things.spare_share[after["thing"]] * before["observed"]
         late = np.isin(after["start_s"], after["start_s"][revised & window & (gain > 0)])
         flagged = only_flag_changed(before, after, after["thing"] < len(self._things.city), late)
