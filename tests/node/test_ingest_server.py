@@ -164,3 +164,23 @@ def test_a_peer_is_met_before_a_crowd_of_gateways_that_came_after_it(port):
             return socket.socket.recv(client, 1, socket.MSG_PEEK)
 
     asyncio.run(story())
+
+
+def test_handshakes_that_only_wait_push_out_no_connection_at_the_limit_on_files(port):
+    def hold_back(*_):
+        raise BlockingIOError
+
+    async def story():
+        async with port() as opened:
+            reader, writer = await opened.connect(b"2")
+            opened.server._streams_max, opened.server._pass_on = 2 * server.HANDSHAKES_A_JOB, hold_back
+            for _ in range(3 * server.HANDSHAKES_A_JOB):
+                opened.peers.append(caller := socket.create_connection(opened.address))
+                caller.sendall(b"hello")
+            while opened.server._accepting and not opened.server.counters["link_evictions"]:
+                await asyncio.sleep(0.01)
+            assert not opened.server.counters["link_evictions"]
+            writer.write(b"3")
+            assert await reader.readexactly(1) == b"3"
+
+    asyncio.run(story())

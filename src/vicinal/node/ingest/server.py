@@ -288,9 +288,14 @@ class GatewayServer:
                 self._loop.remove_reader(listening.fileno())
         self._accepting = accepting
 
+    def _has_room(self) -> bool:
+        """While many handshakes wait, no connection is closed for the sake of another that would wait too."""
+        full = len(self._hellos) + self.connections >= self._streams_max
+        return len(self._hellos) < (min(HANDSHAKES_A_JOB, self._hellos_max) if full else self._hellos_max)
+
     def _accept(self, listening: Listener) -> None:
         end_s = monotonic() + SLICE_S
-        while monotonic() < end_s and len(self._hellos) < self._hellos_max:
+        while monotonic() < end_s and self._has_room():
             try:
                 client = listening.accept()[0]
             except BlockingIOError:
@@ -397,7 +402,7 @@ class GatewayServer:
             self._answering, self._shook_s = self._answering + 1, monotonic()
             job = self._loop.run_in_executor(self._thread, _answer, streams)
             job.add_done_callback(partial(self._answered, streams))
-        self._set_accepting(len(self._hellos) < self._hellos_max)
+        self._set_accepting(self._has_room())
 
     def _pass_hellos_on(self) -> bool:
         """Returns whether any are left for this process to answer."""
