@@ -17,10 +17,11 @@ from vicinal.testing.chaos.history import Fault
 from vicinal.testing.chaos.network import CUT, Condition
 
 JOINING_S = 5
+LONG_OUTAGE_S = 65, 85
 OVERLAP_S = 15, 45
 """The least and the most that overlapping faults go on."""
-OVERLAP_SHARE, FEATURE_SHARE = 0.2, 0.4
-"""Of the faults: those that overlap, and those of the site's spares, zones, recuts and archive."""
+OVERLAP_SHARE, FEATURE_SHARE = 0.3, 0.4
+"""Of the faults: those that overlap or last long, and those of the site's spares, zones, recuts and archive."""
 
 
 def kinds(shape, chance, end_s):
@@ -39,8 +40,8 @@ def kinds(shape, chance, end_s):
 
     def draw(features):
         share = chance.random()
-        if share < OVERLAP_SHARE and time.time() + 2 * OVERLAP_S[1] < end_s:
-            return "overlap"
+        if share < OVERLAP_SHARE and time.time() + LONG_OUTAGE_S[1] + 4 * shape.window_s < end_s:
+            return chance.choice(("overlap", "overlap", "overlap", "long-outage"))
         return chance.choice(features if features and share > 1 - FEATURE_SHARE else common)
 
     if shape.old_release:
@@ -71,6 +72,14 @@ def finish_upgrade(s):
     failure = operations.run_command("upgrade", s.cluster.site.path, "--finish")
     s.cluster.follow_site()
     return Fault(s.kind, start_s, time.time(), stuck=failure, note=f"level {s.cluster.site.level}")
+
+
+def long_outage(s):
+    """Long enough that districts turn dark, and that whole alerts come and go unseen."""
+    s.length_s = s.random.uniform(*LONG_OUTAGE_S)
+    return s.random.choice(
+        (*[catalog.two_full_disks] * 2, catalog.lose_two, catalog.split, catalog.blackout)
+    )(s)
 
 
 def second_restarts(s):
@@ -208,6 +217,7 @@ class Overlap:
 
 
 STRIKES = catalog.STRIKES | {
+    "long-outage": long_outage,
     "add-spare": add_spare,
     "second-restarts": second_restarts,
     "finish-upgrade": finish_upgrade,
