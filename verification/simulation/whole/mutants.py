@@ -14,6 +14,7 @@ from verification.simulation.whole.shape import Shape
 from vicinal.api.query.catalog import Catalog
 from vicinal.core.errors import InputError
 from vicinal.gateway.spool import spool
+from vicinal.node.alerting.stoppages import StoppageWatch
 from vicinal.replication.recovery import voting_floor
 from vicinal.storage.database import Database
 from vicinal.storage.maintenance import backup
@@ -86,6 +87,16 @@ def leap_deletes_a_gateways_delivered_reports():
 @mutant(Promise.RESUMES, ["blackout"] * 3, window_s=60, windows=9)
 def long_window_restart_stops_publishing():
     yield patch.object(voting_floor, "MARGIN_S", voting_floor.MARGIN_S + 60)
+
+
+@mutant(Promise.ALERTS, ["long-outage"] * 3)
+def dark_alert_vanishes():
+    """Each node served its own file of stopped cells. See `journal/lost-cells.md`."""
+
+    async def known(watch):
+        return watch._saved
+
+    yield patch.object(StoppageWatch, "known", known)
 
 
 @mutant(Promise.VERSION, ["blackout"] * 20)

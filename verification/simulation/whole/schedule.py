@@ -23,7 +23,7 @@ from vicinal.testing.chaos.history import FAULTS, RECEIVED, SENT
 from vicinal.testing.chaos.nemesis import Nemesis
 from vicinal.testing.readers.log import load_body, load_reads
 
-HISTORY, EVICTED_WINDOWS = 20, 10
+HISTORY, FIRST_HOUR_WINDOWS = 20, 12
 
 
 def run(schedule, folder, kernel, network, old_package):
@@ -56,9 +56,9 @@ def run(schedule, folder, kernel, network, old_package):
 def _prepare(seed, shape, chance, site):
     """Writes the site, and returns its store.
 
-    An hour ends in the history if that is to be evicted, and else during every other run.
+    An hour ends in the history if it is to be evicted or have a mean, and else during every other run.
     """
-    history = 2 * WARM_WINDOWS + EVICTED_WINDOWS if shape.archive else HISTORY
+    history = 2 * WARM_WINDOWS + FIRST_HOUR_WINDOWS if shape.archive else HISTORY
     pool = {
         "nodes": shape.nodes,
         "cells": shape.cells,
@@ -69,12 +69,11 @@ def _prepare(seed, shape, chance, site):
     trial = chaos.Trial(
         GATEWAYS, minutes, seed, window_s=shape.window_s, history=history, mixed=shape.mixed, **pool
     )
-    after_hour_s = (
-        (2 * WARM_WINDOWS - 3) * trial.window_s if shape.archive else -120 * minutes * chance.random()
+    hour = chance.choice((24, chance.randint(1, 23)))
+    past_windows = (
+        history - FIRST_HOUR_WINDOWS if shape.archive or shape.mixed else -chance.randrange(2 * shape.windows)
     )
-    time.sleep(
-        DAY_S - time.time() % DAY_S + HOUR_S * chance.choice((24, chance.randint(1, 23))) + after_hour_s
-    )
+    time.sleep(DAY_S - time.time() % DAY_S + hour * HOUR_S + past_windows * shape.window_s)
     chaos.prepare(trial, site, levels.SPOKEN[0] if shape.upgrade else levels.NEWEST)
     write_settings(site, msgspec.structs.replace(read_settings(site), reader_tls=shape.reader_tls))
     if not shape.archive:

@@ -1,9 +1,9 @@
 """The workload of `vicinal chaos`, cut down, since every process shares one core."""
 
-from functools import cache
+from functools import cache, partial
 
 from vicinal.live import warm
-from vicinal.testing.chaos import city, client
+from vicinal.testing.chaos import city, client, partners
 from vicinal.testing.readers import http
 
 GATEWAYS, READS_PER_S = 6, 2
@@ -13,9 +13,20 @@ WARMING_S = 6.0
 def lighten():
     city.ALERT_RULES, city.HELD_RULES, city.LATE_SENSORS = 3, 1, 4
     http.client_context = cache(http.client_context)
+    partners._schedule = partial(_within_history, partners._schedule)
     # These measure the machine, and here computing takes no time.
     warm.time_needed_s = lambda *_: WARMING_S
     client._Recorder._feel_stalls = client._feel_disk = _no_stall
+
+
+def _within_history(schedule, story, sensors_city, sensors):
+    """Leaves out older means, since the nodes would fill in every window from there on."""
+    first_s, periods_s = story.at_s(-story.lead_in - story.history), sensors_city.period_s
+    kept = {
+        due_s: [mean for mean in means if mean.start_s + int(periods_s[mean.sensor]) > first_s]
+        for due_s, means in schedule(story, sensors_city, sensors).items()
+    }
+    return {due_s: means for due_s, means in kept.items() if means}
 
 
 async def _no_stall(*_):
