@@ -291,6 +291,10 @@ async def _unshared(world):
     world.deaf.update((name, "Packed") for name in NAMES)
     await world.propose(world.an_edit(), 0)
     await asyncio.sleep(3)
+    # Gateways pick nodes at random, so it can take a while until one knows of the edit, and says so.
+    for _ in range(60):
+        if not any(host.member.chain._start_read.lacking() for host in world.hosts.values()):
+            await asyncio.sleep(0.5)
     await _two_return(world, max(NAMES, key=lambda name: world.hosts[name].site.newest.number))
 
 

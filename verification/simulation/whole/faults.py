@@ -21,7 +21,7 @@ LONG_OUTAGE_S = 65, 85
 OVERLAP_S = 15, 45
 """The least and the most that overlapping faults go on."""
 OVERLAP_SHARE, FEATURE_SHARE = 0.3, 0.4
-"""Of the faults: those that overlap or last long, and those of the site's spares, zones, recuts and archive."""
+"""Of the faults: those that overlap or last long, and those of spares, zones, recuts or the archive."""
 
 
 def kinds(shape, chance, end_s):
