@@ -48,7 +48,7 @@ So the design makes the race rare, and keeps its harm to a time that is told twi
 
 ### What the simulation found
 
-`python -m tests.alerts.simulation` runs three real replicas with evaluators, dispatchers and readers on a virtual
+A simulation, since [replaced](whole-simulation.md), ran three real replicas with evaluators, dispatchers and readers on a virtual
 clock, under the history check's rules. A seed has five faults, most aimed at the instant of a vote, and takes about
 5 s. The first draft of checkpoints failed 9 of 12 seeds. Each line below is a cause, and what removed it.
 

@@ -20,17 +20,15 @@ JOINING_S = 5
 LONG_OUTAGE_S = 65, 85
 OVERLAP_S = 15, 45
 """The least and the most that overlapping faults go on."""
-OVERLAP_SHARE, FEATURE_SHARE = 0.3, 0.4
-"""Of the faults: those that overlap or last long, and those of spares, zones, recuts or the archive."""
+LONG_KINDS = ["overlap"] * 4 + ["second-restarts"] * 2 + ["long-outage"]
+"""These begin only while there is time to judge their end."""
+LONG_SHARE, FEATURE_SHARE = 0.35, 0.4
+"""Of the faults: the long ones, and those of spares, zones, recuts or the archive."""
 
 
 def kinds(shape, chance, end_s):
     """An endless order of faults. A storm is left out, since computing takes no time here."""
-    common = [kind for kind in catalog.DECK if kind != "storm"] + [
-        "roll",
-        "reimage",
-        *["second-restarts"] * 3,
-    ]
+    common = [kind for kind in catalog.DECK if kind != "storm"] + ["roll", "reimage"]
     of_level_1 = list(run.RECUTS * shape.recuts)
     of_level_2 = [
         *run.REPLACEMENTS * 2 * bool(shape.spares),
@@ -40,8 +38,8 @@ def kinds(shape, chance, end_s):
 
     def draw(features):
         share = chance.random()
-        if share < OVERLAP_SHARE and time.time() + LONG_OUTAGE_S[1] + 4 * shape.window_s < end_s:
-            return chance.choice(("overlap", "overlap", "overlap", "long-outage"))
+        if share < LONG_SHARE and time.time() + LONG_OUTAGE_S[1] + 4 * shape.window_s < end_s:
+            return chance.choice(LONG_KINDS)
         return chance.choice(features if features and share > 1 - FEATURE_SHARE else common)
 
     if shape.old_release:
