@@ -58,5 +58,4 @@ The main process's profile is flat: checking and routing reports is 22% of it, s
 | Gateways' clocks in arrays | Sorting 33,000, as a node does every second: 14 ms to 1.4 |
 | A worker decodes a report once to remap it and check its ranges | Not resolved: 3.9 and 6.4 ms a cell before, 4.1 after |
 
-Not built: reports as one array for each batch, a third replica with no model, blocks that are written once, and cheaper
-estimates, learning and reads.
+[The cost of a report](report-cost.md) and [reconnections](reconnections.md) have the later work.

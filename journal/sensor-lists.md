@@ -43,11 +43,31 @@ The dry run has three changes, which were not timed apart: a plain CSV is read b
 if some gateway is wide enough to have a stray, and lists are compared by a hash for each gateway. Its floor is about 2 s, to parse
 500 MB. Most of the rest, and of the memory, is a Python string for every id.
 
+## A real edit, and a node that is asked about every cell
+
+With six of the fifteen nodes running, retiring one sensor took 49.5 s and 2.5 GB. Half of that time went on reading 200,000 gateway files, which
+every later `apply` or `mute` would have done twice. Each figure below is one run.
+
+| Change | By itself |
+|---|---|
+| A note in the site's folder says what the gateways' files were last brought up to. Only patched gateways, and files that are missing or have changed since, are read | About 25 s a pass to 1.8 |
+| Arrow picks out the ids that need a check in Python, and columns grow in place | Reading the list: 11.1 to 7.7 s |
+| Smaller blocks of CSV, sorting in place, and fingerprints before the old list is touched | A dry run: 2.3 to 2.17 GB |
+| Centres are worked out one axis at a time | 2.17 to 2.00 GB |
+| A cell that a patch leaves alone keeps its layout. Each had been made again, only to be found the same | About 60 ms for each cell, in every process that has it. Not timed under load |
+| A layout's ids are one string | 73 bytes an id to 12, by count |
+
+Dropping the mapped list's pages after a pass would lower the resident size by 0.3 GB. It was taken out again, as those pages are the
+system's cache either way.
+
+A read process now loads the other nodes' cells on a thread, 10 s after its start. The first read of all districts would otherwise stop it for
+8 s. That takes it from 0.64 to 1.3 GB, which any node that serves the map would reach anyway.
+
 ## Still growing with the city
 
-- A read process loads a cell's layout when it first answers for it, and keeps it. Readers who ask one node for every cell bring the whole city into it.
-- `apply` then opens every gateway's file. That, and a real `apply` under load, have not been timed at ten million.
+- A read process holds every cell's layout: 5 MB each.
 - A recut sends the whole list. Every header still lists each cell's gateways: 2.5 MB on disk for each change.
+- A move of replicas, or a change of kinds, has `apply` read every gateway's file once.
 - A list with quotes, labels or calibrations is read by rows.
-- The main and read processes each hold all credentials.
+- The main and read processes each hold all credentials, and take 0.9 s to read them again when one changes.
 - A list of format 1 is converted in memory by each process that opens it, until the next edit of the sensors at level 2.
