@@ -3,15 +3,15 @@
 ## Had new features cost CPU?
 
 A million sensors took 19.9 core-seconds a window, where 0.3.3 had been measured at 16. So both ran `vicinal bench` side by side, on three
-cores each, with 3,300 gateways in three cells. One run, in core-seconds a window:
+cores each, with 3,300 gateways in three cells. One run, in core-seconds a window. The parts are of its last eight windows:
 
 | | All | Main and front ends | Workers | Reads |
 |---|---|---|---|---|
-| 0.3.3 | 3.7 | 1.2 | 1.8 | 0.85 |
+| 0.3.3 | 3.7 | 1.3 | 1.8 | 0.84 |
 | `9208892d` | 4.6 | 1.9 | 2.1 | 0.87 |
 
 So they had: most of it in intake, where a front end woke for every request, and the rest in workers. At 40,000 sensors, which need no
-front end, the two could not be told apart: 3.3 and 3.6, one after the other on busy cores.
+front end, the two could not be told apart: 3.3 and 3.2, one after the other on busy cores.
 
 ## Intake
 
@@ -58,3 +58,6 @@ settled site's.
   what the target for memory lacks. But with one node down, a crash of one worker would then leave no model, and `status`, `whatif`, recuts
   and checkpoints all use the local one.
 - **Blocks that are written once.** All voting and committing is 28 ms of the main process's 370 above.
+- **Cheaper reads at 40,000 sensors.** Their cost is the 2,100 rounds of confirming in a window, at three wake-ups each, and no line of code is
+  over 7% of it. Side by side, gathering reads for 45 ms in place of 17 took the whole from 2.9 core-seconds to 1.9, which still misses 1.7. It
+  took a district's median from 9 ms to 24, and its p99 from 20 to 50. Such a site uses a twentieth of its cores, so readers keep the quick answer.
