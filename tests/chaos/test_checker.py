@@ -27,6 +27,7 @@ from vicinal.core.report import Outcome
 from vicinal.recording.periods import Outage
 from vicinal.testing.chaos.checkers.alerts import alerts_tell_one_story
 from vicinal.testing.chaos.checkers.pages import no_alert_vanishes
+from vicinal.testing.chaos.checkers.results import Backfill
 from vicinal.testing.chaos.checkers.verdict import Findings, Promise
 from vicinal.testing.chaos.history import Fault, Received, Rule, Watch, load_faults
 from vicinal.testing.readers.log import Ask
@@ -814,6 +815,7 @@ def test_the_share_heard_of_an_hour_may_fall_only_by_sensors_that_were_added(add
     ("backfilled_s", "kept", "verdict"),
     [
         ((CLOSE_S - 1, CLOSE_S), 0.999, "pass"),
+        ((CLOSE_S - 3000, CLOSE_S), 0.99, "fail"),
         ((CLOSE_S - 7200, CLOSE_S), 0.999, "fail"),
         ((CLOSE_S - 1, CLOSE_S + 10), 0.999, "fail"),
         ((CLOSE_S - 1, CLOSE_S), 0.5, "fail"),
@@ -823,7 +825,7 @@ def test_it_may_also_fall_by_retired_ones_as_their_old_windows_are_made(backfill
     record, district = faultless(), {"scope": "district", "id": CITY.district_ids[CITY.district[0]]}
     record.add(Ask.SPAN, "n1", CLOSE_S + 1, [hour(5, 5)[0] | district])
     record.add(Ask.SPAN, "n2", CLOSE_S + 2, [hour(5 * kept, 6)[0] | district])
-    assert record.verdict(spares=CITY.sensor_ids[:1], backfilled_s=backfilled_s).verdict == verdict
+    assert record.verdict(spares=CITY.sensor_ids[:1], backfill=Backfill(*backfilled_s, 10)).verdict == verdict
 
 
 @pytest.mark.parametrize(("after_s", "promises"), [(37.9, set()), (38.1, {Promise.TOLD})])

@@ -33,7 +33,7 @@ from vicinal.testing.chaos.checkers.observations import EXACT, KINDS, LEQ, ROW, 
 from vicinal.testing.chaos.checkers.pages import no_alert_vanishes
 from vicinal.testing.chaos.checkers.parts import Held, parts_of
 from vicinal.testing.chaos.checkers.planned import restarts_go_unnoticed
-from vicinal.testing.chaos.checkers.results import RowChecks
+from vicinal.testing.chaos.checkers.results import Backfill, RowChecks
 from vicinal.testing.chaos.checkers.times import Times
 from vicinal.testing.chaos.checkers.truth import Expected, expect
 from vicinal.testing.chaos.checkers.verdict import Broken, Findings, Promise, Verdict
@@ -82,8 +82,7 @@ class History:
     outages: Sequence[Outage] = ()
     """Those that the story has, whatever the faults."""
     posts: Sequence[partners.Post] = ()
-    backfilled_s: tuple[float, float] | None = None
-    """If posts made windows before the history, and the spares were retired: when each of those began."""
+    backfill: Backfill | None = None
     warmed: bool = False
     """Whether the story's history is known to have been written whole."""
 
@@ -132,7 +131,7 @@ def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence
         spares_due=lambda window: len(site.due(window).city) == len(city),
         outages=late_outages(story, city),
         posts=partners.load_posts(folders),
-        backfilled_s=(story.at_s(-story.lead_in - story.history), min(retired_s))
+        backfill=Backfill(story.at_s(-story.lead_in - story.history), min(retired_s), story.timing.window_s)
         if story.mixed and retired_s
         else None,
         warmed=_warmed(site) == {story.history},
@@ -225,9 +224,7 @@ class _Results:
     def __init__(self, history: History, parts: Mapping[str, int], findings: Findings) -> None:
         self._history, self._findings, self._timing = history, findings, history.story.timing
         self._things = Things(history.city, history.spares, any(rule.time_zone for rule in history.rules))
-        self._checks = RowChecks(
-            self._things, history.reads, findings, history.additions_s, history.backfilled_s
-        )
+        self._checks = RowChecks(self._things, history.reads, findings, history.additions_s, history.backfill)
         of_districts = np.array([parts[district] for district in history.city.district_ids])
         self._part = np.concatenate([of_districts[history.city.district], of_districts.repeat(KINDS)])
         self._held: dict[int, dict[int, set[int]]] = {}

@@ -1,6 +1,7 @@
 """Checks on rows: against each other, and against what was really measured and acknowledged."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,6 +20,14 @@ PUBLISHED_S = 45.0
 """This long after its end, a period awaits no more windows."""
 
 
+class Backfill(NamedTuple):
+    """Late means made windows from before the history, in a run that retired its spares."""
+
+    before_s: float
+    retired_s: float
+    window_s: int
+
+
 class RowChecks:
     """Checks rows against the promises. Each method takes every sighting of its periods."""
 
@@ -28,12 +37,12 @@ class RowChecks:
         reads: Sequence[Read],
         findings: Findings,
         additions_s: Sequence[float],
-        backfilled_s: tuple[float, float] | None,
+        backfill: Backfill | None,
     ) -> None:
-        """`additions_s` and `backfilled_s` are as in `History`."""
+        """`additions_s` are the times from which edits added sensors."""
         self._things, self._reads, self._findings = things, reads, findings
         self._additions_s = np.array(additions_s)
-        self._backfilled_s = backfilled_s
+        self._backfill = backfill
         self._first = np.array([read.ask is Ask.FIRST for read in reads], bool)
         self._asked_s = np.where(self._first, -np.inf, [read.asked_s for read in reads])
         self._done_s = np.array([read.done_s for read in reads])
@@ -78,8 +87,10 @@ class RowChecks:
         added_s, until_s = self._additions_s[:, None], np.minimum(after["end_s"], self._done_s[after["read"]])
         grew = ((after["start_s"] < added_s) & (added_s < until_s)).any(axis=0)
         grew &= self._asked_s[before["read"]] < after["end_s"] + PUBLISHED_S
-        if self._backfilled_s:  # So does one that gains windows from before they were retired.
-            grew |= (after["start_s"] < self._backfilled_s[0]) & (self._backfilled_s[1] < until_s)
+        if self._backfill:  # So does one that gains windows from before they were retired, by their part.
+            older = (after["start_s"] < self._backfill.before_s) & (self._backfill.retired_s < until_s)
+            held = (self._backfill.retired_s - self._backfill.before_s) / self._backfill.window_s
+            grew = np.maximum(grew, older * np.minimum((after["version"] - before["version"]) / held, 1))
         falls = gain < -1e-12 - grew * self._things.spare_share[after["thing"]] * before["observed"]
         late = np.isin(after["start_s"], after["start_s"][revised & window & (gain > 0)])
         flagged = only_flag_changed(before, after, after["thing"] < len(self._things.city), late)
