@@ -1,5 +1,7 @@
 """What late data changes is announced as the rule, run on the final results, would have it."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from msgspec.structs import replace as edit
@@ -60,6 +62,18 @@ def test_a_long_backlog_is_announced_while_it_drains():
     assert len(corrections(cell)) == 1
     cell.run(5)
     assert {w for first, last in spells(cell) for w in range(first, last + 1)} == set(range(100))
+
+
+def test_a_review_that_is_out_of_time_goes_on_after_later_windows():
+    cell = Cell()
+    cell.run(20, **VAGUE)
+    cell.evaluator.review = partial(cell.evaluator.review, -1.0)
+    for window in range(START, START + 20):
+        cell.revise(window, mean=36)
+    cell.run(10)
+    assert not spells(cell)
+    cell.run(100)
+    assert spells(cell) == [(0, 19)]
 
 
 @pytest.mark.parametrize("restart", [False, True])

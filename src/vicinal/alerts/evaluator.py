@@ -4,6 +4,7 @@ Everything here follows from committed summaries, so any replica can publish the
 for a window that it lacks: `merge` joins what the blocks tell.
 """
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -149,7 +150,7 @@ class Evaluator:
         if untold or may_differ(summary, state):
             reviews.touch(window, window, max(window, self._newest), urgent=bool(untold))
 
-    def review(self) -> None:
+    def review(self, for_s: float = math.inf) -> None:
         """Works between windows. The first calls read the history, and later ones look for corrections."""
         if not self._is_warm:
             self._pull(self._newest + 1)
@@ -160,7 +161,7 @@ class Evaluator:
             self._pull(self._newest + 1)
             for state in self._gaps.search(self._merger.gaps, self._newest):
                 self._merger.add(state, self._inherited(state, self._layout))
-            self._reviews.work(self._newest, self._loader.followed_from(self._newest + 1))
+            self._reviews.work(self._newest, self._loader.followed_from(self._newest + 1), for_s)
             if self._ledger:
                 self._ledger.read_on()
 

@@ -1,6 +1,7 @@
 """One cell's path from reports to blocks."""
 
 import logging
+import math
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -241,10 +242,10 @@ class Publisher:
         with self._guard("alerts", summary.window):
             self.alerts.note(summary, layout)
 
-    def review(self) -> None:
-        """Between windows: lets the alerts read their history, and look for corrections."""
+    def review(self, for_s: float = math.inf) -> None:
+        """Between windows: lets the alerts read their history, and look for corrections for so long."""
         with self._guard("alerts", None):
-            self.alerts.review()
+            self.alerts.review(for_s)
 
     def learn(self) -> None:
         with self._guard("estimator", None):

@@ -6,6 +6,8 @@ reviewing twice does no harm. Each window is judged by the rules that it was pub
 reviews, and the next live block announces what its builder found.
 """
 
+import math
+import time
 from collections import deque
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
@@ -173,13 +175,13 @@ class Reviewer:
             if finding.correction.id not in announced:
                 self.touch(finding.correction.first, finding.correction.last, state.window, finding.urgent)
 
-    def work(self, newest: int) -> None:
-        """Does a bounded share."""
+    def work(self, newest: int, until_s: float = math.inf) -> None:
+        """Does a bounded share, and less if the monotonic clock passes `until_s`."""
         budget = STEP_WINDOWS
         while budget > 0 and (self._under_way or self._begin(newest)):
             assert self._under_way is not None
             for _ in self._under_way[1]:
-                if not (budget := budget - 1):
+                if not (budget := budget - 1) or time.monotonic() > until_s:
                     return
             self._under_way, budget = None, budget - 1
 

@@ -1,5 +1,6 @@
 """Hands revised windows to the reviewers, and finds the old ones that no block announces."""
 
+import time
 from collections.abc import Mapping
 
 from vicinal.alerts.history import History
@@ -46,14 +47,14 @@ class Reviews:
         for each in self._reviewers:
             each.review_urgent(newest)
 
-    def work(self, newest: int, followed_from: int) -> None:
+    def work(self, newest: int, followed_from: int, for_s: float) -> None:
         """Does a bounded share. It finds the revisions before `followed_from`, which begins a span."""
         if newest - self._polled >= self._settle:
             self._polled = newest
             self._poll(newest, followed_from)
         for each in self._reviewers:
             each.split_settled(newest)
-            each.work(newest)
+            each.work(newest, time.monotonic() + for_s / len(self._reviewers))
 
     def _poll(self, newest: int, followed_from: int) -> None:
         known, self._digests = self._digests, self._history.digests()

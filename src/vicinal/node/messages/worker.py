@@ -1,5 +1,6 @@
 """What a node asks of a publishing worker about one of its cells, and the answers."""
 
+import math
 from typing import Any
 
 import msgspec
@@ -57,6 +58,8 @@ class Absorb(Message, frozen=True, tag="Absorb"):
 
     window: int
     halo: list[bytes]
+    review_s: float = math.inf
+    """How long it may then look for alerts' corrections. A live window may be waiting behind it."""
 
 
 class Inherit(Message, frozen=True, tag="Inherit"):

@@ -101,8 +101,8 @@ class CellState:
                 reports = self._remapper.reports(reports, publisher.configuration)
                 halo, _ = in_range(halo, publisher.layout)
                 return jobs.Built(*publisher.build(window, previous, reports, halo, overloaded=overloaded))
-            case jobs.Absorb(window, halo):
-                self._absorb(window, halo)
+            case jobs.Absorb(window, halo, review_s):
+                self._absorb(window, halo, review_s)
                 return jobs.Health(
                     self._publisher.health() | {"readings_without_row": self._remapper.without_row},
                     [*self._publisher.warnings(), *self._remapper.warnings(window)],
@@ -154,14 +154,14 @@ class CellState:
         if job.snapshot:
             (self._publisher.add if job.adding else self._publisher.restore)(job.snapshot)
 
-    def _absorb(self, window: int, halo: list[bytes]) -> None:
+    def _absorb(self, window: int, halo: list[bytes], review_s: float) -> None:
         self._reading = window
         if value := self._reader.value(window):
             if publisher := self._publishers.for_absorbing(codec.decode_configuration(value.summary)):
                 halo, _ = in_range(halo, publisher.layout)
                 publisher.absorb(window, value.summary, value.detail, halo, value.serial)
             self._publishers.prepare(window + 1)
-            self._publisher.review()
+            self._publisher.review(review_s)
 
     def _keep_suspects(self, publisher: Publisher) -> None:
         """Gives a cold worker the newest block's suspects. Damage here must not hold back a window."""

@@ -25,6 +25,7 @@ STANDBY_LATER_S = 5.0
 """For each replica ahead of ours: how much later the deadlines for loading the cell's model are."""
 WARM_WAIT_S, WARM_BY_S = 3.0, 6.0
 """How long a window waits for the model to load, and how long after its close a live one does at most."""
+REVIEW_S = 1.0
 HUNG_S = 3.0
 """While one job lasts longer than this, the worker's cells give up their turns."""
 SETTLE_S = 1.0
@@ -252,7 +253,7 @@ class WorkerBuilder:
     async def _absorb(self, window: int) -> None:
         self._unseen.pop(window, None)
         began_s = monotonic_s()
-        answer = await self._call(jobs.Absorb(window, self._halo_of(window)))
+        answer = await self._call(jobs.Absorb(window, self._halo_of(window), REVIEW_S))
         self.health, self.warnings, self._problem = answer.health, answer.warnings, answer.problem
         if self._warm.is_set():
             cells_led = max(len(self._worker.configs) / len(self._replica.config.replicas), 1)
