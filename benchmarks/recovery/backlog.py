@@ -185,10 +185,17 @@ def _wrong_windows(field: Field, client: Client, windows: range) -> int:
     return wrong
 
 
+def _pss(process: psutil.Process) -> int:
+    try:
+        return process.memory_full_info().pss
+    except psutil.NoSuchProcess:  # A node's children come and go.
+        return 0
+
+
 def _largest_node_mb(field: Field) -> int:
     parents = map(psutil.Process, field.pids().nodes.values())
     trees = [[parent, *parent.children(recursive=True)] for parent in parents]
-    return max(sum(process.memory_full_info().pss for process in tree) for tree in trees) // 10**6
+    return max(sum(map(_pss, tree)) for tree in trees) // 10**6
 
 
 def main(
