@@ -114,3 +114,10 @@ next step's, so a receiver that keeps the highest kept the warning and not the a
 | `test_a_block_that_an_outage_cut_short_ends_and_dates_back_nothing` | The same, but its twin may be listed as open with `replaced_by` |
 | `test_a_spell_after_an_ending_that_its_builder_lacked_is_a_new_alert_at_once`, `test_an_all_clear_that_a_stall_held_up_is_not_undone_by_a_builder_that_lacked_it`, `test_an_old_cells_block_that_is_decided_late_makes_a_new_edition` | The same names. Each asserts that the ending is held, and the first two that it then stands |
 | Tests in `test_delivery.py`, `test_api.py` and `test_status.py` that wait for an ending | Each publishes one more window |
+
+## Receipts in backups
+
+An opening that is first told under a restated key was told again after the next restore of all nodes, under its plain key, though its alert had
+ended. Three runs of the history check found that. I first took it for the price of two restores, but a webhook's first start is enough for the
+first half. Sending the plain key beside each restated one would page twice after every restore. So a backup now has the webhooks' receipts, and
+a restored node repeats none of those messages, except to restate an alert that is open.

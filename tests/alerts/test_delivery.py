@@ -430,6 +430,8 @@ async def test_after_all_nodes_are_restored_a_new_warning_waits_behind_no_repeat
     nodes.start(0)
     await until(lambda: len(hook.accepted) > 3)
     assert hook.accepted[3]["key"] != hook.accepted[0]["key"]
+    await nodes.all_know(hook, 4)
+    assert len(hook.accepted) == 4
 
 
 @with_webhook

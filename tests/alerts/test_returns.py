@@ -19,7 +19,9 @@ from vicinal.alerts.notify.dispatcher import Dispatcher, Host
 from vicinal.alerts.notify.progress import SILENCE
 from vicinal.alerts.notify.receiver import Receiver
 from vicinal.alerts.state import decode
+from vicinal.site.paths import EARLIER_RECEIPTS
 from vicinal.storage.maintenance import restoration
+from vicinal.storage.maintenance.backup import copy_receipts
 
 
 class Inbox(list):
@@ -135,7 +137,6 @@ def test_a_webhook_can_end_an_alert_that_opened_after_the_backup_of_all_nodes(tm
     assert sorted(each.district for each in inbox if each.event == "restored") == ["north", "south"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node knows which of two keys it came under")
 def test_an_opening_that_was_first_told_after_one_restore_has_the_same_key_after_another(tmp_path, inbox):
     nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
     cell = nodes.cell
@@ -147,7 +148,10 @@ def test_an_opening_that_was_first_told_after_one_restore_has_the_same_key_after
         for mean in (36, 20):
             backup_s = nodes.now_s()
             go_back(nodes, dict(cell.summaries))
+            copy_receipts(tmp_path / "0", tmp_path)
             restore(nodes, backup_s, 0, 1, 2)
+            for rank in range(3):
+                copy_receipts(tmp_path / EARLIER_RECEIPTS, tmp_path / str(rank))
             nodes.start(0, 1, 2)
             await publish(cell, 4, mean=mean)
             await publish(cell, 12)

@@ -19,6 +19,7 @@ from vicinal.alerts.notify.context import OutageNews, SenderContext
 from vicinal.alerts.notify.receiver import About, Receiver, recall, remember
 from vicinal.alerts.notify.snapshot import RECENT_S
 from vicinal.alerts.notify.webhook import BACKLOG_S, FINISH_S, OLD_CONNECTIONS_MAX, Message, Receipts
+from vicinal.site import paths
 
 OUTAGE = "outage"
 STARTED, ENDED = "outage_started", "outage_ended"
@@ -42,7 +43,7 @@ async def _news(context: SenderContext, ranked: list[str]) -> list[OutageNews]:
 class OutageWebhookSender:
     def __init__(self, receiver: Receiver, context: SenderContext) -> None:
         self.receiver, self._context = receiver, context
-        self._path = context.data_dir / f"webhook-{receiver.id}.json"
+        self._path = context.data_dir / paths.RECEIPTS.format(receiver.id)
         self._receipts = recall(self._path, Receipts) or Receipts(context.now_s() - BACKLOG_S)
         self._saved: set[str] | None = None
         self._ours_s: dict[str, float] = {}

@@ -3,9 +3,9 @@
 A district's replicas send in order of rank: each waits its time, asks the others what they have delivered,
 and sends the rest. So a message is normally sent once, and whatever fails, at least once.
 
-Where no node has receipts, as after all were restored, nobody knows what the webhook has been told. It then
-gets the present first, and what had already ended after that. It may also hold alerts that the restored nodes
-have never heard of, so it is told which are open in each district, and ends the others.
+Where no node has receipts, as after all were restored, nobody knows what the webhook was told last.
+It then gets the present first, and what had already ended after that. It may also hold alerts that the
+restored nodes have never heard of, so it is told which are open in each district, and ends the others.
 """
 
 import asyncio
@@ -27,6 +27,7 @@ from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, is_behind
 from vicinal.alerts.state import ENDINGS, Alert, Correction, Event, Key, Link, public_rule
 from vicinal.alerts.views import AlertView, CorrectionView
 from vicinal.core.rules import CORRECTION, WATCHDOG
+from vicinal.site import paths
 
 BACKLOG_S = 3600
 """A node that has never used a webhook tells it of alerts that ended up to this long ago."""
@@ -137,8 +138,11 @@ class _Item(NamedTuple):
 class WebhookSender:
     def __init__(self, receiver: Receiver, context: SenderContext) -> None:
         self.receiver, self._context = receiver, context
-        self._path = context.data_dir / f"webhook-{receiver.id}.json"
+        self._path = context.data_dir / paths.RECEIPTS.format(receiver.id)
         self._receipts = recall(self._path, Receipts) or Receipts(math.inf)
+        earlier = recall(context.data_dir / paths.EARLIER_RECEIPTS / self._path.name, Receipts)
+        self._backed_up = frozenset(earlier.keys if earlier else ())
+        """Accepted before the backup from which this disk was restored. Only open alerts are told again."""
         self._ours_s: dict[str, float] = {}
         """When each owed message falls to this node, by the monotonic clock."""
         self._failures: Counter[str] = Counter()
@@ -218,6 +222,9 @@ class WebhookSender:
         items += self._restorations(snapshot)
         wanted = {item.key for item in items}
         receipts.renew(wanted, now_s)
+        receipts.keys |= {
+            each.key: now_s for each in items if each.key in self._backed_up and not each.raises
+        }
         known = {item.replaced for item in items if item.replaced and item.key in receipts.keys}
         owed = [
             item

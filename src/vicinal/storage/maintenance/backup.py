@@ -103,6 +103,7 @@ def back_up(
         keep_configurations(site.configurations, draft)
         _copy_started(data_dir, draft)
         _copy_timeline(data_dir, draft)
+        copy_receipts(data_dir, draft)
         write_floor(draft, read_floor(data_dir))
         format_ = FORMAT if any(cell.stubs_sha256 for cell in manifest.cells.values()) else FORMAT - 1
         write_new(draft / MANIFEST, wrap(_MAGIC, format_, msgspec.json.encode(manifest)), SECRET)
@@ -161,6 +162,7 @@ def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progr
         losses += [f"{path} is damaged or missing: {_CURE}" for path in copy_learned(backup, draft)]
         _copy_started(backup, draft)
         _copy_timeline(backup, draft)
+        copy_receipts(backup / paths.EARLIER_RECEIPTS, draft)
         write_floor(draft, read_floor(backup))
         note_restoration(draft, manifest.taken_s)
         if manifest.credentials:
@@ -359,6 +361,13 @@ def _copy_started(source: Path, target: Path) -> None:
 
 def _copy_timeline(source: Path, target: Path) -> None:
     _salvage(source / TIMELINE, target / TIMELINE)
+
+
+def copy_receipts(source: Path, target: Path) -> None:
+    """One that is lost or damaged costs only repeated messages."""
+    for path in source.glob(paths.RECEIPTS.format("*")):
+        (target / paths.EARLIER_RECEIPTS).mkdir(exist_ok=True)
+        _salvage(path, target / paths.EARLIER_RECEIPTS / path.name)
 
 
 def _salvage(source: Path, target: Path) -> None:
