@@ -17,11 +17,24 @@ def test_only_the_loudest_of_those_that_stand_apart_is_left_out_and_only_for_a_m
     ours = np.flatnonzero((CITY.kind == Kind.NOISE) & (CITY.district == 0))
     loud = calm.copy()
     loud[ours[0]] = 61.5
-    assert microphones.shares(1, loud) == {}
+    microphones.note(1, loud)
+    assert microphones.share(0) == 0
     loud[ours[:2]] = 70
     both, one = (200 + len(ours) - 2) / len(ours), (100 + len(ours) - 2) / (len(ours) - 1)
-    assert microphones.shares(2, loud) == {CITY.district_ids[0]: pytest.approx(1 - one / both)}
-    assert microphones.shares(9, calm) == {}
+    microphones.note(2, loud)
+    assert microphones.share(0) == pytest.approx(1 - one / both)
+    microphones.note(9, calm)
+    assert microphones.share(0) == 0
+
+
+def test_a_microphone_that_was_not_heard_neither_bears_out_another_nor_excuses_an_alert():
+    microphones, truth = Microphones(CITY, TIMING), np.full((len(CITY), 10), 50.0)
+    ours = np.flatnonzero((CITY.kind == Kind.NOISE) & (CITY.district == 0))
+    gateways, firsts = np.unique(CITY.gateway[ours], return_index=True)
+    truth[ours[firsts[:2]]] = 100
+    microphones.note(1, truth)
+    shares = [microphones.share(0, gateways[:count]) for count in range(3)]
+    assert shares == pytest.approx([0.5, 1, 0], abs=0.05)
 
 
 def test_the_room_is_the_fall_without_that_share():
@@ -53,7 +66,7 @@ def corrects_it_to_undecided(record):
 def test_one_microphone_excuses_a_missing_alert_and_nothing_else(monkeypatch, spoil, promises):
     spoil(record := faultless())
     assert test_checker.broken(record)
-    monkeypatch.setattr(Microphones, "shares", lambda *_: {CITY.district_ids[0]: 0.99})
+    monkeypatch.setattr(Microphones, "share", lambda _, district, unheard: 0.99 * (district == 0))
     assert test_checker.broken(record) == promises
 
 

@@ -230,7 +230,10 @@ class _Results:
         self._held: dict[int, dict[int, set[int]]] = {}
         self._parsed: dict[tuple[int, int], Rows] = {}
         self._settled_s = history.final_s - ABSORB_S
-        self._microphones, self._shares = Microphones(history.city, self._timing), dict[str, float]()
+        self._microphones = Microphones(history.city, self._timing)
+        self._posted_s = np.zeros(len(history.city.gateway_ids))
+        """When each gateway first posted a report of the window that is being checked."""
+        self._done_s = np.array([read.done_s for read in history.reads])
         self.levels: dict[str, dict[int, Bound]] = defaultdict(dict)
         self.clearing_levels: dict[str, dict[int, Bound]] = defaultdict(dict)
         self.final_levels: dict[str, dict[int, Bound]] = defaultdict(dict)
@@ -260,7 +263,10 @@ class _Results:
         for window in range(first, end):
             self._parsed.clear()
             wholes = [self._rows(place) for place in large[window]]
-            self._shares = self._microphones.shares(window, truth := self._history.truth(window))
+            self._microphones.note(window, truth := self._history.truth(window))
+            self._posted_s[:] = np.inf if window >= live else 0
+            for each in sorted(sent[window], key=lambda each: -(each.posted_s or 0)):
+                self._posted_s[self._history.city.gateway_index[each.gateway]] = each.posted_s or 0
             listed = self._listed(wholes)
             if self._lacks_a_late_edit(window, listed):
                 sent[window] = [self._as_it_counts(each, listed) for each in sent[window]]
@@ -337,11 +343,12 @@ class _Results:
             (self.final_levels, rows[self._last[rows["read"]] & (confidence == 0.95)]),
         ):
             for row in chosen[np.unique(chosen["thing"], return_index=True)[1]]:
-                district = city.district_ids[(row["thing"] - len(city)) // KINDS]
+                district = (row["thing"] - len(city)) // KINDS
+                same = rows[(rows["thing"] == row["thing"]) & (rows["version"] == row["version"])]
+                unheard = np.flatnonzero(self._posted_s > self._done_s[same["read"]].min()).tolist()
+                room = room_db(self._microphones.share(district, unheard), row["observed"])
                 lo, mean, hi = (float(row[name]) for name in ("lo", "mean", "hi"))
-                levels[district][window] = Bound(
-                    lo, mean, hi, room_db(self._shares.get(district, 0.0), row["observed"])
-                )
+                levels[city.district_ids[district]][window] = Bound(lo, mean, hi, room)
 
     def _note_heat(self, window: int, rows: Rows, expected: Expected) -> None:
         city, derived = self._history.city, self._things.derived

@@ -1,6 +1,7 @@
 """How much of a district's noise one microphone may be making up. An alert must hold without it."""
 
 import math
+from collections.abc import Collection
 
 import numpy as np
 from scipy.sparse import coo_array
@@ -26,24 +27,28 @@ class Microphones:
         xy_m = city.xy_m[self._sensors]
         self._near = KDTree(xy_m).query(xy_m, range(2, min(NEIGHBOURS + 1, len(xy_m)) + 1))[1]
         self._doubted_until = np.zeros(len(xy_m), np.int64)
+        self._energy, self._doubted = np.ones(len(xy_m)), np.zeros(len(xy_m), bool)
         self._windows = max(math.ceil(DOUBTED_S / timing.window_s), 6)
 
-    def shares(self, window: int, truth: Floats) -> dict[str, float]:
-        """The share of each district's energy that is owed to the loudest that has lately stood apart.
+    def note(self, window: int, truth: Floats) -> None:
+        """Give it the windows in turn. `truth` is (sensors, readings)."""
+        self._energy = (10 ** (truth[self._sensors].astype(np.float64) / 10)).mean(axis=1)
+        self._doubted_until[self._apart(10 * np.log10(self._energy))] = window + self._windows
+        self._doubted = self._doubted_until >= window
 
-        Give it the windows in turn. `truth` is (sensors, readings).
+    def share(self, district: int, unheard: Collection[int] = ()) -> float:
+        """The share of the district's energy that is owed to the loudest that has lately stood apart.
+
+        Such a microphone on an `unheard` gateway can neither be that one, nor bear it out.
         """
-        energy = (10 ** (truth[self._sensors].astype(np.float64) / 10)).mean(axis=1)
-        self._doubted_until[self._apart(10 * np.log10(energy))] = window + self._windows
-        doubted, district, found = self._doubted_until >= window, self._city.district[self._sensors], {}
-        member = ~self._city.is_evidence[self._sensors]
-        energy, doubted, district = energy[member], doubted[member], district[member]
-        for each in np.unique(district[doubted]).tolist():
-            ours = energy[district == each]
-            if len(ours) > 1:
-                without = (ours.sum() - energy[doubted & (district == each)].max()) / (len(ours) - 1)
-                found[self._city.district_ids[each]] = max(1 - without / ours.mean(), 0.0)
-        return found
+        city = self._city
+        ours = city.district[self._sensors] == district
+        ours &= ~(self._doubted & np.isin(city.gateway[self._sensors], list(unheard)))
+        energy, doubted = self._energy[ours], self._doubted[ours]
+        if len(energy) < 2 or not doubted.any():
+            return 0.0
+        without = (energy.sum() - energy[doubted].max()) / (len(energy) - 1)
+        return max(1 - float(without / energy.mean()), 0.0)
 
     def _apart(self, level: Floats) -> Bools:
         """Those over the city that are also over most of their neighbours, or atop a cliff among them.
