@@ -18,6 +18,7 @@ import numpy as np
 
 from verification.blackbox.city import (
     CYCLE,
+    HOUR,
     KINDS,
     OUTAGE,
     OUTAGE_CYCLE,
@@ -154,7 +155,7 @@ class Judge:
                 *where,
             )
             self._readable_s.setdefault(next(iter(rows)).window, entry["time"])
-        elif purpose in self._whole and entry["path"].startswith("/v1/windows/"):
+        elif purpose in self._whole and "step=hour" not in entry["path"]:
             self._whole[purpose] |= rows
         elif urlsplit(entry["path"]).path == "/v1/alerts":
             self._list(body, entry)
@@ -193,6 +194,11 @@ class Judge:
         self.expect("A result is exact, partial with a bound, or unknown", formed, *where)
         if view == "read" and end_s == close_s(result.window) and row["scope"] != "place":
             self._against_truth(result, row, where)
+        elif view == "read" and row["status"] == "exact":
+            windows = range(result.window, window_at(end_s))
+            values = [truth(self._city, result._replace(window=each))[0] for each in windows]
+            true = sum(values) if result.stat == "sum" else np.mean(values)
+            self.expect("An exact hour is the truth", math.isclose(row["mean"], true, rel_tol=1e-5), *where)
         return result
 
     def _against_truth(self, result: Result, row: Row, where: tuple[object, ...]) -> None:
@@ -302,6 +308,12 @@ class Judge:
                     f"g{gateway}",
                     np.mean(observed),
                 )
+        for gateway, window in self._acknowledged:
+            if window < self._windows.start - HOUR:
+                row = final.get(Result(window, "sensor", self._city.sensors(gateway)[0], KINDS[0], "avg"), {})
+                self.expect(
+                    "No acknowledged backlog is lost", row.get("status") == "exact", f"g{gateway}", row
+                )
         for result, row in final.items():
             if result.scope == "district":
                 kept = self._streamed.get(result, 0) >= row["version"]
@@ -366,7 +378,9 @@ def check(path: Path) -> bool:
     # A restore of all nodes is outside the guarantees, so from here on versions may go back.
     for entry in record:
         if entry["type"] == "failure" or (
-            entry.get("purpose") == "restored" and "/windows/" in entry["path"]
+            entry.get("purpose") == "restored"
+            and "/districts/" not in entry["path"]
+            and "/alerts" not in entry["path"]
         ):
             judge.take(entry | {"asked": 0})
     judge.finish()

@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 
 WINDOW_S = 10
+HOUR = 3600 // WINDOW_S
 SENSORS = 50
 """On each gateway."""
 KINDS = ("temperature", "pm25", "noise")

@@ -16,7 +16,7 @@ from urllib.parse import quote
 import msgspec
 import numpy as np
 
-from verification.blackbox.city import SENSORS, WINDOW_S, City, close_s, window_at
+from verification.blackbox.city import HOUR, SENSORS, WINDOW_S, City, close_s, window_at
 from verification.blackbox.deployment import HOST, Deployment, StepFailed
 from verification.blackbox.record import Record
 from vicinal.core.roster import roster_digest
@@ -47,6 +47,9 @@ class Clients:
         self._deployment = deployment
         self._record = record
         self._stopped = threading.Event()
+        first = (window_at(time.time()) // HOUR - 2) * HOUR
+        self._past = range(first, first + HOUR)
+        """A whole hour from before the run, of which each played gateway has a backlog."""
 
     def spawn(self, work: Callable[..., None], *arguments: Any) -> None:
         threading.Thread(target=work, args=arguments, daemon=True).start()
@@ -76,7 +79,8 @@ class Clients:
         """
         file = self._deployment.gateway_file(f"g{gateway}")
         nodes = itertools.cycle([*(link["name"] for link in file["links"]), *self._deployment.nodes])
-        connection, waiting, window = None, [], window_at(time.time())
+        connection, window = None, window_at(time.time())
+        waiting = [each for each in self._past if not self._city.lost(gateway, each).all()]
         while self._running_at(time.time() + 0.2 if waiting else close_s(window) + 0.1):
             while close_s(window) < time.time():
                 waiting += [] if self._city.lost(gateway, window).all() else [window] * (1 + late)
@@ -120,6 +124,8 @@ class Clients:
                 sensor=random.choice(self._city.sensors(gateway)[:6]),
                 district=f"d{self._city.district(gateway)}",
                 start=max(first, newest - int(random.expovariate(0.1))) * WINDOW_S,
+                past=_period(self._past),
+                past_start=random.choice(self._past) * WINDOW_S,
             )
             self.read(node, path)
 
@@ -157,12 +163,14 @@ class Clients:
                         position = f"cursor={quote(cursor)}" if cursor else position
 
     def read_everything(self, windows: range, purpose: str) -> None:
-        """Every result of each window from one node in turn, and districts and alerts from every node."""
-        period = f"from={windows.start * WINDOW_S}&to={windows.stop * WINDOW_S}"
+        """Every result of each window, districts and alerts from every node, and each gateway's past hour."""
         nodes = [node for node in self._deployment.nodes if node in self._deployment.processes]
         asks = [(nodes[each % len(nodes)], f"/v1/windows/{each * WINDOW_S}") for each in windows]
         for node, district, step in itertools.product(nodes, range(self._city.districts), ("window", "hour")):
-            asks.append((node, f"/v1/districts/d{district}/history?{period}&step={step}"))
+            asks.append((node, f"/v1/districts/d{district}/history?{_period(windows)}&step={step}"))
+        for gateway, step in itertools.product(range(self._city.gateways), ("window", "hour")):
+            path = f"/v1/sensors/{self._city.sensors(gateway)[0]}/history?{_period(self._past)}&step={step}"
+            asks.append((nodes[gateway % len(nodes)], path))
         asks += [(node, "/v1/alerts?limit=1000&rule=haze") for node in nodes]
         for node, path in asks:
             while path:
@@ -170,6 +178,10 @@ class Clients:
                 if status != 200:
                     raise StepFailed(f"{node} answered {path} with {status}: {body}")
                 path = "/history" in path and json.loads(body)["next"]
+
+
+def _period(windows: range) -> str:
+    return f"from={windows.start * WINDOW_S}&to={windows.stop * WINDOW_S}"
 
 
 def _post(connection: http.client.HTTPSConnection, file: dict[str, Any], reports: list[bytes]) -> list[str]:

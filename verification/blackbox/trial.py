@@ -19,6 +19,8 @@ PATHS = [
     "/v1/sensors/{sensor}/history?from={start}",
     "/v1/sensors/{sensor}/history?from={start}&confidence=0.8",
     "/v1/sensors/{sensor}/history?from={start}&step=hour",
+    "/v1/sensors/{sensor}/history?{past}&step=hour",
+    "/v1/sensors/{sensor}?at={past_start}",
 ]
 """Reads that every release answers."""
 SETTLE_S = 100
