@@ -55,5 +55,8 @@ Each is by a model tester who did not write the change.
 | 5c0fd5d4, b0396e6d, 24425e70 | Faults follow the present replicas; a renamed hook; one more case | As strict |
 | d2ab6930 | On long windows, publishing has until the next window's deadline to resume | The same for windows of up to 15 s. Longer ones could not meet the old rule, which timed the first new window. Nothing times a long window that closed during the fault, which was reported |
 | c10f3166 | `second_restarts` excuses late reports after a clean stop | **Wider than the guarantees,** which excuse only the windows from the stop until 5 s after the start. Reported |
+| 66fe5a77 | Both of those are mended | Only the windows around a clean stop are excused, and the last missed long window is timed |
 | bdd71b54 | Reads ask the peers for a stopped cell's `dark` | No test was loosened. On nine real nodes with two down, `dark` opened and cleared once for a reader that changed nodes ten times a second |
 | ae4f7b1a | A twin is owed by the page of its `issued` | As strict: each alert is still owed by exactly one page, and a cleared one by the same as before |
+| 2305d4c1, e092ab14, 3a9d1baa | A heat plan in chaos; more cases | As strict. They only add checks |
+| 9ad1b433 | With `--mixed`, a period that gains windows from before a retirement may lose the retired sensors' share of `observed` | The old rule was wrong, since no reading was lost. **The new one is looser than it need be:** it excuses each version of such a period, whether or not it gained windows. Reported |
