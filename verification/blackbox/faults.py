@@ -12,6 +12,7 @@ import random
 import signal
 import time
 from collections.abc import Iterator
+from multiprocessing.managers import BaseManager
 from pathlib import Path
 
 import typer
@@ -33,6 +34,13 @@ NEWER_PATHS = [
     "/v1/places/p{gateway}/history?from={start}",
     "/v1/outages",
 ]
+
+
+class Proxies(BaseManager):
+    """Runs a `Network` in its own process. Among the clients' threads, their retries starve it."""
+
+
+Proxies.register("Network", Network)
 
 
 class Faults:
@@ -201,7 +209,7 @@ def main(
     """ARCHIVE needs MinIO, and a run that passes the end of an hour."""
     interrupt_on_termination()
     with contextlib.ExitStack() as stack:
-        network = stack.enter_context(contextlib.closing(Network(seed)))
+        network = stack.enter_context(Proxies()).Network(seed)
         trial = stack.enter_context(Trial(folder.absolute(), City(gateways, 2 * CELLS), CURRENT))
         prepare(trial, port)
         if archive:
