@@ -43,6 +43,20 @@ Free workers would give 1.3 to 1.5 times. The rest would take slower heartbeats,
 
 ## Earlier bugs
 
+`--mutants --first 8` at `c56c703` found these, each under the faults that suit it. The same faults passed with the fixes in, on seed 8 or 9.
+
+| Fix taken out | Faults | Schedules needed | Promise broken |
+|---|---|---|---|
+| Reads use the first list after an edit | `edit` | 1 | Nothing counts twice |
+| Nodes follow a leap that the gateways share | `clocks-jump` | 1 | Exact equals the truth |
+| `restore` refuses a replaced node's backup | `replace`, `restore` | 1 | A node recovers |
+| With long windows, a restart stops publishing | `blackout` | 1 | Publishing resumes |
+| A leap deletes a gateway's delivered reports | `gateway-clocks` | 2 | Results have no more than the spools show |
+| A stopped cell's alert vanishes | `long-outage` | 3 | An alert never goes back |
+| No commit is synced, which no release had | `blackout` | 2 | A version never goes back |
+
+The code has moved on since most of those fixes, so a mutant brings back the old behaviour, and not the old lines.
+
 Nine more were tried, and **not found** in two or three schedules aimed at each. They are not kept, so it is not known whether more would find them.
 
 | Bug | Likely reason |
@@ -67,6 +81,7 @@ Failures that were the tests' own:
 - The time to resume asked for a newly closed window within 30 s, which windows of 60 s cannot give. The last missed window now stands in.
 - `second-restarts` did not excuse the windows around a clean stop, which the guarantees do.
 - `edit-one-down` went by an operator's folder that did not yet know a new spare for a registrar.
+- With windows of 60 s, the mixed fleet's means were one window long. The nodes rightly published them, and the checker expected the weather.
 - The faults of the archive struck before the upgrade that starts it, and compared answers that late means were revising.
 
 ## What it replaces

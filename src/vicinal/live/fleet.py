@@ -52,7 +52,8 @@ def mixed(city: City, seed: int, timing: Timing, dark: Collection[str]) -> Conte
 
 
 def _short_mean_s(timing: Timing) -> int:
-    for period_s in range(timing.window_s, HOUR_S, timing.window_s):
+    """At least two windows, since a mean of one is that window's result."""
+    for period_s in range(2 * timing.window_s, HOUR_S, timing.window_s):
         if period_s >= MEAN_S_MIN and HOUR_S % period_s == 0:
             return period_s
     raise InputError(f"a mixed fleet needs a window that divides an hour, which {timing.window_s} s does not")
