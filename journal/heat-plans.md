@@ -42,13 +42,27 @@ rows' own average mends that.
 | Every hour in every block | Not built. Three days of 50 districts are 280 kB a block, before compression |
 | **Each hour in a block when it changes, and again every half hour** | Chosen. Tellings of an hour merge by a maximum, so their order does not matter, and nothing new is handed over at a recut |
 
-With the hours left out of the blocks, every run of the test of restarts and recuts fails.
+Three rules of three days, in a cell of 50 districts, add 2.4 ms and about 1 kB to the average block. With the hours left out of the blocks, every run of the test of restarts and recuts fails.
 
 A wrong guess: the sum of an hour's versions seemed enough to order its tellings, as it does for history. But a disk that is catching up may have 60% of an hour at
 version 2, which outweighs all of it at version 1. The number of windows now comes first.
 
 An alert that outlives its rule's `hours` is withdrawn. Letting it clear as usual would keep a night's noise alert open for ever, since days are louder,
 and clearing it would be a false all-clear.
+
+## On running nodes
+
+A model played the analyst and the duty officer, on three cells with two days loaded. With a node and a feeder dead, a rule of two nights opened one window after its
+last hour ended: most of that hour had been loaded, and so had to be read from the disk. Its alerts then kept their values, with no message, through a kill of every
+node, a recut onto three empty nodes, and a kill of those with the first three stopped. That recut repeated an outage's messages, which is mended.
+
+One all-clear that was due did not come. Two fifths of its only hour had been loaded, and loaded windows are not handed to heirs on other nodes. So the hour was
+unknown there, and the alert stayed open.
+
+`vicinal chaos --mixed --gateways 12 --minutes 5 --seed 51 --cells 2 --recuts --reads 3` passed, with 11 faults and 380 daily verdicts read.
+
+Five more fields made `Rule` pass 15, at which MessagePack's header for it grows, even if they are left out. That changed the digest of a site's first settings, and
+stalled an upgrade. A test that the unused fields were absent had not shown it.
 
 ## Known limits
 
