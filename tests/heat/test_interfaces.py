@@ -9,13 +9,17 @@ import pytest
 
 from tests.admin.editing import proposed
 from tests.api.rig import START_S, Rig, W
+from tests.archive.past import configure, jobs_of, sql
 from tests.heat.muggy import Town, apply, muggy_city
 from tests.outages.grid import grid_city
 from tests.replay.test_commands import vicinal
 from tests.web.town import Clock
+from vicinal.archive.progress import Progress
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, DERIVED, KindSettings
+from vicinal.core.timing import FOREVER, SPAN
 from vicinal.recording.sensors import parse_kind
+from vicinal.replication.store import Claim
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
 
@@ -56,6 +60,26 @@ def test_every_read_has_them_from_the_edit_that_names_them_on_two_cells_with_a_n
         assert b"<category>Met</category><event>High heat index" in rig.raw("/v1/alerts/cap", "n2")[1]
         done = vicinal("export", rig.site.path, "--out", tmp_path / "all.parquet")
     assert pq.read_table(tmp_path / "all.parquet")["kind"].to_pylist().count("humidex") == 6, done.stderr
+
+
+def test_the_archive_keeps_them_and_its_sql_has_no_sum_of_them(tmp_path, monkeypatch):
+    clock, rig = Clock(monkeypatch), Rig(tmp_path / "site", city=muggy_city())
+    configure(rig.site, url=str(tmp_path / "store"))
+    name_in_settings(rig.site.path)
+    rig.site = Site.open(rig.site.path)
+    with rig:
+        Town(rig, clock).publish(33.7, 67, 3, silent=["g00"])
+        jobs, span = jobs_of(rig.site, rig.cell), W // SPAN
+        ends = span * SPAN, (span + 1) * SPAN
+        jobs.upload(Claim(rig.cell, *ends, rig.stores["n1", rig.cell].digest(*ends)))
+        jobs.publish(Progress([(span, span + 1)], [(ends[1], FOREVER)]))
+    rows = sql(
+        rig.site,
+        "SELECT stat, count(*) AS n, avg(mean) AS mean FROM windows WHERE kind = 'humidex' GROUP BY 1",
+    )
+    assert [(row["stat"], row["n"]) for row in rows] == [("avg", "6")]
+    assert float(rows[0]["mean"]) == pytest.approx(AT_33_7_AND_67["humidex"])
+    assert sql(rig.site, "SELECT stat FROM hours WHERE kind = 'humidex'") == [{"stat": "avg"}] * 2
 
 
 def test_a_replay_derives_what_its_rules_name_and_score_checks_it(tmp_path):

@@ -112,6 +112,15 @@ def test_find_forgives_case_and_spaces(page, rig, story):
     expect(page.locator("#detail")).to_be_hidden()
 
 
+def test_a_gateways_panel_asks_again_if_no_node_gave_its_status(page, rig, story):
+    story.publish(silent=[0])
+    page.route("**/v1/status*", lambda route: route.abort())
+    visit(page, rig, "#gateway=g0")
+    expect(page.locator("#reading")).to_contain_text("No node has told of its backlog")
+    page.unroute_all()
+    expect(page.locator("#reading")).to_contain_text("A backlog of 12 reports")
+
+
 def test_the_keyboard_reaches_a_dark_sensor_and_its_chart_and_comes_back(page, rig, story):
     def tab_to(target):
         expect(target).to_be_visible()

@@ -116,7 +116,7 @@ def detail(terms: Terms | None, known: Known, time: datetime) -> str:
 
 def _bound(terms: Terms, known: Known) -> str:
     """One hour may decide a daily rule, with the others unknown, so it gets only the side that decides."""
-    if known.lo == known.hi:
+    if known.lo == known.hi and (known.observed == 1 or not terms.is_daily):
         return "exact"
     if terms.is_daily and (verdict := _verdict(terms, known)) != Verdict.UNDECIDED:
         is_high = (verdict == Verdict.OVER) != terms.below

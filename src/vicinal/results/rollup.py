@@ -255,7 +255,7 @@ class Tally:
     def of_districts(
         cls, layout: Layout, windows: Sequence[DistrictRows], rows: Ints | None = None
     ) -> "Tally":
-        rows = np.arange(len(layout.total_size)) if rows is None else rows
+        rows = np.arange(len(layout.published.size)) if rows is None else rows
         if not windows:
             return cls.empty(len(rows))
         samples = Samples.stack([Samples.of_districts(window, rows) for window in windows])

@@ -110,7 +110,9 @@ export class Detail {
   async #gateway(id) {
     if (!this.#city.gatewayAt(id) && !(await this.#city.find(id, "gateway"))) return { problem: "There is no such gateway." };
     const statuses = state.time === null ? await this.#nodes.getFromEach("/v1/status") : [];
-    return { statuses, labels: this.#found?.labels ?? (await this.#listed("gateways", { id })).labels };
+    const unanswered = state.time === null && !statuses.length;
+    if (unanswered) this.#reload();
+    return { statuses, unanswered, labels: this.#found?.labels ?? (await this.#listed("gateways", { id })).labels };
   }
 
   async #listed(list, params) {

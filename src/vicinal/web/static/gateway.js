@@ -8,7 +8,7 @@ const SENSORS_SHOWN = 24;
 const GROUPS = ["exact", "estimated", "unknown"]; // by a sensor's status
 
 /** `statuses` are the nodes' answers to /v1/status. Each knows only its own cells, and the gateways that call it. */
-export function showGateway(city, id, { statuses, labels }) {
+export function showGateway(city, id, { statuses, unanswered, labels }) {
   const about = (list) => statuses.flatMap((status) => status[list] ?? []).filter((each) => each.gateway === id);
   const isOut = (each) => each.id === id && !each.end, outage = city.outages.open.find(({ gateways }) => gateways.some(isOut));
   const silent = city.silentGateways.includes(id), repair = silent && outage?.gateways.find(isOut);
@@ -25,6 +25,7 @@ export function showGateway(city, id, { statuses, labels }) {
     repair && element("p", link("outage", outage.id, null, repair.rank ? `Number ${repair.rank} in its outage's order of repair` : "Its outage")),
     facts(labels),
     statuses.length && element("p", backlog),
+    unanswered && element("p.problem", "No node has told of its backlog yet. Trying again."),
     troubles.length && past && element("p", `When it was last heard, at ${moment(told.heard_s)}, it said this, which may no longer hold:`),
     troubles.map((trouble) => element(past ? "p.quiet" : "p.problem", trouble)),
   );
