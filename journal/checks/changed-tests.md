@@ -60,3 +60,7 @@ Each is by a model tester who did not write the change.
 | ae4f7b1a | A twin is owed by the page of its `issued` | As strict: each alert is still owed by exactly one page, and a cleared one by the same as before |
 | 2305d4c1, e092ab14, 3a9d1baa | A heat plan in chaos; more cases | As strict. They only add checks |
 | 9ad1b433 | With `--mixed`, a period that gains windows from before a retirement may lose the retired sensors' share of `observed` | The old rule was wrong, since no reading was lost. **The new one is looser than it need be:** it excuses each version of such a period, whether or not it gained windows. Reported |
+| 5e4b9e14 | A loud microphone counts only once its report had been posted | It excuses more in one case and less in the other, both by what the nodes could know. **It lost the line that leaves out evidence,** so a partner's microphone could excuse an alert. The reader put that back, with a test |
+| 017df334 | Backups keep the webhooks' receipts | Stricter: an expected failure now passes, once its story copies the receipts as a backup does |
+| 51b1271c | The whole simulation strikes no store under a mixed fleet | No check changed, but that pair is no longer tried |
+| c56c703a | The simulation of alerts is deleted | The same checkers judge the whole simulation. But the old test demanded over 20 alerts and 3 corrections of each seed, and the new ones demand none. Reported |

@@ -1,11 +1,14 @@
 """The history check excuses an alert only for a microphone that stands apart, and only by its share."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from tests.chaos import test_checker
 from tests.chaos.histories import CITY, FINAL_S, START_S, TIMING, faultless
 from vicinal.core.kinds import Kind, Kinds
+from vicinal.core.traits import SensorRole, Traits
 from vicinal.screening.buddy import BuddyCheck
 from vicinal.testing.chaos.checkers.deliveries import Bound
 from vicinal.testing.chaos.checkers.microphones import Microphones, room_db
@@ -35,6 +38,15 @@ def test_a_microphone_that_was_not_heard_neither_bears_out_another_nor_excuses_a
     microphones.note(1, truth)
     shares = [microphones.share(0, gateways[:count]) for count in range(3)]
     assert shares == pytest.approx([0.5, 1, 0], abs=0.05)
+
+
+def test_a_loud_microphone_that_is_only_evidence_excuses_nothing():
+    loud = np.flatnonzero((CITY.kind == Kind.NOISE) & (CITY.district == 0))[0]
+    traits, truth = CITY.traits.copy(), np.full((len(CITY), 10), 50.0)
+    traits[loud], truth[loud] = Traits(role=SensorRole.EVIDENCE).packed(), 100
+    microphones = Microphones(replace(CITY, traits=traits), TIMING)
+    microphones.note(1, truth)
+    assert microphones.share(0) == 0
 
 
 def test_the_room_is_the_fall_without_that_share():

@@ -42,7 +42,7 @@ class Microphones:
         Such a microphone on an `unheard` gateway can neither be that one, nor bear it out.
         """
         city = self._city
-        ours = city.district[self._sensors] == district
+        ours = ((city.district == district) & ~city.is_evidence)[self._sensors]
         ours &= ~(self._doubted & np.isin(city.gateway[self._sensors], list(unheard)))
         energy, doubted = self._energy[ours], self._doubted[ours]
         if len(energy) < 2 or not doubted.any():
