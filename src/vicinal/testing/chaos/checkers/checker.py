@@ -35,7 +35,7 @@ from vicinal.testing.chaos.checkers.parts import Held, parts_of
 from vicinal.testing.chaos.checkers.planned import restarts_go_unnoticed
 from vicinal.testing.chaos.checkers.results import Backfill, RowChecks
 from vicinal.testing.chaos.checkers.times import Times
-from vicinal.testing.chaos.checkers.truth import Expected, expect
+from vicinal.testing.chaos.checkers.truth import Expected, corrected_again, expect
 from vicinal.testing.chaos.checkers.verdict import Broken, Findings, Promise, Verdict
 from vicinal.testing.chaos.city import late_outages, spare_sensors
 from vicinal.testing.chaos.history import Fault, Received, Rule, Sent, Watch
@@ -279,7 +279,7 @@ class _Results:
             )
             sums[window - first + 1] = sums[window - first] + np.array(expected)[:, watched]
             at = np.searchsorted(small["start_s"], [timing.start_s(window), timing.close_s(window)])
-            self._check_window(window, [small[at[0] : at[1]], *wholes], expected)
+            self._check_window(window, [small[at[0] : at[1]], *wholes], expected, sent[window])
             self._count_missed(window, wholes, sent[window], sent[window - 1])
         self._check_spans(spans, columns, sums, first)
         self._check_deliveries(chain.from_iterable(sent.values()))
@@ -395,9 +395,11 @@ class _Results:
     def _counts(self, sent: Sent) -> bool:
         return sent.settled_s < self._settled_s
 
-    def _check_window(self, window: int, answers: list[Rows], expected: Expected) -> None:
+    def _check_window(
+        self, window: int, answers: list[Rows], expected: Expected, sent: Sequence[Sent]
+    ) -> None:
         rows, reads = np.concatenate(answers), self._history.reads
-        self._checks.among_themselves(rows)
+        self._checks.among_themselves(rows, corrected_again(self._things, sent))
         known = rows if len(answers) > 1 else rows[~self._things.edited[rows["thing"]]]
         self._checks.against(known, Expected(*(column[known["thing"]] for column in expected)))
         self._note_heat(window, rows, expected)

@@ -49,7 +49,8 @@ class RowChecks:
         self._final = np.array([read.ask in (Ask.FINAL, Ask.FINAL_SPAN) for read in reads], bool)
         self._fed = np.array([read.ask is Ask.FEED for read in reads], bool)
 
-    def among_themselves(self, rows: Rows) -> None:
+    def among_themselves(self, rows: Rows, corrected: Sequence[int] = ()) -> None:
+        """The `corrected` things gained readings of humidity, which their own shares do not show."""
         if not len(rows):
             return
         self._findings.evidence["rows"] += len(rows)
@@ -57,7 +58,7 @@ class RowChecks:
         same = np.logical_and.reduce([rows[name][1:] == rows[name][:-1] for name in _ORDER[:4]])
         result = np.concatenate([[0], np.cumsum(~same)])
         self._well_formed(rows)
-        self._one_value(rows, same)
+        self._one_value(rows, same, corrected)
         self._report(Promise.FIRST, rows, self._first[rows["read"]] & (rows["version"] != 1))
         self._never_back(rows, result, self._done_s, self._asked_s, Promise.VERSION)
         fed = self._fed[rows["read"]]
@@ -72,7 +73,7 @@ class RowChecks:
         good &= (rows["version"] >= 1) & (rows["observed"] >= 0)
         self._report(Promise.WELL_FORMED, rows, ~good)
 
-    def _one_value(self, rows: Rows, same: Bools) -> None:
+    def _one_value(self, rows: Rows, same: Bools, corrected: Sequence[int]) -> None:
         before, after = rows[:-1], rows[1:]
         repeat = same & (before["version"] == after["version"])
         differs = np.logical_or.reduce([_differ(before[name], after[name]) for name in _VALUE])
@@ -97,6 +98,7 @@ class RowChecks:
         # Only late readings overturn a flag. They show if the window's first and last versions were read.
         both = np.intersect1d(*(rows["start_s"][asks[rows["read"]]] for asks in (self._first, self._final)))
         idle = (gain <= 0) & ~(flagged & (late | ~np.isin(after["start_s"], both)))
+        idle &= (gain < 0) | ~np.isin(after["thing"], corrected)
         self._report(Promise.REVISED_FOR_CAUSE, after, revised & np.where(window, idle, falls), before)
         self._findings.evidence["revisions"] += int(revised.sum())
         self._findings.evidence["estimates read twice"] += int((repeat & (after["lo"] < after["hi"])).sum())

@@ -1,12 +1,14 @@
 """What a window's results should be, from the sensors' readings and the gateways' spools."""
 
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from vicinal.core.arrays import Bools, Floats
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.heat import FORMULAS
+from vicinal.core.kinds import HUMIDITY, Kind
 from vicinal.core.report import Outcome, decode_report
 from vicinal.testing.chaos.checkers.observations import Things
 from vicinal.testing.chaos.history import Sent
@@ -40,15 +42,12 @@ def expect(
     readings = np.full(len(city), float(truth.shape[1]))
     spooled, acknowledged = readings * (sent is None), np.zeros(len(city))
     for each in sent or ():
-        members = city.members[city.gateway_index[each.gateway]]
-        heard = np.frombuffer(decode_report(each.report).counts, "<u2")
-        if len(heard) < len(members):
-            members = members[~things.spare[members]]
+        members, heard = _heard(things, each)
         spooled[members] = np.maximum(spooled[members], heard)
         if each.outcome is Outcome.STORED and counts(each):
             acknowledged[members] = np.maximum(acknowledged[members], heard)
-    for heard in spooled, acknowledged:  # A mean is in no window's result.
-        heard[things.gives_means[: len(city)]] = 0
+    means = things.gives_means[: len(city)]
+    spooled[means] = acknowledged[means] = 0  # A mean is in no window's result.
     energy = (10 ** (np.minimum(values, 200) / 10)).sum(axis=1)
     columns = []
     for of_sensors in (readings, values.sum(axis=1), energy, spooled, acknowledged):
@@ -64,3 +63,22 @@ def expect(
     for name, derived in things.derived.items():
         expected.total[derived] = FORMULAS[name](*means) * expected.readings[derived]
     return expected
+
+
+def corrected_again(things: Things, sent: Sequence[Sent]) -> list[int]:
+    """The things with a reading that two of a window's reports share, and correct by different humidities."""
+    city, seen = things.city, defaultdict[tuple[int, int], set[int]](set)
+    for each in sent if HUMIDITY in city.kind else ():
+        heard = dict(zip(*(column.tolist() for column in _heard(things, each)), strict=True))
+        for wet in (sensor for sensor in heard if city.kind[sensor] == HUMIDITY):
+            smoke = city.key_index[city.sensor_ids[wet], Kind.PM25]
+            seen[smoke, heard[smoke]].add(heard[wet])
+    sensors = [sensor for (sensor, count), humidities in seen.items() if count and len(humidities) > 1]
+    return sensors + [things.district_of.item(each) for each in sensors if not city.is_evidence[each]]
+
+
+def _heard(things: Things, sent: Sent) -> tuple[Ints, Ints]:
+    """A report's sensors, and their counts."""
+    members = things.city.members[things.city.gateway_index[sent.gateway]]
+    heard = np.frombuffer(decode_report(sent.report).counts, "<u2")
+    return members[~things.spare[members]] if len(heard) < len(members) else members, heard
