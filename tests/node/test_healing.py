@@ -36,6 +36,8 @@ def test_a_spare_replaces_a_dead_node_which_comes_back_as_the_spare(make_tier):
     tier.kill("n2")
     shutil.rmtree(tier.data("n2"))
     exact_throughout(tier.client("n4"), sensor, began, now() + 2)
+    tier.kill("n1", "n3")
+    assert "only 1 of the registrars" in vicinal("apply", tier.site.path, code=None)
 
 
 def test_a_dead_node_of_three_is_retired_and_a_new_one_takes_its_history(make_tier):

@@ -122,6 +122,7 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
         await _make(client, request, change, acceptors, news, say)
     else:
         await interrupted.await_outcome(client, list(acceptors), say)
+        _require_registrars(site, acceptors)
     if not request.mute and (number := await confirmation.confirm(client, list(acceptors))):
         say(_start_of_edit(site, site.configurations[number - 1], await ask_news(client, list(acceptors))))
     if site.level >= 2 and (request.leaving() or request.add_nodes or request.zones):
@@ -177,6 +178,16 @@ async def _make(
     holders = {name for name, each in acceptors.items() if each.attempt[0] >= made.number}
     if lacking := [node.name for node in site.settings.nodes if node.name not in holders | site.gone]:
         say(f"Not yet on {', '.join(lacking)}. A node fetches it from the others once it can reach them.")
+
+
+def _require_registrars(site: Site, acceptors: dict[str, AcceptorState]) -> None:
+    """Nodes that were all restored wait until this many have heard from the operator."""
+    quorum = Quorum.of_registrars(site.registrars)
+    if (heard := sum(node in acceptors for node in quorum.nodes)) < quorum.sound_readers:
+        raise Unavailable(
+            f"only {heard} of the registrars {', '.join(quorum.nodes)} answered, and it takes "
+            f"{quorum.sound_readers} to be sure of that; run this again once they have started"
+        )
 
 
 def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> Change | None:
