@@ -69,7 +69,11 @@ def test_no_version_goes_back_in_reads_or_the_archive_when_a_revision_is_lost_fo
     tier.start()
     until(lambda: all(tier.block(node, "p1-c1", now() - 5) for node in ("n1", "n2", "n3")))
     vicinal("load", site.path, record(tmp_path / "past", city, range(first, first + 90)))
-    until(lambda: tier.block("n3", "p1-c1", first + 89))
+    until(
+        lambda: (
+            tier.block("n3", "p1-c1", first + 89) and len(found := served(3)) == 90 and archived() == found
+        )
+    )
     tier.kill("n3")
     tier.deliver("n1", gateway, tier.report(gateway, first + 50))
     before = until(lambda: (found := served(1))[50:51] == [2] and archived() == found and found)

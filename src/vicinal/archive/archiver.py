@@ -49,6 +49,8 @@ class Uploaded(NamedTuple):
     pointer: Pointer
     end: int
     """It has the span's windows before this one."""
+    superseded: bool = False
+    """Whether the stores have a later generation."""
 
 
 class Jobs(Protocol):
@@ -228,6 +230,8 @@ class Archiver:
 
     def _is_uploaded(self, span: int) -> bool:
         uploaded = self._uploaded.get(span)
+        if uploaded and uploaded.superseded and self._replica.services.serial_floor(span * SPAN):
+            return False  # Lost replicas may have written the later one, which readers would prefer.
         return uploaded is not None and uploaded.pointer.digest == self._unchanged[span][0].digest
 
     def _is_to_upload(self, span: int) -> bool:
@@ -339,7 +343,7 @@ class Archiver:
     async def _tidy(self, span: int) -> None:
         self._tidy_later(span)
         own, uploaded = self._state.store.pointers.get(span), self._uploaded.get(span)
-        newest, end = uploaded or (own, (span + 1) * SPAN)
+        newest, end = uploaded[:2] if uploaded else (own, (span + 1) * SPAN)
         if not newest:
             return
         pointers = await self._all_pointers(span, Claim(self._config.cell, span * SPAN, end, newest.digest))

@@ -45,7 +45,9 @@ class CellJobs:
             found = self.archive.in_all_stores(self.cell, claim.first // SPAN)
             for span in found:
                 if span.generation.digest == claim.digest:
-                    return Uploaded(_pointer_to(span), claim.end)
+                    return Uploaded(
+                        _pointer_to(span), claim.end, span.generation.number < found[0].generation.number
+                    )
             for span in found:
                 with suppress(Damaged):
                     return Uploaded(_pointer_to(span), max(span.manifest.serials) + 1)
