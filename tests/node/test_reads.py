@@ -103,7 +103,9 @@ def test_a_lasting_answer_ends_before_the_store_can_vouch_for_anything_newer(tmp
 
 def test_a_resting_cell_does_not_speak_for_its_peers():
     replica = SimpleNamespace(
-        voting=SimpleNamespace(trusted=Windows().and_from(0)), peers=SimpleNamespace(heard=dict)
+        voting=SimpleNamespace(trusted=Windows().and_from(0)),
+        peers=SimpleNamespace(heard=dict),
+        gaps=SimpleNamespace(readable=Windows().and_from(0)),
     )
     cells = {"c": SimpleNamespace(replica=replica, resting=True)}
     assert ReadProcess([], cells, None, None, None, None, None, None, None)._trusted_from() == {"c": [0]}

@@ -172,6 +172,24 @@ def test_an_heir_beside_an_emptied_survivor_is_a_loss_only_if_their_source_is_gi
     assert set(noted) == ({"n2", "n4"} if given_up else set())
 
 
+def test_an_emptied_disk_and_two_replacements_in_turn_are_no_loss():
+    async def story(world):
+        emptied, *others = replicas(world)
+        await emptied.crash()
+        acknowledged = emptied.platters[CELL].values.popitem()[0]
+        emptied.lose_disk(restore=False)
+        emptied.boot()
+        await asyncio.sleep(10)
+        (losses := emptied.cells[CELL].replica.losses).hear_acknowledged(acknowledged)
+        for dead in others:
+            await dead.crash()
+            await until(world, lambda dead=dead: is_replaced(world, dead), "not replaced")
+            await asyncio.sleep(5)
+        assert losses.take() == []
+
+    assert outcome(story, healing.TWO_SPARES) == ((), 2)
+
+
 def test_gateways_have_time_to_hear_of_a_planned_move_before_the_next(monkeypatch):
     monkeypatch.setattr(controller, "NOTICE_WINDOWS", 10)
 
