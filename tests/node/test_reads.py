@@ -108,4 +108,4 @@ def test_a_resting_cell_does_not_speak_for_its_peers():
         gaps=SimpleNamespace(readable=Windows().and_from(0)),
     )
     cells = {"c": SimpleNamespace(replica=replica, resting=True)}
-    assert ReadProcess([], cells, None, None, None, None, None, None, None)._trusted_from() == {"c": [0]}
+    assert ReadProcess._trusted_from(SimpleNamespace(_cells=cells)) == {"c": [0]}

@@ -75,9 +75,7 @@ class LossFinder:
     def forget_former(self) -> None:
         """Call it when the cell's replicas have changed."""
         replicas, node = self._config.replicas, self._config.node
-        if (
-            node in self._held
-        ):  # What a former replica held is not lost because its heir lacks it.
+        if node in self._held:  # What a former replica held is not lost because its heir lacks it.
             former = (held for peer, held in self._held.items() if peer not in replicas)
             self._held[node] = max([self._held[node], *former])
         for known in self.shown, self._held, self._blanks:
