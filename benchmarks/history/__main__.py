@@ -18,7 +18,7 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks.history.forgery import evicted_site
+from benchmarks.history.forgery import day_of_hours, evicted_site
 from benchmarks.history.stage import (
     CELL,
     SEED,
@@ -40,6 +40,7 @@ from vicinal.core.process import core_count
 from vicinal.core.timing import SPAN
 from vicinal.node.archiving.service import archiver_process
 from vicinal.replication.store import Claim, Stub
+from vicinal.results import hour_table
 from vicinal.site.site import Site
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
@@ -76,7 +77,8 @@ def hour(source: Hour, folder: Path) -> None:
     began_s = time.process_time()
     days.build(catalog, CELL, next(days.DayFiles(catalog, CELL).over(claim.first, claim.end)))
     # A day's sensors have one tally each, which is as large as this hour's.
-    compacted = size(data, "day-*") - size(data, "day-*-sensor-*") * 23 / 24
+    of_day = size(data, "day-*-sensor-*") + len(hour_table.encode(day_of_hours(catalog, span, 0)))
+    compacted = size(data, "day-*-district-*") + of_day / 24
     print(f"compacting: {time.process_time() - began_s:.1f} s, {compacted / sensors / SPAN:.3f} bytes each")
     for zone in ("", "UTC"):
         site = with_archive(site, url=str(store := folder / f"store{zone}"), time_zone=zone)

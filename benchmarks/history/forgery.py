@@ -71,7 +71,7 @@ def evicted_site(source: Hour, folder: Path, nodes: int, hours: int, hot: int = 
             name = f"{manifest.days_folder(CELL)}/{files._name(day, scope)}"
             put(name, _moved(compacted, files._label(day, scope), day.spans[0]))
     for day in whole:
-        tables = hour_table.encode(_day_of_hours(catalog, spans.stop, day.period[0]) if reported else [])
+        tables = hour_table.encode(day_of_hours(catalog, spans.stop, day.period[0]) if reported else [])
         name = f"{manifest.days_folder(CELL)}/{files._name(day, days.HOURS)}"
         put(name, days._sealed(files._label(day, days.HOURS), tables))
     return site, spans
@@ -106,7 +106,7 @@ def _moved(file: tallies.Reader, label: str, span: int) -> bytes:
     return tallies._PREFIX.pack(tallies._MAGIC, len(head), zlib.crc32(head)) + head + body
 
 
-def _day_of_hours(catalog: Catalog, span: int, start_s: int) -> list[hour_table.HourTable]:
+def day_of_hours(catalog: Catalog, span: int, start_s: int) -> list[hour_table.HourTable]:
     starts_s = list(range(start_s, start_s + 24 * 3600, 3600))
     return [replace(table, starts_s=starts_s) for table in _shuffled(catalog, span)]
 

@@ -1,5 +1,6 @@
 """Every row's UTC hours as results, from the tallies of the spans that they lie in."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
@@ -17,7 +18,8 @@ from vicinal.results.means import by_means
 from vicinal.results.periods import windows_of
 from vicinal.results.rollup import Tally
 
-TABLE_ROWS = 5_000
+SLICE_ROWS, TABLE_SLICES = 5_000, 4
+"""A row takes far more memory while it is a tally, so a table is made from a few slices."""
 
 
 class Source(NamedTuple):
@@ -59,10 +61,16 @@ def tables(
     if timing.window_s > HOUR_S:
         return
     extents = np.array([windows_of(timing, (at_s, at_s + HOUR_S)) for at_s in range(start_s, end_s, HOUR_S)])
-    for index, channel, ids, owner, hour, tally in summed(
+    slices = summed(
         sources, scope, extents, lambda index, channel: wanted(results.labels_of(index, scope, channel))
-    ):
-        yield results.periods_table(index, ids, scope, channel, owner, extents[hour], tally)
+    )
+    for _, alike in itertools.groupby(slices, lambda each: each.channel):
+        own = (
+            results.periods_table(index, ids, scope, channel, owner, extents[hour], tally)
+            for index, channel, ids, owner, hour, tally in alike
+        )
+        while some := list(itertools.islice(own, TABLE_SLICES)):
+            yield pa.concat_tables(some).combine_chunks()
 
 
 def summed(
@@ -86,7 +94,7 @@ def _of_channel(shares: list[_Share], scope: str, channel: int, extents: Ints) -
     names = {index: index.id_arrays[scope].take(index.owner[scope][own]) for index, own in rows.items()}
     ids = pc.unique(pa.chunked_array(list(names.values()))).sort()
     numbers = {index: pc.index_in(own, ids).to_numpy().astype(np.int64) for index, own in names.items()}
-    step = max(TABLE_ROWS // len(extents), 1)
+    step = max(SLICE_ROWS // len(extents), 1)
     for low in range(0, len(ids), step):
         keys, parts = [], []
         for file, part, index, pieces in shares:
