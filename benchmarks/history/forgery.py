@@ -94,7 +94,7 @@ def _stub(span: int) -> Stub:
 
 
 def _moved(file: tallies.Reader, label: str, span: int) -> bytes:
-    """Its first chunk, as if it began with that span."""
+    """Its first chunk, or all of a day's districts, as if it began with that span."""
     part = file.parts[0]
     shift, chunks = span * SPAN - part.pieces[0].first, {"read": part.chunks["read"]}
     extents = ((each.first + shift, each.last + 1 + shift) for each in part.pieces)
@@ -102,7 +102,9 @@ def _moved(file: tallies.Reader, label: str, span: int) -> bytes:
     head = msgspec.msgpack.encode(
         (label, file._terms, [msgspec.structs.replace(part, pieces=pieces, chunks=chunks)])
     )
-    body = file.read(file._body, tallies._RANGE.unpack_from(part.chunks["read"])[1])
+    body = file.read(
+        file._body, cache.WHOLE if len(pieces) > 2 else tallies._RANGE.unpack_from(chunks["read"])[1]
+    )
     return tallies._PREFIX.pack(tallies._MAGIC, len(head), zlib.crc32(head)) + head + body
 
 

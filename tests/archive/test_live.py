@@ -1,5 +1,6 @@
 """Real nodes load a past, archive it, evict it, revise it and hand it to an empty node."""
 
+import math
 import shutil
 import subprocess
 import sys
@@ -86,6 +87,8 @@ def test_a_load_that_is_killed_and_run_twice_gives_what_a_replay_does_and_no_ale
     real = exported(site, windows[-1:], tmp_path / "real.parquet")
 
     with subprocess.Popen([sys.executable, "-m", "vicinal", "load", site.path, recording]) as first:
+        # It runs at a low priority, so on busy cores it takes as long as they make it.
+        until(lambda: tier.block("n3", CELL, windows[45]) or first.poll() is not None, math.inf)
         until(lambda: tier.block("n3", CELL, windows[45]))
         first.kill()
     done, again = (vicinal("load", site.path, recording) for _ in range(2))

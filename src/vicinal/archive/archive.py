@@ -9,12 +9,13 @@ import msgspec
 
 from vicinal.archive import documents, manifest
 from vicinal.archive.copies import Copies
-from vicinal.archive.encoding import Upload, release_memory
+from vicinal.archive.encoding import Upload
 from vicinal.archive.manifest import HOURS_MANIFEST, MANIFEST, Generation, parse_object
 from vicinal.archive.span import ArchivedSpan, check_sha256
 from vicinal.archive.store import PATIENT, ObjectStore, Patience, open_stores
 from vicinal.archive.tables import layouts
 from vicinal.archive.tables.blocks import Fingerprint
+from vicinal.archive.tables.parquet import release_memory
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.core.timing import SPAN, Timing
 from vicinal.results.index import Index

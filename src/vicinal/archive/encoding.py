@@ -8,12 +8,11 @@ from typing import NamedTuple
 from zoneinfo import ZoneInfo
 
 import numpy as np
-import pyarrow as pa
 
 from vicinal.archive import hours, manifest
 from vicinal.archive.manifest import File, Generation, Manifest, Part
 from vicinal.archive.tables import blocks, layouts, records, results, tallies, windows
-from vicinal.archive.tables.parquet import Encoded
+from vicinal.archive.tables.parquet import Encoded, release_memory
 from vicinal.archive.tables.runs import Run, runs_of
 from vicinal.core.configuration import Name
 from vicinal.core.timing import HOUR_S, SPAN, Timing
@@ -67,11 +66,13 @@ def encode(
         table for scope, source in sources.items() for table in hours.tables([source], scope, *hours_s)
     )
     files[manifest.RECORDS] = Encoded(records.write(each.summary for each in rests), [])
-    release_memory()
-    files |= _window_files(runs, rests)
-    listed = {n: File(len(f.data), hashlib.sha256(f.data).hexdigest(), f.ranges) for n, f in files.items()}
     lists = [layouts.encode(run.index) for run in runs]
     parts = [part_of(run, layouts.name_of(data)) for run, data in zip(runs, lists, strict=True)]
+    files |= _row_files(runs)
+    runs.clear()  # To make room.
+    release_memory()
+    files |= _byte_files(rests)
+    listed = {n: File(len(f.data), hashlib.sha256(f.data).hexdigest(), f.ranges) for n, f in files.items()}
     hashes = [*(file.sha256 for file in listed.values()), *(part.layout for part in parts)]
     tag = hashlib.sha256("".join(hashes).encode()).hexdigest()[:12]
     generation = Generation(sum(each.serial for each in rests), digest, tag)
@@ -82,18 +83,18 @@ def encode(
     )
 
 
-def release_memory() -> None:
-    """Gives back to the system what has been freed, since the next step's large arrays cannot reuse it."""
-    pa.system_memory_pool().release_unused()
+def _row_files(runs: list[Run]) -> dict[str, Encoded]:
+    return {
+        manifest.SENSORS: windows.write_sensors(runs),
+        manifest.DISTRICTS: results.write(table for run in runs for table in results.plain_windows(run)),
+        manifest.CURVES: windows.write_curves(runs),
+    }
 
 
-def _window_files(runs: list[Run], rests: list[Value]) -> dict[str, Encoded]:
+def _byte_files(rests: list[Value]) -> dict[str, Encoded]:
     summaries = ([blocks.decompressed(each.summary)] for each in rests)
     remainders = ([each.used, blocks.decompressed(each.detail)] for each in rests)
     return {
-        manifest.SENSORS: windows.write_sensors(runs),  # First, since it needs the most memory.
-        manifest.DISTRICTS: results.write(table for run in runs for table in results.plain_windows(run)),
-        manifest.CURVES: windows.write_curves(runs),
         manifest.SUMMARIES: windows.write_bytes(summaries, ["summary"], BYTES_GROUP_WINDOWS),
         manifest.BLOCKS: windows.write_bytes(remainders, ["used", "remainder"], BYTES_GROUP_WINDOWS),
     }

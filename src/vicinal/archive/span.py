@@ -127,6 +127,7 @@ class ArchivedSpan:
     def _rebuilt(self, part: int, some: slice) -> list[Value]:
         listed, rows = self.manifest.parts[part], len(self.indexes[part].owner["sensor"])
         chosen = listed.windows[some]
+        parquet.release_memory()
         wide, groups = windows.empty_columns((len(chosen), rows)), self.series.groups[part]
         order, low = np.concatenate([np.zeros(0, np.intp), *groups]).argsort(), 0
         for group, own in enumerate(groups):

@@ -53,6 +53,11 @@ def write(tables: Iterable[pa.Table], schema: pa.Schema, encodings: Mapping[str,
     return Encoded(data, [(a, b - a, zlib.crc32(memoryview(data)[a:b])) for a, b in pairwise(cuts)])
 
 
+def release_memory() -> None:
+    """Gives back to the system what has been freed, since the next step's large arrays cannot reuse it."""
+    pa.system_memory_pool().release_unused()
+
+
 def checked(data: bytes, checksum: int, name: str) -> bytes:
     if zlib.crc32(data) != checksum:
         raise Damaged(f"{name} fails its checksum")

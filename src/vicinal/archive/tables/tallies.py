@@ -18,6 +18,7 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
+from vicinal.archive.tables.parquet import release_memory
 from vicinal.archive.tables.runs import SLICE_VALUES, Run
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.configuration import Name
@@ -28,10 +29,12 @@ from vicinal.results.index import Index
 from vicinal.results.means import plus_means, views_of
 from vicinal.results.rollup import TALLY_TERMS, Samples, Tally
 
-CHUNK_TALLIES = 512
+CHUNK_TALLIES, CHUNK_ROWS_MAX = 512, 256
 STEP_VALUES, STEP_TALLIES = 100_000, 20_000
 """Rows times windows, and rows times pieces, that are summed at once."""
 FIRST_READ_BYTES = 32 << 10
+ZSTD_LEVEL = 16
+"""Tallies are kept for years, and this is a small part of the work of making them."""
 EXTREMES = 4
 _PREFIX = struct.Struct("<8sII")
 """What the file is, and the size and checksum of its header."""
@@ -106,7 +109,8 @@ def write(label: str, scope: str, runs: Sequence[Run], cuts: Sequence[int]) -> b
 def file_of(label: str, drafts: Sequence[Draft]) -> bytes:
     body, parts = bytearray(), []
     for configuration, pieces, views, slices in drafts:
-        chunk_rows, chunks = max(CHUNK_TALLIES // len(pieces), 1), {view: bytearray() for view in views}
+        chunk_rows = min(max(CHUNK_TALLIES // len(pieces), 1), CHUNK_ROWS_MAX)
+        chunks = {view: bytearray() for view in views}
         for tally in slices(chunk_rows):
             flat = _flat(tally).view(np.uint64)
             bits = flat.reshape(len(views), -1, len(pieces), flat.shape[1])
@@ -141,6 +145,7 @@ def _slices(run: Run, scope: str, places: list[Ints], chunk_rows: int) -> Iterat
     wide = whole_chunks(SLICE_VALUES // len(run.serials))
     step = whole_chunks(min(STEP_VALUES // len(run.serials), STEP_TALLIES // len(places)))
     for rows in (every[at : at + wide] for at in range(0, len(every), wide)):
+        release_memory()
         taken = [run.take(scope, rows, view) for view in views]
         for some in (np.arange(at, min(at + step, len(rows))) for at in range(0, len(rows), step)):
             summed = _of_views(run, scope, taken, rows, some, places)
@@ -210,7 +215,7 @@ def _packed(bits: NDArray[Any]) -> bytes:
         return b""
     planes = np.ascontiguousarray(columns[used], "<u8").view(np.uint8).reshape(len(used), -1, 8)
     head = np.array([len(used), *used], "<u2").tobytes()
-    return zstandard.compress(head + planes.transpose(0, 2, 1).tobytes())
+    return zstandard.compress(head + planes.transpose(0, 2, 1).tobytes(), ZSTD_LEVEL)
 
 
 class Reader:

@@ -81,6 +81,7 @@ def _sensor_groups(run: Run) -> Iterator[pa.Table]:
     index, groups, step = run.index, groups_of(run.index, len(run.serials)), SLICE_VALUES // GROUP_VALUES
     starts_s, ids = run.windows * index.layout.timing.window_s, index.id_arrays["sensor"]
     for some in (groups[at : at + step] for at in range(0, len(groups), step)):
+        parquet.release_memory()
         wide, first = _stacked(run, np.concatenate(some)), 0
         for rows in some:
             columns = {name: column[first : first + len(rows)].ravel() for name, column in wide.items()}
