@@ -59,16 +59,60 @@ A sensor's day decoded 8,640 whole blocks. The cache now keeps the newest 75 spa
 2.4 more bytes on those spans. Keeping all spans so would raise a node's disk by 57%. Replacing SQLite by that table would
 lower it, but would put every site through eviction's risks.
 
+## Long reads
+
+[Compacted days](reports.md) took a sensor's five years by day from 27 s to 10 on crowded cores, and a district's month from 0.38 s to 0.11–0.21.
+A third of the CPU that was left went on listing 43,800 stubs again after each commit. With their totals kept, the five years take 1.8 to 2.3 s.
+
+The first measure of a new node's month, 0.5 s, was wrong. The benchmark had cut the districts' files short, so the node found them damaged and read the spans.
+
+## Memory
+
+The lossy hour's peak went from 445 to 394 MB, counted in thousands of the kernel's kB. There were four peaks, and each hid the next:
+
+| Step | Peak | Change | After |
+|---|---|---|---|
+| Rebuilding the blocks to check them | 440 | Batches of 3.5 million values, not 5, and `malloc_trim` before each | 356 |
+| Tallies, with one piece an hour | 426 | At most 256 rows a chunk | 378 |
+| Summaries and remainders | 409 | Written after the blocks are freed | Not measured apart |
+| `hours.parquet` | 402 | Slices of 5,000 rows, not 16,000 | 344 |
+
+Summing another view only for the rows in which it differs took the lossy hour's tallies from 58 to 36 s of CPU, with the same bytes.
+
 ## What was missed
 
 | Target | Result | Why, and what would close it |
 |---|---|---|
-| A sensor's five years by day in 2 s | 27 s, beside a node that was filling in a month | It opens 43,800 objects, at 0.3 ms of CPU each. Sixteen threads did not help on a folder. It needs tallies compacted by month, which is not built |
-| A sensor's day in 0.3 s | 0.31 and 0.53 s in two runs, from 5 s. Evicted, 0.7 s | Of 0.33 s in the worker, over half renders JSON, and a quarter reads Parquet |
-| A district's uncached month in 0.2 s | 0.38 s, from 10 to 17 s | The same 720 objects. With no archive and no cache on any replica, it is as slow as before |
-| A day's ranking in SQL in 0.5 s | 1.1 s, as a whole command on S3 | Importing Arrow and DuckDB takes about 0.5 s of it |
-| Archiving raises the median wait by under a tenth | Not measured | The archiver is a child at the lowest priority |
-| Lossy: 6.1 bytes, 0.4 TB, 12 GB | 6.2, 0.49 and 19, with a whole-hour zone | Tallies take 0.61, where the study had 0.39 without the other views and the likely range |
-| Archiving in 400 MB | 370 calm; 445 lossy | It holds the span's decompressed blocks. Smaller slices and a fixed mmap threshold, together, took lossy from 505 |
+| A sensor's five years by day in 2 s | 1.77 and 2.28 s in two runs | 1.1 s is the 1,826 files, and the rest is 59 pages |
+| A district's month in 0.2 s, on a new node | 0.21 s, with three nodes on three cores | |
+| A sensor's day in 0.3 s | 0.36 and 0.44 s, from 5 s. Evicted, 0.54 and 0.97 s | Half of the worker's time renders JSON, and a third reads Parquet |
+| A day's ranking in SQL in 0.5 s | 1.3 and 1.9 s, as a whole command on S3 | Importing Arrow and DuckDB takes about 0.5 s of it |
+| Archiving raises the median wait by under a tenth | By 22% and 20%, from 0.32 s | That is with a backlog of 24 hours to archive and to cache, at the lowest priority. Without one, under 2% of windows meet the archiver, which was not measured apart |
+| Lossy: 6.1 bytes, 0.4 TB, 12 GB | 6.72, 0.84 and 14. With a whole-hour zone, 6.25 and 0.54 | See below |
 
-At `d56b5bc`, `vicinal chaos --gateways 40 --minutes 6 --seed 12805 --archive` passed its 12 faults, and a slow store did refuse evicted reads.
+A lossy tally takes 142 bytes, and 0.4 TB needs about 50. Most of it is 24 sums of offsets, each on a grid of 2^-26, which hours need to stay the same to the bit.
+
+| Tried on the lossy hour | Result |
+|---|---|
+| Each byte plane compressed apart | 138 bytes a tally |
+| Integers on the grid; with their planes apart | 131; 127 |
+| Their magnitudes alone, with no cost for lengths | 117 |
+| `shape` of exact rows set to the usual one | 0.349 bytes a sensor and window, from 0.354 |
+| `rest`, `sd` and `count` split by byte, or plain | All larger than with a dictionary |
+| Zstandard 16 for tallies (kept) | 6% smaller when calm |
+
+So only coarser bounds for old hours would meet the target, and those would change published values.
+
+## Runs on real nodes
+
+`aqi36` was loaded on three nodes. One node was killed after 30 s, and the load after 60 s. A second load, with that node still down, added the other 6,455 windows. A third
+added none. All 683,202 results equalled a replay's.
+
+| Commit | `vicinal chaos --archive` | Faults; of the store or an eviction | Result |
+|---|---|---|---|
+| `d56b5bc` | `--gateways 40 --minutes 6 --seed 12805` | 12 | Passed |
+| `a8d6be2` | `--gateways 16 --minutes 20 --window 5 --reads 10 --seed 4701` | 77; 14, of all five kinds | Passed |
+| `899ad80` | `--gateways 16 --minutes 12 --window 5 --reads 10 --seed 4702 --nodes 4 --cells 2`, with only those five kinds, `restore-all` and `empty-disk` | 40; 29 | **Failed** on alerts, and not on history |
+
+In the last, an alert opened as all nodes were restored, and was told only under a `restored` key. After a second restore it was told again under its plain key. And after one restore that took 26 s to
+resume, on three cores shared with a benchmark, 12 messages came late, those shown by 3 s.

@@ -14,3 +14,6 @@ while it did not.
 holds is then as on an old disk: unused, and erased once three others have it. A backup of a node that shares no cell is still refused.
 
 **Not chosen:** restoring any backup on any node. The operator would see "Restored" for a node that had got none of its history.
+
+**Afterwards,** two runs of four minutes on nine nodes, with only replacements and restores, had no restore refused. Neither passed. In the first, the code was edited
+under the running nodes, which then answered 500. The second shared its three cores with two test suites, and broke 267 checks of deadlines and refusals.

@@ -4,10 +4,11 @@ from zoneinfo import ZoneInfo
 
 import pytest
 
+from tests.api.rig import until
 from tests.archive.past import MIDNIGHT_S, Past, value_at
 from tests.archive.test_answers import answers, subjects
 from vicinal.api.query.catalog import Catalog
-from vicinal.api.rollups import cache, days
+from vicinal.api.rollups import builder, cache, days
 from vicinal.client.export import confirmed_cells
 from vicinal.core.timing import DAY_S, SPAN, Timing
 from vicinal.replication.store import Value
@@ -15,6 +16,7 @@ from vicinal.report.calendar import Calendar, DayParts
 from vicinal.report.hours import HourReader
 from vicinal.report.tables import SCOPES, figures_table
 
+WANTED = builder._wanted
 ZONE = "Asia/Kolkata"
 STEPS = "step=day", f"step=day&tz={ZONE}"
 LOCAL_DAY = MIDNIGHT_S + 66_600, MIDNIGHT_S + 66_600 + DAY_S
@@ -45,7 +47,7 @@ def past(tmp_path):
         yield made
 
 
-def test_compacted_days_change_no_answer_and_stand_in_for_their_spans(past):
+def test_compacted_days_change_no_answer_and_stand_in_for_their_spans(past, monkeypatch):
     before = everything(past)
     paths = [
         f"/v1/history?from={LOCAL_DAY[0]}&to={LOCAL_DAY[1]}&tz={ZONE}&{each}"
@@ -57,8 +59,13 @@ def test_compacted_days_change_no_answer_and_stand_in_for_their_spans(past):
     assert everything(past) == before
 
     past.evict(expired=True)
-    compact(past)
-    assert len(list(past.store.glob("days/*/*"))) == 8
+    with monkeypatch.context() as patch:  # The node moves them to the archive by itself.
+        patch.setattr(builder, "_wanted", WANTED)
+        patch.setattr(builder, "CHECK_S", 0.2)
+        patch.setitem(builder.USUAL_SPANS, "district", 1)
+        past.forget()
+        until(lambda: len(list(past.store.glob("days/*/*.hours"))) == 2, 300)
+    assert not list(past.site.data_dir("n1").glob(f"{cache.FOLDER}/*/day-*"))
     assert everything(past) == before
     for path in past.store.glob("spans/*/*/*.tallies"):
         path.unlink()
