@@ -28,7 +28,8 @@ repeat a summed version with another value. The survivor cannot know which windo
 The readers are `Entry`, series, tallies and the blocks for export. The archive is read by other programs, so a span is raised by Paxos before it is
 uploaded again. A window that the survivor lacks has no version to raise, so reads that touch it are refused until it is filled in.
 
-A test with two rebuilds found that the fast path for the newest results kept its old floor.
+A test with two rebuilds found that the fast path for the newest results kept its old floor. A live test failed two times in three, as the store still had the survivor's
+generation beside a later one by the lost nodes. That counted as uploaded, so the archive kept values that the nodes no longer served. It no longer does.
 
 ## Lost nodes that return together
 

@@ -20,6 +20,10 @@ fault, which is counted too.
 | 12 | d56b5bcc | All, 22 | 20 | 73 | 5 | **Fail:** `restore` refused a backup |
 | 13 | 9208892d | Healing, 31 | 20 | 48 | 16 | **Fail:** six slow reads |
 | 14 | c8814c50 | Healing, 32 | | 0 | 0 | Stopped after 6 s, as it lacked the fix for run 13 |
+| 15 | 304d1d30 | Healing, 32 | 22 | 55 | 18 | **Fail:** one slow read |
+| 16 | 51777174 | All, 33 | 24 | 75 | 6 | Pass |
+| 17 | 5b92711e | Healing, 34 | 21 | 48 | 16 | **Fail:** nine slow reads |
+| 18 | 3dda4400 | All, 35 | 4 of 21 | 14 | 1 | **Fail:** stalled after `restore-all`. Stopped before it was judged |
 
 So 94 faults with 6 replacements are in runs that passed, against a target of 200 with 20. No judged run lost an acknowledged report, or gave
 a version two values.
@@ -55,3 +59,11 @@ then waited 2 s for the cut-off peer before it tried again, and four such waits 
 **Run 13.** Six reads of hours had no answer in 8 s, just after a zone was paused. Such a read first asks each replica whether it has the hours cached. The last to be asked
 got a whole minute, as if it were the only hope, and that was the paused one. This fits the record, in which one live replica had been an heir for 14 s, but the record
 does not show the refusals. A test on a virtual clock shows the wait, which now ends after 2.5 s.
+
+**Run 15.** One read of history, asked 2 s before a zone was killed, had no answer in 8 s. Run 16 and some tests were on the same cores. Reads of history were slow on a replica
+that had just restarted, and its other reads were not, so its read worker was probably still starting. Other nodes now pass over such a replica after 2.5 s.
+
+**Run 17** shared its four cores with run 18, with live tests, and perhaps with other checks. Nine reads of history, in three bursts, had no answer in 8 s. In the two that were
+looked at, history was already slow before the fault, and in one on every node. Read workers have the lowest priority, so overload strikes them first. Nothing was changed for this.
+
+**Run 18.** `apply` ran while the restored nodes were still starting, reached too few registrars, and exited 0. The site then waited for it for ever. It now fails unless enough have answered.

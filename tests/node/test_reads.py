@@ -69,7 +69,9 @@ def test_a_lasting_answer_ends_before_the_store_can_vouch_for_anything_newer(tmp
         replica = SimpleNamespace(state=SimpleNamespace(store=store))
         replica.holds = lambda claim: store.digest(claim.first, claim.end) == claim.digest
         cells = {"c": SimpleNamespace(replica=replica)}
-        node = ReadProcess([], cells, Background(), None, None, None, lambda _: None, lambda _: True, None)
+        node = ReadProcess(
+            [], cells, Background(), None, None, None, lambda _: None, lambda _: True, None, None
+        )
         with _pipe() as (theirs, node._withdrawals):
             answers = LastingAnswers(theirs)
 
