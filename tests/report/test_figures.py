@@ -130,3 +130,12 @@ def test_a_day_counts_only_if_the_period_has_three_quarters_of_it():
     [row], over = report_of(calendar_of(66, first=7), table_of("pm10", np.full((72, 1), 60.0)))
     assert (row["hours_measured"], row["capture_percent"], row["days_measured"]) == (59, 100, 2)
     assert (over["EU 2026 daily"][0]["at_most"], over["EU 2026 yearly"][0]["verdict"]) == (2, "over")
+
+
+def test_a_few_hours_give_no_verdict_on_days():
+    _, over = report_of(calendar_of(10), table_of("pm10", np.full((10, 1), 60.0)))
+    assert [over["EU 2026 daily"][0][name] for name in ("measured", "at_most", "verdict")] == [
+        None,
+        None,
+        "undecided",
+    ]

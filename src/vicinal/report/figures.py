@@ -115,11 +115,14 @@ class Figures:
         return found
 
     def exceedances(self, limit: Limit) -> Figure:
-        """How many hours or days were over a limit that counts them."""
+        """How many hours or days were over a limit that counts them. NaN if there was none to count."""
         at = self._counted.index(limit)
-        measured, low, high = (each.over[at].astype(float) for each in self._sums)
-        any_measured = np.isfinite(self._sums[0].highest[list(COUNTED).index(limit.statistic)])
-        return Figure(np.where(any_measured, measured, np.nan), low, high)
+        counted = (
+            each.days > 0 if limit.statistic != "hour" else ~np.isnan(each.lowest) for each in self._sums
+        )
+        return Figure(
+            *(np.where(some, each.over[at], np.nan) for some, each in zip(counted, self._sums, strict=True))
+        )
 
     def chart(self, district: str) -> Figure:
         """Its mean by day, or in a short period by hour."""
