@@ -29,6 +29,11 @@ def test_a_mixed_fleet_keeps_every_promise_through_an_edit_a_blackout_and_wrong_
     assert passed(Schedule(2, Shape(windows=18, mixed=True), faults)).evidence["exact hours from means"]
 
 
+def test_every_due_alert_is_told_on_time_and_corrected_while_the_majority_comes_and_goes():
+    evidence = passed(Schedule(2, Shape(), ("long-outage", "second-restarts"))).evidence
+    assert evidence["alerts due at the webhook"] > 3 and evidence["corrections"] > 3
+
+
 def test_a_site_replaces_a_node_and_loses_its_store_with_history_evicted():
     passed(Schedule(3, Shape(spares=1, archive=True, windows=14), ("replace", "store-down")))
 
