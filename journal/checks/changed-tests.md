@@ -64,3 +64,5 @@ Each is by a model tester who did not write the change.
 | 017df334 | Backups keep the webhooks' receipts | Stricter: an expected failure now passes, once its story copies the receipts as a backup does |
 | 51b1271c | The whole simulation strikes no store under a mixed fleet | No check changed, but that pair is no longer tried |
 | c56c703a | The simulation of alerts is deleted | The same checkers judge the whole simulation. But the old test demanded over 20 alerts and 3 corrections of each seed, and the new ones demand none. Reported |
+| c0b8f162 | Late humidity is a cause to revise a corrected reading. The excuse of 9ad1b433 now goes by the windows gained | As strict. The excuse needs two sent reports that differ so, and covers only that sensor and its district |
+| ddc56009 | The live test of a rebuild first waits for the archive | As strict. The assertions are the same |

@@ -48,6 +48,7 @@ class Upgrade:
     def run(self, port: int) -> None:
         deployment = self._deployment
         self._run_old_release(port)
+        until("status has no complaint about clocks or rules", self._has_no_complaint)
         backed_up = self._back_up()
         self._replace_release()
         if self._version == "0.1.0":
@@ -77,6 +78,10 @@ class Upgrade:
         for gateway in self._held, self._upgraded:
             deployment.run(*deployment.command_of(f"g{gateway}"), "--hold")
         time.sleep(60)
+
+    def _has_no_complaint(self) -> bool:
+        status = self._deployment.run("status", self._deployment.site, check=False)
+        return "clock" not in status and "rule" not in status
 
     def _backup_of(self, node: str) -> Path:
         return self._deployment.folder / "backups" / node
