@@ -6,3 +6,25 @@ them, reads of the whole country, and five nodes lost at once. Nor can it hold t
 
 The smallest cluster that answers this has the target's fifteen 2-core nodes. The load needs a core for each 2,000 gateways, and the
 observers four for each million sensors.
+
+## First runs: both failed
+
+Each ran once, from a cold start, with TLS, 500 reads a second and 7.5% of gateways dead. Sixteen 8-core machines played the gateways.
+
+| | Ten million, a node killed | 250,000 gateways, a storm and a zone lost |
+|---|---|---|
+| Commit | 5b92711 | 5660299 |
+| Wait: median, worst | Over 60 s | 8.9 s, 20.6 s |
+| Live sensors first published unheard | 95% | 72% |
+| Core-seconds a window on the busiest node, of 20 | 9.8 | 9.1 |
+| Its memory | 7.1 GB | 3.8 GB |
+| Between zones, a window | 157 MB | 289 MB |
+
+Neither site recovered, so many reports were still in the gateways' spools at the end. Two causes showed.
+
+- **Connecting fed itself.** Before any fault, one node accepted 480,000 connections in 190 s and finished 31,000 handshakes. Gateways had
+  given up on the rest, and dialled again. Loopback had not shown this.
+- **The machines' network is a tunnel that runs on their own cores.** With stolen time it took half of them, in proportion to packets.
+
+**The next question.** Does the site keep up once gateways dial less, on two cores that it has to itself? That takes 4-core machines with each
+node held to two, and twice the load machines, since those were full after the storm.

@@ -1,7 +1,9 @@
 """The live bench, split into roles for separate machines. README.md beside it gives the commands."""
 
+import math
 import os
 import time
+from itertools import zip_longest
 from pathlib import Path
 from typing import Annotated
 
@@ -230,7 +232,7 @@ def summarise(records: Annotated[list[Path], typer.Argument(help="Every role's J
         "datagrams_overdue": sum(share["fed"]["overdue"] for share in shares),
         "gateway_lag_s_max": max((share["fed"]["lag_s_max"] for share in shares), default=None),
         "stored_by_window_s": list(
-            map(max, zip(*(share["stored_by_window_s"] for share in shares), strict=True))
+            map(max, zip_longest(*(share["stored_by_window_s"] for share in shares), fillvalue=math.inf))
         ),
         "ended_unasked": [text for part in nodes + shares for text in part["ended"]],
     }
