@@ -108,7 +108,7 @@ def test_a_hedge_that_connects_after_the_receipt_does_not_send_the_report_again(
 
     monkeypatch.setattr(Link, "connect", connect_late)
     monkeypatch.setattr(Link, "post", noting)
-    monkeypatch.setattr("vicinal.gateway.uplink.replica_selection.Router.hedge_s", lambda _: 0.2)
+    monkeypatch.setattr("vicinal.gateway.uplink.replica_selection.Router.hedge_s", lambda *_, **__: 0.2)
     first.delay = second.delay = lambda: 0.5
     run_until(centre, lambda: len(late) >= 6)
     assert not repeated
@@ -122,7 +122,7 @@ def test_no_other_node_is_dialled_while_a_handshake_is_in_a_healthy_nodes_queue(
             await centre.replicas[0].stop()
             async with await asyncio.start_server(lambda _, end: accepted.append(end), node.host, node.port):
                 background.spawn(link.connect(0, patience_s))
-                await until(lambda: accepted and link._shaking_s)
+                await until(lambda: accepted and link._shaking)
                 hedge = background.spawn(link.connect(1, patience_s))
                 await asyncio.wait([hedge], timeout=0.5 if patience_s else None)
                 assert hedge.done() == (not patience_s)

@@ -142,7 +142,9 @@ def test_a_window_that_is_late_because_its_votes_were_refused_is_not_blamed_on_t
             await until_ready([builder])
             replica = builder._replica
             replica.scheduler.live, replica.state.serial = {1000: not refused}, unpublished
-            replica.gatherer = SimpleNamespace(age_s=lambda _: 12.0, taking_s=lambda: 3600.0)
+            replica.gatherer = SimpleNamespace(
+                age_s=lambda _: 12.0, taking_s=lambda: 3600.0, estimates_by_s=lambda _: 9.0
+            )
             await builder.build(1000, None, [])
             assert [each.job.overloaded for each in process.jobs_of(jobs.Build)] == [True]
             return builder.problem()

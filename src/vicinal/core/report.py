@@ -29,6 +29,8 @@ REPORT_BYTES_MAX = BATCH_BYTES_MAX - (1 << 14)
 DROPPED_S = 3600.0
 """How long a gateway's refusal of a reading keeps the site unhealthy."""
 WITHHELD_PERIODS_MAX = 32
+PATIENCE_S_A_GATEWAY = 1e-4
+"""For each gateway of a node's cells. They all report at once, a third of them to that node."""
 SKEW_S_MAX = 2.0
 """A batch whose `sent_s` is further than this ahead of the central clock is refused."""
 

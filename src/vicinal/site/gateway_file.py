@@ -83,6 +83,8 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     """The serial numbers of nodes' revoked certificates. Releases before 0.3.0 pass over them."""
     schedule: Schedule | None = None
     """From the nodes, and never in the file itself. It wins over the sensors and limits above."""
+    patience_s: int = 0
+    """Stands for `Receipt.patience_s` until the first receipt, so that a large site can start all at once."""
 
     @cached_property
     def terms(self) -> tuple[Term, ...]:

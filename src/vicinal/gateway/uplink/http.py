@@ -4,6 +4,7 @@ It uses a bare HTTP parser, as a full client would add a sixth to a gateway's me
 """
 
 import asyncio
+import random
 import ssl
 import time
 from collections.abc import Container
@@ -16,6 +17,7 @@ import msgspec
 
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import CONTENT_TYPE, Batch, Receipt
+from vicinal.gateway.uplink.dial_pace import DialPace
 from vicinal.gateway.uplink.trust import Trust
 from vicinal.site.auth.tls import CURVES, serial_of, trusting
 from vicinal.site.gateway_file import GatewayFile
@@ -29,7 +31,7 @@ SURPLUS_S = 30.0
 REQUEST_S_MAX = 10.0
 CONNECT_S_MAX = 5.0
 HANDSHAKE_S_MAX = 20.0
-HANDSHAKE_PATIENCE = 2.0
+HANDSHAKE_PATIENCE = 4.0
 """How much longer a healthy node may take over all its gateways' handshakes than over their reports."""
 QUEUE_WAIT_S = 0.1
 """When another request takes the new connection, wait this long for it before opening one more."""
@@ -127,10 +129,12 @@ class Link:
         """For each replica, the place in `CURVES` of the one to offer. It moves on when TLS fails."""
         self._idle: list[list[_Connection]] = [[] for _ in file.links]
         self._dialling: dict[int, asyncio.Task[str]] = {}
+        self._dialled_s: dict[int, float] = {}
+        self._pace = DialPace(random.SystemRandom().random)
         self._requests: dict[_Connection, tuple[int, float]] = {}
         """Those that are under way: to which replica, and since when."""
-        self._shaking_s: dict[int, float] = {}
-        """Since when each replica that has accepted a connection owes its part of the handshake."""
+        self._shaking: set[int] = set()
+        """The replicas that have accepted a connection, and owe their part of the handshake."""
         self._sparing_until_s = 0.0
         self._closed = False
 
@@ -146,11 +150,12 @@ class Link:
             if self._is_queueing(replica, patience_s):
                 await asyncio.sleep(QUEUE_WAIT_S)
                 continue
-            if self.sparing:
-                raise self._unavailable(replica, "not called, as the nodes are crowded with new connections")
             dial = self._dialling.get(replica)
             if dial is None or dial.done():
-                dial = self._dialling[replica] = asyncio.create_task(self._dial(replica))
+                if self.sparing or not self._pace.allows(replica, time.monotonic()):
+                    raise self._unavailable(replica, "not called yet, as the nodes seem crowded with callers")
+                self._dialled_s[replica] = time.monotonic()
+                dial = self._dialling[replica] = asyncio.create_task(self._paced_dial(replica, patience_s))
             await asyncio.wait([dial], timeout=deadline_s - time.monotonic())
             if dial.done() and not dial.cancelled() and dial.result():
                 raise self._unavailable(replica, dial.result())
@@ -191,15 +196,30 @@ class Link:
 
     @property
     def sparing(self) -> bool:
-        return time.monotonic() < self._sparing_until_s and (
-            bool(self._requests) or any(map(self._has_idle, range(self.replicas)))
-        )
+        return time.monotonic() < self._sparing_until_s and self._is_connected()
 
     def spare(self, for_s: float) -> None:
-        """Leaves the nodes' handshakes to gateways that have no connection, as long as this one has any."""
+        """Leaves the nodes' handshakes to gateways that have no connection, as long as this one has any.
+
+        A dial that a node has accepted goes on, since most of its cost in packets is spent.
+        """
         self._sparing_until_s = time.monotonic() + for_s
-        for dial in self._dialling.values():
-            dial.cancel()
+        self._pace.draw_again()
+        for replica, dial in self._dialling.items():
+            if self._closed or replica not in self._shaking:
+                dial.cancel()
+
+    def may_probe(self, replica: int, patience_s: float) -> bool:
+        """Whether it has a connection to the replica, or it is time to open one."""
+        now_s, pace = time.monotonic(), self._pace
+        return self._has_idle(replica) or (
+            pace.allows(replica, now_s)
+            and (not self._is_connected() or pace.allows_standby(now_s, patience_s))
+        )
+
+    def unused(self) -> set[int]:
+        """The replicas whose connection came too late for its request. They close it unless it is used."""
+        return {each for each in range(self.replicas) if self._has_idle(each) and self._idle[each][-1].new}
 
     def stop_sparing(self) -> None:
         """For when the connection that it has does not get a live report through."""
@@ -226,15 +246,21 @@ class Link:
     def _is_queueing(self, replica: int, patience_s: float) -> bool:
         """Whether it already waits in a node's queue, which a new connection would only make longer.
 
-        Another replica's queue counts only for a handshake and the request after it. When all gateways
-        connect at once, no node is quicker than another.
+        Another replica's queue counts only for a dial and the request after it. When all gateways connect at
+        once, no node is quicker than another.
         """
         now_s = time.monotonic()
-        shaking_s = [began_s for to, began_s in self._shaking_s.items() if to != replica]
-        return any(now_s - began_s < HANDSHAKE_PATIENCE * patience_s for began_s in shaking_s) or any(
+        for to, dial in self._dialling.items():
+            limit_s = patience_s * (HANDSHAKE_PATIENCE if to in self._shaking else not dial.done())
+            if to != replica and now_s - self._dialled_s[to] < limit_s:
+                return True
+        return any(
             now_s - began_s < (patience_s if to == replica else connection.new * patience_s / 2)
             for connection, (to, began_s) in self._requests.items()
         )
+
+    def _is_connected(self) -> bool:
+        return bool(self._requests) or any(map(self._has_idle, range(self.replicas)))
 
     def _has_idle(self, replica: int) -> bool:
         idle = self._idle[replica]
@@ -248,6 +274,14 @@ class Link:
         else:
             connection.abort()
 
+    async def _paced_dial(self, replica: int, patience_s: float) -> str:
+        if trouble := await self._dial(replica):
+            took_s = (now_s := time.monotonic()) - self._dialled_s[replica]
+            self._pace.failed(replica, now_s, took_s, patience_s, cut_off=not self._is_connected())
+        else:
+            self._pace.connected(replica)
+        return trouble
+
     async def _dial(self, replica: int) -> str:
         """Returns what went wrong, or nothing."""
         link, loop = self._file.links[replica], asyncio.get_running_loop()
@@ -257,17 +291,17 @@ class Link:
                 plain, _ = await loop.create_connection(asyncio.Protocol, link.host, link.port)
             if plain.is_closing():
                 return "the connection was closed"
-            self._shaking_s[replica] = time.monotonic()
+            self._shaking.add(replica)
             secure = await loop.start_tls(
                 plain, connection, context, server_hostname=link.name, ssl_handshake_timeout=HANDSHAKE_S_MAX
             )
         except (OSError, UnicodeError) as error:
             if type(error) is ssl.SSLError:
                 self._curves[replica] = (self._curves[replica] + 1) % len(CURVES)
-            self._shaking_s.pop(replica, None)
+            self._shaking.discard(replica)
             return str(error) or "no connection in time"
         # The request that waits for it needs a few turns of the event loop to begin.
-        loop.call_later(QUEUE_WAIT_S, self._shaking_s.pop, replica, None)
+        loop.call_later(QUEUE_WAIT_S, self._shaking.discard, replica)
         if secure is None or secure.is_closing():
             return "the connection was closed"
         connection.connection_made(secure)

@@ -9,6 +9,7 @@ from vicinal.core.timing import Timing
 HEDGE_S_MIN = 0.25
 HEDGE_S_QUICK_LINK_MAX = 0.4
 RETRY_S_MIN, RETRY_S_MAX = 0.1, 3.0
+CROWDED_S_MAX = 7.0
 HEARTBEAT_S = 25.0
 STANDBY_S = 240.0
 QUIET_BEFORE_S, QUIET_AFTER_S, QUIET_AFTER_S_MAX = 1.0, 1.5, 3.0
@@ -48,7 +49,7 @@ class _Delay:
 class Router:
     """Replicas are numbered in order of preference. Times are monotonic."""
 
-    def __init__(self, replicas: int) -> None:
+    def __init__(self, replicas: int, patience_s: float = 0.0) -> None:
         self._replicas = [_Replica() for _ in range(replicas)]
         self._stored = _Delay()
         self._lately_s: deque[float] = deque(maxlen=3)
@@ -56,7 +57,7 @@ class Router:
         self._link_s = math.inf
         self._probed: set[int] = set()
         """Those that have been due a probe since any replica last came back."""
-        self.patience_s = 0.0
+        self.patience_s = patience_s
         """From the last receipt. Its own past cannot tell a gateway where it will stand in the next queue."""
 
     def order(self) -> list[int]:
@@ -72,17 +73,20 @@ class Router:
         state = self._replicas[replica]
         state.hung = not answered and (state.hung or took_s >= RETRY_S_MAX)
 
-    def hedge_s(self) -> float:
+    def hedge_s(self, crowded: bool = False) -> float:
         """How long to wait for one replica before also asking the next.
 
         Slow acknowledgements raise it, so that a busy centre is not sent everything twice. Only a slow
         link, or a centre that is slow every time, raises it far, so that a paused node stays cheap.
+        Nodes that say that they are `crowded` get longer still.
         """
         link_s = self._link_s if self._link_s < math.inf else 0.0
         usual_s = min(self._stored.mean_s, min(self._lately_s, default=0.0))
         ceiling_s = min(max(HEDGE_S_QUICK_LINK_MAX, 5 * link_s, 3 * usual_s), RETRY_S_MAX)
         own_s = min(max(HEDGE_S_MIN, self._stored.high_s, 1.5 * link_s), ceiling_s)
-        return max(own_s, min(self.patience_s, RETRY_S_MAX))
+        return max(
+            own_s, min(self.patience_s, RETRY_S_MAX), crowded * min(2 * self.patience_s, CROWDED_S_MAX)
+        )
 
     def answered(self, replica: int, now_s: float, round_trip_s: float, stored: bool) -> None:
         state = self._replicas[replica]

@@ -20,6 +20,7 @@ LIVE_S = 12.0
 """For this long after its window's close a report can still meet the deadline, and so is urgent."""
 LIVE_AT_ONCE_MAX = 4
 RETRY_AFTER_S_MAX = 60.0
+PATIENCE_S_MAX = 10.0
 SLOWEST_TRY = 10
 HOLD_POLL_S = 0.25
 ORDER_GAP_S, LISTING_S = 1.0, 60.0
@@ -37,7 +38,7 @@ class Uplink:
         on_stored: Callable[[Entry], None] | None,
     ) -> None:
         self.link = link
-        self.router = Router(link.replicas)
+        self.router = Router(link.replicas, core.file.patience_s)
         self._core, self._tasks, self._held, self._on_stored = core, tasks, held, on_stored
         self._live: set[tuple[int, int]] = set()
         self._probing: set[int] = set()
@@ -54,7 +55,7 @@ class Uplink:
 
     def relink(self, link: Link) -> None:
         self.link.close()
-        self.link, self.router = link, Router(link.replicas)
+        self.link, self.router = link, Router(link.replicas, self.router.patience_s)
 
     def send(self, entry: Entry) -> None:
         """Takes a report that has just been spooled."""
@@ -70,10 +71,13 @@ class Uplink:
 
     def warm(self) -> None:
         """Opens the connections that the next close will need. An empty batch is the probe."""
-        if self.link.sparing:
-            return
-        self.link.trim(self.router.order()[:2])
-        due = set(self.router.to_probe(time.monotonic())) - self._probing
+        link, router, due = self.link, self.router, self.link.unused()
+        if not link.sparing:
+            link.trim(router.order()[:2])
+            due.update(
+                each for each in router.to_probe(time.monotonic()) if link.may_probe(each, router.patience_s)
+            )
+        due -= self._probing
         if due and not self._held():
             self._probing |= due
             for replica in due:
@@ -171,7 +175,7 @@ class Uplink:
     async def _race(self, entries: list[Entry]) -> bool:
         """A hedged request. The losers run on, because cancelling one would close its connection."""
         router, unanswered = self.router, list[int]()
-        order, hedge_s = router.order(), router.hedge_s()
+        order, hedge_s = router.order(), router.hedge_s(crowded=self.link.sparing)
 
         async def attempt(replica: int) -> int | None:
             unanswered.append(replica)
@@ -247,7 +251,7 @@ class Uplink:
                 self._turning_away.add(replica)
             return None
         router.ended(replica, time.monotonic() - asked_s, answered=True)
-        now_s, router.patience_s = time.monotonic(), receipt.patience_s
+        now_s, router.patience_s = time.monotonic(), min(receipt.patience_s, PATIENCE_S_MAX)
         core.notices.heard(notices)
         core.tally.losses.heard()
         returning = self._is_returning()

@@ -8,7 +8,7 @@ from itertools import chain
 import msgspec
 
 from vicinal.aio import monotonic_s
-from vicinal.core.report import Outcome, Receipt
+from vicinal.core.report import PATIENCE_S_A_GATEWAY, Outcome, Receipt
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.routing_table import Routes
@@ -20,8 +20,6 @@ CROWDED_RETRY_S = 15.0
 """While handshakes queue, gateways that have got through are asked to open no more connections for this."""
 CROWDED_HELD_S = 3.0
 """So is one whose request was held for this long."""
-PATIENCE_S_A_GATEWAY = 1e-4
-"""For each gateway of a node's cells. They all report at once, a third of them to this node."""
 HELD_STEP_S = 1 / 32
 """`Receipt.held_s` is rounded down to this, which only loosens the bound that it puts on a clock."""
 

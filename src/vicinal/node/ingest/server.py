@@ -408,7 +408,8 @@ class GatewayServer:
         """Returns whether any are left for this process to answer."""
         try:
             while not self._pass_again and self._hellos:
-                if not self._pass_on(self._hellos[-1].socket, self.connections):
+                client = self._hellos[-1].socket
+                if not (has_left(client) or self._pass_on(client, self.connections)):
                     return True
                 self._hellos.pop().socket.close()
                 self._shook_s = monotonic()

@@ -13,7 +13,7 @@ from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.fleet import check_fleet
 from vicinal.core.kinds import Kinds, KindSettings, Ranges
-from vicinal.core.report import ALWAYS_FITTING, check_gateway_size
+from vicinal.core.report import ALWAYS_FITTING, PATIENCE_S_A_GATEWAY, check_gateway_size
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.site import gateway_file, paths
@@ -183,6 +183,7 @@ def new_gateway(
     ca_pem: str,
 ) -> tuple[GatewayFile, Grant]:
     token, grant = new_token(Role.GATEWAY, roster.gateway)
+    patience_s = PATIENCE_S_A_GATEWAY * sum(len(c.gateways) for c in plan.cells if replicas[0] in c.replicas)
     file = GatewayFile(
         format=gateway_file.FORMAT,
         site=plan.site,
@@ -198,5 +199,6 @@ def new_gateway(
         lateness_days=settings.lateness_days,
         first_window=plan.first_window,
         enrolled_s=int(time.time()),
+        patience_s=round(patience_s),
     )
     return file, grant
