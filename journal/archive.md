@@ -113,6 +113,7 @@ added none. All 683,202 results equalled a replay's.
 | `d56b5bc` | `--gateways 40 --minutes 6 --seed 12805` | 12 | Passed |
 | `a8d6be2` | `--gateways 16 --minutes 20 --window 5 --reads 10 --seed 4701` | 77; 14, of all five kinds | Passed |
 | `899ad80` | `--gateways 16 --minutes 12 --window 5 --reads 10 --seed 4702 --nodes 4 --cells 2`, with only those five kinds, `restore-all` and `empty-disk` | 40; 29 | **Failed** on alerts, and not on history |
+| `5bf31aa` | `--gateways 16 --minutes 12 --window 5 --reads 10 --seed 4703 --history 1200 --cells 2`, with only those five kinds, `old-disk`, `restore` and `damage` | 42; 27 | Passed |
 
-In the last, an alert opened as all nodes were restored, and was told only under a `restored` key. After a second restore it was told again under its plain key. And after one restore that took 26 s to
+In the run that failed, an alert opened as all nodes were restored, and was told only under a `restored` key. After a second restore it was told again under its plain key. And after one restore that took 26 s to
 resume, on three cores shared with a benchmark, 12 messages came late, those shown by 3 s.
