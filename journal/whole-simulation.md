@@ -37,7 +37,7 @@ for each call.
 | No `epoll` call unless something has arrived, and no trial to time the warming | Within the noise of the machine |
 | 5 gateways for 8, half the reads, 5 rules for 8, 2 late sensors for 8 | None seen, on another seed. So most of the workload was put back |
 | Debian's optimized Python | 44.0 s against 44.5 |
-| Windows of 60 s | 11 times real time where 10 s gave 5 to 7, but fewer faults for each second of a core |
+| Windows of 60 s | 11 to 14 times real time where 10 s gave 5 to 7, but fewer faults for each second of a core |
 
 Free workers would give 1.3 to 1.5 times. The rest would take slower heartbeats, which changes what is tested. Neither was built.
 
@@ -72,6 +72,8 @@ Nine more were tried, and **not found** in two or three schedules aimed at each.
   [Fixed](lost-cells.md).
 - **An upgrade from level 1 stalled after its first node.** Rules had gained fields. msgspec sizes a struct's header by its number of fields, even those that it omits, so the
   digest of a site's first settings changed. The new node never finished its start read. The digest is now taken from plain maps. A unit test pinned it, and had not yet been run.
+- **Open: two `dark` alerts with one opening.** With windows of 60 s and an outage of 78 s, a district had the stopped cell's alert, cleared, and its block's own, open. Their ids
+  differ and nothing goes back, but the checker allows one opening to one alert. It is seed 8002 at `eeb92a5`, and an expected failure in `tests/alerts/test_stoppages.py`.
 - **Left as it is:** reports of the windows around a clean stop come up to 40 s after the third replica is back, since gateways are told to ask again after 20 to 40 s.
   Asking sooner would multiply the load for as long as that replica is away. Two schedules ended in doubt by it, so `second-restarts` now begins only with time to spare.
 
@@ -83,6 +85,24 @@ Failures that were the tests' own:
 - `edit-one-down` went by an operator's folder that did not yet know a new spare for a registrar.
 - With windows of 60 s, the mixed fleet's means were one window long. The nodes rightly published them, and the checker expected the weather.
 - The faults of the archive struck before the upgrade that starts it, and compared answers that late means were revising.
+
+## Runs
+
+Most batches were stopped early, for want of cores. The first four ran while the simulation was being built, and their counts are approximate. One more was spoilt by a change of its code.
+
+| First seed | Schedules | Outcome |
+|---|---|---|
+| 0 | 45 | 6 failed, by the tests' own faults of the archive and of damage |
+| 1000 | 19 | 4 failed: the vanishing `dark`, and three by the tests |
+| 2000 | 12 | 4 failed: three by the stalled upgrade, and one by late means in an evicted hour |
+| 4000, with long outages only | 4 | Passed, with `dark` fixed |
+| 3000 | 32 | None failed, and 2 were in doubt |
+| 6000, at `c56c703` | 46 | 3 failed, by means of one window. One was run again with that mended, and passed |
+| 7000, at `fe21271` | 16 | Passed |
+| 8000, at `eeb92a5` | 11 | 1 failed, by two `dark` alerts |
+| 9000, at `eeb92a5` | 10 | Passed, with 95 faults, at 53.5 s each |
+
+The schedules in `tests/simulation` also passed with two other streams of chance in the kernel, and without AVX-512.
 
 ## What it replaces
 

@@ -1,18 +1,20 @@
 """Six nodes on a virtual clock. n1 to n3 are the registrars, and n4 to n6 hold the cell of `south`."""
 
 import asyncio
+import math
 from collections import Counter
 
 import msgspec
 import pytest
 
 from tests.admin.editing import decide
-from tests.alerts.town import town
+from tests.alerts.town import Cell, open_alerts, town
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background, monotonic_s
 from vicinal.alerts.notify.receiver import Receiver
-from vicinal.alerts.stoppages import FILE, read_stoppages
+from vicinal.alerts.stoppages import FILE, Stoppage, read_stoppages
 from vicinal.core.errors import Unavailable
+from vicinal.core.timing import Timing
 from vicinal.node.alerting.stoppages import StoppageWatch
 from vicinal.site.alerts_file import AlertSettings
 from vicinal.site.provisioning.create import create_site
@@ -183,3 +185,13 @@ def test_a_node_that_has_yet_to_survey_shows_what_its_peers_have_shown(nodes):
     nodes.wait(10)
     nodes.start("n5")
     assert nodes.read("n5") == nodes.read("n1") == [(nodes.cell.id, True)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="blocks know nothing of stoppages")
+def test_a_returning_cell_opens_no_second_dark_alert_at_the_time_of_its_stoppage():
+    """With long windows, the one that had just closed at the stoppage is still live at the return."""
+    cell = Cell(layout=town(timing=Timing(60)))
+    cell.run(3)
+    [stopped] = Stoppage("cell", cell.window - 1, ("north",), raised=cell.window).alerts("site")
+    opened = open_alerts(cell.run(1, mean=math.nan, observed=0.0)).values()
+    assert {each.id for each in opened if each.raised_at == stopped.raised_at} <= {stopped.id}
