@@ -68,3 +68,60 @@ A `period` is never guessed to be in seconds.
 
 While testing them, one old test hung for ten minutes as its gateway stopped. Python 3.11's `asyncio.wait_for` drops a cancellation
 that comes within three turns of its event, which a ten-line script confirmed. The hang itself did not recur. The gateway now uses `asyncio.timeout`.
+
+## Results
+
+**The PurpleAir file** (sensor 159965, 39 days of ten-minute means) was loaded into one real node with windows of 300 s, as read and
+corrected. `vicinal report` counted 17 and 6 days over 25 µg/m³, with means of 26.7 and 14.6. 38 days were exact, and the first partial. All
+equal a direct calculation to 1e-5, once its six repeated rows count once.
+
+**Other sites are unchanged.** A replay of `substation` with 1,200 sensors wrote the same bytes of results and alerts before and after each
+of the two main commits.
+
+**What evidence adds.** A fifth of the sensors of `substation` and `inside` (48 gateways, 16 minutes, one seed each) were moved to partners'
+gateways that stay up. The figures are for PM2.5 of the silent members, in µg/m³, at 95%.
+
+| Evidence | Sensor: error | Width | Coverage | District: error | Width | Coverage |
+|---|---|---|---|---|---|---|
+| Left out | 13.1 | 150 | 0.999 | 3.06 | 24.8 | 1.000 |
+| Every second | 4.9 | 117 | 0.998 | 0.73 | 18.4 | 0.991 |
+| Every 2 minutes | 12.8 | 140 | 0.999 | 3.01 | 21.6 | 1.000 |
+| The same, and 80% too high | 12.8 | 140 | 0.999 | 3.01 | 21.6 | 1.000 |
+
+No kind's coverage was under 0.98. Slow evidence narrows bounds a little, but hardly moves an estimate, even when it is wrong. That was
+not expected, and its cause was not traced. It is the next thing to gain.
+
+## The mixed fleet in chaos
+
+Each run had two cores, of which other work took up to half. All but the control have `--mixed`.
+
+- A: `--gateways 20 --minutes 3 --seed 1 --window 5 --history 60`
+- B: `--gateways 24 --minutes 8 --seed 2 --window 5 --history 60 --cells 2`, with the faults `edit`, `kill-gateways`, `gateway-clocks`,
+  `recut`, `duplicates`, `restore-all`, `empty-disk`, `edit-one-down`, `blackout` and `kill-in-backlog`
+- C: as B, for 3 minutes, with `recut`, `duplicates` and `kill`
+- D: `--minutes 9 --seed 3 --history 120`
+
+| Run | Commit | Faults | Worst wait | Verdict |
+|---|---|---|---|---|
+| A | After 81b337e9 | 9 | 3.9 s | Fail, by the workload. A broken sensor's error went to its hygrometer, so its result was rightly partial |
+| B | 9cf2e3df | 19 | 15.7 s | Fail: two windows were late |
+| B, control | 8a6cd7a5 | 32 | 5.4 s | Fail: alerts were told twice around `restore-all`. That is not the fleet's |
+| B, with a profiler | 3e164d49 | 25 | 14.2 s | Fail: a warning took 17 s, in a run whose disk stalled for 7 s. And an hour's `observed` fell by 5e-7 |
+| C, with jobs timed | 9ad1b433 | 12 | 12.5 s | Fail: nine late messages |
+| C | 0471ad3d | 11 | 11.8 s | Fail: a revision with the same `observed`. No message was late |
+| D | c0b8f162, but for a name | 22 | 4.6 s | Pass |
+| B | d2e244bf | 28 | 10.2 s | Fail: an alert was not told after `restore-all` |
+
+No run lost a mean, counted one twice, gave a wrong exact value or sent a version back.
+
+**The late windows.** The first guess was only that the cores were shared, but the control on the same cores was far quicker. The partner
+fills up to two old hours, and the alerts then review those. A step of the review was bounded at 180 windows, but not in time. The jobs that held one
+took up to 2.7 s of processor time and 14 s by the clock, and reviews were 83% of two workers' samples. A step now ends after a second. Reading a cell's history after a start or
+a recut is still not bounded in time.
+
+**Open: the last run.** All nodes were restored 10 s after a recut began. A pending warning was told again, but the alert that was due
+in the next two windows was never opened, and the warning ended 40 s later. The rule was on noise, whose members are all quick. The cause is not known.
+
+**Two checks were wrong,** and now allow a little more, for this fleet only. A period takes the size of its unpublished windows from the
+others, so `observed` falls a little when a late mean makes a window from before a retirement. And late humidity revises a corrected
+reading with no more readings of its own. That is allowed only where the window's reports show it.
