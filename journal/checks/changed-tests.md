@@ -66,3 +66,4 @@ Each is by a model tester who did not write the change.
 | c56c703a | The simulation of alerts is deleted | The same checkers judge the whole simulation. But the old test demanded over 20 alerts and 3 corrections of each seed, and the new ones demand none. Reported |
 | c0b8f162 | Late humidity is a cause to revise a corrected reading. The excuse of 9ad1b433 now goes by the windows gained | As strict. The excuse needs two sent reports that differ so, and covers only that sensor and its district |
 | ddc56009 | The live test of a rebuild first waits for the archive | As strict. The assertions are the same |
+| b45ae804 | The test of a killed load waits for as long as the load runs | As strict about results. The wait only chooses when to kill, no speed is promised, and a hang still meets the suite's timeout |
