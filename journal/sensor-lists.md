@@ -57,6 +57,8 @@ every later `apply` or `mute` would have done twice. Each figure below is one ru
 | A cell that a patch leaves alone keeps its layout. Each had been made again, only to be found the same | About 60 ms for each cell, in every process that has it. Not timed under load |
 | A layout's ids are one string | 73 bytes an id to 12, by count |
 
+A real `apply` then took 25 and 29 s in two runs, and 2.3 GB, which misses the 2 GB.
+
 Dropping the mapped list's pages after a pass would lower the resident size by 0.3 GB. It was taken out again, as those pages are the
 system's cache either way.
 
