@@ -31,6 +31,20 @@ Windows of 2 s make it five hours' worth, with 16 gateways, alerts that keep ope
 read process had 89 MiB after 22 minutes, and its children 130. `tracemalloc` put most of the main process's growth in the last day's alert
 records, whose number is limited. The jumps in open files are readers' connections, opened while other work starved the cores.
 
+## Two hours
+
+The same site ran for longer at 9208892, with a mute each minute.
+
+| Minute | Main | Worker | Read process | Its two children | Open files | Threads |
+|---|---|---|---|---|---|---|
+| 40 | 89 | 59 | 199 | 238 | 240 | 30 |
+| 70 | 96 | 60 | 211 | 358 | 316 | 30 |
+| 100 | 102 | 60 | 215 | 474 | 240 | 30 |
+
+Files and threads were flat, but the children passed the 390 MiB at which their caches should have been full. A cached block of 800 sensors took
+18 kB and was counted as 10, so each cache could reach 240 MiB. The count now has the unpacked columns and Python's own share. **Memory has not yet been
+seen to level off.**
+
 ## By reading
 
 Certificates end in the year 9999. Call numbers have 64 bits. A retraction is refused before versions would pass 32 bits. The timeline and

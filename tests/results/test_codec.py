@@ -1,5 +1,6 @@
 import base64
 import json
+import tracemalloc
 from pathlib import Path
 
 import numpy as np
@@ -112,3 +113,14 @@ def test_a_block_stored_in_format_1_still_reads_the_same_and_can_be_revised():
         assert [row[name] for name in ("lo", "mean", "hi", "observed")] == pytest.approx(result[5:])
     revised = make_publisher(layout).build(WINDOW, parts, reports(layout, make_readings(layout)), [])
     assert {row["status"] for row in seen_by_reader(layout, revised).values()} == {"exact"}
+
+
+def test_packed_sensors_state_about_the_memory_that_they_take():
+    _, detail = codec.encode(troubled_block(make_layout()))
+    tracemalloc.start()
+    try:
+        kept = [codec.PackedSensors(detail) for _ in range(200)]
+        taken = tracemalloc.get_traced_memory()[0]
+    finally:
+        tracemalloc.stop()
+    assert 0.5 < sum(each.size for each in kept) / taken < 2

@@ -252,6 +252,9 @@ class PackedSensors:
         self._shared = _unpack_fields(stored.sensors)
         self._overlays, self.limits = stored.overlays, stored.sensors.get("limits")
         self.size = sum(len(column.planes) + len(column.unusual) for column in self._columns.values())
+        self.size += sum(getattr(each, "nbytes", 0) for each in self._shared.values())
+        self.size += len(msgspec.msgpack.encode(self._overlays)) + 400 * len(self._columns | self._shared)
+        """About how much memory it takes, with Python's own for each column."""
 
     @property
     def views(self) -> list[View]:
