@@ -1,6 +1,6 @@
 # Chaos on sites with zones and spares
 
-Every run, on three or four cores of a shared machine. All but 8 and 9 have `--gateways 24 --window 5 --reads 20 --nodes 6 --cells 2`, three zones and
+Every run, on three or four cores of a shared machine. All but 8, 9 and 21 have `--gateways 24 --window 5 --reads 20 --nodes 6 --cells 2`, three zones and
 three spares. "Healing" is `--fault replace --fault zone --fault replaced-returns --fault zone`. Each replacement is followed by a second
 fault, which is counted too.
 
@@ -24,8 +24,12 @@ fault, which is counted too.
 | 16 | 51777174 | All, 33 | 24 | 75 | 6 | Pass |
 | 17 | 5b92711e | Healing, 34 | 21 | 48 | 16 | **Fail:** nine slow reads |
 | 18 | 3dda4400 | All, 35 | 4 of 21 | 14 | 1 | **Fail:** stalled after `restore-all`. Stopped before it was judged |
+| 19 | 9c95799f | All, 35 | 21 | 66 | 5 | **No verdict:** the harness crashed |
+| 20 | 9c95799f | Healing, 36 | 19 | 50 | 16 | Pass |
+| 21 | With run 19's fix | `restore` and `replace`, 37, on three nodes and one spare, with 8 gateways | 1.1 | 7 | 0 | Pass |
 
-So 94 faults with 6 replacements are in runs that passed, against a target of 200 with 20. No judged run lost an acknowledged report, or gave
+On six nodes and three spares, runs 7, 11, 16 and 20 passed with 255 faults and 30 replacements, against a target of 200 with 20. But they are of four commits, and only
+run 20 has all the fixes below. Nine runs failed, among them all six earlier long runs of healing, on slow or refused reads. No judged run lost an acknowledged report, or gave
 a version two values.
 
 ## What they found
@@ -67,3 +71,6 @@ that had just restarted, and its other reads were not, so its read worker was pr
 looked at, history was already slow before the fault, and in one on every node. Read workers have the lowest priority, so overload strikes them first. Nothing was changed for this.
 
 **Run 18.** `apply` ran while the restored nodes were still starting, reached too few registrars, and exited 0. The site then waited for it for ever. It now fails unless enough have answered.
+
+**Run 19** repeated run 18, and recovered from that `restore-all` in 23 s. Near its end, the fault `restore` found no backup to choose, since it went by the replicas from before the
+replacements. It now asks the nodes. The run was not repeated again.

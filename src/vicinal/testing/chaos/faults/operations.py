@@ -25,6 +25,7 @@ from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.testing.chaos.city import spare_sensors
 from vicinal.testing.chaos.cluster import VICINAL
 from vicinal.testing.chaos.faults import helpers
+from vicinal.testing.chaos.faults.healing import present_replicas
 from vicinal.testing.chaos.history import Fault
 from vicinal.testing.chaos.nemesis import Nemesis
 
@@ -44,8 +45,9 @@ def run_command(*arguments: object) -> str:
 def restore(s: Nemesis) -> Fault:
     """A running node is backed up. Then one loses its disk, and gets any backup so far that it can use."""
     cluster, start_s = s.cluster, time.time()
-    cells = {cell.id for cell in cluster.site.cells_of(s.node)}
-    sources = [node for node in cluster.nodes if cells & {cell.id for cell in cluster.site.cells_of(node)}]
+    replicas = {**cluster.site.membership.replicas, **present_replicas(cluster, cluster.nodes)}
+    cells = {cell for cell, nodes in replicas.items() if s.node in nodes}
+    sources = [node for node in cluster.nodes if any(node in replicas[cell] for cell in cells)]
     if not sources:
         return Fault("", start_s, start_s)
     source, out = s.random.choice(sources), cluster.data / "backups" / str(len(s.backups))
