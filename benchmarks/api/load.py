@@ -97,7 +97,7 @@ def processes_of(site):
     found = {}
     for process in psutil.process_iter(["cmdline"]):
         if {"central", site, "--node"} <= set(line := process.info["cmdline"] or ()):
-            found[line[-1]] = [process, *process.children(recursive=True)]
+            found[line[line.index("--node") + 1]] = [process, *process.children(recursive=True)]
     return found
 
 
