@@ -35,5 +35,5 @@ In a hole of one gateway the footprint broke the promise by 3 points, since road
 | A front into 1 gateway of a sparse town | 77% at 0.8 | The same | The same | |
 
 We first took the heat run for too little room, and tried the footprint as a floor. That left it exactly as it was. The three fronts were the only
-misses in the first fresh check, of 336 runs (seed 2410000). All four are now tests, and 84 more fronts on fresh seeds all held.
-`benchmarks.alerts.levels` gave the same minutes before and after, on seeds 2000 and 2001, and no false all-clear. [The campaign](coverage-runs.md) has the other fresh seeds.
+misses in the first fresh check, of 336 runs (seed 2410000). All four are now tests, and 84 more fronts on fresh seeds all held. So did all 336 when they were run again.
+`benchmarks.alerts.levels` gave the same minutes before and after, on seeds 2000 to 2005, and no false all-clear. [The campaign](coverage-runs.md) has the other fresh seeds.

@@ -41,6 +41,9 @@ together, which is a worst case. These are districts' scores over those before, 
 
 ## What it misses
 
+On the next campaign's seeds, districts scored 0.28 of their bound, down from 0.32, but again 0.93 of inverse distance, and 1.04 on `synth` alone. So the target is missed.
+In runs with a fire, their likely ranges held in 69 of 100, against 78 on the earlier seeds.
+
 On `intel-lab` in 5-minute windows it scores worse in some runs than inverse distance on changes, whose width is chosen with hindsight for each run. Before that
 last change, in 16 runs (seeds from 500), its score was 0.66 of the peer's for sensors and 0.80 for districts, and it lost 2 and 5 runs. A run has about six
 outages, and when none meets the morning sun, the peer is told so.
