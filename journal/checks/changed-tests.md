@@ -63,7 +63,10 @@ Each is by a model tester who did not write the change.
 | 5e4b9e14 | A loud microphone counts only once its report had been posted | It excuses more in one case and less in the other, both by what the nodes could know. **It lost the line that leaves out evidence,** so a partner's microphone could excuse an alert. The reader put that back, with a test |
 | 017df334 | Backups keep the webhooks' receipts | Stricter: an expected failure now passes, once its story copies the receipts as a backup does |
 | 51b1271c | The whole simulation strikes no store under a mixed fleet | No check changed, but that pair is no longer tried |
-| c56c703a | The simulation of alerts is deleted | The same checkers judge the whole simulation. But the old test demanded over 20 alerts and 3 corrections of each seed, and the new ones demand none. Reported |
+| c56c703a | The simulation of alerts is deleted | The same checkers judge the whole simulation. But the old test demanded over 20 alerts and 3 corrections of each seed, and the new ones demanded none. One now demands over 3 of each |
 | c0b8f162 | Late humidity is a cause to revise a corrected reading. The excuse of 9ad1b433 now goes by the windows gained | As strict. The excuse needs two sent reports that differ so, and covers only that sensor and its district |
 | ddc56009 | The live test of a rebuild first waits for the archive | As strict. The assertions are the same |
 | b45ae804 | The test of a killed load waits for as long as the load runs | As strict about results. The wait only chooses when to kill, no speed is promised, and a hang still meets the suite's timeout |
+| c56c703a | `second-restarts` begins only with time left to judge it | No check changed |
+| fe212713 | A mixed fleet's means span at least two windows | The same for windows of up to 30 s. On longer ones the workload now avoids a case that the checker misjudged, so no fault test has a mean of exactly one window |
+| e33de830 | `restore` goes by the present replicas | As strict. No check changed |

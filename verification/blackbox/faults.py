@@ -2,7 +2,7 @@
 
 python -m verification.blackbox.faults FOLDER --gateways 120 --minutes 15
 
-The site has six cells on six nodes in three zones, and a spare in each. It exits 1 if a promise is broken.
+Six nodes in three zones hold the cells, and each zone has a spare. It exits 1 if a promise is broken.
 """
 
 import contextlib
@@ -206,7 +206,7 @@ def main(
     archive: bool = False,
     port: int = 8400,
 ) -> None:
-    """ARCHIVE needs MinIO, and a run that passes the end of an hour."""
+    """ARCHIVE has the nodes evict the past hour, and needs MinIO."""
     interrupt_on_termination()
     with contextlib.ExitStack() as stack:
         network = stack.enter_context(Proxies()).Network(seed)
