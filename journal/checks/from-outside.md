@@ -28,7 +28,8 @@ were killed, stopped, paused, cut off, wiped, restored and replaced, once at a r
 | The feed brings every result's last version, on any node | API | 6,624 results of districts |
 | An alert comes within 15 s, and ends when its hazard has | Guarantees | 63 spells and 21 calms that were exact at once |
 | No alert or all-clear is false; a key names one message | Alerts | 207 and 638 messages |
-| An alert's version has one value, and goes back only if `unconfirmed` | Guarantees | 43,604 records. Of 246 unconfirmed ones, all were in `unavailable` districts, and 18 were out of date |
+| An alert's version has one value, and goes back only if `unconfirmed` | Guarantees | 44,540 records. Of 246 unconfirmed ones, all were in `unavailable` districts, and 18 were out of date |
+| No alert that was told vanishes from the list | Alerts | 102 alerts on each node. A slip had skipped this check, so all four records of this commit were judged again |
 | An outage's start and end are told | Outages | One outage, since the others overlapped a lost majority or the end |
 
 The manual also promises things that this run does not check: behaviour under wrong clocks, damaged or full disks, power cuts, a failing store,
@@ -70,6 +71,7 @@ On several cells, mostly with a node down.
 | Places' alerts, points and outages' messages, through a replacement, lost zones and two recuts | b8e01009 | An outage that ended at a recut was dated 40 s late. Fixed by its author, with a test |
 | A backlog into evicted hours, a replacement, an old backup and a `rebuild` | 2e7d7f9c | No result's version went back. The rebuild lost six reports that only the lost nodes had, as the manual allows. Subscribers are not sent the raised versions of unchanged windows |
 | A stopped cell's `dark`; clean restarts with a node dead | b51db4e5 | As documented: the gap's two windows waited for the third node. The lower versions of alerts showed here too |
+| Outages and alerts of an evicted hour | 1bb27f2d | The same on every node as before, also on an emptied one with a peer dead |
 | `vicinal report` | f619ee63 | 1,080 figures equal pandas's, and their ranges hold the truth. It overwrote a user's `sensors.csv`. Fixed, and tried again |
 | Heat plans | f619ee63, 9cf2e3df | Right, and bad rules got clear messages |
 | Partners' sensors | 9cf2e3df, 01fe8945 | Values were right. Bundles had other gateways' sources, `role=reference` was ignored, and a new gateway raised false notices. Fixed by their author |

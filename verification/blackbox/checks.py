@@ -155,10 +155,10 @@ class Judge:
                 *where,
             )
             self._readable_s.setdefault(next(iter(rows)).window, entry["time"])
-        elif purpose in self._whole and "step=hour" not in entry["path"]:
-            self._whole[purpose] |= rows
         elif urlsplit(entry["path"]).path == "/v1/alerts":
             self._list(body, entry)
+        elif purpose in self._whole and "step=hour" not in entry["path"]:
+            self._whole[purpose] |= rows
 
     def _list(self, body: Row, entry: Entry) -> None:
         for alert in (alerts := body["open"] + body["past"]):
