@@ -153,7 +153,7 @@ def _by_columns(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> Se
         return [parse_kind(name, kinds).code for name in _kind_names(cell)]
 
     found = read_plain_list(path, header, columns, _parse_id, parse_kinds, locator(form.boundaries))
-    if found is None or any(_problems(found[0], of_site)):
+    if found is None or not len(found[0]) or any(_problems(found[0], of_site)):
         return None
     return SensorList(found[0], (), found[1], Labels())
 
