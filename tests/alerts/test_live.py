@@ -58,8 +58,10 @@ def test_alerts_keep_their_identity_and_their_delivery_when_a_node_dies(tmp_path
             await asyncio.sleep(10)
             assert hook.events("mild") == ["opened"] * len(districts)
 
-            log = await get(urls[0] + "/v1/alerts/deliveries")
-            assert {each["key"] for each in log["deliveries"]} >= {f"{name}.opened" for name in before}
+            # Just after a start, any of the nodes may be first.
+            logs = [await get(url + "/v1/alerts/deliveries") for url in urls]
+            keys = [each["key"] for log in logs for each in log["deliveries"]]
+            assert [keys.count(f"{name}.opened") for name in before] == [1] * len(before)
             assert 'vicinal_alert_level{district="' in await get(urls[1] + "/metrics")
 
             live.kill_node(live.nodes[0])

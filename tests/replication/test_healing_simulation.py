@@ -94,7 +94,7 @@ def test_history_waits_for_a_dead_node_after_a_survivors_restart_until_the_opera
         heir = world.hosts["n4"]
         assert heir.cells[CELL].replica.majority() and not heir.cells[CELL].has_caught_up()
         assert f"--lost {dead.name}" in " ".join(heir.member.problems())
-        await world.propose(Request(lost=(dead.name,), absent=frozenset([dead.name])), 0)
+        await world.propose(Request(lost=(dead.name,), absent=frozenset([dead.name])), 0, via=restarted)
         await until(world, lambda: is_replaced(world, dead), "still waiting")
         assert restarted.cells[CELL].has_caught_up() and dead.name in world.operator.gone
 

@@ -134,7 +134,7 @@ class ChangingWorld(World):
                 elif theirs.name != operator.configurations[theirs.number - 1].name:
                     self.fail(f"there are two configurations of number {theirs.number}")
 
-    async def propose(self, request, lead_windows, leap_s=0):
+    async def propose(self, request, lead_windows, leap_s=0, via=None):
         """With a `leap_s`, it is dated as by clocks that were so far ahead, and have been corrected."""
         self.learn_the_chain()
         site, now_s = self.operator, true_s() + leap_s
@@ -142,7 +142,7 @@ class ChangingWorld(World):
         earliest = site.earliest_change(now_s, bool(change.recut_because))
         header = change.header(site, max(TIMING.window_at(now_s) + lead_windows, earliest), now_s)
         packed = pack_configuration(header, change.contents, Authority.load(site.path).sign)
-        host = self.hosts[self.random.choice(site.registrars)]
+        host = via or self.hosts[self.random.choice(site.registrars)]
         if host.tasks and (attempt := host.member.chain.protocol.state.attempt)[0] == site.newest.number:
             await asyncio.wait([host.tasks.spawn(host.member.handle(Propose(attempt, packed)))], timeout=5)
 
