@@ -511,3 +511,38 @@ narrower runs, some of which failed, are in [checks/](checks).
 | 12804 | `d56b5bc` | `--cells 3` | 24 | 6.8 s | 8.5 s | Passed |
 
 That is 228 faults. No run lost an acknowledged report, sent a version back or missed a window's deadline.
+
+## Longer runs, beside the national features
+
+Each ran for 20 to 24 minutes at 800 gateways, on six cores of a machine that was otherwise full.
+
+| Seed | Commit | Options | Faults | Worst wait | Verdict |
+|---|---|---|---|---|---|
+| 13001 | `9208892` | | 55 | 6.7 s | Passed |
+| 13002 | `49435e0` | `--nodes 4 --cells 3 --recuts` | 45 | 13.3 s | Failed: A, B, C, D |
+| 13003 | `6af98c6` | `--cells 3 --mixed` | 41 | 11.4 s | Failed: B, E, F |
+| 13004 | `52d3d36` | | 54 | 4.9 s | Passed |
+| 13005 | `ac184e7` | `--cells 3 --mixed` | 53 | 11.3 s | Failed: G |
+| 13006 | `1bb27f2` | `--cells 3` | 55 | 4.9 s | Failed: H |
+
+That is 303 faults. No run lost an acknowledged report, sent a result's version back or gave a wrong exact value. No seed was run again.
+
+| | What happened | State |
+|---|---|---|
+| A | A twin's ending was paged by a time that the answer did not give | It now has `issued`, and the check goes by that |
+| B | A loud microphone got only a warning, as the one beside it had not been heard | The check counted the unheard one, and was corrected |
+| C | Three retired nodes took 15.4 to 16.1 s to serve a window, with seven nodes on the six cores | Nothing changed |
+| D | A new cell's first block lacked the old one's last, and warned on the wider bound | The stated limit at a recut |
+| E | An ended alert's opening came under a second key after a restore | [Fixed](alert-versions.md#receipts-in-backups) |
+| F | One late report took 64 s, and one all-clear was 1.2 s late. The run before was being judged on the same cores | Nothing changed |
+| G | The correction for a hazard that lay wholly in a blackout came 8.6 s late | A known issue |
+| H | A restored node was cut off 30 s later, and openings that had been told were restated under new keys | Open, and not traced. They were marked `restated` |
+
+The other checks of that day:
+
+| Check | Commit | Result |
+|---|---|---|
+| Scripts of earlier bugs | `c0b8f16`, `dd2ea38` | 233 of 244, one after a first run in which its site did not start. The other 11 are those that did not pass before |
+| Older cases | `dd2ea38` | 21 of 21, two after a first run with a wrong path |
+| Spin, and 2,000 fresh schedules of the protocol's simulations | `a65f1a6` | No violation |
+| `make demo` on two cores; the README's block from a wheel and a git URL | `62cbe6d` | Passed |

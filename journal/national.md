@@ -28,3 +28,23 @@ Neither site recovered, so many reports were still in the gateways' spools at th
 
 **The next question.** Does the site keep up once gateways dial less, on two cores that it has to itself? That takes 4-core machines with each
 node held to two, and twice the load machines, since those were full after the storm.
+
+## Second runs
+
+At a65f1a6, which has [gateways' backoff](reconnections.md). The code and the machines changed together, so neither's gain is known by itself.
+
+| | Ten million, a node killed | 250,000 gateways, a storm and a zone lost |
+|---|---|---|
+| Verdict | **Failed:** late windows and failed reads throughout | No promise broken, and no read failed |
+| Wait: median, worst | 11 s or more, over 60 s | 4.4 s, 12.2 s |
+| Live sensors first published unheard | 60% | 3.0%, against a target of 0.1% |
+| Results `overloaded` | 112 million | 2.3 million |
+| Core-seconds a window on a node, of 20 | 14 to 17, of four looked at | 11.3 at most |
+| Its memory | 7.5 to 8.2 GB | 4.2 GB |
+| Between zones, a window | 27 to 39 MB from each node | 291 MB, or 2.5 TB a day |
+
+A node now accepted 39,000 connections for 38,000 handshakes. In the storm, some gateways' backoff held their reports for up to 65 s, and
+the lost zone held some for 24 s. That is where to look for the 3%.
+
+Ten million is two million for each three nodes, which is at the limit even on one quiet machine. Here the main process took about 7 of each node's
+core-seconds, and the read process 3. Its backlog had not drained when the run ended, so the run cannot show that nothing was lost.
