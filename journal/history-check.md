@@ -536,7 +536,7 @@ That is 303 faults. No run lost an acknowledged report, sent a result's version 
 | E | An ended alert's opening came under a second key after a restore | [Fixed](alert-versions.md#receipts-in-backups) |
 | F | One late report took 64 s, and one all-clear was 1.2 s late. The run before was being judged on the same cores | Nothing changed |
 | G | The correction for a hazard that lay wholly in a blackout came 8.6 s late | A known issue |
-| H | A restored node was cut off 30 s later, and openings that had been told were restated under new keys | Open, and not traced. They were marked `restated` |
+| H | A restored node was cut off 30 s later, and openings that had been told were restated under new keys | Open, as an expected failure. Making it wait for a peer broke two tests in which a lone sender must speak |
 
 The other checks of that day:
 

@@ -161,6 +161,26 @@ def test_an_opening_that_was_first_told_after_one_restore_has_the_same_key_after
     assert len({each.key for each in inbox if each.event == "opened"}) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes their silence for a lack of receipts")
+def test_a_restored_node_restates_nothing_while_the_peers_that_have_receipts_are_silent(tmp_path, inbox):
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+
+    async def story():
+        nodes.start(0, 1, 2)
+        await publish(nodes.cell, 4, mean=36)
+        go_back(nodes, dict(nodes.cell.summaries))
+        await publish(nodes.cell, 4, mean=36)
+        await nodes.stop()
+        restore(nodes, nodes.now_s(), 0)
+        for ranks in (0,), (1, 2):
+            nodes.start(*ranks)
+            await asyncio.sleep(10)
+        await nodes.stop()
+
+    play(story())
+    assert [each.event for each in inbox if each.restated] == [] and "opened" in inbox.events
+
+
 @pytest.mark.parametrize("ends_after_s", [0.1, 0.4, 0.7, 1.2, 2, 30])
 def test_no_alert_is_restated_after_a_restore_has_left_it_out(tmp_path, inbox, ends_after_s):
     nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
