@@ -40,6 +40,7 @@ The same site ran for longer at 9208892, with a mute each minute.
 | 40 | 89 | 59 | 199 | 238 | 240 | 30 |
 | 70 | 96 | 60 | 211 | 358 | 316 | 30 |
 | 100 | 102 | 60 | 215 | 474 | 240 | 30 |
+| 138 | 107 | 70 | 240 | 594 | 332 | 30 |
 
 Files and threads were flat, but the children passed the 390 MiB at which their caches should have been full. A cached block of 800 sensors took
 18 kB and was counted as 10, so each cache could reach 240 MiB. The count now has the unpacked columns and Python's own share. **Memory has not yet been

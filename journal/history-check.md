@@ -546,3 +546,5 @@ The other checks of that day:
 | Older cases | `dd2ea38` | 21 of 21, two after a first run with a wrong path |
 | Spin, and 2,000 fresh schedules of the protocol's simulations | `a65f1a6` | No violation |
 | `make demo` on two cores; the README's block from a wheel and a git URL | `62cbe6d` | Passed |
+| `make test` on two cores | `5660299` | Failed, in over an hour. The six failures of its first 85% pass at `6a9a8db`, where it was not run whole on two cores |
+| 80 fresh schedules of the whole simulation, with 718 faults | `6a9a8db` | 79 passed. In seed 182621806, `apply` refused to add nodes, since the site named an archive before it had finished its upgrade |
