@@ -42,12 +42,13 @@ def test_an_outage_and_a_killed_node_break_no_promise(tmp_path):
 
 @pytest.mark.loaded
 def test_light_gateways_with_radio_loss_break_no_promise_through_a_stall(tmp_path):
-    trial = bench.Trial(40, 0.8, reads=20, fault=Fault.STALL, window_s=3, history=40, light=True)
+    """The late gateway's silence outlasts the stall at both ends, or there might be nothing to revise."""
+    trial = bench.Trial(40, 1.8, reads=20, fault=Fault.STALL, window_s=3, history=40, light=True)
     result = bench.run(trial, tmp_path)
     assert result.outcome.broken == [], describe(result)
     assert result.outcome.wait_max_s > 20 > result.flat()["recovered_s"]
     assert (result.gateway.processes, result.outcome.revised > 0) == (1, True)
-    assert len(result.stored_by_window_s) == 16 and min(result.stored_by_window_s) < 3
+    assert len(result.stored_by_window_s) == 36 and min(result.stored_by_window_s) < 3
 
 
 def test_the_demo_shows_estimates_a_warning_an_alert_and_the_replacements(tmp_path):
