@@ -34,8 +34,9 @@ from vicinal.alerts.notify.test_message import send_test
 from vicinal.alerts.state import decode
 from vicinal.site.alerts_file import AlertSettings
 from vicinal.storage.datadir import claim
-from vicinal.storage.maintenance.backup import back_up, restore
+from vicinal.storage.maintenance.backup import back_up
 from vicinal.storage.maintenance.restoration import backed_up_s, restored_s
+from vicinal.storage.maintenance.restore import restore
 
 INTERVALS = Intervals(resend_s=0.3, rank_s=0.5, retry_s=0.02, retry_s_max=0.1, post_s_max=5)
 ALERTMANAGER = shutil.which("prometheus-alertmanager") or shutil.which("alertmanager")

@@ -21,7 +21,7 @@ from vicinal.alerts.notify.receiver import Receiver
 from vicinal.alerts.state import decode
 from vicinal.site.paths import EARLIER_RECEIPTS
 from vicinal.storage.maintenance import restoration
-from vicinal.storage.maintenance.backup import copy_receipts
+from vicinal.storage.maintenance.copying import copy_receipts
 
 
 class Inbox(list):

@@ -17,7 +17,8 @@ from tests.node.tier import Tier, until
 from vicinal.client import Client
 from vicinal.core.timing import DAY_S, SPAN, time_text
 from vicinal.site.site import Site
-from vicinal.storage.maintenance.backup import back_up, restore
+from vicinal.storage.maintenance.backup import back_up
+from vicinal.storage.maintenance.restore import restore
 from vicinal.storage.reader import BlockReader
 
 pytestmark = pytest.mark.live

@@ -26,7 +26,7 @@ from vicinal.site.auth.tokens import Access, reader_token
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint, datadir
-from vicinal.storage.maintenance.backup import restore
+from vicinal.storage.maintenance.restore import restore
 from vicinal.storage.reader import BlockReader
 from vicinal.storage.store import SqliteStore
 

@@ -15,7 +15,8 @@ from vicinal.site.provisioning.create import create_site
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
 from vicinal.storage.datadir import claim
-from vicinal.storage.maintenance.backup import back_up, restore
+from vicinal.storage.maintenance.backup import back_up
+from vicinal.storage.maintenance.restore import restore
 
 
 @pytest.fixture

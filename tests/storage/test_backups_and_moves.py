@@ -16,7 +16,8 @@ from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
 from vicinal.storage.datadir import claim
 from vicinal.storage.files import CellFiles
-from vicinal.storage.maintenance.backup import back_up, restore
+from vicinal.storage.maintenance.backup import back_up
+from vicinal.storage.maintenance.restore import restore
 
 SPARE = "n7"
 

@@ -35,8 +35,9 @@ from vicinal.storage import checkpoint, database, hot
 from vicinal.storage.datadir import Stamp, claim, write_stamp
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
-from vicinal.storage.maintenance.backup import back_up, restore
+from vicinal.storage.maintenance.backup import back_up
 from vicinal.storage.maintenance.labelling import label_files
+from vicinal.storage.maintenance.restore import restore
 from vicinal.storage.maintenance.retraction import retract
 from vicinal.storage.reader import BlockReader
 from vicinal.storage.store import SqliteStore

@@ -17,7 +17,7 @@ from vicinal.gateway.spool import spool
 from vicinal.node.alerting.stoppages import StoppageWatch
 from vicinal.replication.recovery import voting_floor
 from vicinal.storage.database import Database
-from vicinal.storage.maintenance import backup
+from vicinal.storage.maintenance import restore
 from vicinal.testing.chaos.checkers.verdict import Promise
 
 
@@ -65,7 +65,7 @@ def restore_refuses_a_replaced_nodes_backup():
             return cells
         raise InputError(f"{folder} has none of the cells of {name}")
 
-    yield patch.object(backup, "_cells_for", cells_for)
+    yield patch.object(restore, "_cells_for", cells_for)
 
 
 @mutant(Promise.ONCE, ["gateway-clocks"] * 20)

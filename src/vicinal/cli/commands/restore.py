@@ -19,7 +19,7 @@ def command(
     """Fill a node's empty data folder from a backup."""
     from vicinal.core.timing import time_text
     from vicinal.site.site import Site
-    from vicinal.storage.maintenance.backup import restore
+    from vicinal.storage.maintenance.restore import restore
 
     opened = Site.start(site, backup)
     data = data or opened.data_dir(node)
