@@ -9,8 +9,9 @@ import pytest
 from tests.recording.folders import START_S, found, write
 from tests.recording.test_importer import run
 from vicinal.core.errors import InputError
+from vicinal.recording.dialect import Dialect
 from vicinal.recording.folder import Recording
-from vicinal.recording.importer import Dialect, import_files
+from vicinal.recording.importer import import_files
 from vicinal.recording.sensors import read_sensor_list, read_sensors
 from vicinal.recording.tables import batches
 

@@ -60,7 +60,8 @@ def command(
 
     from vicinal.core.kinds import DEFAULT_KINDS
     from vicinal.core.zones import zone_of
-    from vicinal.recording.importer import Dialect, import_files, read_positions
+    from vicinal.recording.dialect import Dialect
+    from vicinal.recording.importer import import_files, read_positions
 
     named = (temperature, pm25, noise, humidity, pm10, no2, ozone)
     values = {kind.code: name for kind, name in zip(DEFAULT_KINDS, named, strict=True) if name}
