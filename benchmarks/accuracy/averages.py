@@ -25,7 +25,7 @@ from vicinal.core.channels import is_leq
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Frame, Source
 from vicinal.replay.run import Replay
-from vicinal.replay.scoring.truth import Catalogue
+from vicinal.replay.scoring.truth import ResultNumbering
 from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.rollup_aqi import NOWCAST_HOURS, PM25, nowcast
 
@@ -81,19 +81,19 @@ def source_of(generator: str, scenario: str, gateways: int, hours: int, seed: in
 
 def record(path: Path, generator: str, scenario: str, gateways: int, hours: int, seed: int) -> None:
     source = source_of(generator, scenario, gateways, hours, seed)
-    catalogue = Catalogue(source.city, TIMING)
-    layout, city = catalogue.layout, source.city
+    numbering = ResultNumbering(source.city, TIMING)
+    layout, city = numbering.layout, source.city
     dark = np.isin(city.gateway, [city.gateway_index[outage.id] for outage in source.outages])
     among = np.flatnonzero(dark[layout.row_sensor] | (scenario == "lossy"))
     sensors = np.sort(np.random.default_rng(seed).permutation(among)[:SENSORS_MAX])
-    rows = np.r_[catalogue.sensor_rows : len(catalogue), sensors]
-    channel, tallies, truth = catalogue.channel[rows], [], []
+    rows = np.r_[numbering.sensor_rows : len(numbering), sensors]
+    channel, tallies, truth = numbering.channel[rows], [], []
     firsts = (each for each in Replay(source, TIMING, layouts=[layout]) if each.frame is not None)
     while len(step := list(itertools.islice(firsts, STEP_WINDOWS))) == STEP_WINDOWS:
         of_districts = Tally.of_districts(layout, [each.block.summary.districts for each in step])
         of_sensors = Tally.of_sensors(layout, [each.block.sensors for each in step], sensors)
         tallies.append(Tally.concatenate([of_districts, of_sensors]))
-        values = np.array([catalogue.truth(each.frame).value[rows] for each in step])
+        values = np.array([numbering.truth(each.frame).value[rows] for each in step])
         values[:, is_leq(channel)] = 10 ** (values[:, is_leq(channel)] / 10)
         truth.append(values.mean(axis=0))
     path.write_bytes(pickle.dumps((channel, len(layout.total_size), tallies, np.array(truth))))

@@ -29,7 +29,7 @@ def measure(name: str, seed: int) -> dict[str, np.ndarray]:
     source = build(name, GATEWAYS[name], 30, seed)
     tape, _ = play(source, TIMING, window_range(source, TIMING), (KEPT_CONFIDENCE,))
     kept, city = tape.kept(), source.city
-    owner, is_sensor = tape.catalogue.owner[kept["row"]], kept["scope"] == 0
+    owner, is_sensor = tape.numbering.owner[kept["row"]], kept["scope"] == 0
     dark, depth_m = np.isin(np.arange(len(city)), owner[is_sensor]), np.zeros(len(city))
     for kind in Kind:
         mine = city.kind == kind

@@ -60,7 +60,7 @@ def run(path: Path, generator: str, seed: int) -> None:
             kept["truth"],
             kept["lo"],
             kept["hi"],
-            passes_s[tape.catalogue.owner[kept["row"]]],
+            passes_s[tape.numbering.owner[kept["row"]]],
         )
         band = np.searchsorted(EDGES_S, (kept["window"] + 0.5) * TIMING.window_s - passed_s)
         terms = np.c_[

@@ -25,21 +25,21 @@ KEPT = ("window", "row", "scope", "kind", "marks", "truth", "city_range", "mean"
 class Tape(Scoreboard):
     """Notes where bounds fail, and keeps the averages' results of some windows."""
 
-    def __init__(self, catalogue, phases, windows: Container[int]) -> None:
-        super().__init__(catalogue, phases)
+    def __init__(self, numbering, phases, windows: Container[int]) -> None:
+        super().__init__(numbering, phases)
         self._windows, self._kept = windows, []
         self.likely: Tape | None = None
         """The tape of the likely ranges."""
         self._by_window = defaultdict(dict)
         """By confidence and window: (scope and channel, truth below or above) counts of failures."""
-        self._by_row = defaultdict(lambda: np.zeros(len(catalogue)))
-        self._part_filled = defaultdict(lambda: np.zeros(len(catalogue)))
-        self._group = catalogue.scope * CHANNELS + catalogue.channel
+        self._by_row = defaultdict(lambda: np.zeros(len(numbering)))
+        self._part_filled = defaultdict(lambda: np.zeros(len(numbering)))
+        self._group = numbering.scope * CHANNELS + numbering.channel
 
     def add(self, sheet, confidence, rows, mean, lo, hi, is_sum=False, revised=False) -> None:
         super().add(sheet, confidence, rows, mean, lo, hi, is_sum, revised)
         rows, mean, lo, hi = (each[~is_sum] for each in (rows, mean, lo, hi))
-        window, truth, channel = sheet.truth.window, sheet.truth.value[rows], self.catalogue.channel[rows]
+        window, truth, channel = sheet.truth.window, sheet.truth.value[rows], self.numbering.channel[rows]
         sides = truth < lo, truth > hi
         counts = [np.bincount(self._group[rows], side, 2 * CHANNELS) for side in sides]
         by_window = self._by_window[confidence]
@@ -48,7 +48,7 @@ class Tape(Scoreboard):
         self._by_row[confidence][failed] += 1
         self._part_filled[confidence][failed] += sheet.marks[failed] & SILENT == 0
         if confidence == KEPT_CONFIDENCE and window in self._windows:
-            facts = np.full(len(rows), window), rows, self.catalogue.scope[rows], channel, sheet.marks[rows]
+            facts = np.full(len(rows), window), rows, self.numbering.scope[rows], channel, sheet.marks[rows]
             columns = *facts, truth, sheet.truth.city_range[channel], mean, lo, hi
             self._kept.append([column[channel != LEQ] for column in columns])
 
@@ -65,9 +65,9 @@ class Tape(Scoreboard):
         if not total:
             return "sums only"
         at = np.searchsorted(np.cumsum(counts.sum(axis=1)), (0.1 * total, 0.9 * total))
-        first, last = (np.array(list(by_window))[at] - min(by_window)) * self.catalogue.timing.window_s / 60
+        first, last = (np.array(list(by_window))[at] - min(by_window)) * self.numbering.timing.window_s / 60
         place = (
-            self.catalogue.owner[rows] if scope else self.catalogue.city.gateway[self.catalogue.owner[rows]]
+            self.numbering.owner[rows] if scope else self.numbering.city.gateway[self.numbering.owner[rows]]
         )
         by_place = np.sort(np.bincount(place, self._by_row[score.confidence][rows]))[::-1]
         places = np.searchsorted(np.cumsum(by_place), 0.8 * total) + 1
@@ -94,9 +94,9 @@ def play(
     """The tape, and how many errors the estimator raised."""
     replay = Replay(source, timing, cell_sensors=int(0.6 * len(source.city)) if cut else CELL_SENSORS)
     scorer = BlockScorer(source, replay.layouts, confidences)
-    scorer.board = tape = Tape(scorer.catalogue, source.phases, windows)
+    scorer.board = tape = Tape(scorer.numbering, source.phases, windows)
     inner = BlockScorer(source, replay.layouts, (KEPT_CONFIDENCE,))
-    inner.board = tape.likely = Tape(scorer.catalogue, source.phases, windows)
+    inner.board = tape.likely = Tape(scorer.numbering, source.phases, windows)
     firsts = (publication for publication in replay if publication.frame)
     for cells in zip(*[firsts] * len(replay.layouts), strict=True):
         scorer.add(cells[0].frame, [each.block for each in cells])

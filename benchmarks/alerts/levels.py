@@ -20,7 +20,7 @@ from benchmarks.accuracy.cases import TIMING, Case, in_parallel
 from vicinal.alerts.state import LEVELS, Event, decode
 from vicinal.core.layout import Layout
 from vicinal.replay.run import Replay
-from vicinal.replay.scoring.truth import Catalogue
+from vicinal.replay.scoring.truth import ResultNumbering
 
 SPAN = CLEAR = 30
 GROUPS = {
@@ -41,7 +41,7 @@ def cases(seeds):
 def tape(case, path):
     """Saves (windows, lines) arrays."""
     source = case.source()
-    layout, catalogue = Layout(source.city, len(source.city), TIMING), Catalogue(source.city, TIMING)
+    layout, numbering = Layout(source.city, len(source.city), TIMING), ResultNumbering(source.city, TIMING)
     row_of, columns = layout.published.row_of, defaultdict(list)
     for publication in (each for each in Replay(source, TIMING, layouts=[layout]) if each.frame):
         sensors, state = publication.block.sensors, decode(publication.block.summary.alerts)
@@ -55,7 +55,7 @@ def tape(case, path):
             for link in state.records
             if (r := link.record).steps[-1].event == Event.CLEARED
         }
-        columns["truth"].append(catalogue.truth(publication.frame).value[catalogue.sensor_rows :][rows])
+        columns["truth"].append(numbering.truth(publication.frame).value[numbering.sensor_rows :][rows])
         columns["live"].append(mean[rows])
         columns["silent"].append((heard < layout.total_size)[rows])
         columns["judged"].append(state.judged)

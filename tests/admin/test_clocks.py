@@ -70,7 +70,7 @@ def test_an_overflow_is_refused_and_the_time_can_still_be_accepted():
 def test_a_period_that_cannot_be_retracted_is_refused(tmp_path, by_s, from_s, until_s, why):
     site = create_site(tmp_path / "site", grid_city(4))
     with pytest.raises(InputError, match=why):
-        clocks._windows(site, Step(NOW_S, by_s, None), clocks.Wish(True, from_s, until_s))
+        clocks._windows(site, Step(NOW_S, by_s, None), clocks.AcceptOptions(True, from_s, until_s))
 
 
 def test_nodes_that_start_in_the_sites_past_date_no_change():

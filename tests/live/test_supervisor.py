@@ -53,19 +53,19 @@ def supervisor():
 def test_a_killed_job_stays_dead_until_it_is_started_again(supervisor):
     jobs = [Job(name, "time:sleep", [60], "/dev/null") for name in "ab"]
     supervisor.start(jobs)
-    before = supervisor.census().pids
+    before = supervisor.job_states().pids
     supervisor.signal(["a"], signal.SIGKILL)
-    assert supervisor.census().pids == {"b": before["b"]}
-    assert supervisor.census().exits == {"a": -signal.SIGKILL}
+    assert supervisor.job_states().pids == {"b": before["b"]}
+    assert supervisor.job_states().exits == {"a": -signal.SIGKILL}
     supervisor.start(jobs)
-    after = supervisor.census()
+    after = supervisor.job_states()
     assert after.pids["a"] != before["a"]
     assert (after.pids["b"], after.exits) == (before["b"], {})
 
 
 def test_a_failure_is_logged_and_counted(supervisor, tmp_path):
     supervisor.start([Job("bad", "math:sqrt", [-1], str(tmp_path / "log"))])
-    assert eventually(lambda: supervisor.census().exits) == {"bad": 1}
+    assert eventually(lambda: supervisor.job_states().exits) == {"bad": 1}
     assert "ValueError" in (tmp_path / "log").read_text()
 
 

@@ -13,7 +13,7 @@ from vicinal.recording.periods import Outage
 from vicinal.replay.scoreboard import Scoreboard
 from vicinal.replay.scorer import Scorer
 from vicinal.replay.scoring import spill
-from vicinal.replay.scoring.truth import Catalogue
+from vicinal.replay.scoring.truth import ResultNumbering
 from vicinal.replay.trial import BlockScorer
 
 SOURCE = make_source()
@@ -158,9 +158,9 @@ def test_the_maths_on_a_case_worked_by_hand():
     warm = np.flatnonzero(source.city.kind == 0)
     source.truth[warm] = 20
     source.truth[warm[-1]] = 27
-    catalogue = Catalogue(source.city, TIMING)
-    board = Scoreboard(catalogue)
-    sheet = board.sheet(catalogue.truth(next(source.windows(TIMING))), np.zeros(len(catalogue)))
+    numbering = ResultNumbering(source.city, TIMING)
+    board = Scoreboard(numbering)
+    sheet = board.sheet(numbering.truth(next(source.windows(TIMING))), np.zeros(len(numbering)))
     mean = np.array([20.5, 23, np.nan])
     board.add(sheet, 0.8, warm[:3], mean, mean - 1, mean + 1)
     score = board.scores()[0]

@@ -17,7 +17,7 @@ from benchmarks.accuracy.peers.task import Setup, heard_means, tasks
 from benchmarks.accuracy.tape import KEPT_CONFIDENCE
 from vicinal.core.kinds import Kind
 from vicinal.core.spread import normal_half_width
-from vicinal.replay.scoring.truth import Catalogue
+from vicinal.replay.scoring.truth import ResultNumbering
 
 Z = normal_half_width(KEPT_CONFIDENCE)
 SETUPS = {
@@ -38,47 +38,49 @@ SETUPS = {
 
 
 def predictions(
-    catalogue: Catalogue, history: np.ndarray, kind: int, method: str, setup: Setup, options: dict
+    numbering: ResultNumbering, history: np.ndarray, kind: int, method: str, setup: Setup, options: dict
 ):
     def parts() -> Iterator[tuple[np.ndarray, ...]]:
-        for task in tasks(catalogue.city, history, kind, setup):
+        for task in tasks(numbering.city, history, kind, setup):
             mean, covariance = METHODS[method](task, **options)
             yield task.targets, task.level + mean, covariance
 
-    return results(catalogue, history[-1], kind, setup, parts())
+    return results(numbering, history[-1], kind, setup, parts())
 
 
-def results(catalogue: Catalogue, heard: np.ndarray, kind: int, setup: Setup, parts: Iterable) -> np.ndarray:
+def results(
+    numbering: ResultNumbering, heard: np.ndarray, kind: int, setup: Setup, parts: Iterable
+) -> np.ndarray:
     """(results, 4): row, mean, lo and hi of the silent sensors and of their districts."""
-    city, found = catalogue.city, []
+    city, found = numbering.city, []
     value, variance = heard.copy(), np.zeros(len(city.district_ids))
     for targets, centre, covariance in parts:
         sd = np.sqrt(np.diag(covariance))
         bound = setup.back(centre - Z * sd), setup.back(centre + Z * sd)
-        found.append(np.column_stack([catalogue.row_of(0, targets, kind), setup.back(centre), *bound]))
+        found.append(np.column_stack([numbering.row_of(0, targets, kind), setup.back(centre), *bound]))
         middle = centre + setup.log * sd**2 / 2
         value[targets], slope = setup.back(middle), np.exp(middle) if setup.log else 1
         weights = (np.arange(len(variance))[:, None] == city.district[targets]) * slope
         variance += (weights @ covariance * weights).sum(axis=1)
     districts, mine = np.flatnonzero(variance), city.kind == kind
-    rows = catalogue.row_of(1, districts, kind)
-    mean = np.bincount(city.district[mine], value[mine])[districts] / catalogue.size[rows]
-    half = Z * np.sqrt(variance[districts]) / catalogue.size[rows]
+    rows = numbering.row_of(1, districts, kind)
+    mean = np.bincount(city.district[mine], value[mine])[districts] / numbering.size[rows]
+    half = Z * np.sqrt(variance[districts]) / numbering.size[rows]
     return np.vstack([*found, np.column_stack([rows, mean, mean - half, mean + half])])
 
 
 def run(case: cases.Case, path: Path) -> None:
     began_s, source, found = time.process_time(), case.source(), defaultdict(list)
-    catalogue, means = Catalogue(source.city, cases.TIMING), heard_means(source)
+    numbering, means = ResultNumbering(source.city, cases.TIMING), heard_means(source)
     for window in cases.compared_windows(case, source):
         history = means[: window - cases.TIMING.window_at(source.start_s) + 1]
         for kind in Kind:
             tables = {
-                name: predictions(catalogue, history, kind, name, *SETUPS[name][kind]) for name in METHODS
+                name: predictions(numbering, history, kind, name, *SETUPS[name][kind]) for name in METHODS
             }
             if case.scenario == "gaussian":
                 known = [oracle(source.world, history, kind)]
-                tables["oracle"] = results(catalogue, history[-1], kind, Setup(0, 0), known)
+                tables["oracle"] = results(numbering, history[-1], kind, Setup(0, 0), known)
             for name, table in tables.items():
                 found[name].append(np.column_stack([np.full(len(table), window), table]))
     np.savez(path, **{name: np.vstack(tables) for name, tables in found.items()})

@@ -17,7 +17,7 @@ from benchmarks.accuracy.peers.task import Setup, heard_means
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.widening import Bounds
 from vicinal.core.kinds import Kind
-from vicinal.replay.scoring.truth import Catalogue
+from vicinal.replay.scoring.truth import ResultNumbering
 
 SCENARIOS = ("substation", "front", "scattered", "upwind", "faulty", "blackout", "inside")
 SPANS = [(1, 0), (1, 0.25), (1, 1), (1, 3), (6, 1), (200, 0)]
@@ -39,16 +39,16 @@ def candidates(kind: Kind):
 
 def trial(case: cases.Case) -> dict:
     source, found = case.source(), defaultdict(list)
-    catalogue, means = Catalogue(source.city, cases.TIMING), heard_means(source)
+    numbering, means = ResultNumbering(source.city, cases.TIMING), heard_means(source)
     windows = cases.compared_windows(case, source)[case.seed % 3 :: 3]
     for step, frame in enumerate(source.windows(cases.TIMING)):
         for kind in Kind if frame.window in windows else ():
-            truth = catalogue.truth(frame).value
+            truth = numbering.truth(frame).value
             for method, setup, option in candidates(kind):
-                row, *bound = predictions(catalogue, means[: step + 1], kind, method, setup, option).T
+                row, *bound = predictions(numbering, means[: step + 1], kind, method, setup, option).T
                 row = row.astype(int)
                 for scope in (0, 1):
-                    table = np.stack([truth[row], *bound])[:, catalogue.scope[row] == scope]
+                    table = np.stack([truth[row], *bound])[:, numbering.scope[row] == scope]
                     found[kind.label, method, f"{setup} {option}", case.scenario, scope].append(table)
     return found
 

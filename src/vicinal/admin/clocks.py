@@ -29,7 +29,7 @@ POLL_S = 0.5
 Views = dict[str, TimeView]
 
 
-class Wish(NamedTuple):
+class AcceptOptions(NamedTuple):
     retracts: bool = False
     from_s: float | None = None
     """None is the time that is accepted."""
@@ -37,26 +37,26 @@ class Wish(NamedTuple):
     dry_run: bool = False
 
 
-def accept(site: Site, wish: Wish, say: Say) -> None:
+def accept(site: Site, options: AcceptOptions, say: Say) -> None:
     async def run() -> None:
         async with connected(site) as client:
             with lock_folder(site.path / paths.GATEWAYS):
-                await _accept(client, wish, say)
+                await _accept(client, options, say)
 
     asyncio.run(run())
 
 
-async def _accept(client: AdminClient, wish: Wish, say: Say) -> None:
+async def _accept(client: AdminClient, options: AcceptOptions, say: Say) -> None:
     site, timing = client.site, client.site.settings.timing
-    acceptors = {} if wish.dry_run else await catch_up(client, say)
+    acceptors = {} if options.dry_run else await catch_up(client, say)
     if not (views := await _views(client)):
         raise Unavailable("no node answers; see `vicinal status`")
     step = step_of(views.values())
-    if not _describe(site, step, views, wish, say):
-        if not wish.dry_run:
+    if not _describe(site, step, views, options, say):
+        if not options.dry_run:
             await confirmation.confirm(client, list(views))
         return
-    windows = _windows(site, step, wish)
+    windows = _windows(site, step, options)
     offered: list[TimeEntry] = []
 
     async def entry() -> TimeEntry:
@@ -78,7 +78,7 @@ async def _accept(client: AdminClient, wish: Wish, say: Say) -> None:
         say(
             f"The results from {start} to {end} are to be retracted, and published again as their time comes."
         )
-    if wish.dry_run:
+    if options.dry_run:
         return
     try:
         made = await propose(client, dated, acceptors, say)
@@ -91,14 +91,14 @@ async def _accept(client: AdminClient, wish: Wish, say: Say) -> None:
     say(f"{title(made)} is in force, and the site has the time of the nodes' clocks.")
 
 
-def _describe(site: Site, step: Step, views: Views, wish: Wish, say: Say) -> bool:
+def _describe(site: Site, step: Step, views: Views, options: AcceptOptions, say: Say) -> bool:
     """Whether there is anything to do. Raises if the operator has yet to say what becomes of the future."""
     newest_s = site.settings.timing.close_s(max(each.newest_window for each in views.values()))
     say(f"The nodes' clocks say {time_text(step.to_s)}.")
     if step.by_s:
         way = "ahead of" if step.by_s > 0 else "behind"
         say(f"That is {abs(step.by_s):.0f} s {way} the site's time; {step.misdating()}.")
-    if wish.retracts:
+    if options.retracts:
         return True
     if step.by_s < 0 or newest_s > step.to_s + 2 * AGREEMENT_S:
         whole = ""
@@ -117,20 +117,20 @@ def _describe(site: Site, step: Step, views: Views, wish: Wish, say: Say) -> boo
     return True
 
 
-def _windows(site: Site, step: Step, wish: Wish) -> range | None:
-    if not wish.retracts:
+def _windows(site: Site, step: Step, options: AcceptOptions) -> range | None:
+    if not options.retracts:
         return None
     timing, days = site.settings.timing, site.lateness_days(step.to_s)
-    from_s = step.to_s if wish.from_s is None else wish.from_s
+    from_s = step.to_s if options.from_s is None else options.from_s
     if from_s < step.to_s - days * DAY_S:
         raise InputError(
             f"windows over {days} days old cannot be published again; give a later --retract-from"
         )
-    if wish.until_s is None:
+    if options.until_s is None:
         return range(timing.window_at(from_s), FOREVER)
-    if wish.until_s <= from_s or step.by_s < 0:
+    if options.until_s <= from_s or step.by_s < 0:
         raise InputError("--retract-until must follow --retract-from, and cannot go with a step back")
-    return range(timing.window_at(from_s), timing.window_at(wish.until_s) + 1)
+    return range(timing.window_at(from_s), timing.window_at(options.until_s) + 1)
 
 
 def header_of(site: Site, entry: TimeEntry) -> Header:

@@ -12,7 +12,7 @@ from vicinal.archive.copies import Copies
 from vicinal.archive.encoding import Upload
 from vicinal.archive.manifest import HOURS_MANIFEST, MANIFEST, Generation, parse_object
 from vicinal.archive.span import ArchivedSpan, check_sha256
-from vicinal.archive.store import PATIENT, ObjectStore, Patience, open_stores
+from vicinal.archive.store import PATIENT, ObjectStore, RetryPolicy, open_stores
 from vicinal.archive.tables import layouts
 from vicinal.archive.tables.blocks import Fingerprint
 from vicinal.archive.tables.parquet import release_memory
@@ -41,7 +41,7 @@ class Archive:
         self._index_of = lru_cache(LAYOUTS_KEPT)(self._read_layout)
 
     @classmethod
-    def of(cls, site: Site, patience: Patience = PATIENT) -> "Archive":
+    def of(cls, site: Site, patience: RetryPolicy = PATIENT) -> "Archive":
         if site.archive is None:
             raise Unavailable(f"{site.path / paths.SETTINGS} has no [archive] table; give it one, with a url")
         return cls(site.id, site.settings.timing, Copies(open_stores(site.archive, site.path, patience)))

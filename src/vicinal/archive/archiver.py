@@ -19,7 +19,7 @@ from vicinal.aio import Signal, monotonic_s
 from vicinal.archive.progress import Progress, joined
 from vicinal.core.errors import Damaged, Unavailable, VicinalError
 from vicinal.core.timing import DAY_S, HOUR_S, SPAN, time_text
-from vicinal.replication.messages import AskPointer, Check, Checked, Pointed
+from vicinal.replication.messages import AskPointer, Check, Checked, PointerAnswer
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import Claim, Pointer, Stub, Value
 
@@ -364,7 +364,7 @@ class Archiver:
             for peer in self._config.peers:
                 if not all((await peers.ask(peer, Check([claim]), Checked)).holds):
                     return None
-                pointers.append((await peers.ask(peer, AskPointer(span), Pointed)).pointer)
+                pointers.append((await peers.ask(peer, AskPointer(span), PointerAnswer)).pointer)
         except Unavailable:
             return None
         return pointers

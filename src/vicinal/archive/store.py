@@ -21,12 +21,12 @@ REST_S = 1.0
 """After a failure, calls fail at once for this long, so that those in a queue do not each wait in turn."""
 
 
-class Patience(NamedTuple):
+class RetryPolicy(NamedTuple):
     silence_s: float
     attempts: int
 
 
-PATIENT, HASTY = Patience(8.0, 3), Patience(2.0, 1)
+PATIENT, HASTY = RetryPolicy(8.0, 3), RetryPolicy(2.0, 1)
 """A node's reads are hasty, since each of three replicas is tried in turn."""
 
 
@@ -114,7 +114,7 @@ class Folder(ObjectStore):
 
 class Bucket(ObjectStore):
     def __init__(
-        self, url: str, endpoint: str, region: str, keys: Path, profile: str, patience: Patience = PATIENT
+        self, url: str, endpoint: str, region: str, keys: Path, profile: str, patience: RetryPolicy = PATIENT
     ) -> None:
         super().__init__(url, url.removeprefix(S3).rstrip("/"))
         self._region = region or os.getenv("AWS_REGION") or os.getenv("AWS_DEFAULT_REGION") or "us-east-1"
@@ -154,7 +154,7 @@ class Bucket(ObjectStore):
         return {"access_key": key, "secret_key": secret, "session_token": token}
 
 
-def open_stores(settings: ArchiveSettings, site_path: Path, patience: Patience) -> list[ObjectStore]:
+def open_stores(settings: ArchiveSettings, site_path: Path, patience: RetryPolicy) -> list[ObjectStore]:
     """The store at `url`, and then the mirror. Nothing is contacted yet."""
 
     def store(url: str, endpoint: str, region: str, profile: str) -> ObjectStore:

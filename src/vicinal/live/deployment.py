@@ -141,7 +141,7 @@ class Deployment:
             control.resume(self.gateway_data(gateway))
 
     def pids(self) -> Pids:
-        running = self.supervisor.census().pids
+        running = self.supervisor.job_states().pids
         return Pids(
             {node.name: running[node.name] for node in self.site.settings.nodes if node.name in running},
             {gateway: running[host] for gateway, host in self._hosts.items() if host in running},
@@ -149,7 +149,7 @@ class Deployment:
 
     def unasked_endings(self) -> list[str]:
         """A sentence for each node or gateway that has ended by itself."""
-        exits = self.supervisor.census().exits
+        exits = self.supervisor.job_states().exits
         jobs = {*self._hosts.values(), *(node.name for node in self.site.settings.nodes)} - self._killed
         return [f"{job} (exit {exits[job]}): {self.last_words(job)}" for job in sorted(jobs & exits.keys())]
 
@@ -180,7 +180,7 @@ class Deployment:
         deadline_s = time.monotonic() + timeout_s
         for node in nodes:
             while not self.is_ready(node):
-                if node in self.supervisor.census().exits:
+                if node in self.supervisor.job_states().exits:
                     raise Unavailable(f"node {node} ended: {self.last_words(node)}")
                 if time.monotonic() > deadline_s:
                     raise Unavailable(

@@ -237,7 +237,7 @@ class LiveCity(Deployment):
             time.sleep(0.1)
 
     def _unfinished(self, jobs: Sequence[str]) -> bool:
-        exits = self.supervisor.census().exits
+        exits = self.supervisor.job_states().exits
         for job in jobs:
             if exits.get(job):
                 raise Unavailable(f"{job} failed: {self.last_words(job)}")

@@ -52,7 +52,7 @@ class _Request(msgspec.Struct, frozen=True):
     signal: int = 0
 
 
-class Census(msgspec.Struct, frozen=True):
+class JobStates(msgspec.Struct, frozen=True):
     pids: dict[str, int]
     """The jobs that are running."""
     exits: dict[str, int]
@@ -81,7 +81,7 @@ class Supervisor:
         """Sends a signal to jobs. After SIGKILL, it returns once they are gone."""
         self._ask(_Request(names=names, signal=number))
 
-    def census(self) -> Census:
+    def job_states(self) -> JobStates:
         return self._ask(_Request())
 
     def close(self) -> None:
@@ -92,13 +92,13 @@ class Supervisor:
         self._process.stdout.close()
         self._process.wait()
 
-    def _ask(self, request: _Request) -> Census:
+    def _ask(self, request: _Request) -> JobStates:
         assert self._process.stdin and self._process.stdout
         with self._lock, contextlib.suppress(BrokenPipeError):
             self._process.stdin.write(msgspec.json.encode(request) + b"\n")
             self._process.stdin.flush()
             if line := self._process.stdout.readline():
-                return msgspec.json.decode(line, type=Census)
+                return msgspec.json.decode(line, type=JobStates)
         raise Unavailable("the process that holds the nodes and gateways has ended")
 
 
@@ -213,7 +213,7 @@ def _serve(requests: BinaryIO, children: _Children) -> None:
                 children.start(request.jobs)
             children.signal(request.names, request.signal)
             with open(sys.stdout.fileno(), "wb", closefd=False) as answers:
-                answers.write(msgspec.json.encode(Census(children.pids, children.exits)) + b"\n")
+                answers.write(msgspec.json.encode(JobStates(children.pids, children.exits)) + b"\n")
 
 
 def main() -> None:

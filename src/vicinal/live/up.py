@@ -35,12 +35,12 @@ def run(path: Path, gateways_per_process: int, say: Callable[[str], None]) -> No
         say(f"Processes: {deployment.listing}\nLogs: {deployment.logs}")
         waiting, ended = dict(zip(nodes, site.reader_urls(), strict=True)), set[str]()
         while True:
-            census = deployment.supervisor.census()
-            if newly := census.exits.keys() - ended:
+            job_states = deployment.supervisor.job_states()
+            if newly := job_states.exits.keys() - ended:
                 ended |= newly
                 deployment.write_listing()
                 for name in sorted(newly):
-                    say(f"{name} {_ending(deployment, name, census.exits[name])}")
+                    say(f"{name} {_ending(deployment, name, job_states.exits[name])}")
             if len(waiting) == len(nodes) and ended >= set(nodes):
                 raise Unavailable(f"no central node could start; see {deployment.logs}")
             for node in [node for node in waiting if node not in ended and deployment.is_ready(node)]:

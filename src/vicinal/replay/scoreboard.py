@@ -13,7 +13,7 @@ from vicinal.core.arrays import Bools, Floats, Ints, group_means
 from vicinal.core.channels import is_leq
 from vicinal.core.kinds import CHANNELS
 from vicinal.recording.periods import Phase
-from vicinal.replay.scoring.truth import Catalogue, Truth
+from vicinal.replay.scoring.truth import ResultNumbering, Truth
 from vicinal.results.table import SCOPES, STATS
 
 SUBSETS = ("all", "silent", "mostly_dark", "far", "revised")
@@ -72,12 +72,12 @@ def interval_score(lo: Floats, hi: Floats, truth: Floats, confidence: float) -> 
 class Scoreboard:
     """Adds up scores. Make a `sheet` for each window, `add` its results, and then ask for the `scores`."""
 
-    def __init__(self, catalogue: Catalogue, phases: Sequence[Phase] = ()) -> None:
-        self.catalogue, self._phases = catalogue, phases
+    def __init__(self, numbering: ResultNumbering, phases: Sequence[Phase] = ()) -> None:
+        self.numbering, self._phases = numbering, phases
         self._sums: dict[tuple[float, tuple[str, ...]], Floats] = defaultdict(
             lambda: np.zeros((_SUMS, *_SHAPE))
         )
-        city = catalogue.city
+        city = numbering.city
         centres = group_means(city.xy_m, city.gateway)
         self._far_m = FAR_SPACINGS * float(np.median(cKDTree(centres).query(centres, k=[2])[0]))
         self._last_far = (np.zeros(len(city), bool), np.zeros(len(city), bool))
@@ -87,10 +87,10 @@ class Scoreboard:
 
         `observed` is each one's share of readings when first published.
         """
-        catalogue = self.catalogue
-        far = 2 * catalogue.totals(self._far(observed[: len(catalogue.city)] == 0)) > catalogue.size
-        dark = (observed < 0.5) & (catalogue.scope == 1)
-        start_s = catalogue.timing.start_s(truth.window)
+        numbering = self.numbering
+        far = 2 * numbering.totals(self._far(observed[: len(numbering.city)] == 0)) > numbering.size
+        dark = (observed < 0.5) & (numbering.scope == 1)
+        start_s = numbering.timing.start_s(truth.window)
         phases = {phase.name: None for phase in self._phases if phase.start_s <= start_s < phase.end_s}
         return ScoreSheet(truth, (observed == 0) * SILENT + dark * MOSTLY_DARK + far * FAR, tuple(phases))
 
@@ -105,11 +105,11 @@ class Scoreboard:
         is_sum: Bools | bool = False,
         revised: Bools | bool = False,
     ) -> None:
-        """Scores results that are not exact. `rows` are the catalogue's, and `mean` is NaN where unknown."""
+        """Scores results that are not exact. `rows` are the numbering's, and `mean` is NaN where unknown."""
         if not len(rows):
             return
-        catalogue = self.catalogue
-        scale, channel = np.where(is_sum, catalogue.readings[rows], 1), catalogue.channel[rows]
+        numbering = self.numbering
+        scale, channel = np.where(is_sum, numbering.readings[rows], 1), numbering.channel[rows]
         truth = sheet.truth.value[rows] * scale
         no_truth = np.isnan(truth)
         unknown = np.isnan(mean) & ~no_truth
@@ -127,7 +127,7 @@ class Scoreboard:
             error**2,
         )
         marks = np.where(revised, REVISED, sheet.marks[rows])
-        group = np.ravel_multi_index((marks, catalogue.scope[rows], channel, is_sum), _SHAPE)
+        group = np.ravel_multi_index((marks, numbering.scope[rows], channel, is_sum), _SHAPE)
         sums = self._sums[confidence, sheet.phases].reshape(_SUMS, -1)
         for total, figure in zip(sums, figures, strict=True):
             total += np.bincount(group, figure, len(total))
@@ -145,7 +145,7 @@ class Scoreboard:
                 chosen = sums[:, member].sum(axis=1)
                 for scope, channel, is_sum in np.argwhere(chosen[:3].sum(axis=0)).tolist():
                     kind, stat = (
-                        self.catalogue.layout.kinds[channel].name,
+                        self.numbering.layout.kinds[channel].name,
                         STATS[2 if is_leq(channel) else is_sum],
                     )
                     figures = _figures(*chosen[:, scope, channel, is_sum].tolist())
@@ -155,7 +155,7 @@ class Scoreboard:
     def _far(self, silent: Bools) -> Bools:
         """Which sensors are far from any live one. The answer is cached, as an outage lasts many windows."""
         if not np.array_equal(silent, self._last_far[0]):
-            city, far = self.catalogue.city, silent.copy()
+            city, far = self.numbering.city, silent.copy()
             for kind in np.unique(city.kind[silent]):
                 asking, live = silent & (city.kind == kind), ~silent & (city.kind == kind)
                 if live.any():

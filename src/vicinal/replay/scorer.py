@@ -17,7 +17,7 @@ from vicinal.recording.tables.times import format_time
 from vicinal.replay.scoreboard import Scoreboard
 from vicinal.replay.scoring.records import RecordMaker, Records
 from vicinal.replay.scoring.spill import Spill
-from vicinal.replay.scoring.truth import Catalogue, Truth
+from vicinal.replay.scoring.truth import ResultNumbering, Truth
 from vicinal.replay.scoring.verdict import EXAMPLES_MAX, Broken, ScoreReport, coverage_broken
 from vicinal.results.revisions import only_flag_changed
 from vicinal.results.table import Status
@@ -42,12 +42,12 @@ class Scorer:
         self.windows = window_range(source, timing) if windows is None else windows
         self.collected = 0
         """How many results lie in `windows`."""
-        self._catalogue = catalogue = Catalogue(source.city, timing, _with_derived(kinds_of(source)))
+        self._numbering = numbering = ResultNumbering(source.city, timing, _with_derived(kinds_of(source)))
         self._delivery = Delivery(source.city, source.outages, timing)
-        self._maker, self._spill = RecordMaker(catalogue), Spill(2 * len(catalogue))
-        self._board = Scoreboard(catalogue, source.phases)
+        self._maker, self._spill = RecordMaker(numbering), Spill(2 * len(numbering))
+        self._board = Scoreboard(numbering, source.phases)
         self._expected = np.column_stack(
-            [~catalogue.is_leq & ~catalogue.is_derived, np.zeros(len(catalogue), bool)]
+            [~numbering.is_leq & ~numbering.is_derived, np.zeros(len(numbering), bool)]
         )
         self._broken: dict[str, Broken] = {}
         self._checked = self._results = self._without_first = 0
@@ -68,7 +68,7 @@ class Scorer:
         kept = inside & (records["slot"] >= 0)
         records = records if kept.all() else records[kept]
         if (records["slot"] & 1).any():
-            self._expected[:, 1] = self._expected[:, 0] & ~self._catalogue.is_derived
+            self._expected[:, 1] = self._expected[:, 0] & ~self._numbering.is_derived
         self._spill.add(records)
 
     def check_all(self, frames: Iterable[Frame] | None = None) -> ScoreReport:
@@ -86,7 +86,7 @@ class Scorer:
         self._results += len(records)
         malformed = _malformed(records)
         self._flag("well_formed", records, malformed)
-        published = np.zeros(2 * len(self._catalogue), bool)
+        published = np.zeros(2 * len(self._numbering), bool)
         published[records["slot"]] = True
         if not self._partial and len(missing := np.flatnonzero(self._expected.ravel() & ~published)):
             self._note("complete", len(missing), (self._name(frame.window, int(slot)) for slot in missing))
@@ -94,7 +94,7 @@ class Scorer:
         records = records.take(order[~malformed[order]])
         if len(records):
             records = self._check_versions(records)
-            truth = self._catalogue.truth(frame)
+            truth = self._numbering.truth(frame)
             self._check_exact(records, truth)
             self._check_counts(records, frame)
             self._score(records, truth)
@@ -125,7 +125,7 @@ class Scorer:
             after,
             (~newer & differ("status", "mean", "observed", "suspect")) | (repeat & differ("lo", "hi")),
         )
-        of_sensor = after["slot"] >> 1 < self._catalogue.sensor_rows
+        of_sensor = after["slot"] >> 1 < self._numbering.sensor_rows
         gained = after["observed"] > before["observed"]
         flagged = only_flag_changed(before, after, of_sensor, np.asarray(gained.any()))
         flagged &= gained.any() or self._partial  # Only late readings overturn a flag.
@@ -135,28 +135,28 @@ class Scorer:
 
     def _check_exact(self, records: Records, truth: Truth) -> None:
         row = records["slot"] >> 1
-        scale = np.where(records["slot"] & 1, self._catalogue.readings[row], 1)
+        scale = np.where(records["slot"] & 1, self._numbering.readings[row], 1)
         true = np.abs(records["mean"] / scale - truth.value[row]) <= ROUNDING * truth.magnitude[row] + 1e-30
         self._flag(
             "exact_is_true", records, (records["status"] == Status.EXACT) & ~true, truth.value[row] * scale
         )
 
     def _check_counts(self, records: Records, frame: Frame) -> None:
-        catalogue, row = self._catalogue, records["slot"] >> 1
-        reach_s = catalogue.covered(self._delivery.reach_s(frame))
-        arrives = np.isfinite(reach_s) & catalogue.possible(frame)
-        due = catalogue.totals(arrives.sum(axis=1))[row]
-        count = records["observed"] * catalogue.readings[row]
+        numbering, row = self._numbering, records["slot"] >> 1
+        reach_s = numbering.covered(self._delivery.reach_s(frame))
+        arrives = np.isfinite(reach_s) & numbering.possible(frame)
+        due = numbering.totals(arrives.sum(axis=1))[row]
+        count = records["observed"] * numbering.readings[row]
         slack = np.maximum(0.5, ROUNDING * due)
         self._flag("counted_once", records, count > due + slack)
         short = np.append(records["slot"][1:] != records["slot"][:-1], True) & (count < due - slack)
         if short.any() and not self._partial:
-            close_s, city = self._timing.close_s(frame.window), catalogue.city
+            close_s, city = self._timing.close_s(frame.window), numbering.city
             held = np.array(
                 [self._delivery.arrival_s(g, close_s) > close_s for g in range(len(city.gateway_ids))]
             )
             late = (
-                catalogue.totals((arrives & ((reach_s > close_s) | held[city.gateway, None])).any(axis=1))[
+                numbering.totals((arrives & ((reach_s > close_s) | held[city.gateway, None])).any(axis=1))[
                     row
                 ]
                 > 0
@@ -169,7 +169,7 @@ class Scorer:
         starts = np.append(True, slot[1:] != slot[:-1])
         first = np.flatnonzero(starts)
         self._without_first += int(np.count_nonzero(records["version"][first] > 1))
-        observed = np.ones(len(self._catalogue))
+        observed = np.ones(len(self._numbering))
         observed[slot[first] >> 1] = records["observed"][first]
         inexact = np.flatnonzero(records["status"] != Status.EXACT)
         if not len(inexact):
@@ -204,8 +204,8 @@ class Scorer:
         ]
 
     def _name(self, window: int, slot: int) -> str:
-        stat = "leq" if self._catalogue.is_leq[slot >> 1] else ("avg", "sum")[slot & 1]
-        return f"{self._catalogue.name(slot >> 1)} {stat} at {format_time(self._timing.start_s(window))}"
+        stat = "leq" if self._numbering.is_leq[slot >> 1] else ("avg", "sum")[slot & 1]
+        return f"{self._numbering.name(slot >> 1)} {stat} at {format_time(self._timing.start_s(window))}"
 
 
 def _with_derived(kinds: Kinds) -> Kinds:

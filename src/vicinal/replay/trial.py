@@ -10,7 +10,7 @@ from vicinal.core.timing import Timing
 from vicinal.recording.source import Frame, Source
 from vicinal.replay.run import Publication, Replay
 from vicinal.replay.scoreboard import Scoreboard, ScoreSheet
-from vicinal.replay.scoring.truth import Catalogue
+from vicinal.replay.scoring.truth import ResultNumbering
 from vicinal.replay.scoring.verdict import ScoreReport, coverage_broken
 from vicinal.results.block import Block
 from vicinal.results.table import district_values, sensor_values
@@ -23,29 +23,29 @@ class BlockScorer:
     def __init__(
         self, source: Source, layouts: list[Layout], confidences: Sequence[float] = (CONFIDENCE_DEFAULT,)
     ) -> None:
-        self.catalogue = Catalogue(source.city, layouts[0].timing, layouts[0].kinds)
-        self.board = Scoreboard(self.catalogue, source.phases)
+        self.numbering = ResultNumbering(source.city, layouts[0].timing, layouts[0].kinds)
+        self.board = Scoreboard(self.numbering, source.phases)
         self._layouts, self._confidences = layouts, confidences
-        self._rows = [self.catalogue.rows_of(layout) for layout in layouts]
+        self._rows = [self.numbering.rows_of(layout) for layout in layouts]
         self._windows = 0
 
     def add(self, frame: Frame, blocks: Sequence[Block]) -> ScoreSheet:
         """Takes one window's first block from each cell. The sheet can score other methods on that window."""
-        catalogue, observed = self.catalogue, np.ones(len(self.catalogue))
+        numbering, observed = self.numbering, np.ones(len(self.numbering))
         for block, (sensor_rows, district_rows) in zip(blocks, self._rows, strict=True):
-            observed[sensor_rows] = block.sensors.count / catalogue.readings[sensor_rows]
-            observed[district_rows] = block.summary.districts.count / catalogue.readings[district_rows]
-        sheet = self.board.sheet(catalogue.truth(frame), observed)
+            observed[sensor_rows] = block.sensors.count / numbering.readings[sensor_rows]
+            observed[district_rows] = block.summary.districts.count / numbering.readings[district_rows]
+        sheet = self.board.sheet(numbering.truth(frame), observed)
         self._windows += 1
         for block, layout, (sensor_rows, district_rows) in zip(
             blocks, self._layouts, self._rows, strict=True
         ):
             sensors, districts = (np.flatnonzero(observed[each] < 1) for each in (sensor_rows, district_rows))
             rows = np.concatenate([sensor_rows[sensors], district_rows[districts]])
-            plain = np.flatnonzero(~catalogue.is_leq[rows])
+            plain = np.flatnonzero(~numbering.is_leq[rows])
             pick = np.concatenate([np.arange(len(rows)), plain])
             is_sum = np.arange(len(pick)) >= len(rows)
-            scale = np.where(is_sum, catalogue.readings[rows[pick]], 1)
+            scale = np.where(is_sum, numbering.readings[rows[pick]], 1)
             for confidence in self._confidences if len(rows) else ():
                 both = (
                     sensor_values(layout, block.sensors, confidence, sensors),
@@ -66,7 +66,7 @@ class BlockScorer:
 
     def report(self) -> ScoreReport:
         scores = self.board.scores()
-        results = len(self.catalogue) + int((~self.catalogue.is_leq).sum())
+        results = len(self.numbering) + int((~self.numbering.is_leq).sum())
         return ScoreReport(self._windows, self._windows * results, scores, coverage_broken(scores))
 
 

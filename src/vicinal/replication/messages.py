@@ -225,12 +225,12 @@ class Stubs(Message, frozen=True, tag="Stubs"):
 
 
 class AskPointer(Message, frozen=True, tag="AskPointer"):
-    """Which objects of the archive does it need for this span? Answered by `Pointed`."""
+    """Which objects of the archive does it need for this span? Answered by `PointerAnswer`."""
 
     span: int
 
 
-class Pointed(Message, frozen=True, tag="Pointed"):
+class PointerAnswer(Message, frozen=True, tag="Pointed"):
     pointer: Pointer | None
 
 
@@ -293,7 +293,7 @@ Reply = (
     | Numbers
     | Values
     | Stubs
-    | Pointed
+    | PointerAnswer
 )
 CatchUpRequest = (
     AskOpen | AskWindows | AskSpans | AskSerials | AskValues | AskChecksums | AskStubs | AskPointer

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from verification.simulation.whole.system.disk import Disk
 from verification.simulation.whole.system.kernel import Machine, Process
-from vicinal.live.supervisor import Census, Job
+from vicinal.live.supervisor import Job, JobStates
 from vicinal.testing.chaos import fault_shim, gateways
 from vicinal.testing.chaos.cluster import FEW, MOST, Cluster
 from vicinal.testing.chaos.history import ACKNOWLEDGED, POSTED
@@ -30,24 +30,24 @@ class Supervisor:
 
     def start(self, jobs):
         for job in jobs:
-            if job.name not in self.census().pids:
+            if job.name not in self.job_states().pids:
                 log = Path(job.log).open("a", buffering=1)  # noqa: SIM115
                 process = Process(self._kernel, self._machine_for(job.name), job.name, log)
                 process.start(partial(pkgutil.resolve_name(job.function), *job.arguments))
                 self.leaders[job.name] = process
 
     def signal(self, names, number):
-        for name in filter(self.census().pids.__contains__, names):
+        for name in filter(self.job_states().pids.__contains__, names):
             for process in self.leaders[name].family():
                 process.send_signal(number)
             if number == signal.SIGKILL:
                 self._on_kill(name)
 
-    def census(self):
+    def job_states(self):
         exits = {name: each.returncode for name, each in self.leaders.items() if each.returncode is not None}
         for orphan in (each for name in exits for each in self.leaders[name].family()):
             orphan.kill()
-        return Census({name: each.pid for name, each in self.leaders.items() if name not in exits}, exits)
+        return JobStates({name: each.pid for name, each in self.leaders.items() if name not in exits}, exits)
 
     def close(self):
         for process in (each for leader in self.leaders.values() for each in leader.family()):

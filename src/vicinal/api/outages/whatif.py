@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from vicinal.alerts import state as alert_state
 from vicinal.alerts.views import rule_view
 from vicinal.api.query.catalog import Catalog
-from vicinal.api.query.requests import Stored, Suppose
+from vicinal.api.query.requests import AskWhatIf, Stored
 from vicinal.core.errors import Unavailable
 from vicinal.core.places import NO_PLACES
 from vicinal.core.rules import for_each_place
@@ -37,7 +37,7 @@ class ModelCopy:
 
 
 def suppose(
-    catalog: Catalog, cell: str, request: Suppose, model: bytes, window: int
+    catalog: Catalog, cell: str, request: AskWhatIf, model: bytes, window: int
 ) -> tuple[list[DistrictIf], Stored]:
     """The districts' rows, and the whole block. `model` has lately absorbed that window."""
     # A worker that only reads history need not load the estimator.

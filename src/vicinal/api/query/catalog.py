@@ -7,7 +7,7 @@ from pathlib import Path
 
 from vicinal.archive.archive import Archive
 from vicinal.archive.reader import ArchiveReader
-from vicinal.archive.store import HASTY, Patience
+from vicinal.archive.store import HASTY, RetryPolicy
 from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
 from vicinal.core.kinds import Kinds
@@ -45,7 +45,7 @@ class LocatingReader(ArchiveReader):
 
 class Catalog:
     def __init__(
-        self, site: Site, data_dir: Path, reads_archive: bool = False, patience: Patience = HASTY
+        self, site: Site, data_dir: Path, reads_archive: bool = False, patience: RetryPolicy = HASTY
     ) -> None:
         """Unless it `reads_archive`, what is evicted raises `NotOnDisk`, and no store is awaited."""
         self._reads_archive = reads_archive

@@ -22,6 +22,7 @@ from vicinal.api.query.catalog import Catalog, locating
 from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.requests import (
     AnyRequest,
+    AskWhatIf,
     Blocks,
     Fetch,
     FetchEvicted,
@@ -37,7 +38,6 @@ from vicinal.api.query.requests import (
     Series,
     Spans,
     Stored,
-    Suppose,
     Tallied,
     Tallies,
 )
@@ -397,7 +397,7 @@ class LocalReplica:
                 return {span: state for span, state in spans.items() if state[0]}
         raise AssertionError
 
-    async def _suppose(self, request: Suppose) -> tuple[list[DistrictIf], Stored]:
+    async def _suppose(self, request: AskWhatIf) -> tuple[list[DistrictIf], Stored]:
         return await self.workers.run(suppose, self.cell, request, *await self._model.get())
 
     _answers: ClassVar[dict[type, Callable[[Any, Any], Awaitable[Any]]]] = {
@@ -414,7 +414,7 @@ class LocalReplica:
         Tallies: _tallies,
         HourTables: _hour_tables,
         Records: _records,
-        Suppose: _suppose,
+        AskWhatIf: _suppose,
     }
 
 

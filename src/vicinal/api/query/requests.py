@@ -192,7 +192,7 @@ class HourTables(Heavy, frozen=True, tag="HourTables"):
         return not self.cached
 
 
-class Suppose(Heavy, frozen=True, tag="Suppose"):
+class AskWhatIf(Heavy, frozen=True, tag="Suppose"):
     """A recent window's districts and block, had these gateways been silent for so many. Not confirmed."""
 
     answer: ClassVar[Any] = tuple[list[DistrictIf], Stored]
@@ -216,7 +216,7 @@ class Point(Request, frozen=True, tag="Point"):
 
 
 AnyRequest = (
-    Suppose
+    AskWhatIf
     | Fetch
     | FetchEvicted
     | Floor

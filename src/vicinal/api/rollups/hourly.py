@@ -19,7 +19,7 @@ from vicinal.results.hour_table import HourTable
 from vicinal.results.periods import Period, windows_of
 
 
-class Tabled(NamedTuple):
+class HourRun(NamedTuple):
     hours: list[Period]
     digest: int
     """Of the serials that the tables are made of."""
@@ -32,7 +32,7 @@ class HourSource:
         self._blocks, self._cache = catalog.blocks(cell), Cache(catalog, cell)
         self._spans, self._evicted = self._blocks.spans(), self._blocks.evicted()
 
-    def tables(self, hours: list[Period], confidence: float) -> Iterator[Tabled]:
+    def tables(self, hours: list[Period], confidence: float) -> Iterator[HourRun]:
         """Those of the hours that begin in one span, and then in the next."""
         for _, group in itertools.groupby(hours, lambda hour: windows_of(self._timing, hour)[0] // SPAN):
             own = list(group)
@@ -68,7 +68,7 @@ class HourSource:
         with locating(span * SPAN):
             return self._blocks.open(evicted).all_tallies(scope)
 
-    def _from_tallies(self, hours: list[Period], extents: list[Piece], confidence: float) -> Tabled:
+    def _from_tallies(self, hours: list[Period], extents: list[Piece], confidence: float) -> HourRun:
         spans, sources = self.spans_over(extents[0][0], extents[-1][1]), dict[str, list[Source]]()
         for scope in SCOPES:
             if scope != "place" or any(
@@ -81,23 +81,23 @@ class HourSource:
         if (
             others or not digest
         ):  # If a block was revised meanwhile, this claim is false, and it is read again.
-            return Tabled(hours, 0, [])
+            return HourRun(hours, 0, [])
         # An hour that has no window here may be another cell's.
         own = [
             hour
             for hour, extent in zip(hours, extents, strict=True)
             if _digest_of(sources["sensor"], *extent)
         ]
-        return Tabled(hours, digest, list(hour_tables.from_tallies(sources, own, confidence)))
+        return HourRun(hours, digest, list(hour_tables.from_tallies(sources, own, confidence)))
 
-    def _from_windows(self, hours: list[Period], first: int, confidence: float) -> Tabled:
+    def _from_windows(self, hours: list[Period], first: int, confidence: float) -> HourRun:
         runs = self._cache.runs(SCOPES, first, first + len(hours))
         tables = (
             hour_tables.from_windows(run, [hours[window - first][0] for window in run.serials], confidence)
             for run in runs
         )
         digest = digest_of(pair for run in runs for pair in run.serials.items())
-        return Tabled(hours, digest, list(itertools.chain(*tables)))
+        return HourRun(hours, digest, list(itertools.chain(*tables)))
 
 
 def _digest_of(sources: list[Source], first: int, end: int) -> int:

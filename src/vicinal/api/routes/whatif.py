@@ -8,7 +8,7 @@ from vicinal.api.http.params import confidence_of
 from vicinal.api.http.routing import Param, Route, json_response
 from vicinal.api.node import ReadNode
 from vicinal.api.outages.ranking import order_in
-from vicinal.api.query.requests import Suppose
+from vicinal.api.query.requests import AskWhatIf
 from vicinal.api.routes.directory import in_force, wanted_labels
 from vicinal.core.errors import InputError
 from vicinal.schema.errors import NotFound
@@ -37,7 +37,7 @@ async def whatif(node: ReadNode, request: web.Request) -> web.Response:
     # One cell at a time, since each costs its publisher a copy of the model.
     for cell in (cell for cell in shown.cells if not dead.isdisjoint(cell.gateways)):
         near = tuple(sorted(dead.intersection(cell.gateways + cell.halo)))
-        rows, block = await node.reads.ask(cell.id, Suppose(near, windows, confidence))
+        rows, block = await node.reads.ask(cell.id, AskWhatIf(near, windows, confidence))
         results += rows
         blocks.append((cell.id, block))
     repairs = await node.workers.run(order_in, blocks, sorted(dead))

@@ -18,7 +18,7 @@ _SHIFT = "Add this to the times, or with `measured` take off the clock's error. 
 GATEWAYS_AT_ONCE = 256
 
 
-class _Wish(NamedTuple):
+class _Options(NamedTuple):
     only_list: bool
     names: list[str]
     how: "Shift"
@@ -41,16 +41,16 @@ def command(
 
     if every == bool(gateway):
         raise InputError("give --gateway ID or --all")
-    opened, wish = Site.open(site), _Wish(only_list, period or [], _shift_of(shift, discard))
-    if every and isinstance(wish.how, float) and wish.how:
+    opened, options = Site.open(site), _Options(only_list, period or [], _shift_of(shift, discard))
+    if every and isinstance(options.how, float) and options.how:
         raise InputError("one shift seldom suits several gateways: name one with --gateway")
     gateways = _withholding(site) if every else []
 
     async def main() -> bool:
         async with connected(opened) as nodes:
             if every:
-                return await _serve_all(nodes, gateways, wish)
-            return bool(await _serve(nodes, gateway, wish))
+                return await _serve_all(nodes, gateways, options)
+            return bool(await _serve(nodes, gateway, options))
 
     if not asyncio.run(main()):
         raise typer.Exit(1)
@@ -69,7 +69,7 @@ def _withholding(site: Path) -> list[str]:
     return sorted(each.gateway for each in found.gateways if each.withheld)
 
 
-async def _serve_all(nodes: "AdminClient", gateways: list[str], wish: _Wish) -> bool:
+async def _serve_all(nodes: "AdminClient", gateways: list[str], options: _Options) -> bool:
     """One gateway's failure stops no other."""
     import asyncio
 
@@ -80,7 +80,7 @@ async def _serve_all(nodes: "AdminClient", gateways: list[str], wish: _Wish) -> 
     async def serve(gateway: str) -> bool | None:
         async with turns:
             try:
-                return await _serve(nodes, gateway, wish, among_others=True)
+                return await _serve(nodes, gateway, options, among_others=True)
             except (InputError, Unavailable) as error:
                 typer.echo(f"vicinal: {gateway}: {error}", err=True)
                 return False
@@ -89,16 +89,18 @@ async def _serve_all(nodes: "AdminClient", gateways: list[str], wish: _Wish) -> 
         print("No gateway withholds reports.")
     await nodes.call_all(AskNews(nodes.access.revision))  # Opens the connections, which they all share.
     results = await asyncio.gather(*map(serve, gateways))
-    if wish.names and set(results) <= {None}:
-        raise InputError(f"no gateway withholds a period {min(wish.names)!r}")
+    if options.names and set(results) <= {None}:
+        raise InputError(f"no gateway withholds a period {min(options.names)!r}")
     return False not in results
 
 
-async def _serve(nodes: "AdminClient", gateway: str, wish: _Wish, among_others: bool = False) -> bool | None:
+async def _serve(
+    nodes: "AdminClient", gateway: str, options: _Options, among_others: bool = False
+) -> bool | None:
     """Returns whether it left none of the periods that were asked for, or None if it has none so named."""
     from vicinal.admin.release import choose, release, withheld
 
-    (only_list, names, how), prefix = wish, f"{gateway}  " * among_others
+    (only_list, names, how), prefix = options, f"{gateway}  " * among_others
     if (periods := await withheld(nodes, gateway)) is None:
         if only_list or names or how or (among_others and how is None):
             remedy = "until it is upgraded, give --shift 0 for that"

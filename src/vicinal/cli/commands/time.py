@@ -29,10 +29,10 @@ def accept(
 
     if retract_until and not retract_from:
         raise InputError("--retract-until needs --retract-from")
-    wish = clocks.Wish(
+    options = clocks.AcceptOptions(
         retract_from is not None,
         None if retract_from in (None, "now") else time_s(retract_from or "", "--retract-from"),
         time_s(retract_until, "--retract-until") if retract_until else None,
         dry_run,
     )
-    clocks.accept(Site.open(site), wish, partial(print, flush=True))
+    clocks.accept(Site.open(site), options, partial(print, flush=True))

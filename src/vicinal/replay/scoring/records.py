@@ -12,7 +12,7 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.core.channels import leq_channel
 from vicinal.core.errors import InputError
 from vicinal.recording.tables.times import parse_time_s
-from vicinal.replay.scoring.truth import Catalogue
+from vicinal.replay.scoring.truth import ResultNumbering
 from vicinal.results.table import SCOPES, STATS, STATUSES
 
 LABELS = ("scope", "id", "kind", "stat", "status")
@@ -23,7 +23,7 @@ Records = NDArray[Any]
 RECORD = np.dtype(
     [
         ("window", "<i8"),
-        ("slot", "<i4"),  # twice the catalogue's row, plus one for a sum; -1 if there is no such result
+        ("slot", "<i4"),  # twice the numbering's row, plus one for a sum; -1 if there is no such result
         ("status", "i1"),
         ("suspect", "?"),
         ("confidence", "<f4"),
@@ -33,9 +33,9 @@ RECORD = np.dtype(
 
 
 class RecordMaker:
-    def __init__(self, catalogue: Catalogue) -> None:
-        self._catalogue = catalogue
-        self._ids = pa.array(catalogue.city.sensor_ids), pa.array(catalogue.city.district_ids)
+    def __init__(self, numbering: ResultNumbering) -> None:
+        self._numbering = numbering
+        self._ids = pa.array(numbering.city.sensor_ids), pa.array(numbering.city.district_ids)
 
     def records(self, table: pa.Table | pa.RecordBatch, shift_s: float = 0) -> Records:
         """Converts a table. Nulls become NaN, an unknown status -1, and `shift_s` is taken off every time."""
@@ -48,7 +48,7 @@ class RecordMaker:
         records["status"] = _codes(_column(table, "status"), STATUSES)
         flags = _column(table, "suspect").cast(pa.string()) if "suspect" in table.schema.names else None
         records["suspect"] = flags is not None and _codes(pc.utf8_lower(flags), ["true", "1"]) >= 0
-        kinds = self._catalogue.layout.kinds
+        kinds = self._numbering.layout.kinds
         scope, kind, stat = (
             _codes(_column(table, name), labels)
             for name, labels in (("scope", SCOPES), ("kind", list(kinds.by_name)), ("stat", STATS))
@@ -56,7 +56,7 @@ class RecordMaker:
         ids = _column(table, "id")
         owner = np.where(scope == 0, _codes(ids, self._ids[0]), _codes(ids, self._ids[1]))
         code = np.array([spec.code for spec in kinds])[kind]
-        row = self._catalogue.row_of(
+        row = self._numbering.row_of(
             scope, owner, np.where(stat == STATS.index("leq"), leq_channel(code), code)
         )
         real = (scope >= 0) & (owner >= 0) & (kind >= 0) & (stat >= 0) & (row >= 0)
@@ -72,7 +72,7 @@ class RecordMaker:
             start_s = distinct.cast(pa.timestamp("us"), safe=False).cast(pa.int64()).to_numpy() / 1e6
         else:
             start_s = np.array([parse_time_s(str(time)) for time in distinct.to_pylist()])
-        window_s = self._catalogue.timing.window_s
+        window_s = self._numbering.timing.window_s
         if ((start_s - shift_s) % window_s).any():
             raise InputError(
                 f"some results do not start on a window of {window_s} s; check --window and --shift"

@@ -20,7 +20,7 @@ from vicinal.results.derived import derived_value
 
 @dataclass(frozen=True)
 class Truth:
-    """One window. The first three arrays have an entry for each row of the `Catalogue`."""
+    """One window. The first three arrays have an entry for each row of the `ResultNumbering`."""
 
     window: int
     value: Floats
@@ -33,7 +33,7 @@ class Truth:
     """(CHANNELS,): the highest true sensor value in the city, less the lowest."""
 
 
-class Catalogue:
+class ResultNumbering:
     """Numbers a whole city's results: the sensor rows of its layout, and then the district rows."""
 
     def __init__(self, city: City, timing: Timing, kinds: Kinds = DEFAULT_KINDS) -> None:

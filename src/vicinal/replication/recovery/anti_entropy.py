@@ -25,7 +25,7 @@ from vicinal.replication.messages import (
     Heartbeat,
     Numbers,
     OpenWindows,
-    Pointed,
+    PointerAnswer,
     Spans,
     Stubs,
     Values,
@@ -295,7 +295,7 @@ def _differs(theirs: tuple[int, int] | None, serial: int, checksum: int) -> bool
 
 async def answer(
     state: DurableState, request: CatchUpRequest
-) -> Numbers | OpenWindows | Spans | Values | Stubs | Pointed:
+) -> Numbers | OpenWindows | Spans | Values | Stubs | PointerAnswer:
     """A replica answers these even while it catches up itself, or two restarts would wait for each other."""
     store = state.store
     match request:
@@ -315,7 +315,7 @@ async def answer(
         case AskStubs(spans):
             return await _stubs_page(state, spans)
         case AskPointer(span):
-            return Pointed(store.pointers.get(span))
+            return PointerAnswer(store.pointers.get(span))
 
 
 async def _stubs_page(state: DurableState, spans: list[int]) -> Stubs:

@@ -202,7 +202,7 @@ class Cluster(Field):
 
     def revive(self) -> list[str]:
         """Starts any node that has ended by itself, as a service manager would, and says why it ended."""
-        exits = self.supervisor.census().exits
+        exits = self.supervisor.job_states().exits
         ended = {node: self.last_words(node) for node in self.nodes if node in exits}
         for node in ended:
             self.start_node(node)

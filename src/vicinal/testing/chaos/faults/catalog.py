@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from vicinal.testing.chaos import fault_shim
 from vicinal.testing.chaos.cluster import SIDES, between
-from vicinal.testing.chaos.faults import archive, clocks, healing, helpers, load, operations, rolls
+from vicinal.testing.chaos.faults import archive, clocks, healing, load, operations, rolls, steps
 from vicinal.testing.chaos.faults.clocks import (
     boot_with_wrong_clock,
     fast_clock_one_down,
@@ -117,11 +117,11 @@ def damage(s: Nemesis) -> Fault:
     running = s.random.random() < 0.5
     if not running:
         s.cluster.kill_node(s.node)
-    note = helpers.damage_a_file(s.cluster.node_data(s.node), s.random)
+    note = steps.damage_a_file(s.cluster.node_data(s.node), s.random)
     fault = s.last([s.node], note=note + (" while running" if running else ""))
     # Damage that nobody has found would be a second lost disk during the next fault.
     s.cluster.restart_node(s.node)
-    asyncio.run(helpers.read_all_history(s.cluster, s.node))
+    asyncio.run(steps.read_all_history(s.cluster, s.node))
     return fault
 
 
@@ -180,7 +180,7 @@ def blackout(s: Nemesis) -> Fault:
     fault = s.last(s.cluster.nodes, majority=False, note=f"{s.node} returned last")
     for node in s.cluster.others(s.node):
         s.cluster.start_node(node)
-    asyncio.run(helpers.await_publishing(s.cluster, s.cluster.others(s.node), fault.end_s))
+    asyncio.run(steps.await_publishing(s.cluster, s.cluster.others(s.node), fault.end_s))
     s.cluster.start_node(s.node)
     return replace(fault, undone_s=time.time())
 
@@ -207,7 +207,7 @@ def _start_empty(s: Nemesis) -> float:
     s.cluster.kill_node(s.node)
     s.cluster.replace_disk(s.node, None)
     s.cluster.start_node(s.node)
-    asyncio.run(helpers.await_catching_up(s.cluster, s.node))
+    asyncio.run(steps.await_catching_up(s.cluster, s.node))
     time.sleep(s.random.uniform(0, 0.2))
     return start_s
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from vicinal.live.schedule import sleep_until
 from vicinal.testing.chaos import fault_shim, health
 from vicinal.testing.chaos.cluster import FEW, MOST, SIDES, Cluster, between
-from vicinal.testing.chaos.faults import helpers
+from vicinal.testing.chaos.faults import steps
 from vicinal.testing.chaos.history import Fault, load_joined
 from vicinal.testing.chaos.nemesis import CLOCK_ERRORS_S, Nemesis
 from vicinal.testing.readers.http import node_urls, open_session
@@ -137,7 +137,7 @@ def fast_clock_one_down(s: Nemesis) -> Fault:
     facts = {"majority": False, "may_acknowledge": len(cluster.nodes) > 3, "began_s": began_s}
     fault = s.last(cluster.nodes, note=note, **facts)
     cluster.start_node(restarted)
-    asyncio.run(helpers.await_publishing(cluster, cluster.others(down), fault.end_s))
+    asyncio.run(steps.await_publishing(cluster, cluster.others(down), fault.end_s))
     time.sleep(2 * s.window_s)
     cluster.dials[fast][fault_shim.CLOCK_S] = 0
     cluster.start_node(down)

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from vicinal.testing.chaos.cluster import SIDES, between
-from vicinal.testing.chaos.faults import helpers
+from vicinal.testing.chaos.faults import steps
 from vicinal.testing.chaos.history import Fault
 from vicinal.testing.chaos.nemesis import Nemesis
 from vicinal.testing.chaos.network import Condition, Way
@@ -81,7 +81,7 @@ def duplicates(s: Nemesis) -> Fault:
     """Receipts are lost, so gateways repeat themselves. Some old reports come again too, at every node."""
     s.cluster.network.impair((node, SIDES[0]) for node in s.cluster.nodes)
     count = asyncio.run(
-        helpers.resend(s.cluster, [name for name in s.cluster.gateways if name in s.cluster.story.late][:8])
+        steps.resend(s.cluster, [name for name in s.cluster.gateways if name in s.cluster.story.late][:8])
     )
     fault = s.last([], at_least_s=s.window_s, holds_up=_side(s, SIDES[0]), note=f"{count} reports resent")
     s.cluster.network.heal(reset=True)

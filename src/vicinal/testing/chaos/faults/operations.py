@@ -24,7 +24,7 @@ from vicinal.site.placement import REPLICAS
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.testing.chaos.city import spare_sensors
 from vicinal.testing.chaos.cluster import VICINAL
-from vicinal.testing.chaos.faults import helpers
+from vicinal.testing.chaos.faults import steps
 from vicinal.testing.chaos.faults.healing import present_replicas
 from vicinal.testing.chaos.history import Fault
 from vicinal.testing.chaos.nemesis import Nemesis
@@ -187,7 +187,7 @@ def blackout_in_edit(s: Nemesis) -> Fault:
         fault = s.last(cluster.nodes, at_least_s=AHEAD_S + s.window_s, majority=False, began_s=began_s)
         for node in cluster.others(s.node):
             cluster.start_node(node)
-        asyncio.run(helpers.await_publishing(cluster, cluster.others(s.node), fault.end_s))
+        asyncio.run(steps.await_publishing(cluster, cluster.others(s.node), fault.end_s))
         cluster.start_node(s.node)
         fault = replace(fault, undone_s=time.time())
     cluster.wait_ready(cluster.nodes)
