@@ -23,7 +23,8 @@ from tests.node.tier import until
 from vicinal.admin.changes import work_out
 from vicinal.admin.request import Request
 from vicinal.client import Client
-from vicinal.live.harness import prepare, usable_cores
+from vicinal.core.process import usable_cores
+from vicinal.live.harness import prepare
 from vicinal.node.ingest.routing_table import ListRoutes
 from vicinal.recording.sensors import write_sensors
 from vicinal.site.auth.ca import Authority

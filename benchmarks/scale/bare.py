@@ -30,9 +30,10 @@ from rows import TRIALS
 
 from vicinal.core.channels import has_leq
 from vicinal.core.estimates import Reason
+from vicinal.core.process import usable_cores
 from vicinal.core.report import FORMAT, PLAIN_FORMAT, Batch, Outcome, Receipt, Report
 from vicinal.gateway.uplink.http import CONNECT_S_MAX
-from vicinal.live.harness import prepare, usable_cores
+from vicinal.live.harness import prepare
 from vicinal.live.scenario import Scene, Story
 from vicinal.results import codec
 from vicinal.site.gateway_file import GatewayFile

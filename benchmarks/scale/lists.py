@@ -14,7 +14,7 @@ from pathlib import Path
 import psutil
 import typer
 
-from vicinal.live.harness import usable_cores
+from vicinal.core.process import usable_cores
 from vicinal.site.site import Site
 from vicinal.testing.bench.run import share_cores
 

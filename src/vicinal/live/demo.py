@@ -17,8 +17,9 @@ from vicinal.client import Client, NotPublished
 from vicinal.core.arrays import Floats
 from vicinal.core.errors import Unavailable
 from vicinal.core.kinds import DEFAULT_KINDS, Kind
+from vicinal.core.process import usable_cores
 from vicinal.core.timing import Timing
-from vicinal.live.harness import LiveCity, prepare, usable_cores
+from vicinal.live.harness import LiveCity, prepare
 from vicinal.live.scenario import Scene, Story
 from vicinal.live.schedule import sleep_until
 from vicinal.live.up import GATEWAY_PROCESS_BYTES

@@ -9,7 +9,6 @@ with LiveCity(path) as live:
 
 import contextlib
 import math
-import os
 import socket
 import time
 from collections.abc import Mapping, Sequence
@@ -20,7 +19,7 @@ import msgspec
 
 from vicinal.core import levels
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.process import raise_file_limit
+from vicinal.core.process import raise_file_limit, usable_cores
 from vicinal.core.timing import Timing
 from vicinal.live import fleet, warm
 from vicinal.live.deployment import Deployment, in_groups
@@ -104,14 +103,6 @@ def prepare(
     write_settings(path, settings)
     story.save(path)
     return story
-
-
-def usable_cores() -> list[int]:
-    return (
-        sorted(os.sched_getaffinity(0))
-        if hasattr(os, "sched_getaffinity")
-        else list(range(os.cpu_count() or 1))
-    )
 
 
 class LiveCity(Deployment):

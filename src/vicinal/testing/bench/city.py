@@ -3,8 +3,9 @@
 import math
 from collections.abc import Sequence
 
+from vicinal.core.process import usable_cores
 from vicinal.live.deployment import in_groups
-from vicinal.live.harness import LiveCity, usable_cores
+from vicinal.live.harness import LiveCity
 from vicinal.testing.bench import light, tape
 from vicinal.testing.readers import load_generator
 

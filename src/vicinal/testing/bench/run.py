@@ -9,10 +9,11 @@ from typing import Any
 import msgspec
 
 from vicinal.core.errors import InputError
+from vicinal.core.process import usable_cores
 from vicinal.core.timing import Timing
 from vicinal.live import harness
 from vicinal.live.field.feeder import Fed
-from vicinal.live.harness import prepare, usable_cores
+from vicinal.live.harness import prepare
 from vicinal.live.scenario import PEAK_S
 from vicinal.site.cells import CELL_SENSORS
 from vicinal.site.site import Site
