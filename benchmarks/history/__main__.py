@@ -143,7 +143,7 @@ def _cached(path: Path, span: int) -> None:
 
 def _uploaded(path: Path, span: int) -> Stub:
     site = Site.open(path)
-    own = Catalog(site, site.data_dir("n1"), reads_archive=True, patience=PATIENT)
+    own = Catalog(site, site.data_dir("n1"), reads_archive=True, retries=PATIENT)
     jobs = CellJobs(
         own.archive, site.archive, own.data_dir, CELL, own.blocks(CELL), partial(own.index, CELL), {}
     )

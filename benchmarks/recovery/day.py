@@ -18,6 +18,7 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 import msgspec
 import typer
 
+from vicinal.core.process import usable_cores
 from vicinal.core.report import decode_report
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.notices import Notices
@@ -101,7 +102,7 @@ def measure(
         end = story.timing.window_at(story.live_s) - HISTORY
         publish_without(live, away, range(end - backlog, end))
         owed = list(range(end - backlog, end))
-        node_cores, load_cores = share_cores(live.nodes, 2, harness.usable_cores())
+        node_cores, load_cores = share_cores(live.nodes, 2, usable_cores())
         live.warm(live.nodes)
         live.hold_uplinks(away)
         live.start_light(live.gateways, cores=load_cores)

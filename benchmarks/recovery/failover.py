@@ -20,6 +20,7 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 import msgspec
 import typer
 
+from vicinal.core.process import usable_cores
 from vicinal.live import harness
 from vicinal.live.scenario import PEAK_S
 from vicinal.site.cells import CELL_SENSORS
@@ -125,7 +126,7 @@ def measure(folder: Path, fault: Fault, gateways: int, cores: int, cell_sensors:
     )
     with MeasuredCity(folder) as live:
         story, hook, dial = live.story, folder / "hook", folder / "dial"
-        node_cores, load_cores = share_cores(live.nodes, cores, sorted(os.sched_getaffinity(0)))
+        node_cores, load_cores = share_cores(live.nodes, cores, usable_cores())
         live.warm(live.nodes)
         live.start_light(live.gateways, cores=load_cores)
         fault_shim.write_hook(hook)

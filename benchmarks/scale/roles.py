@@ -14,6 +14,7 @@ import psutil
 import typer
 
 from vicinal.core.errors import InputError
+from vicinal.core.process import usable_cores
 from vicinal.live import harness
 from vicinal.live.scenario import Story
 from vicinal.live.schedule import sleep_until
@@ -96,7 +97,7 @@ def prepare(
 def record_reports(site: roles.SitePath, share: roles.Share, of: roles.Shares) -> None:
     """Make the reports that `gateways --light` will send from this machine, and keep them in the site."""
     gateways = Site.open(site).plans[0].sensors.gateway_ids
-    tape.record(site, gateways[share::of], len(harness.usable_cores()))
+    tape.record(site, gateways[share::of], len(usable_cores()))
 
 
 @app.command()

@@ -41,10 +41,10 @@ class Archive:
         self._index_of = lru_cache(LAYOUTS_KEPT)(self._read_layout)
 
     @classmethod
-    def of(cls, site: Site, patience: RetryPolicy = PATIENT) -> "Archive":
+    def of(cls, site: Site, retries: RetryPolicy = PATIENT) -> "Archive":
         if site.archive is None:
             raise Unavailable(f"{site.path / paths.SETTINGS} has no [archive] table; give it one, with a url")
-        return cls(site.id, site.settings.timing, Copies(open_stores(site.archive, site.path, patience)))
+        return cls(site.id, site.settings.timing, Copies(open_stores(site.archive, site.path, retries)))
 
     def claim(self) -> None:
         """Call it before writing or deleting, since all sites name their cells alike."""

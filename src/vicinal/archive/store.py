@@ -114,12 +114,12 @@ class Folder(ObjectStore):
 
 class Bucket(ObjectStore):
     def __init__(
-        self, url: str, endpoint: str, region: str, keys: Path, profile: str, patience: RetryPolicy = PATIENT
+        self, url: str, endpoint: str, region: str, keys: Path, profile: str, retries: RetryPolicy = PATIENT
     ) -> None:
         super().__init__(url, url.removeprefix(S3).rstrip("/"))
         self._region = region or os.getenv("AWS_REGION") or os.getenv("AWS_DEFAULT_REGION") or "us-east-1"
         self._endpoint = endpoint or os.getenv("AWS_ENDPOINT_URL") or f"s3.{self._region}.amazonaws.com"
-        self._keys, self._profile, self._patience = keys, profile, patience
+        self._keys, self._profile, self._retries = keys, profile, retries
 
     @cached_property
     def _files(self) -> pyarrow.fs.FileSystem:
@@ -129,9 +129,9 @@ class Bucket(ObjectStore):
             **self._credentials(),
             region=self._region,
             endpoint_override=self._endpoint.rstrip("/"),
-            connect_timeout=self._patience.silence_s,
-            request_timeout=self._patience.silence_s,
-            retry_strategy=pyarrow.fs.AwsStandardS3RetryStrategy(self._patience.attempts),
+            connect_timeout=self._retries.silence_s,
+            request_timeout=self._retries.silence_s,
+            retry_strategy=pyarrow.fs.AwsStandardS3RetryStrategy(self._retries.attempts),
             background_writes=False,
         )
 
@@ -154,12 +154,12 @@ class Bucket(ObjectStore):
         return {"access_key": key, "secret_key": secret, "session_token": token}
 
 
-def open_stores(settings: ArchiveSettings, site_path: Path, patience: RetryPolicy) -> list[ObjectStore]:
+def open_stores(settings: ArchiveSettings, site_path: Path, retries: RetryPolicy) -> list[ObjectStore]:
     """The store at `url`, and then the mirror. Nothing is contacted yet."""
 
     def store(url: str, endpoint: str, region: str, profile: str) -> ObjectStore:
         if url.startswith(S3):
-            return Bucket(url, endpoint, region, site_path / ARCHIVE_KEYS, profile, patience)
+            return Bucket(url, endpoint, region, site_path / ARCHIVE_KEYS, profile, retries)
         return Folder(site_path / Path(url.removeprefix("file://")).expanduser())
 
     stores = [store(settings.url, settings.endpoint, settings.region, "default")]

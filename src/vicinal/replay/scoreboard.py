@@ -105,7 +105,7 @@ class Scoreboard:
         is_sum: Bools | bool = False,
         revised: Bools | bool = False,
     ) -> None:
-        """Scores results that are not exact. `rows` are the numbering's, and `mean` is NaN where unknown."""
+        """Scores results that are not exact. `rows` go by the numbering, and `mean` is NaN where unknown."""
         if not len(rows):
             return
         numbering = self.numbering

@@ -45,11 +45,11 @@ class LocatingReader(ArchiveReader):
 
 class Catalog:
     def __init__(
-        self, site: Site, data_dir: Path, reads_archive: bool = False, patience: RetryPolicy = HASTY
+        self, site: Site, data_dir: Path, reads_archive: bool = False, retries: RetryPolicy = HASTY
     ) -> None:
         """Unless it `reads_archive`, what is evicted raises `NotOnDisk`, and no store is awaited."""
         self._reads_archive = reads_archive
-        self._archive_of = lru_cache(1)(lambda _: Archive.of(site, patience))
+        self._archive_of = lru_cache(1)(lambda _: Archive.of(site, retries))
         self.site = site
         self.data_dir = data_dir
         self._readers: dict[str, ArchiveReader] = {}

@@ -18,7 +18,7 @@ from vicinal.site.site import Site
 async def main(link: socket.socket, site_path: str, node: str, data_dir: str) -> None:
     start_logging(f"{node} archiver")
     site = Site.open(site_path, Path(data_dir))
-    catalog = Catalog(site, Path(data_dir), reads_archive=True, patience=PATIENT)
+    catalog = Catalog(site, Path(data_dir), reads_archive=True, retries=PATIENT)
 
     def work(cell: str, job: str, *arguments: object) -> object:
         assert site.archive
