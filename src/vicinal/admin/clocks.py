@@ -134,7 +134,7 @@ def _windows(site: Site, step: Step, options: AcceptOptions) -> range | None:
 
 
 def header_of(site: Site, entry: TimeEntry) -> Header:
-    """It is dated by the earlier of the two times, so that it holds up no later change."""
+    """The header of the edit, dated by the earlier of the two times so that it holds up no later change."""
     return msgspec.structs.replace(empty_edit(site, min(entry.at_s, entry.at_s - entry.step_s)), time=entry)
 
 

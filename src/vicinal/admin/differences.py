@@ -93,7 +93,7 @@ def districts_concerned(
     old_calibrations: Sequence[SensorCalibration],
     new_calibrations: Sequence[SensorCalibration],
 ) -> set[str]:
-    """Those that gain or lose a sensor, or in which one is calibrated otherwise."""
+    """The districts that gain or lose a sensor, or in which a sensor's calibration changes."""
     recalibrated = {each.sensor for each in set(old_calibrations).symmetric_difference(new_calibrations)}
     found = {district for sensor in recalibrated for district in old.districts_of(sensor).values()}
     if edit:

@@ -38,7 +38,7 @@ async def await_outcome(client: AdminClient, names: list[str], say: Say) -> None
 
 
 def _newest(states: dict[str, AcceptorState]) -> list[AcceptorState]:
-    """Those of the open attempt. Any earlier one is decided."""
+    """The acceptors' states for the open attempt. Any earlier attempt is decided."""
     attempt = max((each.attempt for each in states.values()), default=None)
     return [each for each in states.values() if each.attempt == attempt]
 

@@ -38,7 +38,7 @@ class Sender:
         return True
 
     async def send(self, blocks: Iterable[tuple[str, Value]], note: Callable[[Value, Outcome], None]) -> None:
-        """It builds the next batch while one is committed."""
+        """Sends the blocks in batches, and builds the next batch while one is committed."""
 
         async def deliver(cell: str, values: list[Value]) -> None:
             for value, outcome in zip(values, (await self._ask(Load(cell, values))).outcomes, strict=True):

@@ -47,7 +47,7 @@ class History(Protocol):
         """For each `window // SPAN` that has blocks, a number that changes with them."""
 
     def reports(self, window: int) -> list[bytes]:
-        """Those that wait on this disk for a window that has no block."""
+        """The reports that wait on this disk for a window that has no block."""
 
     def reviewed(self) -> Mapping[int, int] | None:
         """What `keep_reviewed` was last given, if that is known."""

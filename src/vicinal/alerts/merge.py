@@ -146,7 +146,7 @@ class Merger:
 
     @property
     def gaps(self) -> tuple[Gap, ...]:
-        """Also the recent ones of earlier cells, which have ended. The time before the site is none."""
+        """The gaps of this cell, and the recent ones of the cells before it. None precedes the site."""
         earlier = (gap for chain in self._inherited.values() for state in chain for gap in state.gaps)
         own = (gap for state in self.chain for gap in state.gaps)
         since = self.newest - LOOK_BACK_WINDOWS

@@ -114,7 +114,7 @@ class RecordReader:
         return page
 
     async def dropped_steps(self, alert: Alert, first: int) -> list[Step]:
-        """Those from that window on, as far as the blocks that took them can be read now."""
+        """The alert's dropped steps from window `first` on, as far as their blocks can be read now."""
         found = []
         for window in (window for window in alert.dropped if window >= first):
             if (cell := self.cell_of(alert.district, window)) and (cell, window) not in self._steps:

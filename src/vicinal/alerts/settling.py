@@ -75,7 +75,7 @@ def is_named(chain: list[State], alert: Alert) -> bool:
 
 
 def version_of(chain: list[State]) -> int:
-    """It rises with each block that joins the chain, in any order, and with each later checkpoint.
+    """An alert's version. It rises with each block that joins the chain, and with each later checkpoint.
 
     A chain has fewer blocks than a window has versions, so a checkpoint adds more than it takes away.
     """

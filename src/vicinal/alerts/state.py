@@ -248,7 +248,7 @@ class StoppageAlert(Alert, frozen=True, tag=2):
 
 
 def version_at(window: int) -> int:
-    """That of an open alert which a checkpoint of this window has changed."""
+    """The version of an open alert that a checkpoint of this window has changed."""
     return VERSIONS_A_WINDOW * window
 
 

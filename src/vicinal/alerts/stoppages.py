@@ -136,7 +136,7 @@ class Detector:
         self.merge([Stoppage(cell, last, self._site.cell(cell).districts, window)])
 
     def _end(self, window: int, alive: Collection[str]) -> None:
-        """Also forgets those that ended long ago."""
+        """Ends the stoppages that are over, and forgets those that ended long ago."""
         site = self._site
         past = {cell.id for plan in site.plans for cell in plan.cells if site.span(cell.id)[1] <= window}
         for each in self.stoppages:

@@ -225,7 +225,7 @@ class Views:
         return alert.simulated or self._was_simulated(alert.steps[0].window)
 
     def _was_simulated(self, window: int) -> bool:
-        """Earlier releases did not mark the records of a site that was."""
+        """Whether the site was `simulated` then. Earlier releases did not mark such a site's records."""
         return self._site is not None and self._site.shared_settings(self._site.due(window)).simulated
 
     def place(self, record: Alert | Correction) -> wording.Place:
@@ -282,7 +282,7 @@ class Views:
         )
 
     def _advice(self, alert: Alert, window: int) -> str | msgspec.UnsetType:
-        """That which was in force then. No block holds it, since every one would repeat it."""
+        """The advice in force in that window. No block holds it, since every one would repeat it."""
         if self._site is None or not alert.is_open:
             return msgspec.UNSET
         rules, name = self._site.shared_settings(self._site.due(window)).rules, alert.rule.partition(AT)[0]

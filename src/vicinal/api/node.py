@@ -147,7 +147,7 @@ class ReadNode:
         return f"from {time_text(start_s(reach))} to {end}" if 0 < reach < floor else f"before {end}"
 
     def current_cells(self, status: NodeStatus | None) -> list[str]:
-        """Those that this node replicates now. Its own clock may be wrong, so it is never asked.
+        """The cells that this node replicates now. Its own clock may be wrong, so it is never asked.
 
         With no agreed time they are all that may yet publish, and with no status the newest plan's.
         """

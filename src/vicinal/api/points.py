@@ -48,7 +48,7 @@ class Points:
         self._prepared: LRUCache[Hashable, asyncio.Future[Any]] = LRUCache(PREPARED_KEPT)
 
     async def cell_of(self, cells: list[str], spot: Spot) -> str:
-        """Of one plan's cells, that which has the nearest sensor."""
+        """The cell, among those of one plan, that has the nearest sensor."""
         if len(cells) == 1:
             return cells[0]
         position, name = _positions([spot])[0], self._catalog.last_name(cells[0])

@@ -59,7 +59,7 @@ class Archive:
         return ArchivedSpan(self.copies, (self.site, cell), folder, generation, has_windows, self._index_of)
 
     def generations(self, store: ObjectStore, cell: str, span: int) -> dict[Generation, bool]:
-        """Those that have a manifest, newest first, and whether each still has its windows."""
+        """The generations that have a manifest, newest first, and whether each still has its windows."""
         listed = store.list(manifest.span_folder(cell, span, self.timing)).items()
         found = sorted(
             (parsed[0].number, parsed[1] == MANIFEST, changed_s, parsed[0])
@@ -149,7 +149,7 @@ class Archive:
         self._delete_days(cell, name.partition(".")[0], name.partition("-")[0])
 
     def _delete_days(self, cell: str, first: str, end: str) -> None:
-        """Those whose names sort from the one up to the other."""
+        """Deletes the compacted days whose names sort in [first, end)."""
         folder = manifest.days_folder(cell)
         for store in self.copies.stores:
             for name in store.list(folder):

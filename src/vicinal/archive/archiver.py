@@ -213,7 +213,7 @@ class Archiver:
                     self._unchanged[span] = now, now_s
 
     def _claim(self, span: int) -> Claim:
-        """Of all the span's windows, or while it is still growing, of those in hours that are over."""
+        """The claim to all the span's windows or, while it is still growing, to those in finished hours."""
         timing, published = self._config.timing, self._state.newest_window + 1
         first, end = span * SPAN, (span + 1) * SPAN
         if published < min(end, self._config.end_window):

@@ -102,7 +102,7 @@ class Part(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Manifest(msgspec.Struct, frozen=True):
-    """It is written last, so a generation that has one is whole."""
+    """Describes one generation of a span. It is written last, so a generation that has one is whole."""
 
     site: str
     cell: str

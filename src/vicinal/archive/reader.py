@@ -24,7 +24,7 @@ _records: LRUCache[tuple[str, str], dict[int, WindowRecords]] = LRUCache(8)
 
 
 class ArchiveReader(BlockReader):
-    """It waits for the store, so it belongs in a process that nothing urgent depends on."""
+    """Reads evicted blocks too. It waits for the store, so nothing urgent may depend on its process."""
 
     def __init__(self, data_dir: Path, cell_id: str, archive: Callable[[], Archive]) -> None:
         super().__init__(data_dir, cell_id)

@@ -97,7 +97,7 @@ class Folder(ObjectStore):
         return pyarrow.fs.LocalFileSystem()
 
     def is_on_own_disk(self, data_dir: Path) -> bool:
-        """So is a folder in memory, and a mount point with nothing mounted on it."""
+        """Whether the folder is local. One in memory is, and so is a mount point with nothing mounted."""
         in_memory = [each for each in psutil.disk_partitions(all=True) if each.fstype in ("tmpfs", "ramfs")]
         own = set()
         for path in (str(data_dir), "/", *(each.mountpoint for each in psutil.disk_partitions() + in_memory)):

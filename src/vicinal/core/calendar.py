@@ -33,7 +33,7 @@ class Calendar(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     @property
     def length_minutes(self) -> int:
-        """Of its hours, on a day when the clocks do not change."""
+        """The length of the rule's hours, on a day when the clocks do not change."""
         return (self.minutes[1] - self.minutes[0]) % DAY_MINUTES or DAY_MINUTES
 
     def day_of(self, time_s: float) -> date | None:

@@ -15,7 +15,7 @@ HUMIDITY_MIN = 1e-9
 
 
 def heat_index(temperature: Floats, humidity: Floats) -> Floats:
-    """That of the US National Weather Service: Rothfusz's regression, with its two adjustments.
+    """The US National Weather Service's heat index: Rothfusz's regression, with its two adjustments.
 
     Steadman's simpler formula serves in mild weather. The cases part where they do in MetPy.
     """
@@ -33,7 +33,7 @@ def heat_index(temperature: Floats, humidity: Floats) -> Floats:
 
 
 def humidex(temperature: Floats, humidity: Floats) -> Floats:
-    """That of Environment Canada, with the dew point by Magnus's formula. The constants are thermofeel's."""
+    """Environment Canada's humidex, with the dew point by Magnus's formula and thermofeel's constants."""
     gamma = np.log(np.maximum(humidity, HUMIDITY_MIN) / 100) + 17.625 * temperature / (243.04 + temperature)
     dew_point_k = 273.15 + 243.04 * gamma / (17.625 - gamma)
     vapour_hpa = 6.11 * np.exp(5417.753 * (1 / 273.15 - 1 / dew_point_k))

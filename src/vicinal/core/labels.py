@@ -59,7 +59,7 @@ class Labels(msgspec.Struct, frozen=True):
         )
 
     def of_gateways(self, districts: Iterable[str]) -> dict[str, Labelled]:
-        """Of those that serve these districts. Each has the labels on which its sensors do not differ."""
+        """The labels of these districts' gateways. Each has those on which its sensors do not differ."""
         packed = filter(None, map(self.gateways.get, districts))
         return {
             name: own for data in packed for name, own in _GATEWAYS.decode(zstandard.decompress(data)).items()

@@ -72,7 +72,7 @@ class Layout:
 
     @cached_property
     def channels(self) -> Ints:
-        """Those that the cell has, rising."""
+        """The channels that the cell has, in rising order."""
         return np.unique(self.row_channel)
 
     @cached_property

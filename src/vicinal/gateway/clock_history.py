@@ -65,7 +65,7 @@ class Ended:
 
 
 class ClockHistory:
-    """It is kept in `DATA/clocks`. Whether a clock is proved is the spool's to say."""
+    """The gateway's clocks, kept in `DATA/clocks`. The spool records which of them are proved."""
 
     def __init__(self, spool: Spool, notices: Notices, timing: Timing, now_s: float) -> None:
         self._spool, self._timing, self._window_s = spool, timing, timing.window_s

@@ -27,7 +27,7 @@ def count() -> int:
 
 @cache
 def _timer() -> int:
-    """One for the whole process, or -1."""
+    """The descriptor of one timer for the whole process, or -1 if the system has none."""
     libc = ctypes.CDLL(None)
     if not hasattr(libc, "timerfd_create"):
         return -1

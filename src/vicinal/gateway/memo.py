@@ -16,7 +16,7 @@ T = TypeVar("T")
 
 
 class Memo(Generic[T]):
-    """It is kept in two files, each with a checksum. Releases up to 0.3.1 kept one, of plain JSON.
+    """A record kept in two files, each with a checksum. Releases up to 0.3.1 kept one, of plain JSON.
 
     Neither is synced, so that a slow card holds up no reading. `sync` adds a third, for after a power cut.
     """

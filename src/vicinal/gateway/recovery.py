@@ -77,7 +77,7 @@ class _Error(NamedTuple):
 
 
 def _error_of(core: GatewayCore, basis: TimeBase | None, window: int, now_s: float) -> _Error | None:
-    """That of an earlier clock when it showed this window. A crystal is taken to keep its rate."""
+    """The error of an earlier clock when it showed this window. A crystal is taken to keep its rate."""
     present = core.clock.basis
     if not (basis and basis.boot) or (ahead_s := basis.ahead_of(present)) is None:
         return None

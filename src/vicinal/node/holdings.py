@@ -30,7 +30,7 @@ class Holdings:
         cells: dict[str, HeldCell],
         open_cell: Callable[[str], HeldCell],
     ) -> None:
-        """It keeps `cells` up to date for all who share it."""
+        """`cells` is shared with the rest of the node, and kept up to date here."""
         self._node, self._site, self._chain = node, node.site, chain
         self._cells, self._open_cell = cells, open_cell
         self._former: dict[str, FormerReplica] = {}

@@ -167,7 +167,7 @@ class Timekeeper:
             self._save((*applied, *due))
 
     def _load(self) -> _Saved:
-        """One that is lost comes back from the chain and the peers."""
+        """Reads the saved timeline. One that is lost comes back from the chain and the peers."""
         empty = _Saved(self._site.id, Timeline(), ())
         try:
             stored = msgspec.msgpack.decode(unwrap(_MAGIC, FORMAT, self._path.read_bytes(), self._path))

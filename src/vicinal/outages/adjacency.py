@@ -19,7 +19,7 @@ With 1 this is the Gabriel graph. A little less lets in the diagonals of an unev
 
 
 def middle_of(city: City, sensors: Ints) -> tuple[float, float]:
-    """Their mean latitude and longitude, which stand for their gateway's. Safe across the 180th meridian."""
+    """The sensors' mean position, which stands for their gateway's. Safe across the 180th meridian."""
     lon = np.angle(np.exp(1j * np.radians(city.lon[sensors])).sum(), deg=True)
     return round(float(city.lat[sensors].mean()), 6), round(float(lon), 6)
 

@@ -61,7 +61,7 @@ class Tracker:
         return over >= (1 if is_old else PAGE_ENTRIES)
 
     def _spells(self, before: Record, gateways: list[int], window: int) -> Iterator[Spell]:
-        """Those of the page, given the gateways that are silent in this window.
+        """The page's spells, given the gateways that are silent in this window.
 
         One that ends before it counts is dropped, unless it may have begun on the page before.
         """

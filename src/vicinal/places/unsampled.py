@@ -21,7 +21,7 @@ HALF_WIDTH = float(stdtrit(TAIL_FREEDOM, (1 + CONFIDENCE_DEFAULT) / 2))
 
 
 def share(surface: Surface) -> float:
-    """Of all spots, those that may be unlike any sensor, beyond what the promise tolerates."""
+    """The share of spots that may be unlike any sensor, beyond what the promise tolerates."""
     return max(3 / surface.hidden - TOLERATED, 0)
 
 

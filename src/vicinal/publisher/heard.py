@@ -128,7 +128,7 @@ def _levels(indices: Indices, linear: Floats) -> Floats:
 
 
 def _oddest(indices: Indices, odd: Bools, linear: Floats, count: Ints, mean: Floats) -> tuple[Bools, Floats]:
-    """Of the `odd` sensor rows, each district row's highest and lowest; and their `Heard.odd`.
+    """Each district row's highest and lowest among the `odd` sensor rows, and their `Heard.odd`.
 
     The estimates of silent sensors follow the others, so each counts as one of the `count` left.
     """

@@ -37,7 +37,7 @@ def with_means(
 def _means_in(
     gateway: int, report: Report, configuration: CellConfiguration, calibration: GainsAndOffsets | None
 ) -> PeriodMeans:
-    """Those of the cell's own sensors, at version zero."""
+    """The report's means for the cell's own sensors, at version zero."""
     layout = configuration.layout
     sensors = layout.city.members[gateway]
     kinds = layout.city.kind[sensors]

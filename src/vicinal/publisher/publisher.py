@@ -62,7 +62,7 @@ class _Snapshot(msgspec.Struct, array_like=True):
 
     @classmethod
     def of(cls, snapshot: bytes) -> "_Snapshot":
-        """That of 0.1.0 is the estimator's alone."""
+        """Decodes a snapshot. One of release 0.1.0 holds only the estimator's state."""
         saved = msgspec.msgpack.decode(snapshot, type=_Snapshot | dict[str, msgspec.Raw])
         return saved if isinstance(saved, _Snapshot) else cls(snapshot, {})
 

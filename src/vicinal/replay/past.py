@@ -105,7 +105,7 @@ class Past:
 
     @staticmethod
     def windows_of(site: Site, recording: Recording) -> range:
-        """Those of its readings. Any that the site lists as means lie at the ends of their periods."""
+        """The windows of the recording's readings. Those that the site lists as means end their periods."""
         timing, own = site.settings.timing, window_range(recording, site.settings.timing)
         lists = {each.listed_in: each for each in map(site.due, (own[0], own[-1]))}.values()
         spans = [

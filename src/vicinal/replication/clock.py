@@ -196,7 +196,7 @@ class AgreedClock:
         return self._gateways.recent(monotonic_s).median_s
 
     def gateways_agreed_s(self, monotonic_s: float) -> float | None:
-        """Their time, if enough agree on it to show that none has drifted: each would in its own way."""
+        """The gateways' time, if enough agree to show that none has drifted: each would in its own way."""
         recent = self._gateways.recent(monotonic_s)
         at_s = recent.median_s
         agreed = at_s is not None and recent.have_a_time() and recent.agreeing(at_s) >= GATEWAYS_AGREED_MIN

@@ -28,7 +28,7 @@ class Intake:
     """How many publish on this node. Each syncs and greets less often if there are many."""
 
     def gateways(self, window: int) -> tuple[Set[str], Set[str]]:
-        """Those that have sensors in the cell, and the same together with its halo."""
+        """The gateways that have sensors in the cell, and the same together with its halo."""
         return frozenset(), frozenset()
 
     async def drained(self) -> None:

@@ -160,7 +160,7 @@ class Store(Protocol):
     async def reports(self, *windows: int) -> list[StoredReport]: ...
 
     async def report_ids(self) -> dict[int, list[bytes]]:
-        """Of every window that has reports. It reads no body."""
+        """The ids of the reports of every window that has any. It reads no body."""
 
     async def drop_reports(self, window: int, ids: Iterable[bytes]) -> None:
         """Need not be synced."""

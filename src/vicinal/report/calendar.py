@@ -48,7 +48,7 @@ class Day(NamedTuple):
 
 class Calendar:
     def __init__(self, start_s: float, end_s: float, zone: ZoneInfo, parts: DayParts) -> None:
-        """It has the hours that lie wholly between the two times."""
+        """Takes the hours that lie wholly between the two times."""
         if end_s - start_s > YEARS_MAX * STEP_S["year"]:
             raise InputError(f"a report covers at most {YEARS_MAX} years")
         self.zone, self.parts = zone, parts
@@ -61,7 +61,7 @@ class Calendar:
         self.days = [self._day(*day) for day in starting_before(self.end_s, days_from(self.start_s, zone))]
 
     def place(self, at_s: int) -> int:
-        """Of the first hour that starts then or later."""
+        """The index of the first hour that starts then or later."""
         return bisect_left(self.starts_s, at_s)
 
     def local(self, at_s: float) -> datetime:

@@ -61,7 +61,7 @@ class Figures:
         self._charted: list[Floats] = []
 
     def take(self, table: HourTable) -> None:
-        """Of two tables that have the same hour and series, the later counts."""
+        """Adds a table's hours. Of two tables that have the same hour and series, the later counts."""
         hours = np.array([self._calendar.place(at_s) for at_s in table.starts_s])
         hours[np.less(table.starts_s, self._calendar.start_s)] = -1
         if (key := (table.scope, table.ids)) not in self._places:
@@ -98,7 +98,7 @@ class Figures:
         }
 
     def estimated_mean(self) -> Floats:
-        """Of the hours as they were published."""
+        """The mean of the hours as they were published."""
         mean = self._level(_mean(self._published, slice(None)))
         return np.where(self._gap_share(slice(None)) <= GAP_SHARE_MAX, mean, np.nan)
 

@@ -34,7 +34,7 @@ class HourReader:
         self._timing = Timing(site.window_s, site.period_s)
 
     def figures(self, limits: Sequence[Limit], advance: Callable[[], object]) -> list[Figures]:
-        """Those of each kind that has any results. `advance` is called for each day."""
+        """The figures of each kind that has any results. `advance` is called for each day."""
         calendar, days = self._calendar, list(self._calendar.days)
         kinds = {kind.name: Figures(kind, calendar, limits, self._confidence) for kind in self._site.kinds}
 

@@ -36,7 +36,7 @@ class Limit(msgspec.Struct, frozen=True):
 
 
 def default_limits(kinds: Kinds) -> list[Limit]:
-    """Those that fit the site's kinds and units."""
+    """The default limits that fit the site's kinds and units."""
     path = Path(__file__).with_name(FILE)
     return _read(path, kinds, Mistakes(path))
 

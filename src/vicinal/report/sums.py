@@ -20,7 +20,7 @@ class Sums:
     """
 
     def __init__(self, thresholds: Sequence[tuple[str, float]] = (), stand_in: float = np.nan) -> None:
-        """It counts how often each statistic is over its threshold.
+        """The sums also count how often each statistic is over its entry in `thresholds`.
 
         Extremes and counts take a missing hour as `stand_in`, if there is one.
         """

@@ -112,7 +112,7 @@ def outages_table(events: Events, calendar: Calendar) -> pa.Table:
 
 
 def _extent(calendar: Calendar, began: datetime, ended: datetime | None) -> tuple[object, ...]:
-    """Both in local time, and how many hours between them lie in the period."""
+    """The start and end in local time, and how many hours between them lie in the period."""
     until_s = min(ended.timestamp(), calendar.end_s) if ended else calendar.end_s
     hours = round((until_s - max(began.timestamp(), calendar.start_s)) / 3600, 3)
     return *(each and each.astimezone(calendar.zone).isoformat() for each in (began, ended)), hours

@@ -25,7 +25,7 @@ their values and errors, each times its windows."""
 
 
 def views_of(blocks: Iterable[PeriodMeans | None]) -> set[View]:
-    """Those that leave out some of these means. The first view has only what the windows first said."""
+    """The views that leave out some of these means. The first view has only what the windows first said."""
     found = list(filter(None, blocks))
     return {*[View.FIRST] * bool(found), *[View.SCREENED] * any(each.suspect.any() for each in found)}
 

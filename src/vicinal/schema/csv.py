@@ -25,7 +25,7 @@ def as_written(texts: pa.Array) -> pa.Array:
 
 
 def csv_rows(table: pa.Table) -> bytes:
-    """Of a result's coded columns, only these can hold a user's text. Any plain one may, such as a label."""
+    """The rows as CSV. Ids, units and plain text columns may hold users' text, so they are made inert."""
     rewrites = {field.name: _inert for field in table.schema if field.type == pa.string()}
     rewrites |= {"window_start": _stamp, "window_end": _stamp, "id": _inert, "unit": _inert}
     for name, rewrite in (each for each in rewrites.items() if each[0] in table.schema.names):

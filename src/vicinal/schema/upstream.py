@@ -123,7 +123,7 @@ class Upstream(Protocol):
         """By cell: the first window that this replica is trusted with, and then each reachable peer's."""
 
     async def decidable(self, cell: str) -> Windows:
-        """Those that this replica and a reachable peer are trusted with, even before `trusted_from`."""
+        """The windows that this replica and a reachable peer are trusted with, even before `trusted_from`."""
 
     async def ask(self, node: str, cell: str, request: bytes, timeout_s: float, bulk: bool) -> bytes:
         """Calls another node's read service, which stops work if this is cancelled.
@@ -143,7 +143,7 @@ class Upstream(Protocol):
         """Why this node must not be stopped now, by what its peers say after this call began."""
 
     async def stoppages(self) -> "list[Stoppage]":
-        """Those of this node, and of the peers that answer it after this call began."""
+        """The stoppages known to this node, and to the peers that answer it after this call began."""
 
     async def submit(self, authorization: str, body: bytes) -> tuple[int, bytes]:
         """Handles `POST /v1/reports`. Returns the status and the body of the answer."""

@@ -275,7 +275,7 @@ class BuddyCheck:
         return np.divmod(np.unique((label[:, None] * np.int64(len(x)) + links)[outside]), len(x))
 
     def _widened(self, x: Floats, border: tuple[Ints, Ints], gateways: Ints) -> tuple[Ints, Ints]:
-        """Those of these gateways that have too few witnesses get the nearest gateways' instead."""
+        """Gives each of these gateways that has too few witnesses those of the nearest gateways instead."""
         lonely = np.unique(
             gateways[np.bincount(border[0], minlength=len(self._gateway_size))[gateways] < QUORUM]
         )

@@ -32,7 +32,7 @@ class Neighbours:
         return self._nearest.take(sensors, axis=0)
 
     def among(self, sensors: Ints, heard: Ints) -> Ints:
-        """Their nearest others of the `heard`, which include them and at least two more."""
+        """The sensors' nearest others among the `heard`, which include them and at least two more."""
         places, count = self._xy_m[sensors], min(WITNESSES + 1, len(heard))
         if found := nearest_chosen(self._tree, heard, places, count):
             return _others(found[1], sensors)

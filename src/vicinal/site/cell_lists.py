@@ -18,7 +18,7 @@ class CellLists:
     """Loads and caches the layouts of a chain's cells."""
 
     def __init__(self, chain: Chain, loaded: "CellLists | None" = None) -> None:
-        """It shares its caches with `loaded`, whose chain must be the start of this one."""
+        """Shares its caches with `loaded`, whose chain must be the start of this one."""
         self._chain = chain
         self._layouts: WeakValueDictionary[tuple[str, int, Kinds], Layout] = (
             loaded._layouts if loaded else WeakValueDictionary()

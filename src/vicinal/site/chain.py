@@ -145,11 +145,11 @@ class Chain:
         return max(each.lateness_days for each in self._settings_from(now_s))
 
     def retention_days(self, now_s: float) -> float:
-        """It is infinite if all history is kept."""
+        """The longest retention in force or scheduled. It is infinite if all history is kept."""
         return max(each.retention_days or math.inf for each in self._settings_from(now_s))
 
     def _settings_from(self, now_s: float) -> list[SharedSettings]:
-        """Those in force and those to come. So a change keeps less from its date, but more at once."""
+        """The settings in force and to come. So a change keeps less from its date, but more at once."""
         due = self.due(self.timing.window_at(now_s))
         return [self.shared_settings(each) for each in self.configurations[due.number - 1 :]]
 
@@ -201,11 +201,11 @@ class Chain:
         return earliest
 
     def cells_from(self, window: int) -> list[Cell]:
-        """Those that have this window or a later one, or are to have."""
+        """The cells that have this window or a later one, or are to have."""
         return [cell for _, cell in self._cells.values() if self.span(cell.id)[1] > window]
 
     def holders(self, window: int) -> set[str]:
-        """Their replicas."""
+        """The replicas of the cells that have this window or a later one."""
         return {node for cell in self.cells_from(window) for node in cell.replicas}
 
     def last_of(self, plan: Plan) -> Configuration:

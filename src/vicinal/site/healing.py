@@ -34,7 +34,7 @@ class Observation:
 
 
 def next_step(old: Membership, seen: Observation) -> Membership:
-    """It equals `old` if there is nothing to do."""
+    """The membership after one more step, which equals `old` if there is nothing to do."""
     new = old.with_pool(outgoing=()) if seen.confirmed else old
     new = _replace_dead(_finish_moves(new, seen), seen)
     for cell in list(new.pool.targets):

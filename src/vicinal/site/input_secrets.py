@@ -168,7 +168,7 @@ class InputFiles:
 
 @lru_cache
 def _without_sources(data: bytes, names: frozenset[str]) -> bytes:
-    """It cuts the text at its headings, so that the rest stays as the operator wrote it."""
+    """Removes these sources' tables by their headings, so that the rest stays as the operator wrote it."""
     tables = re.split(r"(?m)^(?=[ \t]*\[)", text := data.decode("utf-8-sig"))
     kept = "".join(
         each for each in tables if not (found := _SOURCE_HEADING.match(each)) or found[1] not in names

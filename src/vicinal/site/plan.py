@@ -299,7 +299,7 @@ class Configuration:
 
 
 def place_lists(configurations: Iterable[Configuration]) -> list[Places]:
-    """Their distinct lists of places, oldest first."""
+    """The configurations' distinct lists of places, oldest first."""
     return list({each.parts.get("places"): each.places for each in configurations}.values())
 
 

@@ -19,7 +19,7 @@ class ListedGateway(NamedTuple):
 
 
 class ListedGateways:
-    """Those of one configuration."""
+    """The gateways of one configuration."""
 
     def __init__(self, listed: Configuration) -> None:
         self._listed, self._by_id = listed, {cell.id: cell for cell in listed.cells}

@@ -115,7 +115,7 @@ class SensorTable:
         )
 
     def rows_of_gateways(self, names: Iterable[str]) -> Ints:
-        """Those that it lacks have none."""
+        """The rows of these gateways. One that the table lacks has none."""
         numbers = _numbers(self.gateway_ids, names)
         first, end = self._columns["first_row"][np.stack([numbers, numbers + 1])]
         return np.asarray(
@@ -130,7 +130,7 @@ class SensorTable:
         return np.flatnonzero(self._columns["traits"])
 
     def rows_like(self, name: str) -> Ints:
-        """Those whose id is this one once both are `folded`, and now and then another."""
+        """The rows whose id is this one once both are `folded`, and any whose hash collides with it."""
         hashes, wanted = self._columns["hash"], np.uint32(_hash(name))
         return self._columns["hash_row"][hashes.searchsorted(wanted) : hashes.searchsorted(wanted, "right")]
 
@@ -147,7 +147,7 @@ class SensorTable:
                 yield self.gateway_ids[gateway], columns["kind"].item(row), district
 
     def districts(self, gateway: int) -> list[str]:
-        """That of each of its sensors."""
+        """The district of each of the gateway's sensors."""
         return [self.district_ids[at] for at in self._columns["district"][self._span(gateway)].tolist()]
 
     def district_sizes(self) -> Counter[str]:

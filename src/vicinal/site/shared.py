@@ -79,7 +79,7 @@ def read_started(data_dir: Path) -> Started | None:
 
 
 def read_founding(data_dir: Path) -> SharedSettings | None:
-    """It works after a node has gone back from a release that had more settings."""
+    """Reads the founding settings, even after a node has gone back from a release that had more."""
     kept = _read(data_dir, _Kept)
     return kept.founding if kept else None
 

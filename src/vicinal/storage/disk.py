@@ -92,7 +92,7 @@ class Disk:
             self.put_stubs(taken)
 
     def evict(self, stub: Stub) -> None:
-        """It needs no free space beyond the reserve, so that it can relieve a full disk."""
+        """Swaps a span for its stub. That needs only the reserved space, so it can relieve a full disk."""
         if self.held(stub.span).span.serials() != stub.serials:
             return
         self.put_stubs([stub])
@@ -238,7 +238,7 @@ class Disk:
             self._close_span(number)
 
     def _newer(self, number: int, best: dict[int, Value]) -> list[Value]:
-        """One with the stub's own serial counts, since that is how evicted blocks are brought back."""
+        """The values to store. One with the stub's own serial counts, which brings an evicted block back."""
         span, evicted = self.spans.get(number), self.evicted.get(number)
         return [
             value

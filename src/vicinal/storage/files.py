@@ -63,7 +63,7 @@ class CellFiles:
         return self._file(self.folder / "stubs.db", _STUBS)
 
     def summaries(self, span: int) -> Path:
-        """Of an evicted span that late data can still reach."""
+        """The file of an evicted span's summaries, kept while late data can still reach it."""
         return self.folder / "summaries" / str(span)
 
     @property

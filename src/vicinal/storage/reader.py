@@ -115,7 +115,7 @@ class BlockReader:
         return self._patiently(lambda: self._over(first, end))
 
     def expired(self, first: int, end: int) -> set[int]:
-        """Those spans of which only hours are left."""
+        """The spans of which only hours are left."""
         return {
             each.span.number
             for each in self.held(first, end)
@@ -140,7 +140,7 @@ class BlockReader:
         return self._totals[2]
 
     def reports(self, window: int) -> list[bytes]:
-        """Those that the replica has stored for a window, and that no block has absorbed."""
+        """The reports that the replica has stored for a window, and that no block has absorbed."""
         with closing(Database(self._files.hot)) as database:
             return [report.body for report in hot.reports(database, window)]
 

@@ -16,7 +16,7 @@ def keep_token(files: CellFiles, token: StopToken) -> None:
 
 
 def read_token(files: CellFiles) -> StopToken | None:
-    """It may long have been spent. Only its holder knows."""
+    """The token of the last clean stop. Only the peer that holds it knows if it has been used since."""
     path = files.folder / NAME
     try:
         return msgspec.msgpack.decode(unwrap(_MAGIC, FORMAT, path.read_bytes(), path), type=StopToken)

@@ -39,7 +39,7 @@ _PLAIN = ("Very low", "Low", "Medium", "High", "Very high")
 
 
 class Band(NamedTuple):
-    """It reaches up to the next. The first also holds all that is below it."""
+    """A band of values, which reaches up to the next. The first also holds all that is below it."""
 
     start: float
     words: str

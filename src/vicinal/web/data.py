@@ -69,7 +69,7 @@ def _past_window(node: ReadNode, request: web.Request) -> int | None:
 
 
 async def _shown_configuration(node: ReadNode) -> Configuration:
-    """That of the newest confirmed window. While some cell has no majority, the one that is due."""
+    """The newest confirmed window's configuration or, while some cell has no majority, the one due."""
     site = node.site
     try:
         found = await node.reads.newest_entries() if len(site.configurations) > 1 else []

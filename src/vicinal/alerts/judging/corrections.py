@@ -110,7 +110,7 @@ class Reviewer:
     def __init__(
         self, recent: Recent, history: History, tracks: Mapping[Key, Track], averages_s: range
     ) -> None:
-        """It reviews the rules with these averages. The evaluator keeps `recent` and `tracks` up to date."""
+        """Reviews the rules with these averages. The evaluator keeps `recent` and `tracks` up to date."""
         self._recent, self._history, self._tracks, self._averages_s = recent, history, tracks, averages_s
         ours = (key for key in recent.judge.keys if self._reviews(key[0]))
         self._judge = judge = judge_of(recent.judge.layout, ours)

@@ -53,7 +53,7 @@ class Spans(NamedTuple):
 
 
 def derived_spans(kinds: Kinds, channel: Ints, own: Spans, pair: Spans, whole: Bools) -> Spans:
-    """Those of derived rows. `pair` has their temperature's and their humidity's, on its first axis.
+    """The derived rows' spans. `pair` has those of temperature and humidity, on its first axis.
 
     Every doubt about those two carries over. But a formula is curved, so the average of its results is not
     its value at their averages. A row's `own` results mend that, where it has a `whole` span of them.

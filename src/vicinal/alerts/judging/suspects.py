@@ -30,7 +30,7 @@ class SuspectSensors:
         return self.names(self._layout.published.row_of[district, channel])
 
     def names(self, row: int) -> tuple[str, ...]:
-        """Those that are furthest from their estimates come first, and the muted last."""
+        """The row's suspect sensors, the furthest from their estimates first, and the muted last."""
         suspects, layout = self._suspects, self._layout
         if not len(found := np.flatnonzero(np.isin(self._total, layout.published.sources_of(row)))):
             return ()

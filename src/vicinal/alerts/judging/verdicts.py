@@ -168,7 +168,7 @@ class Judge:
         return all(average.remembers(window) for average, series in self._averages if self.daily[0] in series)
 
     def hour(self, window: int, sample: Sample | None = None) -> Spans:
-        """Of the `daily` series, the hour that ends with this window."""
+        """The spans of the `daily` series over the hour that ends with this window."""
         summed = [average.ending_with(window, sample)[0] for average, _ in self._averages]
         return self._spans(summed).take(self.daily)
 
@@ -200,7 +200,7 @@ class Judge:
         return arrived
 
     def _spans(self, summed: list[tuple[Floats, Floats]]) -> Spans:
-        """Of each series, from the sums and extremes of each average."""
+        """The span of each series, from the sums and extremes of each average."""
         whole = Spans.blank(len(self.keys))
         for (average, series), (sums, extremes) in zip(self._averages, summed, strict=True):
             rolled = self._roll(average, sums.copy(), extremes)

@@ -164,7 +164,7 @@ class OutageAlertmanagerSender:
         self._logged: LRUCache[str, str | None] = LRUCache(LOGGED_MAX)
 
     def close(self) -> None:
-        """It keeps nothing, since an ended outage is on record."""
+        """Does nothing, since an ended outage is on record."""
 
     async def send(self) -> float | None:
         """One round. Returns how soon it wants the next, if it has not failed."""

@@ -211,7 +211,7 @@ class _Feed:
 
 
 async def _unconfirmed(node: ReadNode, cells: list[str]) -> dict[str, Unavailable]:
-    """Those of these cells that cannot be followed now, and why."""
+    """The cells among these that cannot be followed now, and why."""
 
     async def check(cell: str) -> None:
         if await node.reads.floor(cell) >= node.site.span(cell)[1]:

@@ -32,7 +32,7 @@ class Ranker:
         }
 
     async def order(self, incident: Incident, in_list: bool) -> list[Repair]:
-        """Of the gateways that are out now or, once it has ended, of all as they stood at its peak.
+        """The order of repair of the gateways that are out now or, once it has ended, were at its peak.
 
         It is empty if the node is too busy, or cannot read the blocks. A list reads none for a lone gateway.
         """

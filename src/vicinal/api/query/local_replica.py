@@ -358,7 +358,7 @@ class LocalReplica:
         raise AssertionError
 
     async def _records(self, request: Records) -> WindowRecords | None:
-        """They are the same in every version of a block, so they need no claim."""
+        """A window's records. They are the same in every version of a block, so they need no claim."""
         first, end = request.window, request.window + 1
         for stored in await self._stored(first, end, detail=False):  # It may have expired only on a peer.
             summary = decode_summary(stored.summary)

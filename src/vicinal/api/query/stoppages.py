@@ -29,7 +29,7 @@ class StoppageReader:
         self._resumed = 0
 
     async def alerts(self, status: Status) -> list[StoppageAlert]:
-        """Those that are open, and those that have ended."""
+        """The stoppages' alerts, both open and ended."""
         resumed = max((head.state.resumed for head in set(status.heads.values()) if head.state), default=0)
         now_s = monotonic_s()
         if resumed > self._resumed or self._is_any_cell_away(status):

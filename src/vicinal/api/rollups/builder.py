@@ -135,7 +135,7 @@ async def _wanted(node: ReadNode, seen: dict[str, Spans], archived: _Archived) -
 
 
 def _keys(node: ReadNode, spans: Spans, evicted: Mapping[int, Evicted]) -> Iterator[cache.Key]:
-    """Of an evicted span it keeps only the districts, and only for a week, so that the disk does not grow."""
+    """What to cache. Evicted spans keep only their districts, for a week, so that the disk does not grow."""
     tables, numbers = ["sensor", *["place"] * bool(node.site.newest.places)], list(spans)
     by_sensor = set() if space.warning(node.data_dir) else set(numbers[-SERIES_SPANS:])
     recent = set(numbers[-USUAL_SPANS["district"] :])

@@ -74,7 +74,7 @@ def tables_of(site: Site) -> tuple[str, ...]:
 def days_over(
     site: Site, spans: Spans, evicted: Mapping[int, Evicted], first: int, end: int
 ) -> Iterator[Day]:
-    """Those that hold these windows, given a replica's spans and stubs."""
+    """The days that hold these windows, given a replica's spans and stubs."""
     timing = site.settings.timing
     for period in starting_before(
         timing.start_s(end - 1) + 1, days_from(timing.start_s(first), zone_of(site))
@@ -86,7 +86,7 @@ def days_over(
 
 
 def finished_days(site: Site, spans: Spans, evicted: Mapping[int, Evicted]) -> list[Day]:
-    """Those that have results, but none in the newest span, which is still growing."""
+    """The days that have results, but none in the newest span, which is still growing."""
     every = days_over(site, spans, evicted, min(spans) * SPAN, newest := max(spans) * SPAN)
     return [day for day in every if day.digest and day.end <= newest]
 

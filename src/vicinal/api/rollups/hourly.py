@@ -33,7 +33,7 @@ class HourSource:
         self._spans, self._evicted = self._blocks.spans(), self._blocks.evicted()
 
     def tables(self, hours: list[Period], confidence: float) -> Iterator[HourRun]:
-        """Those of the hours that begin in one span, and then in the next."""
+        """The tables of the hours that begin in one span, and then of those in the next."""
         for _, group in itertools.groupby(hours, lambda hour: windows_of(self._timing, hour)[0] // SPAN):
             own = list(group)
             extents = [windows_of(self._timing, hour) for hour in own]

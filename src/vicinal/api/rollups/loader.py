@@ -104,7 +104,7 @@ class _Loader:
         return span in self._evicted and span in self._spans and not self._cache.has(self._key(span))
 
     def from_days(self, pieces: list[Piece]) -> Iterator[dict[Piece, tuple[int, Tallied | None]]]:
-        """Those of the pieces that compacted days have sums for, a few days at a time.
+        """The pieces that compacted days have sums for, a few days at a time.
 
         It stops at the first few that have none, so that a long read does not look for them again and again.
         """
@@ -187,7 +187,7 @@ class _Loader:
         return Key(self._scope, span, self._spans[span][1])
 
     def _from_tallies(self, span: int, pieces: list[Piece]) -> dict[Piece, tuple[int, Found]]:
-        """Those of a span's pieces that the cache or the archive has sums for."""
+        """The pieces of a span that the cache or the archive has sums for."""
         if span not in self._spans:
             return dict.fromkeys(pieces, (0, Found()))
         use, key, evicted = partial(self._summed, pieces), self._key(span), self._evicted.get(span)

@@ -170,7 +170,7 @@ async def _silent(node: ReadNode, cell: str) -> set[str] | None:
 
 
 def _cells(shown: Configuration, district: str | None, gateway: str | None) -> list[Cell]:
-    """Those that may have any of what is asked for."""
+    """The cells that may have any of what is asked for."""
     if district is not None and not any(district in cell.districts for cell in shown.cells):
         raise NotFound(f"there is no district {district!r}")
     if gateway is not None and not any(gateway in cell.gateways for cell in shown.cells):

@@ -45,7 +45,7 @@ async def whatif(node: ReadNode, request: web.Request) -> web.Response:
 
 
 def _gateways(shown: Configuration, pairs: list[str]) -> set[str]:
-    """Those that have any of these labels."""
+    """The gateways that have any of these labels."""
     if not pairs:
         raise InputError(f"say which gateways are silent, such as silent=feeder=F12 or silent={BY_ID}=g07")
     labelled, dead = shown.labels.of_gateways(shown.labels.gateways), set[str]()

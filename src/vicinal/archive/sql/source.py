@@ -26,7 +26,7 @@ class Wanted:
         """At least those that the scan and its filter use."""
 
     def among(self, candidates: Sequence[T], known: Callable[[T], pc.Expression]) -> list[T]:
-        """Those whose rows may pass the filter, given what is `known` of all rows of each."""
+        """The candidates whose rows may pass the filter, given what is `known` of all rows of each."""
         if self._filter is None or not candidates:
             return list(candidates)
         # Arrow offers this reasoning only for the files of a data set. These names are never opened.

@@ -36,9 +36,9 @@ def compressed(part: bytes) -> bytes:
 
 
 def remainder_of(detail: bytes) -> bytes:
-    """Both are decompressed. A column that would not be packed to the same bytes again stays in.
+    """A decompressed detail, less the columns that the tables hold and can give back byte for byte.
 
-    So do all those of format 1, whose screened view is derived from them.
+    Format 1 keeps all its columns, since its screened view is derived from them.
     """
     fields, sensors = _opened(detail)
     for name in sensors.keys() & {*SENSOR_COLUMNS, *CURVE_COLUMNS} if detail[0] > 1 else ():

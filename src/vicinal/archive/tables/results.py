@@ -106,7 +106,7 @@ def table_of(
 
 
 def plain_windows(run: Run) -> Iterator[pa.Table]:
-    """Those of districts and places."""
+    """The tables of districts' and places' windows."""
     index, step = run.index, max(GROUP_ROWS // len(run.serials), 1)
     for scope in ("district", "place"):
         channels = rows_by_channel(index, scope).values()

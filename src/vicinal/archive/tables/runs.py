@@ -38,7 +38,7 @@ class Run:
         return self.blocks["sensor"]
 
     def means(self, scope: str) -> list[PeriodMeans | None]:
-        """Of each block."""
+        """Each block's means over periods. Only sensors have any."""
         return [block.means if scope == "sensor" else None for block in self.blocks[scope]]
 
     def views(self, scope: str) -> list[View]:

@@ -114,7 +114,7 @@ class FlowFitter:
     def _drifts(
         self, clusters: Past, expected: Floats, before: tuple[Drift, ...]
     ) -> tuple[list[Drift], list[Drift]]:
-        """Their priors, and where each starts."""
+        """The drifts' priors, and their starting values."""
         guessed, starts = [], []
         for family in EDDIES, FRONTS:
             guess = self._guess(family, expected, self._optical_flow.guess(clusters, family.lengths))

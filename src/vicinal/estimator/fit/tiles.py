@@ -17,7 +17,7 @@ THINNING = 5
 
 
 def intervals(clusters: Past) -> tuple[Ints, Floats]:
-    """Their edges, and (intervals, clusters): each cluster's mean, less that of them all."""
+    """The intervals' edges, and (intervals, clusters): each cluster's mean, less the mean of all."""
     edges = clusters.edges
     lags = np.r_[LAGS, np.geomspace(LAGS[-1], edges[-1], OLDER + 1)[1:]]
     cuts = np.unique(np.r_[0, np.abs(np.log(edges[1:, None] / lags)).argmin(axis=0) + 1])

@@ -62,6 +62,6 @@ def _shared_course(series: Floats) -> Floats:
 
 
 def _medians(values: Floats, counts: Ints) -> Floats:
-    """Of each column's `counts` numbers. Sorting puts NaN last."""
+    """The median of each column's `counts` numbers. Sorting puts NaN last."""
     ordered, columns = np.sort(values, axis=0), np.arange(values.shape[1])
     return np.asarray((ordered[(counts - 1) // 2, columns] + ordered[counts // 2, columns]) / 2)

@@ -22,7 +22,7 @@ class Spreads:
             self._freedom[row] = MEMORY * self._freedom[row] + len(values) - 1
 
     def error_sd(self, row: int, values: Floats, lacking: int) -> float:
-        """Of the mean of `values`, as that of all. Those that it lacks are taken to err together."""
+        """The error of taking the mean of `values` for that of all. The missing readings err together."""
         freedom, prior = self._freedom[row], self._priors[row]
         usual = self._squares[row] / max(freedom, 1) * (1 + FEW_CHANGES / max(freedom, 1))
         variance = max(usual, values.var()) + prior**2 * (PRIOR_FADE**freedom + SCALE_MIN_PER_PRIOR**2)

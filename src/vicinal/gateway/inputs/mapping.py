@@ -287,7 +287,7 @@ def _at(document: Any, path: str, default: Any = None) -> Any:
 
 
 def _conversion(entry: Any, path: str, field: Field, has_units: bool) -> Conversion:
-    """That of the settings, or else that of a unit which the message gives beside the value."""
+    """The settings' conversion, or else that of a unit which the message gives beside the value."""
     given = Conversion(field.scale, field.offset)
     if given != SAME or not has_units:
         return given

@@ -33,7 +33,7 @@ class _Topic:
 
 
 class RetainedCopies:
-    """It follows only the topics on which readings come with no time."""
+    """Recognises copies of retained messages, on the topics whose readings come with no time."""
 
     def __init__(self, period_s: float) -> None:
         self._period_s = period_s

@@ -99,7 +99,7 @@ class PostSettings(PayloadSettings, frozen=True):
 
 
 class HttpSource(PostSettings, frozen=True):
-    """It has a path of its own, at the address of `[http]`."""
+    """An HTTP source with a path of its own, at the address of `[http]`."""
 
     gateways: tuple[str, ...] = ()
 

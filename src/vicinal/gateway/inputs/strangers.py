@@ -32,7 +32,7 @@ class _Held(NamedTuple, Generic[Known]):
 
 
 class Strangers(Generic[Known]):
-    """Of one input. Each message is kept with the sensors that were known when it was last looked at."""
+    """One input's messages from unknown sensors, each with the sensors that were known at its last try."""
 
     def __init__(self, core: GatewayCore, source: str) -> None:
         self._core, self._path = core, core.spool.data_dir / f"strangers-{source}"

@@ -171,7 +171,7 @@ class Spool:
         return Entry(window, report, origin=origin, offset=self._unsaved_serial)
 
     def unsaved_bytes(self) -> int:
-        """Of the undelivered reports that are only in memory."""
+        """The size of the undelivered reports that are only in memory."""
         return sum(len(record.report) + len(record.sheet) for _, record in self._unanswered())
 
     def _unanswered(self) -> list[tuple[int, ReportRecord]]:
@@ -342,7 +342,7 @@ class Spool:
         return list(by_roster.values())
 
     def waiting_windows(self, origin: int) -> list[int]:
-        """Those of this clock's undelivered reports, oldest first."""
+        """The windows of this clock's undelivered reports, oldest first."""
         return [item.window for _, item in self._waiting_under(origin)]
 
     def trusted_in(self, windows: range) -> dict[int, tuple[int, int]]:

@@ -112,7 +112,7 @@ class Arrivals:
         return np.asarray(lately & steady)
 
     def misdated(self, now_s: float) -> Bools:
-        """Those of them whose own clock is the likely cause, since most of the others are on time."""
+        """The early or late sensors whose own clock is the likely cause, since most others are on time."""
         late_s = self._allowed_s + self._timing.period_s + SLACK_S
         wrong = self.offset(now_s) & ((self.lag_s < 0) | (self.lag_s > late_s))
         prompt = (self._prompt_s > self._off_s) & (self._prompt_s >= now_s - CADENCE_S_MAX)

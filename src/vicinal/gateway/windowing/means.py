@@ -17,7 +17,7 @@ from vicinal.gateway.datagram import Datagram
 
 
 class MeanSensors:
-    """Those of one roster. It is false if there is none."""
+    """The sensors of one roster that give means. It is false if there is none."""
 
     def __init__(self, roster: Roster, timing: Timing) -> None:
         self._timing, self._traits = timing, np.array(roster.traits or [0] * len(roster.sensors))

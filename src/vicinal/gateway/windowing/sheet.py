@@ -139,7 +139,7 @@ class Sheet:
         return bool(self.gone[row]) or any(at >= since or at == UNDATED for at, _ in self.readings(row))
 
     def rows_that_end(self, window_ms: int) -> tuple[int, ...]:
-        """Those whose last reading may have a restamped copy in the next window."""
+        """The rows whose last reading may have a restamped copy in the next window."""
         since = window_ms - COPY_MS
         last = np.isfinite(self.values[:, -1]) & (self.stamps[:, -1] >= since)
         extra = {row for row, stamps in self.extra.items() if max(stamps, default=0) >= since}

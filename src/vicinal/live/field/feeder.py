@@ -129,7 +129,7 @@ class Feeder:
         return str(self._names[gateway][self._city.members[gateway].tolist().index(sensor)])
 
     def _plan_mean(self, sensor: int, taken_s: int, value: float, ready_s: float) -> None:
-        """It is sent as that of the last whole period, since a shifted recording's are not the clock's."""
+        """Plans to send a mean as that of the last whole period, since the shift misaligns its own."""
         period_s, reading_type, _ = Traits.unpacked(self._traits.item(sensor))
         periods = (taken_s + self.timing.period_s) // period_s - (reading_type is ReadingType.MEAN_START)
         data = datagram.encode([self._name_of(sensor)], periods * period_s, [value], simulated=True)

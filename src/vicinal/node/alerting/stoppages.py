@@ -83,7 +83,7 @@ class StoppageWatch:
                             self._sending[sender.receiver.id] = background.spawn(sending)
 
     async def _ask_all(self, timeout_s: float) -> dict[str, Found]:
-        """Also merges the stoppages of those that answer."""
+        """Asks every peer for its findings, and merges the stoppages of those that answer."""
         answers, request = dict[str, Found](), AskFindings(self._digest())
 
         async def ask(peer: str) -> None:

@@ -88,7 +88,7 @@ class ChainKeeper:
         return answers
 
     async def confirm_newest(self, others: Collection[str] = ()) -> set[str]:
-        """Those registrars and `others` that hold the newest configuration, if every quorum does."""
+        """The registrars and `others` that hold the newest configuration, if every quorum does."""
         quorums = self._site.membership.quorums()
         asked = list(set(others).union(*(quorum.nodes for quorum in quorums)))
         holders = {self._name} | await holders_of(self.newest_configuration(), asked, self.ask_peers)
@@ -105,7 +105,7 @@ class ChainKeeper:
         return self._start_read.disk in (Disk.SOUND, Disk.NEW) and not self._waits_for()
 
     def may_take_steps(self) -> bool:
-        """Not at a site's first start, since a change would make every new disk count as lost."""
+        """Whether the node may heal. Not at a first start, when that would make new disks count as lost."""
         return self._start_read.disk is Disk.SOUND and self.has_settled()
 
     def _waits_for(self) -> str | None:

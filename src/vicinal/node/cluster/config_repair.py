@@ -42,7 +42,7 @@ class ConfigRepair:
             await asyncio.sleep(RETRY_S if self.problems else CHECK_S)
 
     def _due(self, round_: int) -> list[Configuration]:
-        """Those to check now: the damaged, the newest, and a share of the rest, which may be gigabytes."""
+        """The configurations to check: the damaged, the newest, and a share of the rest."""
         chain = self._site.configurations
         rounds = -(-len(chain) // CHECKED_AT_ONCE)
         always = {*self.problems, chain[-1].number, chain[-1].listed_in}

@@ -224,7 +224,7 @@ class StartRead:
         return Quorum.of_registrars(self._site.registrars)
 
     def _has_read_cells(self, window: int) -> bool:
-        """So a cell whose own nodes all run does not depend on the registrars."""
+        """Whether its own cells' replicas have answered, which lets them start without the registrars."""
         site = self._site
         cells = [cell for cell in site.plan_at(window).cells if self._name in cell.replicas]
         quorums = {Quorum.of_majority(site.cell(cell.id).replicas) for cell in cells}

@@ -31,7 +31,7 @@ class GatewayOrders:
         return order.answer
 
     def gateways(self) -> Collection[str]:
-        """Those that may have an order."""
+        """The gateways that may have an order."""
         return self._orders.keys()
 
     def releases(self, batch: Batch) -> bool:

@@ -40,7 +40,7 @@ class Changes(NamedTuple):
         return cls(number, kept)
 
     def within_lateness(self, site: Site, now_s: float) -> list[Configuration]:
-        """Those with windows that may be given readings, now or under a lateness that is still to begin."""
+        """The configurations whose windows may still get readings, now or under a scheduled lateness."""
         chain, window_at = self.configurations, site.settings.timing.window_at
 
         def since(window: int) -> list[Configuration]:

@@ -68,7 +68,7 @@ class Host(Protocol):
         """The newest configuration's number."""
 
     def registrars(self) -> tuple[str, ...]:
-        """Those of the newest configuration."""
+        """The registrars of the newest configuration."""
 
     def standing(self) -> Standing: ...
 

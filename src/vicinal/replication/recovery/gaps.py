@@ -24,7 +24,7 @@ SCAN_S = 0.25
 async def missing_windows(
     config: ReplicaConfig, clock: AgreedClock, state: DurableState, among: Windows, present: int
 ) -> AsyncGenerator[list[int], None]:
-    """Those that are to be filled in, span by span from the newest.
+    """The windows that are to be filled in, span by span from the newest.
 
     The first plan's history begins when the site first ran, and a later plan's where it applies.
     """

@@ -106,7 +106,7 @@ class Backfill:
             self._wanted.fire()
 
     def agenda(self, windows: list[int]) -> dict[int, int]:
-        """Those of these windows that it is getting to, with their reports' counts."""
+        """The windows among these that backfill is going to build, with their reports' counts."""
         waiting, open_ = self._state.waiting, self._voting.trusted & self._peers.trusted()
         return {
             window: len(waiting[window].ids) if window in waiting else 0

@@ -118,7 +118,7 @@ def read_signed(site_path: Path) -> Signed:
 
 
 def read_grants(site_path: Path) -> list[Grant]:
-    """Those that hold by this machine's clock."""
+    """The grants that hold by this machine's clock."""
     return [grant for grant in read_signed(site_path).merged.held if grant.holds(time.time())]
 
 

@@ -98,7 +98,7 @@ class Access:
         return self._holder(Role.GATEWAY, proof)
 
     def gateway_proofs(self, gateway: str) -> list[str]:
-        """Those of the tokens that admit it now."""
+        """The proofs of the tokens that admit this gateway now."""
         named = [proof for proof, grant in self._grants.items() if grant.name == gateway]
         return list(filter(self.gateway_with, named))
 
@@ -159,7 +159,7 @@ class Access:
         return self._holder(Role.NODE, serial_of(peercert)) if peercert else None
 
     def revocations(self, known: int) -> tuple[Revocation, ...]:
-        """Those to send to a gateway, given the digest of what it knows."""
+        """The revocations to send to a gateway, given the digest of what it knows."""
         if known == self._revoked:
             return ()
         return tuple(each.revocation for _, each in self._signed.lists.values() if each.revocation)
@@ -206,7 +206,7 @@ class Access:
         return self._signed if data == self.data else Signed().joined(data, self._given, self._site_path)
 
     def _join(self, data: bytes, source: Path) -> None:
-        """Also works out whatever takes a pass over them all, as heartbeats and `status` ask often."""
+        """Merges in these grants, and precomputes what heartbeats and `status` often ask of them."""
         if (signed := self._signed.joined(data, source, self._site_path)) is self._signed:
             return
         self._signed, self.data, self._endings = signed, signed.data, signed.merged.endings()

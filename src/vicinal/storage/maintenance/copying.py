@@ -49,7 +49,7 @@ def copy_timeline(source: Path, target: Path) -> None:
 
 
 def copy_receipts(source: Path, target: Path) -> None:
-    """One that is lost or damaged costs only repeated messages."""
+    """Copies the webhooks' receipts. One that is lost or damaged costs only repeated messages."""
     for path in source.glob(paths.RECEIPTS.format("*")):
         (target / paths.EARLIER_RECEIPTS).mkdir(exist_ok=True)
         salvage(path, target / paths.EARLIER_RECEIPTS / path.name)

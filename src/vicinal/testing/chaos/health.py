@@ -53,7 +53,7 @@ async def status(session: aiohttp.ClientSession, url: str) -> Status | None:
 
 
 def idle_nodes(site: Site) -> set[str]:
-    """Those that hold no cell just now, by the site's plans and not by their own word.
+    """The nodes that hold no cell just now, by the site's plans and not by their own word.
 
     Spares are left out, since any of them may have replaced a node.
     """

@@ -52,7 +52,7 @@ def store_down(s: Nemesis) -> Fault:
 
 
 def store_slow(s: Nemesis) -> Fault:
-    """It takes connections, and answers none."""
+    """The store takes connections, and answers none."""
     send = _store(s).process.send_signal
     return _reading_through(s, lambda: send(signal.SIGSTOP), lambda: send(signal.SIGCONT))
 
@@ -106,7 +106,7 @@ def _store(s: Nemesis) -> Minio:
 
 
 def _replicas(cluster: Cluster) -> tuple[str, ...]:
-    """Those of the first cell, which spares may have replaced."""
+    """The present replicas of the first cell, which may be spares."""
     return present_replicas(cluster, cluster.nodes).get(cluster.cells[0].id, cluster.cells[0].replicas)
 
 
@@ -179,7 +179,7 @@ def _oldest(cluster: Cluster, node: str) -> Held:
 
 
 def _paths(s: Nemesis, held: Held) -> tuple[list[str], str]:
-    """Those of a random sensor, and its kind. Naming that changes no row, but keeps nodes' caches apart."""
+    """A random sensor's paths, and its kind. Naming that changes no row, but keeps nodes' caches apart."""
     layout, timing = s.cluster.site.layout(s.cluster.cells[0].id, None), s.cluster.story.timing
     chosen = s.random.randrange(layout.owned)
     sensor = quote(layout.city.sensor_ids[chosen], safe="")

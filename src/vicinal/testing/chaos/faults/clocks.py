@@ -107,7 +107,7 @@ async def _not_telling(cluster: Cluster) -> list[str]:
 
 
 def gateway_clocks(s: Nemesis) -> Fault:
-    """Those of a tenth of the gateways, or of nearly all, and of their sensors with them."""
+    """Sets the clocks of a tenth of the gateways wrong, or of nearly all, and their sensors' with them."""
     group, error_s = s.random.choice((FEW, FEW, MOST)), s.clock_error_s()
     sleep_until(int(time.time()) + 1 + QUIET_PHASE_S)
     fault_shim.set_clock(s.cluster.dials[group], error_s)
