@@ -14,6 +14,8 @@ from vicinal.core.errors import Unavailable
 from vicinal.core.report import Batch
 from vicinal.core.timing import Timing
 from vicinal.gateway.clock import Clock
+from vicinal.gateway.notices import Notices
+from vicinal.gateway.patience import KeptPatience
 from vicinal.gateway.uplink.http import Link
 from vicinal.node.ingest.server import GatewayServer, listen
 from vicinal.site.auth.tls import CURVES, gateway_server_context
@@ -131,3 +133,25 @@ def test_no_other_node_is_dialled_while_a_handshake_is_in_a_healthy_nodes_queue(
         link.close()
 
     uvloop.run(story())
+
+
+def test_a_gateway_whose_file_has_no_patience_paces_its_first_dial_after_a_restart(centre, monkeypatch):
+    for replica in centre.replicas:
+        replica.patience_s = 4.8
+    run_until(centre, (centre.data / "patience").exists)
+    paces_s, connect = [], Link.connect
+
+    def noting(link, replica, patience_s=0.0):
+        paces_s.append(patience_s)
+        return connect(link, replica, patience_s)
+
+    monkeypatch.setattr(Link, "connect", noting)
+    run_until(centre, lambda: paces_s)
+    assert (centre.file.patience_s, paces_s[0]) == (0, 5)
+
+
+@pytest.mark.parametrize("default_s, told_s", [(0, 0.08), (5, 0.08), (0, -1.0), (0, float("nan"))])
+def test_patience_is_written_only_where_it_differs_from_the_files(tmp_path, default_s, told_s):
+    KeptPatience(tmp_path, default_s, Notices("g")).keep(told_s)
+    assert KeptPatience(tmp_path, default_s, Notices("g")).seconds == 0
+    assert any(tmp_path.iterdir()) == bool(default_s)

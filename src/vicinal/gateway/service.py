@@ -24,6 +24,7 @@ from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.settings import Inputs, MqttSettings, PostSettings, read_inputs, read_secret
 from vicinal.gateway.intake import TIDY_S, Intake
 from vicinal.gateway.notices import Notices
+from vicinal.gateway.patience import KeptPatience
 from vicinal.gateway.spool.spool import Entry, Spool, sync
 from vicinal.gateway.spool.trial import set_trial_aside
 from vicinal.gateway.uplink.http import Link, tls_context
@@ -112,6 +113,8 @@ class Gateway(asyncio.DatagramProtocol):
             stack.callback(lambda: self._uplink.link.close())
             self._tasks = tasks = await stack.enter_async_context(Background())
             self._uplink = Uplink(core, Link(self._file, self._data_dir), tasks, self._held, self._on_stored)
+            self._patience = KeptPatience(self._data_dir, self._file.patience_s, self._notices)
+            self._uplink.router.patience_s = self._patience.seconds
             stack.callback(setattr, self, "_core", None)
             self._core = core
             async with contextlib.AsyncExitStack() as inputs:
@@ -256,6 +259,7 @@ class Gateway(asyncio.DatagramProtocol):
 
     async def _keep_house(self, core: GatewayCore) -> None:
         core.tell_troubles(time.time())
+        self._patience.keep(self._uplink.router.patience_s)
         try:
             if core.clock_check.can_release and control.take_trust_clock(self._data_dir):
                 core.clock_check.release()
