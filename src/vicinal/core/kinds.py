@@ -6,7 +6,6 @@ a kind's plain average has the kind's code, and its energy average (Leq) has `ch
 
 import math
 import re
-import tomllib
 from collections.abc import Iterable, Iterator, Mapping
 from enum import IntEnum
 from functools import cached_property, lru_cache
@@ -16,6 +15,7 @@ from typing import Literal
 import msgspec
 
 from vicinal.core.errors import InputError
+from vicinal.core.toml import read_toml
 
 CODES = 32
 CHANNELS = 2 * CODES
@@ -231,7 +231,7 @@ class _KindsFile(msgspec.Struct, forbid_unknown_fields=True):
 def read_kinds(path: Path) -> dict[str, KindSettings]:
     """A file of `[kinds.NAME]` tables, as `site.toml` has them."""
     try:
-        kinds = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), _KindsFile).kinds
+        kinds = msgspec.convert(read_toml(path), _KindsFile).kinds
         DEFAULT_KINDS.changed(kinds)
     except (ValueError, msgspec.ValidationError, InputError) as error:
         raise InputError(f"{path}: {error}") from None

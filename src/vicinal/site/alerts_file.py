@@ -2,7 +2,6 @@
 
 import logging
 import re
-import tomllib
 from pathlib import Path
 from typing import Annotated, Literal
 from urllib.parse import parse_qsl, urlsplit
@@ -13,6 +12,7 @@ from msgspec import Meta
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.rules import DEFAULT_RULES, SPAN_S_MAX, Rule, check_kinds
+from vicinal.core.toml import read_toml
 from vicinal.core.zones import zone_of
 from vicinal.site import paths
 from vicinal.site.files import SECRET, make_folder, write_atomic
@@ -104,7 +104,7 @@ def load(site_path: Path, kinds: Kinds | None = None) -> AlertSettings:
     """
     path = Path(site_path) / paths.ALERTS
     try:
-        settings = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), AlertSettings)
+        settings = msgspec.convert(read_toml(path), AlertSettings)
         if kinds:
             check_kinds(settings.rules, kinds)
     except FileNotFoundError:

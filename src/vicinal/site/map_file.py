@@ -1,13 +1,13 @@
 """The map's optional settings, in `map.toml`."""
 
 import re
-import tomllib
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from vicinal.core.errors import InputError
+from vicinal.core.toml import read_toml
 from vicinal.site import paths
 
 _ORIGIN = re.compile(r"https?://(\{s\}\.)?[A-Za-z0-9.-]+(:\d+)?(?=/)")
@@ -35,7 +35,7 @@ class MapSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def load(site_path: Path) -> MapSettings:
     try:
-        return msgspec.convert(tomllib.loads((site_path / paths.MAP).read_text("utf-8-sig")), MapSettings)
+        return msgspec.convert(read_toml(site_path / paths.MAP), MapSettings)
     except FileNotFoundError:
         return MapSettings()
     except (OSError, ValueError, msgspec.ValidationError, InputError) as error:

@@ -4,7 +4,6 @@ import ipaddress
 import json
 import math
 import re
-import tomllib
 from collections.abc import Sequence
 from functools import cached_property
 from pathlib import Path
@@ -15,6 +14,7 @@ from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSettings, Ranges
 from vicinal.core.timing import Timing
+from vicinal.core.toml import read_toml
 from vicinal.site import paths
 from vicinal.site.files import check_format, write_atomic
 
@@ -149,7 +149,7 @@ def authority(host: str, port: int) -> str:
 def read_settings(site_path: Path) -> Settings:
     path = site_path / paths.SETTINGS
     try:
-        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        table = read_toml(path)
     except (FileNotFoundError, NotADirectoryError):
         raise InputError(
             f"{site_path} is not a site: it has no {paths.SETTINGS}; see `vicinal init`"
