@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from tests.admin.editing import decide, proposed
 from vicinal.admin import differences
 from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import InputError
@@ -100,3 +101,12 @@ def test_a_new_role_or_period_is_an_edit_that_is_named(tmp_path):
         "Sensors with another reading_period_s: 1 (slow)",
         "Sensors with another role: 1 (slow)",
     ]
+
+
+def test_apply_names_a_new_rule_whose_kind_only_evidence_has(tmp_path):
+    site = site_of(tmp_path, OURS, STATION.replace("pm25", "pm25; no2"))
+    decide(site, 10)
+    rule = '[[rules]]\nname = "{0}-high"\nkind = "{0}"\nthreshold = 200\n'
+    (site.path / "alerts.toml").write_text(rule.format("pm25") + rule.format("no2"))
+    wanted = "Rules that watch nothing, as no district has a member of the kind: 1 (no2-high)"
+    assert wanted in proposed(site).lines

@@ -17,7 +17,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.fleet import check_fleet
 from vicinal.core.labels import Labels
 from vicinal.core.places import NO_PLACES, Places
-from vicinal.core.rules import check_derived, check_districts, check_places, check_timing
+from vicinal.core.rules import check_derived, check_districts, check_places, check_timing, watching_nothing
 from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS, NeedsRecut, cut_cells, edited_cells, retired_after
 from vicinal.site.list_edit import ListEdit
@@ -99,7 +99,8 @@ def work_out(
     _check_settings(site, request, in_force, settings)
     check_timing(settings.rules, site.timing)
     check_level(settings, site.level)
-    check_derived((rule for rule in settings.rules if rule not in in_force.rules), settings.kinds, city)
+    new_rules = [rule for rule in settings.rules if rule not in in_force.rules]
+    check_derived(new_rules, settings.kinds, city)
 
     names, relisted = [node.name for node in nodes], any(listed.values())
     found = listed | differences.of_members("Nodes", [node.name for node in site.placed_on()], names)
@@ -112,6 +113,8 @@ def work_out(
     labels = _chosen_labels(site, given)
     found |= differences.of_labels(old.labels, labels)
     lines = differences.lines_of(found) + differences.describe_settings(in_force, settings)
+    idle = watching_nothing(new_rules, settings.kinds, city)
+    lines += differences.lines_of({"Rules that watch nothing, as no district has a member of the kind": idle})
 
     if back_dated := {
         each.sensor for each in set(calibrations) - set(old.calibrations) if 0 < each.from_s < now_s

@@ -150,6 +150,14 @@ def check_derived(rules: Iterable[Rule], kinds: Kinds, city: Callable[[], City])
             )
 
 
+def watching_nothing(rules: Iterable[Rule], kinds: Kinds, city: Callable[[], City]) -> set[str]:
+    """The names of those whose kind no member has. Evidence alone gives no district a result."""
+    if not (measured := [rule for rule in rules if not kinds.named(rule.kind).derived]):
+        return set()
+    codes = (sensors := city()).kind[~sensors.is_evidence]
+    return {rule.name for rule in measured if kinds.named(rule.kind).code not in codes}
+
+
 def check_timing(rules: Iterable[Rule], timing: Timing) -> None:
     for rule in rules:
         if rule.calendar and timing.window_s > (HOUR_S if rule.daily else 60 * rule.calendar.length_minutes):
