@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 from vicinal.core.errors import InputError
+from vicinal.core.toml import read_toml
 from vicinal.site import paths
 from vicinal.site.files import SECRET, make_folder, safe_name, write_new
 from vicinal.site.settings import is_loopback
@@ -61,7 +62,7 @@ def read_table(site_path: Path) -> dict[str, Any]:
     """The file need not exist."""
     path = site_path / paths.INPUTS
     try:
-        table = tomllib.loads(path.read_text(encoding="utf-8-sig")) if path.exists() else {}
+        table = read_toml(path) if path.exists() else {}
     except ValueError as error:
         raise InputError(f"{path}: {error}") from None
     _check_sources(path, table)
