@@ -73,6 +73,17 @@ class Recording:
         start_s, end_s = span_s or (self.start_s, self.end_s)
         return replace(self, city=city, start_s=start_s, end_s=end_s)
 
+    def as_stated(self, traits: Ints) -> "Recording":
+        """The same, with its readings taken for means or samples as a site's `traits` for its sensors say."""
+        own, own_s = self.city.traits, mean_periods_s(self.city.traits)
+        if (unlike := (own_s > 0) & (own_s != mean_periods_s(traits))).any():
+            raise InputError(
+                f"the recording has means of {own_s[unlike][0]:,} s from "
+                f"{self.city.sensor_ids[unlike.argmax()]!r}, which the site's list did not state"
+            )
+        traits = np.where(own_s == mean_periods_s(traits), own, traits)
+        return self if np.array_equal(traits, own) else self.with_traits(traits)
+
     def windows(self, timing: Timing, kinds: Kinds | None = None) -> Iterator[Frame]:
         """Every window in order. Readings outside their kind's range count as missing."""
         check_means(self.city, timing)

@@ -14,7 +14,6 @@ from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
-from vicinal.core.traits import mean_periods_s
 from vicinal.recording.folder import Recording
 from vicinal.recording.periods import Outage, Phase
 from vicinal.recording.source import Frame, window_range
@@ -85,13 +84,7 @@ def as_listed(recording: Recording, city: City, kinds: Kinds) -> Recording:
         return recording
     listed, own = dict(zip(_keys(city, kinds), city.traits.tolist(), strict=True)), recording.city.traits
     traits = np.array(list(map(listed.get, _keys(recording.city, recording.kinds), own.tolist())), np.uint32)
-    if (unlike := (mean_periods_s(own) > 0) & (mean_periods_s(own) != mean_periods_s(traits))).any():
-        raise InputError(
-            f"the recording has means of {mean_periods_s(own)[unlike][0]:,} s from "
-            f"{recording.city.sensor_ids[unlike.argmax()]!r}, which the site's list did not state"
-        )
-    traits = np.where(mean_periods_s(own) == mean_periods_s(traits), own, traits)
-    return recording if np.array_equal(traits, own) else recording.with_traits(traits)
+    return recording.as_stated(traits)
 
 
 def _sensors_of(city: City, gateway: str) -> set[str]:

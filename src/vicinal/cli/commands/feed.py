@@ -26,6 +26,7 @@ def command(
     interrupt_on_termination()
     source = Recording.open(recording)
     feeder = Feeder(site, source.city, lambda gateway: gateway_data(site, gateway), source.kinds)
+    source = source.as_stated(feeder.traits)
     shift_s, frames, outages = from_now(feeder, source)
     first_s = feeder.timing.start_s(feeder.timing.window_at(source.start_s))
     start, end = format_time(first_s + shift_s), format_time(source.end_s + shift_s)

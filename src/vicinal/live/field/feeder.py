@@ -54,15 +54,15 @@ class Feeder:
         self._city = city
         self._data_dir = data_dir
         self._names, self._addresses = list[tuple[str, ...]](), []
-        self._traits = np.zeros(len(city), np.uint32)
+        self.traits = np.zeros(len(city), np.uint32)
         """As the site has them."""
         for gateway in range(len(city.gateway_ids)):
             file = GatewayFile.load(site_path, city.gateway_ids[gateway], settings)
             self._names.append(_names(city.roster(gateway), kinds, file))
             traits = dict(zip(file.roster.names(file.kind_table), file.roster.traits, strict=False))
-            self._traits[city.members[gateway]] = [traits.get(name, 0) for name in self._names[-1]]
+            self.traits[city.members[gateway]] = [traits.get(name, 0) for name in self._names[-1]]
             self._addresses.append((LOOPBACK if file.udp_host == "0.0.0.0" else file.udp_host, file.udp_port))
-        self._means = np.flatnonzero(mean_periods_s(self._traits))
+        self._means = np.flatnonzero(mean_periods_s(self.traits))
         self._order = np.concatenate(city.members)
         self._bounds = [0, *itertools.accumulate(map(len, self._names))]
         self._holds = Counter[str]()
@@ -130,7 +130,7 @@ class Feeder:
 
     def _plan_mean(self, sensor: int, taken_s: int, value: float, ready_s: float) -> None:
         """Plans to send a mean as that of the last whole period, since the shift misaligns its own."""
-        period_s, reading_type, _ = Traits.unpacked(self._traits.item(sensor))
+        period_s, reading_type, _ = Traits.unpacked(self.traits.item(sensor))
         periods = (taken_s + self.timing.period_s) // period_s - (reading_type is ReadingType.MEAN_START)
         data = datagram.encode([self._name_of(sensor)], periods * period_s, [value], simulated=True)
         self._agenda.add(ready_s, self._socket.sendto, data, self._addresses[self._city.gateway[sensor]])
