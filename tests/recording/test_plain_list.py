@@ -6,7 +6,8 @@ from hypothesis import strategies as st
 from tests.site.test_sensor_file import rows_of
 from vicinal.core.configuration import District
 from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.recording import sensors
+from vicinal.core.packed_ids import PackedIds
+from vicinal.recording import plain_list, sensors
 from vicinal.recording.list_columns import ListFormat
 
 HEADER = [
@@ -59,6 +60,15 @@ def test_a_plain_list_is_read_by_columns(tmp_path):
     fast, slow = both(tmp_path, [(1, 2, ""), (1, 3, "noise; pm25"), (2, 8, "evidence")])
     assert len(fast.city) == 7 and rows_of(fast.city) == rows_of(slow.city)
     assert fast.city.district_ids == ["d", "ward"] and fast.city.is_evidence.argmax() == 3
+
+
+def test_ids_of_any_width_are_packed_across_blocks(tmp_path, monkeypatch):
+    monkeypatch.setattr(plain_list, "BLOCK_BYTES", 1000)
+    ids = [f"{stem}{at}" for at in range(100) for stem in ("s", "\u00fc\u4e2d", "\U0001f321", "x" * 198)]
+    lines = [",".join(HEADER[:6]), *(f"{name},g,d,pm25,50,4" for name in ids)]
+    (path := tmp_path / "sensors.csv").write_text("\n".join(lines), encoding="utf-8")
+    read = sensors.read_sensor_list(path).city.sensor_ids
+    assert isinstance(read, PackedIds) and read == ids
 
 
 @settings(max_examples=400)

@@ -139,10 +139,10 @@ def test_a_mapped_file_that_is_overwritten_is_checked_again_and_one_that_is_dele
 @settings(deadline=None)
 @given(st.lists(st.text()), st.data())
 def test_packed_ids_read_as_the_list_does(ids, data):
-    packed, part = PackedIds(ids), data.draw(st.slices(len(ids)))
+    packed, part = PackedIds.of(ids), data.draw(st.slices(len(ids)))
     assert (list(packed), len(packed), packed[part]) == (ids, len(ids), ids[part])
     assert [packed[at] for at in range(-len(ids), len(ids))] == 2 * ids
-    assert packed == ids != PackedIds([*ids, ""])
+    assert packed == ids != PackedIds.of([*ids, ""])
     for at in len(ids), -len(ids) - 1:
         with pytest.raises(IndexError):
             packed[at]

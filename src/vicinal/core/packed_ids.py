@@ -1,15 +1,20 @@
 """A list of ids in a sixth of the memory, for those that are kept for long and seldom read."""
 
 from array import array
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import accumulate
 from typing import overload
 
 
 class PackedIds(Sequence[str]):
-    def __init__(self, ids: Sequence[str]) -> None:
-        self._text = "".join(ids)
-        self._edges = array("I", accumulate(map(len, ids), initial=0))
+    def __init__(self, text: str, lengths: Iterable[int]) -> None:
+        """`text` is the ids end to end."""
+        self._text = text
+        self._edges = array("I", accumulate(lengths, initial=0))
+
+    @classmethod
+    def of(cls, ids: Sequence[str]) -> "PackedIds":
+        return cls("".join(ids), map(len, ids))
 
     def __len__(self) -> int:
         return len(self._edges) - 1

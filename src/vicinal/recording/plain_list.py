@@ -5,7 +5,7 @@ explains nothing. For any other list, and any with a mistake, the reader of rows
 """
 
 import csv
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from itertools import zip_longest
 from pathlib import Path
 
@@ -17,6 +17,7 @@ import pyarrow.csv
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.city import City, numbered
 from vicinal.core.errors import InputError
+from vicinal.core.packed_ids import PackedIds
 from vicinal.recording.list_columns import CALIBRATION, COLUMNS, Columns
 from vicinal.recording.positions import parse_position
 from vicinal.recording.stated import TraitsParser
@@ -54,14 +55,15 @@ def read_plain_list(
     locate: Callable[[Floats], list[str]],
 ) -> tuple[City, Columns] | None:
     """None unless it is plain, and each row is right. `parse_id` takes the name of the column too."""
-    ids: list[str] = []
+    id_texts, id_lengths = list[str](), bytearray()
     stated, gateways, districts, kinds = repeated = [_Repeated() for _ in range(4)]
     lats, lons = bytearray(), bytearray()  # They grow in place, and so need no joining.
     try:
         for sensors, served_by, named, labels, lat, lon, traits in _batches(path, header, columns):
             for name in _texts(sensors.filter(pc.invert(pc.match_substring_regex(sensors, _ORDINARY_ID)))):
                 parse_id("sensor_id", name)
-            ids += sensors.to_numpy(zero_copy_only=False).tolist()
+            id_texts += pc.binary_join(pa.ListArray.from_arrays([0, len(sensors)], sensors), "").to_pylist()
+            id_lengths += pc.utf8_length(sensors).cast(pa.uint8()).to_numpy().tobytes()
             positions = _positions(lat, lon)
             lats += positions[0].tobytes()
             lons += positions[1].tobytes()
@@ -79,10 +81,11 @@ def read_plain_list(
     except (ValueError, OSError, InputError, pa.ArrowException):
         return None
     pa.default_memory_pool().release_unused()
+    ids: Sequence[str] = PackedIds("".join(id_texts), id_lengths)
     lat, lon = np.frombuffer(lats), np.frombuffer(lons)
     gateway, district = gateways.mapped(gateway), districts.mapped(district)
     if source is not None:
-        ids = list(map(ids.__getitem__, source.tolist()))
+        ids = list(map(list(ids).__getitem__, source.tolist()))
         gateway, district, packed = gateway[source], district[source], packed[source]
         lat, lon = lat[source], lon[source]
     city = City(ids, gateway_ids, district_ids, gateway, district, kind, lat, lon, packed)

@@ -60,7 +60,8 @@ class SensorList(NamedTuple):
 
 def read_sensors(path: Path | str, kinds: Kinds = DEFAULT_KINDS) -> City:
     """Reads a recording's list, in the file's order. Raises `InputError`, naming every wrong row."""
-    return _read(Path(path), kinds, ListFormat(), of_site=False).city
+    city = _read(Path(path), kinds, ListFormat(), of_site=False).city
+    return replace(city, sensor_ids=list(city.sensor_ids))
 
 
 def read_sensor_list(path: Path, kinds: Kinds = DEFAULT_KINDS, form: ListFormat | None = None) -> SensorList:

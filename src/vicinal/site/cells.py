@@ -136,7 +136,7 @@ def layout_of(city: City, cell: Cell, timing: Timing, kinds: Kinds) -> Layout:
     )
     order = np.concatenate([np.flatnonzero(owned), np.flatnonzero(heard & ~owned)])
     city = city.take(order)
-    return Layout(replace(city, sensor_ids=PackedIds(city.sensor_ids)), int(owned.sum()), timing, kinds)
+    return Layout(replace(city, sensor_ids=PackedIds.of(city.sensor_ids)), int(owned.sum()), timing, kinds)
 
 
 def gateway_replicas(city: City, cells: Sequence[Cell]) -> list[tuple[str, ...]]:

@@ -49,7 +49,7 @@ class Patch:
 def encode_sensors(sensors: City | Patch, level: int) -> bytes:
     if isinstance(sensors, City) and level < 2:
         assert not sensors.traits.any()
-        ids = {name: getattr(sensors, name) for name in ("sensor_ids", "gateway_ids", "district_ids")}
+        ids = {name: list(getattr(sensors, name)) for name in ("sensor_ids", "gateway_ids", "district_ids")}
         columns = {name: getattr(sensors, name).astype(kind).tobytes() for name, kind in _COLUMNS.items()}
         return wrap(MAGIC, 1, msgspec.msgpack.encode(ids | columns))
     city, replaced = (sensors, None) if isinstance(sensors, City) else (sensors.city, sensors.replaced)
