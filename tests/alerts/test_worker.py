@@ -16,9 +16,9 @@ from tests.publisher.town import WINDOW, make_publisher, make_readings, reports
 from tests.site.cities import grid_city
 from vicinal.aio import Background
 from vicinal.alerts.evaluator import Evaluator
-from vicinal.alerts.state import decode
+from vicinal.alerts.state import LOADED, Verdict, decode
 from vicinal.core.errors import Unavailable
-from vicinal.core.rules import DEFAULT_RULES
+from vicinal.core.rules import DEFAULT_RULES, Rule
 from vicinal.core.timing import Timing
 from vicinal.node.alerting.disk import LocalHistory, LocalReads
 from vicinal.node.alerting.notifier import Notifier
@@ -370,5 +370,37 @@ def test_a_long_backlog_of_an_earlier_cell_is_held_a_few_spans_at_a_time(tmp_pat
     assert not node.history.serials(late[0], late[0] + 1)
 
 
+@pytest.mark.parametrize("hours_before", [2, 20])
+@pytest.mark.parametrize(("mean", "verdict"), [(10, Verdict.UNDER), (40, Verdict.OVER)])
+def test_a_night_loaded_into_an_earlier_cell_on_other_nodes_counts_for_daily_rules_alone(
+    tmp_path, monkeypatch, hours_before, mean, verdict
+):
+    nights = Rule("nights", "temperature", 25.0, hours="00:00-01:00", daily="lowest", time_zone="UTC")
+    midnight = 20_000 * 24 * 60
+    start = midnight + 60 * hours_before
+    site, cells = make_site(tmp_path, rules=(HEAT, nights), start=start, timing=Timing(60, 6))
+    [old] = cells.values()
+    old.run(4)
+    node = Newcomer(tmp_path / "data", monkeypatch, site, cells)
+
+    async def story():
+        async with node.running():
+            await node.publish(4)
+            assert node.new.judged(node.new.run(1), "nights")["verdict"] != verdict
+            for window in range(midnight, midnight + 60):
+                old.summaries[window] = replace(old.draft(window, [{"mean": mean}]), alerts=LOADED)
+                old.serials[window] = 1
+            await node.publish(4, 4)
+
+    asyncio.run(story())
+    state = node.new.run(1)
+    assert node.new.judged(state, "nights")["verdict"] == verdict
+    assert [each.terms.name for each in open_alerts(state).values()] == ["nights"] * (verdict == Verdict.OVER)
+    assert not node.corrected()
+
+
 def with_blocks_of(cell, summaries):
-    return lambda history, first, end: [*summaries(history, first, end), *Disk(cell).summaries(first, end)]
+    def both(history, first, end, loaded=False):
+        return [*summaries(history, first, end, loaded), *Disk(cell).summaries(first, end)]
+
+    return both

@@ -112,6 +112,8 @@ class Evaluator:
         """Takes committed summaries in any order. Pass the `layout` of one that has another."""
         if summary.alerts != LOADED:
             self._note(summary, layout or self._layout, summary.window < self._newest)
+        elif self._ledger:
+            self._ledger.read_again(summary.window)
 
     def _note(self, summary: Summary, layout: Layout, behind: bool) -> None:
         window = summary.window

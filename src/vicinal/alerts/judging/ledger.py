@@ -68,8 +68,7 @@ class Ledger:
         """Takes every committed block and revision, once the judge has."""
         self._noted.add(window)
         self._newest = max(self._newest, window)
-        for last in [last for last in self._digests if 0 <= last - window < self._span]:
-            del self._digests[last]
+        self.read_again(window)
         if state is None or state.index is None or not state.hours:
             return
         keys = (_subject(*key) for key in state.index.keys(state.rules) if key[0].is_daily)
@@ -81,6 +80,11 @@ class Ledger:
             self._set(last, _newer(told, self._hours.get(last)))
             if not _is_newer(self._hours[last], told).any():
                 self._carried[last] = max(window, self._carried.get(last, -1))
+
+    def read_again(self, window: int) -> None:
+        """Marks the window's hour as unread. No digest on this disk covers a cell on other nodes."""
+        for last in [last for last in self._digests if 0 <= last - window < self._span]:
+            del self._digests[last]
 
     def hours_for(self, window: int, sample: Sample) -> Hours:
         """Those for a block that may yet lose the vote, so an hour that ends with it is not kept."""

@@ -67,11 +67,7 @@ class LocalHistory:
         summary = decode_summary(data)
         window, edition = summary.window, (int(summary.districts.version.sum()), data)
         with suppress(VicinalError):
-            if (
-                summary.alerts != LOADED
-                and cell in self._readers
-                and not self._readers[cell].serials(window, window + 1)
-            ):
+            if cell in self._readers and not self._readers[cell].serials(window, window + 1):
                 if (state := decode(summary.alerts)) and state.records:
                     self._issuing.add(window)
                 if self._keeps(window):
@@ -95,7 +91,8 @@ class LocalHistory:
                 for summary in _readable(reader, start, min(start + SPAN, end), loaded)
             ]
             for held in self._handed_over(start, min(start + SPAN, end)).values():
-                found += ((decode_summary(data), cell) for cell, (_, data) in held.items())
+                handed = ((decode_summary(data), cell) for cell, (_, data) in held.items())
+                found += ((summary, cell) for summary, cell in handed if loaded or summary.alerts != LOADED)
             for summary, cell in sorted(found, key=lambda each: each[0].window):
                 with suppress(VicinalError):
                     yield summary, self._site.layout(cell, summary.configuration)
