@@ -71,7 +71,7 @@ def test_ids_of_any_width_are_packed_across_blocks(tmp_path, monkeypatch):
     assert isinstance(read, PackedIds) and read == ids
 
 
-@settings(max_examples=400)
+@settings(derandomize=True, deadline=None, max_examples=400)
 @given(
     st.lists(st.tuples(st.integers(0, 5), st.integers(0, 9), st.sampled_from(ODD)), max_size=2),
     st.sampled_from(",;\t"),

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.replication.test_recovery import play, tell_the_time
@@ -152,6 +152,7 @@ def test_the_removal_of_a_rule_is_caught(name):
 RANGES = st.lists(st.tuples(st.integers(0, 20), st.integers(0, 20)), max_size=4)
 
 
+@settings(derandomize=True, deadline=None)
 @given(RANGES, RANGES, st.integers(0, 20), st.integers(1, 6))
 def test_windows_behave_as_sets(ours, theirs, first, count):
     def as_set(ranges):

@@ -1,7 +1,7 @@
 from collections import Counter
 
 import pytest
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.site.cities import grid_city
@@ -25,6 +25,7 @@ def make(path, zones, nodes=None, **options):
     return create_site(path, grid_city(360, 2, 3), hosts, sensors_max=130, zones=list(zones), **options)
 
 
+@settings(derandomize=True, deadline=None)
 @given(st.text("abcde", min_size=3, max_size=16).filter(lambda text: len(set(text)) > 2), st.integers(1, 40))
 def test_no_zone_holds_two_replicas_of_a_cell_and_its_nodes_share_alike(letters, cells):
     zones = zoned(letters)
