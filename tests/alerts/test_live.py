@@ -7,8 +7,11 @@ import aiohttp
 import pytest
 
 from tests.alerts.test_delivery import Hook, until
+from vicinal.alerts.notify.receiver import recall
+from vicinal.alerts.notify.webhook import Receipts
 from vicinal.core.timing import Timing
 from vicinal.live.harness import LiveCity, prepare
+from vicinal.site import paths
 
 SETTINGS = """
 webhooks = ["{url}"]
@@ -44,6 +47,11 @@ def beats_after(hook, time_s):
     return {beat for beat in beats if beat > time_s}
 
 
+def has_receipts(data_dir, keys):
+    files = data_dir.glob(paths.RECEIPTS.format("*"))
+    return any(recall(path, Receipts).keys.keys() >= set(keys) for path in files)
+
+
 @pytest.mark.live
 def test_alerts_keep_their_identity_and_their_delivery_when_a_node_dies(tmp_path):
     async def story(hook):
@@ -60,23 +68,28 @@ def test_alerts_keep_their_identity_and_their_delivery_when_a_node_dies(tmp_path
 
             # Just after a start, any of the nodes may be first.
             logs = [await get(url + "/v1/alerts/deliveries") for url in urls]
-            keys = [each["key"] for log in logs for each in log["deliveries"]]
-            assert [keys.count(f"{name}.opened") for name in before] == [1] * len(before)
-            assert 'vicinal_alert_level{district="' in await get(urls[1] + "/metrics")
+            openings = sorted(f"{name}.opened" for name in before)
+            sent = [[each["key"] for each in log["deliveries"] if each["key"] in openings] for log in logs]
+            assert sorted(key for keys in sent for key in keys) == openings
+            sender = sent.index(max(sent, key=len))
+            survivor, other = (url for url in urls if url != urls[sender])
+            assert 'vicinal_alert_level{district="' in await get(survivor + "/metrics")
 
-            live.kill_node(live.nodes[0])
+            # A message may come twice if its sender dies before the others have asked what it sent.
+            await until(lambda: all(has_receipts(live.node_data(node), openings) for node in live.nodes))
+            live.kill_node(live.nodes[sender])
             killed_s = time.time()
             await until(lambda: len(beats_after(hook, killed_s)) >= 2, 60)
             assert hook.events("mild") == ["opened"] * len(districts)
-            assert await open_ids(urls[1]) == await open_ids(urls[2]) == before
+            assert await open_ids(survivor) == await open_ids(other) == before
 
             (tmp_path / "alerts.toml").write_text("webhooks = oops")
-            await until(lambda: has_problem(urls[1], "last sound copy"))
+            await until(lambda: has_problem(survivor, "last sound copy"))
             edited_s = time.time()
             await until(lambda: beats_after(hook, edited_s))
             (tmp_path / "alerts.toml").write_text(SETTINGS.format(url=hook.url + "/gone"))
-            await until(lambda: has_problem(urls[1], "do not reach webhook"))
-            assert (await get(urls[1] + "/readyz"))["failing_receivers"] == 1
+            await until(lambda: has_problem(survivor, "do not reach webhook"))
+            assert (await get(survivor + "/readyz"))["failing_receivers"] == 1
 
     async def run():
         hook = Hook()
