@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from verification.blackbox.checks import Judge, Result, truth
+from verification.blackbox.checks import Judge, Result, alerted, truth
 from verification.blackbox.city import KINDS, City, close_s
 
 CITY, WINDOW = City(gateways=3, districts=1), 170_000_000
@@ -24,8 +24,8 @@ def rows():
         yield result._asdict() | value | bound | {"window_start": start, "window_end": end, "version": 2}
 
 
-def broken(changes=None, of="", wait_s=1):
-    """What breaks if the final read has these changes in the rows whose ids begin so."""
+def judged(changes=None, of="", wait_s=1):
+    """One window, whose final read has these changes in the rows whose ids begin so."""
 
     def read(purpose, after_s, results):
         times = {"asked": close_s(WINDOW) + after_s, "time": close_s(WINDOW) + after_s}
@@ -41,12 +41,52 @@ def broken(changes=None, of="", wait_s=1):
     )
     judge.take({"type": "end", "first": WINDOW, "stop": WINDOW + 1})
     judge.finish()
-    return set(judge.broken)
+    return judge
 
 
-def test_a_sound_record_passes_unless_it_is_late():
-    assert broken() == set()
-    assert broken(wait_s=15.1) == {"Every window is readable within 15 s"}
+def test_a_sound_record_breaks_nothing_unless_it_is_late():
+    assert not judged().broken
+    late = judged(wait_s=15.1)
+    assert (late.verdict(), set(late.broken)) == ("FAILED", {"Every window is readable within 15 s"})
+
+
+def test_a_run_passes_only_once_it_has_checked_every_promise():
+    judge = judged()
+    assert "An alert comes within 15 s" in judge.unchecked()
+    for promise in judge.unchecked():
+        assert judge.verdict() == "INCOMPLETE"
+        judge.expect(promise, True)
+    assert judge.verdict() == "PASSED"
+
+
+@pytest.mark.parametrize(
+    ("events", "kept"),
+    [
+        ([(1, "opened", "a")], True),
+        ([(16, "opened", "a")], False),
+        ([(1, "opened", "a"), (12, "cleared", "a")], True),
+        ([(12, "cleared", "a")], False),
+        ([(1, "opened", "a"), (10, "cleared", "a")], False),
+        ([(1, "opened", "a"), (5, "withdrawn", "a")], False),
+        ([(1, "opened", "a"), (12, "withdrawn", "a")], False),
+        ([(1, "opened", "a"), (5, "replaced", "a")], False),
+        ([(1, "opened", "a"), (4, "opened", "b"), (5, "replaced", "a")], True),
+    ],
+)
+def test_an_alert_must_be_open_when_due_unless_it_cleared_after_the_spell(events, kept):
+    messages = [
+        (at_s, {"event": event, "alert": {"id": name}, "time": datetime.fromtimestamp(at_s, UTC).isoformat()})
+        for at_s, event, name in events
+    ]
+    assert alerted(messages, due_s=15, spell_end_s=10) == kept
+
+
+@pytest.mark.parametrize("unavailable", [[], ["d0"]])
+def test_a_partial_answer_must_name_what_it_leaves_out(unavailable):
+    judge, body = Judge(CITY), json.dumps({"results": [], "unavailable": unavailable})
+    asked = {"type": "read", "purpose": "poll", "node": "n1", "path": "/v1/windows/0?partial=true"}
+    judge.take(asked | {"time": 0, "status": 200, "body": body})
+    assert bool(judge.broken) != bool(unavailable)
 
 
 @pytest.mark.parametrize(
@@ -58,6 +98,8 @@ def test_a_sound_record_passes_unless_it_is_late():
         ({"version": 3, "status": "partial", "observed": 0}, "s1-00", "No acknowledged report is lost"),
         ({"version": 3, "status": "partial", "observed": 0}, "s0-00", "Every reading counts in the end"),
         ({"version": 3, "observed": 0.9}, "d0", "Nothing counts twice"),
+        ({"observed": 1}, "s0-", "Late data replaces an estimate under a higher version"),
+        ({"likely_lo": 0, "likely_hi": 1}, "s2-00", "One version has one likely range, within its bound"),
         ({"version": 3}, "d0", "The feed brings each result's last version"),
         (
             {"version": 3, "mean": 1, "lo": 0, "hi": 2},
@@ -67,4 +109,4 @@ def test_a_sound_record_passes_unless_it_is_late():
     ],
 )
 def test_each_spoiled_record_fails(changes, of, promise):
-    assert promise in broken(changes, of)
+    assert promise in judged(changes, of).broken

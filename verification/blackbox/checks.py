@@ -33,6 +33,42 @@ from verification.blackbox.record import Entry, entries
 DEADLINE_S, RESUME_S = 15, 30
 OUTAGE_HOLD = 4
 """The windows after which an outage counts, or is over."""
+PROMISES = (
+    "The run reached its end",
+    "Every window is readable within 15 s",
+    "Publishing resumes within 30 s of a majority's return",
+    "A read is answered, or refused with 503",
+    "A window has every sensor and district, once",
+    "A result is exact, partial with a bound, or unknown",
+    "Bounds hold the requested share, minus 2 points",
+    "An exact result is the truth",
+    "An exact hour is the truth",
+    "Nothing counts twice",
+    "No acknowledged report is lost",
+    "No acknowledged backlog is lost",
+    "Every reading counts in the end",
+    "Late data replaces an estimate under a higher version",
+    "One version has one value",
+    "No version goes back",
+    "The newest window never goes back",
+    "The feed brings each result's last version",
+    "An alert comes within 15 s",
+    "An alert ends when its hazard has",
+    "No alert or all-clear is false",
+    "No alert vanishes",
+    "One version of an alert has one value",
+    "No confirmed alert's version goes back",
+    "Only an unavailable district's alert is unconfirmed",
+    "A webhook's key names one message",
+    "No message tells of the future",
+)
+"""No run passes unless it has checked each of these."""
+FAULTS_PROMISES = (
+    "An outage's start and end are told",
+    "A partial answer names the districts that it leaves out",
+    "One version has one likely range, within its bound",
+)
+UPGRADE_PROMISES = ("A backup restores what had been read",)
 Row = dict[str, Any]
 
 
@@ -90,6 +126,7 @@ class Judge:
         self._rising = Rising()
         self._values: dict[Any, Any] = {}
         self._held: dict[tuple[Result, int], bool] = {}
+        self._first_estimates: dict[Result, tuple[int, float]] = {}
         self._readable_s: dict[int, float] = {}
         self._exact_at_first: set[tuple[int, str]] = set()
         self._acknowledged: set[tuple[int, int]] = set()
@@ -141,7 +178,8 @@ class Judge:
         if entry["status"] != 200:
             return
         body, purpose = json.loads(entry["body"]), entry["purpose"]
-        view = parse_qs(urlsplit(entry["path"]).query).get("view", ["read"])[0]
+        query = parse_qs(urlsplit(entry["path"]).query)
+        view = query.get("view", ["read"])[0]
         rows = {self._row(row, view, entry): row for row in body.get("results", [])}
         if purpose == "newest":
             for result in rows:
@@ -155,6 +193,10 @@ class Judge:
                 *where,
             )
             self._readable_s.setdefault(next(iter(rows)).window, entry["time"])
+        elif "partial" in query:
+            named = [*{result.id for result in rows}, *body["unavailable"]]
+            whole = len(named) == len(set(named)) == self._city.districts
+            self.expect("A partial answer names the districts that it leaves out", whole, *where, named)
         elif urlsplit(entry["path"]).path == "/v1/alerts":
             self._list(body, entry)
         elif purpose in self._whole and "step=hour" not in entry["path"]:
@@ -163,11 +205,10 @@ class Judge:
     def _list(self, body: Row, entry: Entry) -> None:
         for alert in (alerts := body["open"] + body["past"]):
             self._alert(alert, entry)
-            if alert.get("unconfirmed"):
-                named = alert["district"] in body["unavailable"]
-                self.expect(
-                    "Only an unavailable district's alert is unconfirmed", named, clock(entry["time"]), alert
-                )
+            kept = not alert.get("unconfirmed") or alert["district"] in body["unavailable"]
+            self.expect(
+                "Only an unavailable district's alert is unconfirmed", kept, clock(entry["time"]), alert
+            )
         if entry["purpose"] == "final":
             ids = {alert["id"] for alert in alerts}
             for time_s, message in self._messages:
@@ -183,6 +224,11 @@ class Judge:
         earlier = self._values.setdefault((key, row["version"]), value)
         self.expect("One version has one value", earlier == value, *where, "was", earlier)
         self.expect("No version goes back", self._rising.holds(key, row["version"], entry), *where)
+        if row.get("likely_lo") is not None:
+            low, high = likely = row["likely_lo"], row["likely_hi"]
+            same = self._values.setdefault((key, row["version"], "likely"), likely) == likely
+            kept = same and row["lo"] <= low <= high <= row["hi"]
+            self.expect("One version has one likely range, within its bound", kept, *where)
         if earlier is not value:
             return result
         if row["status"] == "unknown":
@@ -204,6 +250,8 @@ class Judge:
     def _against_truth(self, result: Result, row: Row, where: tuple[object, ...]) -> None:
         value, sent = truth(self._city, result)
         self.expect("Nothing counts twice", row["observed"] <= sent + 1e-4, *where, "sent", sent)
+        if row["status"] != "exact":
+            self._first_estimates.setdefault(result, (row["version"], row["observed"]))
         if row["status"] == "exact":
             true = sent == 1 and math.isclose(row["mean"], value, rel_tol=1e-5)
             self.expect("An exact result is the truth", true, *where, "truth", value)
@@ -261,6 +309,14 @@ class Judge:
             self.figures["Coverage at 95%"] = f"{np.mean(held):.1%} of {len(held)} estimates"
             self.expect("Bounds hold the requested share, minus 2 points", np.mean(held) >= 0.93)
 
+    def unchecked(self) -> list[str]:
+        """The promises that this sort of run is meant to check, but for which the record has no case."""
+        own = UPGRADE_PROMISES if self._outage_messages is None else FAULTS_PROMISES
+        return [promise for promise in PROMISES + own if not self.checked[promise]]
+
+    def verdict(self) -> str:
+        return "FAILED" if self.broken else "INCOMPLETE" if self.unchecked() else "PASSED"
+
     def _due_s(self, window: int) -> float:
         due_s = close_s(window) + DEADLINE_S
         for since, until in self._no_majority:
@@ -315,6 +371,10 @@ class Judge:
                     "No acknowledged backlog is lost", row.get("status") == "exact", f"g{gateway}", row
                 )
         for result, row in final.items():
+            version, observed = self._first_estimates.get(result, (0, math.inf))
+            if row["observed"] > observed:
+                rose = row["version"] > version
+                self.expect("Late data replaces an estimate under a higher version", rose, row)
             if result.scope == "district":
                 kept = self._streamed.get(result, 0) >= row["version"]
                 self.expect("The feed brings each result's last version", kept, row)
@@ -325,13 +385,13 @@ class Judge:
         for district in range(self._city.districts):
             name = f"d{district}"
             told = [(time_s, each) for time_s, each in self._messages if each["alert"]["district"] == name]
-            for start in self._windows[:-CYCLE]:
+            for start in range(self._windows.start - CYCLE, self._windows.stop):
                 if not self._city.hazy(district, start) or self._city.hazy(district, start - 1):
                     continue
                 sure = [each for each in range(start, start + CYCLE) if (each, name) in self._exact_at_first]
-                live = list(filter(self._had_majority, sure))
+                live = [each for each in sure if each in self._windows and self._had_majority(each)]
                 if over := [each for each in live if each < start + SPELL]:
-                    kept = any(_open_at(told, close_s(over[0]) + wait_s) for wait_s in range(DEADLINE_S + 1))
+                    kept = alerted(told, self._due_s(over[0]), spell_end_s=close_s(start + SPELL - 1))
                     self.expect("An alert comes within 15 s", kept, name, clock(close_s(over[0])))
                 if set(live) >= set(range(start + CYCLE - 5, start + CYCLE)):
                     left = _open_at(told, close_s(start + CYCLE) - 1)
@@ -341,7 +401,7 @@ class Judge:
 
     def _outages(self) -> None:
         last = f"g{self._city.gateways - 1}"
-        for start in self._windows[:-OUTAGE_CYCLE]:
+        for start in self._windows[: -(OUTAGE + OUTAGE_HOLD)]:
             if start % OUTAGE_CYCLE or not all(
                 map(self._had_majority, range(start, start + OUTAGE + OUTAGE_HOLD))
             ):
@@ -366,8 +426,18 @@ def _open_at(messages: list[tuple[float, Row]], time_s: float) -> set[str]:
     return ids
 
 
+def alerted(messages: list[tuple[float, Row]], due_s: float, spell_end_s: float) -> bool:
+    """Whether an alert is open when it is due, or would be but for an all-clear from after the spell."""
+    others = [
+        (received_s, each)
+        for received_s, each in messages
+        if each["event"] != "cleared" or seconds(each["time"]) <= spell_end_s
+    ]
+    return bool(_open_at(others, due_s))
+
+
 def check(path: Path) -> bool:
-    """Prints each promise with its count of checks and of violations, and says whether all were kept."""
+    """Prints each promise with its count of checks and of violations, and says whether the run passed."""
     record = entries(path)
     first = next(record)
     judge = Judge(City(first["gateways"], first["districts"]))
@@ -389,10 +459,12 @@ def check(path: Path) -> bool:
         print(f"{len(broken):>7} of {count:>9} broke: {promise}")
         for evidence in broken[:3] + broken[3:][-1:]:
             print(" " * 10, evidence[:700])
+    for promise in judge.unchecked():
+        print(f"{'never checked':>26}: {promise}")
     for name, figure in judge.figures.items():
         print(f"{name}: {figure}")
-    print("FAILED" if judge.broken else "PASSED", flush=True)
-    return not judge.broken
+    print(judge.verdict(), flush=True)
+    return judge.verdict() == "PASSED"
 
 
 if __name__ == "__main__":

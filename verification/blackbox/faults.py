@@ -2,7 +2,8 @@
 
 python -m verification.blackbox.faults FOLDER --gateways 120 --minutes 15
 
-Six nodes in three zones hold the cells, and each zone has a spare. It exits 1 if a promise is broken.
+Six nodes in three zones hold the cells, and each zone has a spare.
+It exits 1 if a promise is broken or was never checked.
 """
 
 import contextlib
@@ -17,8 +18,8 @@ from pathlib import Path
 
 import typer
 
-from verification.blackbox.checks import check
-from verification.blackbox.city import SENSORS, City
+from verification.blackbox.checks import OUTAGE_HOLD, RESUME_S, check
+from verification.blackbox.city import OUTAGE, OUTAGE_CYCLE, SENSORS, City, window_at
 from verification.blackbox.deployment import CURRENT, until
 from verification.blackbox.trial import PATHS, Trial
 from vicinal.live.signals import interrupt_on_termination
@@ -33,6 +34,7 @@ NEWER_PATHS = [
     "/v1/windows/{start}?scope=district&partial=true",
     "/v1/places/p{gateway}/history?from={start}",
     "/v1/outages",
+    "/v1/sensors/{sensor}/history?from={start}&likely=true",
 ]
 
 
@@ -64,23 +66,34 @@ class Faults:
             settings.write_text(settings.read_text().replace(lines.format(*ports), lines.format(*proxies)))
 
     def run(self, minutes: float) -> None:
-        """Goes through the faults in random orders, and lets the site heal after each."""
+        """Goes through the faults in random orders, and lets the site heal after each.
+
+        Only an outage with a majority throughout can be judged. Until there has been one, faults that
+        leave a majority go on past the `minutes`.
+        """
         one = [self.kill, self.stop, self.pause, self.cut_off, self.wipe, self.restore]
         one += [self.kill_until_replaced, self.cut_off_until_replaced, self.kill_in_recut]
         steps = [(fault, self._one) for fault in one]
         steps += [(fault, self._zone) for fault in (self.kill, self.pause, self.cut_off, self.wipe)]
         steps += [(self.kill, self._majority), (self.pause, self._majority), (self.kill, self._all)]
         end_s, waiting = time.time() + 60 * minutes, []
-        while time.time() < end_s:
+        steady_from, had_outage = self._trial.first, False
+        while (in_time := time.time() < end_s) or not had_outage:
             waiting = waiting or self._random.sample(steps, len(steps))
             fault, choose = waiting.pop()
             nodes = choose()
-            self._trial.record.say(f"{fault.__name__} {' '.join(nodes)}")
             fatal = any(len(set(nodes) & set(replicas)) > 1 for replicas in self._cells())
+            if fatal and not in_time:
+                continue
+            self._trial.record.say(f"{fault.__name__} {' '.join(nodes)}")
             with self._trial.without_majority() if fatal else contextlib.nullcontext():
                 fault(*nodes)
+            if fatal:
+                steady_from = window_at(time.time() + RESUME_S) - 1
             self._deployment.await_ready(*self._deployment.nodes)
             until("every node is safe to stop", self._all_safe)
+            next_outage = steady_from + -steady_from % OUTAGE_CYCLE
+            had_outage |= next_outage + OUTAGE + OUTAGE_HOLD < window_at(time.time())
 
     def _cells(self, without: str = "") -> list[list[str]]:
         """The replicas of each cell, ended ones too."""

@@ -2,7 +2,7 @@
 
 python -m verification.blackbox.upgrade 0.1.0 FOLDER
 
-It takes about ten minutes, and exits 1 if a step fails or a promise is broken.
+It takes about ten minutes, and exits 1 if a step fails, or a promise is broken or was never checked.
 """
 
 import os
