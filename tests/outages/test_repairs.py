@@ -88,3 +88,13 @@ def test_replay_refuses_bad_options_before_it_runs(recording, tmp_path, options,
     out = tmp_path / "out.parquet"
     done = vicinal("replay", recording, "--out", out, "--repairs", recording / options[0], *options[1:])
     assert (done.returncode, message in " ".join(done.stderr.split()), out.exists()) == (2, True, False)
+
+
+def test_the_order_is_not_written_over_the_list_of_places(recording, tmp_path):
+    places, listed = tmp_path / "places.csv", "place_id,lat,lon\nschool,53.3,-6.3\n"
+    places.write_text(listed)
+    done = vicinal(
+        *("replay", recording, "--out", tmp_path / "out.parquet", "--places-out", tmp_path / "p.parquet"),
+        *("--places", places, "--repairs", places, "--repairs-at", START_S + 50),
+    )
+    assert (done.returncode, places.read_text()) == (2, listed)

@@ -58,6 +58,8 @@ def command(
         raise InputError("--places-out needs the list of places; give it with --places")
     if places and not (places_out or alerts):
         raise InputError("--places needs a file for their results; name it with --places-out")
+    if places and repairs and places.resolve() == repairs.resolve():
+        raise InputError(f"{repairs} is the list of places; choose another name for --repairs")
     _check_outputs(folder, {"--out": out, "--alerts": alerts, "--places-out": places_out})
     recording = Recording.open(folder)
     check_density(recording, timing)
