@@ -110,3 +110,11 @@ def test_apply_names_a_new_rule_whose_kind_only_evidence_has(tmp_path):
     (site.path / "alerts.toml").write_text(rule.format("pm25") + rule.format("no2"))
     wanted = "Rules that watch nothing, as no district has a member of the kind: 1 (no2-high)"
     assert wanted in proposed(site).lines
+
+
+@pytest.mark.parametrize("empty", ["NA", "NULL", "<Null>"])
+def test_optional_cells_may_be_empty_as_r_and_databases_write_that(tmp_path, empty):
+    rows = OURS.replace("pm25", "pm25; no2"), STATION, SLOW
+    filled = [",".join(cell or empty for cell in row.strip().split(",")) + "\n" for row in rows]
+    found = listed(tmp_path, *filled)
+    assert (cells(found.city), found.calibrations) == (cells(listed(tmp_path, *rows).city), ())

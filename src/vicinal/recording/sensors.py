@@ -21,7 +21,15 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, HUMIDITY, Kinds, KindSpec
 from vicinal.core.labels import VALUE_CHARACTERS_MAX, Labels
 from vicinal.core.roster import SENSORS_MAX
-from vicinal.recording.list_columns import CALIBRATION, COLUMNS, TERMS, Columns, ListFormat, choose_columns
+from vicinal.recording.list_columns import (
+    ALL_COLUMNS,
+    CALIBRATION,
+    COLUMNS,
+    TERMS,
+    Columns,
+    ListFormat,
+    choose_columns,
+)
 from vicinal.recording.locating import Row, locator, with_districts
 from vicinal.recording.plain_list import read_plain_list
 from vicinal.recording.positions import misplaced, parse_position
@@ -43,10 +51,13 @@ ID_BYTES_MAX = 200
 _KIND_SPELLINGS = {"pm2.5": "pm25", "pm2,5": "pm25", "pm2_5": "pm25", "o3": "ozone"}
 _KIND = COLUMNS.index("kind")
 _TRAITS = slice(len(COLUMNS) + len(CALIBRATION), None)
+_OPTIONAL = slice(len(COLUMNS), len(ALL_COLUMNS))
 _KIND_SEPARATOR = re.compile(r"[;|+/\n]|,(?!\d)")
 _ROUNDED = re.compile(r"\d([.,]\d+)?E\+\d\d")
 _FORMULA_ERROR = re.compile(r"#(N/A|NV|REF!|VALUE!|NAME\?|DIV/0!|NULL!|NUM!|SPILL!)")
 _NO_VALUE = {"NA", "N/A", "n/a", "NULL", "null", "<Null>", "None", "NaN", "nan"}
+_EMPTY = {"NA", "NULL", "<Null>"}
+"""An empty cell, as R, SQL and ArcGIS write it."""
 
 SensorRow = tuple[str, str, str, int, float, float]
 
@@ -177,7 +188,7 @@ def _by_rows(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> Senso
     calibrated: list[Row] = []
     labelled: dict[int, list[str]] = {}
     stated: dict[tuple[str, int], list[tuple[int, Cells]]] = {}
-    for row, cells in _for_each_kind(cells_by_row, mistakes):
+    for row, cells in _for_each_kind(map(_with_blanks, cells_by_row), mistakes):
         try:
             if columns.labels:
                 labelled[row] = _take_labels(cells, columns.labels)
@@ -241,6 +252,13 @@ def _take_labels(cells: list[str], names: Sequence[str]) -> list[str]:
         if len(value) > VALUE_CHARACTERS_MAX:
             raise InputError(f"{name} is longer than a label's {VALUE_CHARACTERS_MAX} characters")
     return values
+
+
+def _with_blanks(row: Row) -> Row:
+    """Empties the calibrations and traits that only say that there is none."""
+    if not _EMPTY.isdisjoint(cells := row[1]):
+        cells[_OPTIONAL] = ["" if cell in _EMPTY else cell for cell in cells[_OPTIONAL]]
+    return row
 
 
 def _for_each_kind(rows: Iterator[Row], mistakes: Mistakes) -> Iterator[Row]:
