@@ -206,7 +206,7 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
     else:
         wanted = wanted_settings(site.path, site.settings, in_force)
         if site.settings.archive:
-            levels.require(site.level, 2, "the archive")
+            levels.require(site.level, 2, f"the [archive] table in {paths.SETTINGS}")
             wanted = msgspec.structs.replace(wanted, archive=site.settings.archive)
     change = replace(
         work_out_in_time(site, request, in_force, wanted, now_s or time.time()), founding=founding

@@ -12,7 +12,7 @@ from vicinal.replication.recovery.voting_floor import MARGIN_S
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.testing.chaos import fault_shim, run
 from vicinal.testing.chaos.cluster import SIDES, between
-from vicinal.testing.chaos.faults import catalog, healing, operations
+from vicinal.testing.chaos.faults import archive, catalog, healing, operations
 from vicinal.testing.chaos.history import Fault
 from vicinal.testing.chaos.network import CUT, Condition
 
@@ -68,6 +68,9 @@ def finish_upgrade(s):
         return Fault("", start_s, start_s)
     operations._await_plan(s)
     failure = operations.run_command("upgrade", s.cluster.site.path, "--finish")
+    if s.store and not failure:
+        archive.configure(s.cluster.site.path, s.store)
+        failure = operations.run_command("apply", s.cluster.site.path)
     s.cluster.follow_site()
     return Fault(s.kind, start_s, time.time(), stuck=failure, note=f"level {s.cluster.site.level}")
 

@@ -35,6 +35,8 @@ def run(schedule, folder, kernel, network, old_package):
     began_s = time.time()
     with SimulatedCluster(site, kernel, network, old_package) as cluster:
         print(f"The faults' times count from {cluster.story.start_s}.")
+        if store and shape.upgrade:  # The nodes keep the table. `apply` refuses it during an upgrade.
+            write_settings(site, msgspec.structs.replace(read_settings(site), archive=None))
         order = iter(kinds) if kinds else faults.kinds(shape, chance, cluster.story.end_s)
         ended = chaos.play(Nemesis(cluster, seed, store), order, faults.STRIKES, READS_PER_S, print)
     simulated_s = time.time() - max(began_s, cluster.boot_s)
