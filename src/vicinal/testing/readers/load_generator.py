@@ -78,6 +78,14 @@ def reading_span(story: Story) -> tuple[float, float]:
     return story.at_s(1) + story.timing.window_s / 2, story.end_s + story.timing.window_s / 2
 
 
+def is_stale(story: Story, newest_end_s: float, asked_s: float) -> bool:
+    """Whether a measured window after the one that ends at `newest_end_s` had to be published by then."""
+    stall = story.stall_span_s
+    if stall and stall[0] <= asked_s < stall[1] + STALE_S:
+        return False
+    return max(newest_end_s, story.start_s) + story.timing.window_s + STALE_S < asked_s
+
+
 def skewed(count: int) -> Floats:
     """Zipf's law: of 40 districts, the busiest three get half the reads."""
     weights = np.arange(1.0, count + 1) ** -1.2
@@ -214,11 +222,13 @@ class _Crowd:
         kind, path, name = self._requests[pick]
         key = (pick, hash(body))
         if key not in self._stamps:
-            self._stamps[key] = (0.0, 0)
             if "format=arrow" in path:
+                self._stamps[key] = (0.0, 0)
                 self._keep(path, due_s, body)
                 return
             rows = msgspec.json.decode(body, type=_Results).results
+            if not rows and kind == "history" and not is_stale(self._story, self._story.start_s, due_s):
+                return
             if not rows or (name and any(row.id != name for row in rows)):
                 self.tally.wrong[f"a {kind} read with no rows, or another id's"] += 1
                 return
@@ -228,9 +238,7 @@ class _Crowd:
             stamp = self._stamps[key]
             if floor and stamp < floor:
                 self.tally.wrong["an older window or version than an earlier answer"] += 1
-            stall = self._story.stall_span_s
-            stalled = stall and stall[0] <= due_s < stall[1] + STALE_S
-            if stamp[0] + self._story.timing.window_s + STALE_S < due_s and not stalled:
+            if is_stale(self._story, stamp[0], due_s):
                 self.tally.wrong[f"a newest value more than {STALE_S:.0f} s overdue"] += 1
             self._floors[pick] = max(stamp, self._floors.get(pick, stamp))
 
