@@ -68,7 +68,8 @@ def test_a_worker_that_started_on_an_empty_disk_keeps_the_alerts_of_before_a_lon
     }
 
 
-def test_a_worker_completes_a_hold_with_the_reports_of_windows_that_have_no_block(tmp_path):
+@pytest.mark.parametrize("overloaded", [False, True])
+def test_a_worker_completes_a_hold_with_the_reports_of_windows_that_have_no_block(tmp_path, overloaded):
     site = create_site(tmp_path / "site", grid_city(4, 9))
     [cell] = site.plans[0].cells
     layout, data = site.layout(cell.id, None), tmp_path / "data"
@@ -80,7 +81,7 @@ def test_a_worker_completes_a_hold_with_the_reports_of_windows_that_have_no_bloc
         await store.commit([Value(WINDOW, 1, b"", *publisher.build(WINDOW, None, [], []))])
         worker = CellState(site, cell.id, data, Rosters(site))
         worker.handle(jobs.Open())
-        job = jobs.Build(WINDOW + 40, None, reports(layout, smoke, window=WINDOW + 40), [])
+        job = jobs.Build(WINDOW + 40, None, reports(layout, smoke, window=WINDOW + 40), [], overloaded)
         assert not alerts_in(worker.handle(job).summary)
         for window in range(WINDOW + 30, WINDOW + 40):
             await store.add_reports(

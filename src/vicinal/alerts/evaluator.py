@@ -167,7 +167,9 @@ class Evaluator:
             if self._ledger:
                 self._ledger.read_on()
 
-    def decide(self, summary: Summary, trial: bool = False, draft: Draft | None = None) -> bytes:
+    def decide(
+        self, summary: Summary, trial: bool = False, draft: Draft | None = None, overloaded: bool = False
+    ) -> bytes:
         """The state for a block's first version, which may yet lose the vote.
 
         In a `trial` the whole site is simulated, so no real alert goes on.
@@ -183,7 +185,7 @@ class Evaluator:
         now = Assessment(judge, self._recent, self._tracks, proposed, summary, trial, self._ledger)
         near = now.unopened(judge.excess(now.judgement.judged["mean"]) >= 0).any()
         lacking = self._recent.missed(window, judge.hold + judge.reach) if near else []
-        if lacking and draft and self._drafts and self._drafts.fill(lacking, draft):
+        if lacking and draft and self._drafts and self._drafts.fill(lacking, draft, overloaded):
             now = Assessment(judge, self._recent, self._tracks, proposed, summary, trial, self._ledger)
         as_read = now.judgement.as_read
         # A window that is built just after its successor may still be due, and so may raise an alert.

@@ -131,8 +131,8 @@ class Publisher:
     ) -> Block:
         block = self._unjudged(window, reports, halo, overloaded)
         with self._guard("alerts", window):
-            trial, draft = self.configuration.settings.simulated, None if overloaded else self._draft
-            block = _with_alerts(block, self.alerts.decide(block.summary, trial, draft))
+            trial = self.configuration.settings.simulated
+            block = _with_alerts(block, self.alerts.decide(block.summary, trial, self._draft, overloaded))
         if self.configuration.level >= 2:
             with self._guard("outages", window):
                 block = replace(

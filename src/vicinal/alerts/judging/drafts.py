@@ -27,12 +27,16 @@ class Drafts:
         self._reports: dict[int, int | None] = {}
         """How many each window was drafted from. None if they were enough for every row."""
 
-    def fill(self, missed: Iterable[int], draft: Draft) -> bool:
-        """Gives the judge the rows that are well seen, and returns whether there was anything new."""
+    def fill(self, missed: Iterable[int], draft: Draft, overloaded: bool) -> bool:
+        """Gives the judge the rows that are well seen, and returns whether there was anything new.
+
+        A builder that is `overloaded`, as it often is just after the gap, drafts only the fewest windows.
+        """
         judge, drafted = self._judge, 0
+        most = WINDOWS_MIN if overloaded else max(WINDOWS_MIN, SENSORS_MAX // judge.layout.owned)
         self._reports = {window: self._reports.get(window, 0) for window in missed}
         for window, before in self._reports.items():
-            if drafted >= max(WINDOWS_MIN, SENSORS_MAX // judge.layout.owned):
+            if drafted >= most:
                 break
             if before is not None and len(reports := self._history.reports(window)) > before:
                 sample = judge.sampler.sample(draft(window, reports), judge.layout)
