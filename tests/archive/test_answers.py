@@ -122,7 +122,7 @@ def test_sql_says_how_far_it_reaches_joins_sensors_and_names_mistakes(tmp_path):
     with Past(tmp_path, SPAN) as past:
         assert "check the url" in vicinal("sql", past.site.path, "FROM hours").stderr
         past.jobs().publish(Progress([], [(0, FOREVER)]))
-        empty = vicinal("sql", past.site.path, "SELECT id FROM hours")
+        empty = vicinal("sql", past.site.path, "-- Ids, n=all\nSELECT id FROM hours")
         assert (empty.stdout, "not yet complete" in empty.stderr) == ("id\n", True)
         past.upload()
         until = time_text(MIDNIGHT_S + 3600)
@@ -139,6 +139,7 @@ def test_sql_says_how_far_it_reaches_joins_sensors_and_names_mistakes(tmp_path):
         assert sql(past.site, f"{named} ORDER BY id") == [{"id": name, "population": "0"} for name in "pq"]
         wrong = vicinal("sql", past.site.path, "SELECT nothing FROM windows")
         assert (wrong.returncode, wrong.stdout, "Traceback" in wrong.stderr) == (2, "", False)
+        assert "the query is empty" in vicinal("sql", past.site.path, "--json").stderr
 
 
 def test_a_span_in_which_a_load_was_stopped_keeps_its_windows(tmp_path):

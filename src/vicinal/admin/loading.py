@@ -59,7 +59,10 @@ class Sender:
                 return cast(Loaded, await self._client.call(node, request, ANSWER_S))
             except Unavailable as refusal:
                 if monotonic_s() > until_s:
-                    raise Unavailable(f"cell {request.cell} takes no history now: {refusal}") from None
+                    raise Unavailable(
+                        f"cell {request.cell} takes no history now: {refusal}; see `vicinal status`, "
+                        "and run this again to load the rest"
+                    ) from None
                 self._turns[request.cell] += 1
                 await asyncio.sleep(RETRY_S)
 

@@ -14,6 +14,7 @@ from vicinal.archive.tables.parquet import TIME
 from vicinal.core.errors import VicinalError
 
 T = TypeVar("T")
+_STRING = pa.string()
 
 
 class Wanted:
@@ -44,20 +45,18 @@ class Wanted:
 
 
 def having(labels: Mapping[str, str]) -> pc.Expression:
-    return reduce(and_, (pc.field(name) == text for name, text in labels.items()))
+    return reduce(and_, (between(name, text, text) for name, text in labels.items()))
 
 
-def between(column: str, least: object, most: object) -> pc.Expression:
-    return (
-        pc.field(column) == least
-        if least == most
-        else (pc.field(column) >= least) & (pc.field(column) <= most)
-    )
+def between(column: str, least: object, most: object, kind: pa.DataType = _STRING) -> pc.Expression:
+    """Arrow takes over twenty times as long to make a scalar if it must guess the type."""
+    field, low, high = pc.field(column), pa.scalar(least, kind), pa.scalar(most, kind)
+    return field == low if least == most else (field >= low) & (field <= high)
 
 
 def during(start_s: int, end_s: int) -> pc.Expression:
-    start, last, end = (pa.scalar(each * 1_000_000, TIME) for each in (start_s, end_s - 1, end_s))
-    return between("window_start", start, last) & between("window_end", start, end)
+    start, last, end = (each * 1_000_000 for each in (start_s, end_s - 1, end_s))
+    return between("window_start", start, last, TIME) & between("window_end", start, end, TIME)
 
 
 class _Scanner(NamedTuple):

@@ -1,5 +1,6 @@
 """`vicinal sql`"""
 
+import gc
 import shutil
 import sys
 import tempfile
@@ -10,6 +11,9 @@ from typing import Annotated
 import typer
 
 from vicinal.core.errors import InputError
+
+CONTEXT = {"ignore_unknown_options": True}
+"""A query may begin with a `--` comment."""
 
 
 def command(
@@ -23,7 +27,10 @@ def command(
     """
     if not find_spec("duckdb"):
         raise InputError("this needs DuckDB: pip install 'vicinal[sql]'")
+    if not any(line.partition("--")[0].strip() for line in query.splitlines()):
+        raise InputError('the query is empty; try "SELECT * FROM hours LIMIT 10"')
 
+    gc.disable()  # Imports are most of a small query's time, and leave nothing to collect.
     from vicinal.archive.archive import Archive, cells_of
     from vicinal.archive.sql.contents import Contents
     from vicinal.archive.sql.query import connected
@@ -31,6 +38,8 @@ def command(
     from vicinal.schema.csv import any_csv
     from vicinal.site.site import Site
 
+    gc.freeze()
+    gc.enable()
     opened = Site.open(site)
     contents = Contents(Archive.of(opened), cells_of(opened))
     # A query that meets damage midway must print no rows.
