@@ -1,6 +1,6 @@
 """Keeps each span's tallies on disk, and the newest spans' sensors by id.
 
-It is only a cache, in the archive's formats. A file is named by its span's digest, so it counts only while
+It is only a cache, with the archive's tables. A file is named by its span's digest, so it counts only while
 that holds, and any file may be deleted at any time. One that fails a checksum is deleted, and built again.
 """
 
@@ -27,7 +27,7 @@ from vicinal.replication.store import SPAN, Value, digest_of
 from vicinal.site.files import safe_name
 from vicinal.storage.stubs import Evicted
 
-FORMAT = 6
+FORMAT = 7
 FOLDER = "hourly"
 SERIES = "series"
 """The table of sensors' windows. Each other table has the tallies of the scope that it is named after."""
@@ -56,7 +56,7 @@ class _Contents(msgspec.Struct, array_like=True):
     label: str
     parts: list[Part]
     tables: dict[str, tuple[int, list[Range]]]
-    """Where each Parquet file begins, after the contents, and its ranges."""
+    """Where each table begins, after the contents, and its ranges."""
 
 
 def folder_of(catalog: Catalog, cell: str) -> Path:
@@ -88,10 +88,10 @@ class Cache:
             if contents.label != self._label(key):
                 raise Damaged("it belongs elsewhere")
 
-            def table(name: str) -> parquet.Reader:
+            def table(name: str) -> parquet.Groups:
                 start, ranges = contents.tables[name]
                 start += _PREFIX.size + size
-                return parquet.Reader(
+                return (parquet.ApartReader if name == SENSORS else parquet.Reader)(
                     lambda at: parquet.checked(read(start + at[0], at[1]), at[2], name), ranges
                 )
 
@@ -170,7 +170,7 @@ def require_windows(evicted: Evicted | None, digest: int) -> None:
 
 
 def _series_file(label: str, runs: list[Run]) -> bytes:
-    sensors, curves = windows.write_sensors(runs), windows.write_curves(runs)
+    sensors, curves = windows.write_sensors_apart(runs), windows.write_curves(runs)
     tables = {SENSORS: (0, sensors.ranges), CURVES: (len(sensors.data), curves.ranges)}
     head = msgspec.msgpack.encode(_Contents(label, [encoding.part_of(run, "") for run in runs], tables))
     return b"".join([_PREFIX.pack(len(head), zlib.crc32(head)), head, sensors.data, curves.data])

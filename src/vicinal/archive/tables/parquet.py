@@ -3,8 +3,8 @@
 import io
 import zlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from itertools import pairwise
-from typing import NamedTuple
+from itertools import accumulate, pairwise
+from typing import NamedTuple, Protocol
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -50,6 +50,16 @@ def write(tables: Iterable[pa.Table], schema: pa.Schema, encodings: Mapping[str,
     firsts = (footer.row_group(at).column(0) for at in range(footer.num_row_groups))
     cuts = [each.dictionary_page_offset or each.data_page_offset for each in firsts]
     cuts += [len(data) - 8 - footer.serialized_size, len(data)]
+    return _cut(data, cuts)
+
+
+def write_apart(tables: Iterable[pa.Table], schema: pa.Schema, encodings: Mapping[str, str]) -> Encoded:
+    """A whole file for each table, end to end. One footer for hundreds is slower to parse than a table."""
+    files = [write([table], schema, encodings).data for table in tables]
+    return _cut(b"".join(files), accumulate(map(len, files), initial=0))
+
+
+def _cut(data: bytes, cuts: Iterable[int]) -> Encoded:
     return Encoded(data, [(a, b - a, zlib.crc32(memoryview(data)[a:b])) for a, b in pairwise(cuts)])
 
 
@@ -62,6 +72,21 @@ def checked(data: bytes, checksum: int, name: str) -> bytes:
     if zlib.crc32(data) != checksum:
         raise Damaged(f"{name} fails its checksum")
     return data
+
+
+class Groups(Protocol):
+    def group(self, number: int, columns: Sequence[str] | None = None) -> pa.Table: ...
+
+
+class ApartReader:
+    """As `Reader`, for what `write_apart` wrote."""
+
+    def __init__(self, fetch: Callable[[Range], bytes], ranges: list[Range]) -> None:
+        self._fetch, self._ranges = fetch, ranges
+
+    def group(self, number: int, columns: Sequence[str] | None = None) -> pa.Table:
+        file = pq.ParquetFile(pa.BufferReader(self._fetch(self._ranges[number])), pre_buffer=False)
+        return file.read_row_group(0, columns, use_threads=False)
 
 
 class Reader:

@@ -17,7 +17,7 @@ class SensorSeries:
     """One span's, in the archive or in a node's cache."""
 
     def __init__(
-        self, parts: Sequence[Part], indexes: Sequence[Index], table: Callable[[str], parquet.Reader]
+        self, parts: Sequence[Part], indexes: Sequence[Index], table: Callable[[str], parquet.Groups]
     ) -> None:
         self.parts, self.indexes = parts, indexes
         self._sensors, self._curve_table = table(SENSORS), table(CURVES)
