@@ -5,6 +5,7 @@ import io
 import itertools
 import time
 from datetime import UTC, datetime
+from types import SimpleNamespace
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -181,6 +182,28 @@ def test_a_damaged_cache_is_built_again(tmp_path, monkeypatch):
         file.write_bytes(bytes(len(sound)))
         assert rig.get(f"{DISTRICT}/history?step=hour") == answer
         until(lambda: file.exists() and file.read_bytes() == sound, 60)
+
+
+@pytest.mark.parametrize(
+    ("free_gb", "sensors", "kept"),
+    [
+        (432.1, [40_000], 1000),
+        (432.1, [30_000, 50_000], 500),
+        (432.1, [40_000, 0], 75),
+        (10, [40_000], 75),
+        (10, [36], 5000),
+        (1, [36], 0),
+    ],
+)
+def test_the_newest_spans_are_kept_by_sensor_as_far_as_the_free_disk_allows(
+    tmp_path, monkeypatch, free_gb, sensors, kept
+):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=1e12, free=int(free_gb * 1e9)))
+    cells = [SimpleNamespace(sensors=each) for each in sensors]
+    site = SimpleNamespace(newest=SimpleNamespace(places=()), cells_of=lambda _: cells)
+    node = SimpleNamespace(site=site, name="n1", data_dir=tmp_path)
+    keys = builder._keys(node, dict.fromkeys(range(5000), (360, 1)), {})
+    assert [key.span for key in keys if key.table == hourly.SERIES] == list(range(5000 - kept, 5000))
 
 
 def test_many_districts_come_in_one_request(hours, monkeypatch):

@@ -24,6 +24,14 @@ def warning(folder: Path) -> str | None:
     return None if free is None else f"the disk of {folder} has only {free >> 20:,} MiB free"
 
 
+def free_bytes(folder: Path) -> int:
+    """Zero if that is not known."""
+    try:
+        return shutil.disk_usage(folder).free
+    except OSError:
+        return 0
+
+
 def _free_under(folder: Path, limit_bytes: int, limit_share: float) -> int | None:
     try:
         usage = shutil.disk_usage(folder)

@@ -18,6 +18,7 @@ from vicinal.api.node import ReadNode
 from vicinal.api.rollups import cache, days
 from vicinal.api.workers import Worker
 from vicinal.core.errors import VicinalError
+from vicinal.core.timing import SPAN
 from vicinal.storage import space
 from vicinal.storage.reader import BlockReader
 from vicinal.storage.stubs import Evicted
@@ -30,8 +31,10 @@ FAILURE_PAUSE_S = 1.0
 NICENESS = 19
 USUAL_SPANS = {"district": 170, "sensor": 26, "place": 26, cache.SERIES: 26}
 """How far back each table is mostly read: a district's week, or a day."""
-SERIES_SPANS = 75
-"""So many of the newest spans are kept by sensor too. Each takes over half as much room as its blocks."""
+SERIES_SPANS_MIN, SERIES_FREE_SHARE = 75, 0.1
+"""So many of the newest spans are kept by sensor too, or as many as fit in this share of the free disk."""
+SERIES_BYTES = 3
+"""For a sensor and window, which is over half as much as in a block. Lossy sensors take twice that."""
 
 Spans = dict[int, tuple[int, int]]
 
@@ -137,12 +140,23 @@ async def _wanted(node: ReadNode, seen: dict[str, Spans], archived: _Archived) -
 def _keys(node: ReadNode, spans: Spans, evicted: Mapping[int, Evicted]) -> Iterator[cache.Key]:
     """What to cache. Evicted spans keep only their districts, for a week, so that the disk does not grow."""
     tables, numbers = ["sensor", *["place"] * bool(node.site.newest.places)], list(spans)
-    by_sensor = set() if space.warning(node.data_dir) else set(numbers[-SERIES_SPANS:])
+    sensors = [cell.sensors for cell in node.site.cells_of(node.name)]
+    by_sensor = set(numbers[::-1][: _series_spans(node.data_dir, sensors)])
     recent = set(numbers[-USUAL_SPANS["district"] :])
     for span, (_, digest) in spans.items():
         if span in recent or span not in evicted:
             own = [] if span in evicted else tables + [cache.SERIES] * (span in by_sensor)
             yield from (cache.Key(table, span, digest) for table in ("district", *own))
+
+
+def _series_spans(data_dir: Path, sensors: list[int]) -> int:
+    """How many spans each cell keeps by sensor. `sensors` has each cell's count, or zero if it is unknown."""
+    if space.warning(data_dir):
+        return 0
+    if not (sensors and all(sensors)):
+        return SERIES_SPANS_MIN
+    room = SERIES_FREE_SHARE * space.free_bytes(data_dir)
+    return max(SERIES_SPANS_MIN, int(room / (SERIES_BYTES * SPAN * sum(sensors))))
 
 
 def _tidy(folder: Path, keys: Iterable[cache.Key]) -> list[cache.Key]:
