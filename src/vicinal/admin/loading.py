@@ -8,8 +8,8 @@ from typing import cast
 from vicinal.admin.client import AdminClient
 from vicinal.aio import monotonic_s
 from vicinal.archive.archive import cells_of
-from vicinal.archive.progress import Interval, joined
 from vicinal.core.errors import Unavailable
+from vicinal.core.intervals import Interval, joined
 from vicinal.core.timing import Timing, time_text
 from vicinal.node.messages.loading import Load, Loaded, Outcome
 from vicinal.replication.store import Value

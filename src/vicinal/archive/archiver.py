@@ -16,8 +16,9 @@ from contextlib import suppress
 from typing import NamedTuple, Protocol
 
 from vicinal.aio import Signal, monotonic_s
-from vicinal.archive.progress import Progress, joined
+from vicinal.archive.progress import Progress
 from vicinal.core.errors import Damaged, Unavailable, VicinalError
+from vicinal.core.intervals import joined
 from vicinal.core.timing import DAY_S, HOUR_S, SPAN, time_text
 from vicinal.replication.messages import AskPointer, Check, Checked, PointerAnswer
 from vicinal.replication.replica import Replica

@@ -10,12 +10,13 @@ from vicinal.archive import documents, encoding, manifest, progress
 from vicinal.archive.archive import Archive
 from vicinal.archive.archiver import Uploaded
 from vicinal.archive.manifest import Generation
-from vicinal.archive.progress import CellProgress, Interval, Progress
+from vicinal.archive.progress import CellProgress, Progress
 from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.tables.blocks import Fingerprint
 from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
+from vicinal.core.intervals import Interval
 from vicinal.core.timing import SPAN
 from vicinal.replication.store import Claim, Pointer, Stub, Value, digest_of
 from vicinal.results.index import Index

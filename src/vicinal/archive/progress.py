@@ -3,16 +3,12 @@
 Nodes never read it. It tells SQL a span that was lost from one that never had a window.
 """
 
-from collections.abc import Iterable
-
 import msgspec
 
+from vicinal.core.intervals import Interval
 from vicinal.core.timing import Timing
 
 FOLDER = "progress"
-
-Interval = tuple[int, int]
-"""[first, end)"""
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -33,14 +29,3 @@ class CellProgress(msgspec.Struct, frozen=True):
 
 def name_of(cell: str) -> str:
     return f"{FOLDER}/{cell}.json"
-
-
-def joined(intervals: Iterable[Interval]) -> list[Interval]:
-    """The same numbers, in as few intervals as can hold them."""
-    found: list[Interval] = []
-    for first, end in sorted(each for each in intervals if each[0] < each[1]):
-        if found and first <= found[-1][1]:
-            found[-1] = found[-1][0], max(end, found[-1][1])
-        else:
-            found.append((first, end))
-    return found

@@ -13,6 +13,7 @@ import msgspec
 
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import Damaged
+from vicinal.core.intervals import union
 from vicinal.site.files import unwrap, wrap, write_atomic
 from vicinal.storage.maintenance.restoration import read_restoration
 
@@ -82,12 +83,7 @@ class Resends:
 
 
 def _merged(periods: Iterable[Period | None]) -> list[Period]:
-    merged: list[Period] = []
-    for start_s, end_s in sorted(filter(None, periods)):
-        if merged and start_s <= merged[-1][1]:
-            merged[-1] = merged[-1][0], max(merged[-1][1], end_s)
-        else:
-            merged.append((start_s, end_s))
+    merged = union(filter(None, periods))
     while len(merged) > PERIODS_MAX:
         merged[:2] = [(merged[0][0], merged[1][1])]
     return merged

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 import msgspec
 
+from vicinal.core.intervals import joined
 from vicinal.replication.store import FOREVER
 
 
@@ -13,13 +14,7 @@ class Windows(msgspec.Struct, array_like=True, frozen=True):
 
     @classmethod
     def of(cls, ranges: Iterable[tuple[int, int]]) -> "Windows":
-        joined: list[tuple[int, int]] = []
-        for first, end in sorted(each for each in ranges if each[0] < each[1]):
-            if joined and first <= joined[-1][1]:
-                joined[-1] = joined[-1][0], max(joined[-1][1], end)
-            else:
-                joined.append((first, end))
-        return cls(tuple(joined))
+        return cls(tuple(joined(ranges)))
 
     def and_from(self, first: int) -> "Windows":
         return Windows.of([*self.ranges, (first, FOREVER)])

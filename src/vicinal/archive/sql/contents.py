@@ -6,10 +6,11 @@ from typing import NamedTuple
 
 from vicinal.archive import documents, manifest, progress
 from vicinal.archive.archive import Archive
-from vicinal.archive.progress import CellProgress, Interval, Progress
+from vicinal.archive.progress import CellProgress, Progress
 from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.store import Missing, ObjectStore
 from vicinal.core.errors import Damaged, InputError
+from vicinal.core.intervals import Interval, joined
 from vicinal.core.threads import ahead
 from vicinal.core.timing import FOREVER, SPAN
 
@@ -43,9 +44,7 @@ class Contents:
     def waiting(self, cell: str) -> list[Interval]:
         """The cell's windows that the archive may yet get."""
         found, (first, end) = self._found[cell], self.cells[cell]
-        return progress.joined(
-            (low, min(high, end)) for low, high in (found.waiting if found else [(first, end)])
-        )
+        return joined((low, min(high, end)) for low, high in (found.waiting if found else [(first, end)]))
 
     def complete_before(self, cell: str) -> int:
         """The archive has all of the cell's windows before this one."""
