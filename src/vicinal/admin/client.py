@@ -4,7 +4,7 @@ A *stranger* shows a certificate that the folder's credentials lack. As between 
 """
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from typing import Any
 
@@ -123,6 +123,19 @@ async def connected(site: Site, connect_s: float = CONNECT_S) -> AsyncIterator[A
         yield client
     finally:
         client.close()
+
+
+def run_locked(
+    site: Site, change: Callable[[AdminClient], Awaitable[None]], connect_s: float = CONNECT_S
+) -> None:
+    """Makes a change through the nodes, while no other command may change the site's folder."""
+
+    async def run() -> None:
+        async with connected(site, connect_s) as client:
+            with lock_folder(site.path / paths.GATEWAYS):
+                await change(client)
+
+    asyncio.run(run())
 
 
 def fetch_credentials(site: Site) -> None:

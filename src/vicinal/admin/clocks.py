@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from vicinal.admin import confirmation
-from vicinal.admin.client import AdminClient, connected
+from vicinal.admin.client import AdminClient, run_locked
 from vicinal.admin.dating import empty_edit
 from vicinal.admin.exchange import Say, catch_up, propose, title
 from vicinal.aio import monotonic_s
@@ -17,8 +17,6 @@ from vicinal.core.quorums import Quorum
 from vicinal.core.timing import DAY_S, FOREVER, time_text
 from vicinal.replication.acceptance import AskTime, Step, TimeView, entry_for, step_of
 from vicinal.replication.clock import AGREEMENT_S
-from vicinal.site import paths
-from vicinal.site.locks import lock_folder
 from vicinal.site.plan import Configuration, Contents, Header, pack_configuration
 from vicinal.site.site import Site
 
@@ -38,12 +36,7 @@ class AcceptOptions(NamedTuple):
 
 
 def accept(site: Site, options: AcceptOptions, say: Say) -> None:
-    async def run() -> None:
-        async with connected(site) as client:
-            with lock_folder(site.path / paths.GATEWAYS):
-                await _accept(client, options, say)
-
-    asyncio.run(run())
+    run_locked(site, lambda client: _accept(client, options, say))
 
 
 async def _accept(client: AdminClient, options: AcceptOptions, say: Say) -> None:

@@ -8,7 +8,6 @@ If too few registrars are left to carry it out, the operator decides the edit al
 then answer, since any of them may have learned a configuration that only the lost ones had decided.
 """
 
-import asyncio
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -16,7 +15,7 @@ from dataclasses import dataclass
 import msgspec
 
 from vicinal.admin import confirmation, moves
-from vicinal.admin.client import PATIENT_CONNECT_S, AdminClient, connected
+from vicinal.admin.client import PATIENT_CONNECT_S, AdminClient, run_locked
 from vicinal.admin.dating import empty_edit
 from vicinal.admin.differences import some
 from vicinal.admin.exchange import Say, ask_news, catch_up, peek, propose, title
@@ -28,8 +27,7 @@ from vicinal.core.quorums import Quorum
 from vicinal.node.messages.cluster import News
 from vicinal.replication.acceptance import VOID_MAX
 from vicinal.replication.reconfiguration.messages import AcceptorState, AskAcceptor
-from vicinal.site import paths, rebuilding
-from vicinal.site.locks import lock_folder
+from vicinal.site import rebuilding
 from vicinal.site.membership import Membership
 from vicinal.site.plan import (
     Configuration,
@@ -59,12 +57,7 @@ class Loss:
 
 
 def rebuild(site: Site, loss: Loss, say: Say) -> None:
-    async def run() -> None:
-        async with connected(site, PATIENT_CONNECT_S) as client:
-            with lock_folder(site.path / paths.GATEWAYS):
-                await _rebuild(client, loss, say)
-
-    asyncio.run(run())
+    run_locked(site, lambda client: _rebuild(client, loss, say), PATIENT_CONNECT_S)
 
 
 async def _rebuild(client: AdminClient, loss: Loss, say: Say) -> None:

@@ -6,15 +6,13 @@ import msgspec
 
 from vicinal import __version__
 from vicinal.admin import confirmation
-from vicinal.admin.client import PATIENT_CONNECT_S, AdminClient, connected
+from vicinal.admin.client import PATIENT_CONNECT_S, AdminClient, connected, run_locked
 from vicinal.admin.dating import empty_edit
 from vicinal.admin.exchange import Say, agreed_now_s, ask_news, catch_up, peek, propose
 from vicinal.core import levels
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.quorums import Quorum
 from vicinal.node.messages.restarts import AskFitness, AskToStop, Fitness, Obstacles
-from vicinal.site import paths
-from vicinal.site.locks import lock_folder
 from vicinal.site.plan import Contents, pack_configuration
 from vicinal.site.site import Site
 
@@ -41,12 +39,7 @@ def show(site: Site, say: Say) -> None:
 def finish(site: Site, say: Say) -> None:
     """Raises the site to this release's level. It may be stopped at any point, and run again."""
 
-    async def run() -> None:
-        async with connected(site, PATIENT_CONNECT_S) as client:
-            with lock_folder(site.path / paths.GATEWAYS):
-                await _finish(client, say)
-
-    asyncio.run(run())
+    run_locked(site, lambda client: _finish(client, say), PATIENT_CONNECT_S)
 
 
 async def _finish(client: AdminClient, say: Say) -> None:
