@@ -38,7 +38,6 @@ def show(site: Site, say: Say) -> None:
 
 def finish(site: Site, say: Say) -> None:
     """Raises the site to this release's level. It may be stopped at any point, and run again."""
-
     run_locked(site, lambda client: _finish(client, say), PATIENT_CONNECT_S)
 
 

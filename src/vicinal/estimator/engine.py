@@ -164,5 +164,5 @@ class Estimator:
 
 
 def _label(members: Members) -> str:
-    """Noise's energy average has a released name of its own."""
+    """The channel's name for readers. Noise's energy average keeps `leq`, as in earlier releases."""
     return "leq" if members.channel == LEQ else members.spec.name + "_leq" * members.is_leq

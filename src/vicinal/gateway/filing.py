@@ -116,7 +116,7 @@ class Filing:
         return None if readings.sensors == buffer.names else readings.part(lambda n: n not in buffer.rows)
 
     def has_room(self, sender: str) -> bool:
-        """Whether to take another of its messages that would have to be kept."""
+        """Whether there is room for another of this sender's messages that would have to be kept."""
         return self._queue.has_room(sender)
 
     def objection(self, sensor: str, kind: str, time_s: float, value: float, came_s: float) -> str:
@@ -132,7 +132,7 @@ class Filing:
         return "" if spec.low <= value <= spec.high else "impossible"
 
     def _mean_filed_at_s(self, name: str, qualified: bool, stamp_s: float) -> float | None:
-        """None for a sample. It goes by the list under which its period ends, or else by its stamp's."""
+        """When a mean is filed, by the list at its period's end or else at its stamp. None for a sample."""
         for buffer in (each.buffer for each in reversed(self.lists)):
             row = (buffer.full_rows if qualified else buffer.rows).get(name)
             if row is not None and buffer.means.period_s[row]:
@@ -300,7 +300,7 @@ class Filing:
         return self._allowed
 
     def _file_piece(self, piece: Datagram, job: Job) -> int:
-        """Returns the work that it took."""
+        """Files one piece of a message, and returns the work that this took."""
         if not self._mean_names or self._mean_names.isdisjoint(piece.sensors):
             return self._file_readings(piece, job, piece.time_s)
         work = 0

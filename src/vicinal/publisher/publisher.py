@@ -52,7 +52,7 @@ log = logging.getLogger(__name__)
 WARN_S = 600
 APART = Cause.APART, Cause.GATEWAY, Cause.PATCH
 REABSORBED = 3
-"""A snapshot's newest windows are absorbed again, as it leaves out what only lasts so long."""
+"""How many of a snapshot's newest windows are absorbed again, since it omits such short-lived state."""
 
 
 class _Snapshot(msgspec.Struct, array_like=True):
@@ -339,7 +339,7 @@ class Publisher:
         return standing
 
     def _forget(self, window: int, standing: Standing) -> None:
-        """Or the estimator would carry a fault on as its sensor's offset, under a tight bound.
+        """Drops faulty sensors' past, which the estimator would take for an offset with a tight bound.
 
         A fault may be far older than its discovery, as a blocked inlet in clean air is. A spike is not.
         """

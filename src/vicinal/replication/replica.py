@@ -142,7 +142,7 @@ class Replica:
             await self._background.stop()
 
     async def keep_up(self) -> None:
-        """All that it does unasked. Without it, a replica still answers its peers."""
+        """Does the replica's background work. Without it, a replica still answers its peers."""
         seats = [at for at, node in enumerate(self.config.replicas) if node != self.config.node]
         loops = [self.scheduler.run(), self._backfill.run(), self.repair.keep_history(), self.gaps.run()]
         await together(*loops, *map(self._follow_seat, seats))
@@ -327,7 +327,7 @@ class Replica:
             raise PartlyAcknowledged(windows)
 
     def _unacknowledged(self, share: Share) -> list[int]:
-        """The windows of the share that a token's sixth rule keeps it from acknowledging."""
+        """The windows of the share that it may not acknowledge, by rule 6 of `recovery.tokens`."""
         if self.voting.caught_up or not self.voting.regained.ranges:
             return []
         return [w for w in {report.window for report in share.reports} if self._permissions.refusal(VOTE, w)]

@@ -49,7 +49,7 @@ LIVE_WINDOWS = 2
 GAP_RETRY_S = 20.0
 """For reports that wait for a replica that is down, which may take days."""
 PADDING_BYTES_MAX = 128
-"""By which another encoder's report may be longer than ours."""
+"""How many bytes longer than ours another encoder's report may be."""
 _decode = msgspec.msgpack.Decoder(Batch).decode
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -66,7 +66,7 @@ class _Offer(msgspec.Struct, gc=False):
     report: Report
     route: Route
     stored: tuple[StoredReport, str]
-    """With its gateway."""
+    """The report as it is stored, and its gateway."""
 
 
 class Ingest:
@@ -95,7 +95,7 @@ class Ingest:
         self._queue: list[tuple[str, bytes, Reply, float]] = []
         self._statuses = GatewayStatuses(routes)
         self._writes: dict[asyncio.Future[None], list[_Offer]] = {}
-        """Those that are unfinished."""
+        """The unfinished writes, each with the offers that wait for it."""
         self.stopping = False
         """If set, gateways are turned away, and so go to another node."""
 
@@ -162,7 +162,7 @@ class Ingest:
         self._receipts.send([submission for submission in submissions if not submission.writes])
 
     def _read(self, queue: list[tuple[str, bytes, Reply, float]], at_s: float) -> list[Submission]:
-        """Refuses what is no batch, and hears what the rest say of the time and the configurations."""
+        """Refuses bodies that are not batches, and notes what the rest say of time and configurations."""
         submissions, hear_clock, retry = [], self._clock.hear_gateway, [Outcome.RETRY]
         plan_max = self._site.newest.number if self._member.is_current() else -math.inf
         for gateway, body, reply, waited_s in queue:
