@@ -1,0 +1,133 @@
+# Journal
+
+Each file records one decision: the problem, the options that were tried with their numbers, and what failed. Entries are of their
+time, so their figures and names may have been overtaken. [The manual](../README.md#manual) describes today's product.
+
+Start with [the central tier](central-tier.md) and [the estimator's model](estimator.md). [bugs/](bugs) has a note on each bug,
+[checks/](checks) the checks by model testers, and [runs/](runs) the records of large runs.
+
+## Results
+
+- [Targets, and how each release stands against them](targets.md)
+- [The baseline](baseline.md)
+- [Every run that missed](coverage-runs.md)
+- [Checking histories of real processes](history-check.md)
+- [Checking the protocol](protocol-checks.md)
+- [Models of moves, and of more registrars](healing-models.md)
+- [What checks each rule of the protocol that has changed since 0.2.0](rules-since-0.2.md)
+- [One simulation of the whole site](whole-simulation.md)
+- [Fuzzing the decoders](fuzzing.md)
+- [Years with nobody watching](endurance.md)
+- [The last known exceptions](last-exceptions.md)
+- [Review of changed tests](test-review.md)
+
+## Replication
+
+- [The central tier](central-tier.md)
+- [Our protocol against JetStream](jetstream.md)
+- [How long to wait for a report](grace.md)
+- [Silent gateways, or a replica that is behind?](silent-or-behind.md)
+- [Revising a block when data comes late](late-data.md)
+- [A later reading revises an exact result](revising-exact-results.md)
+- [Late reports under overload](backlog-under-overload.md)
+- [The token of a clean stop](stop-token.md)
+
+## Changes, healing and upgrades
+
+- [Cells: recursive bisection of districts](cells.md)
+- [What cutting a city into cells costs](cell-cuts.md)
+- [Changing plans](changing-plans.md)
+- [Edits: changing a city without new cells](edits.md)
+- [The start read](start-read.md)
+- [Zones](zones.md)
+- [Moving replicas, and replacing dead nodes](healing.md)
+- [Rebuilding a cell from one survivor](rebuilding.md)
+- [One cell's loss stays its own](lost-cells.md)
+- [Levels, and rolling restarts](levels.md)
+- [The formats after 0.1.0](formats.md)
+- [Credentials: tokens, one allow-list, and certificates that never expire](credentials.md)
+- [Safe by default, and a failure exits 1](safe-defaults.md)
+
+## Time
+
+- [Clocks that are wrong together](clocks.md)
+- [Running nodes keep their time](running-nodes-keep-their-time.md)
+- [When a gateway knows a reading's time](gateway-clocks.md)
+- [A gateway guesses no time](gateway-guesses-no-time.md)
+
+## Gateways and input
+
+- [How a gateway counts readings](gateway-readings.md)
+- [Imputing missed readings](gateway-imputation.md)
+- [The gateway's clock, spool and uplink](gateway-uplink.md)
+- [Input is counted, or refused by name](input-accounting.md)
+- [Files are counted, or refused by name](reading-files.md)
+- [A site from an asset register](onboarding.md)
+- [Partners' sensors](partners.md)
+
+## Estimates
+
+- [The estimator's model](estimator.md)
+- [The estimator's second stage](estimator-sensors.md)
+- [Bounds that hold in each run](estimator-bounds.md)
+- [Candidate plumes in place of fitted widths](estimator-plumes.md)
+- [Room for a fire that nobody sees](estimator-unseen.md)
+- [Room at every confidence, spacing and pace](estimator-room.md)
+- [A cheaper promise, by the source's footprint](estimator-footprint.md)
+- [Learned pairs for small networks](estimator-pairs.md)
+- [Small fleets that are slower than the window](estimator-slow-fleets.md)
+- [The likely range](likely-range.md)
+- [Finding sensors that lie](screening.md)
+- [Places and points](places.md)
+- [Judging the estimator](evaluation.md)
+- [The synthetic city, and reading recordings](synthetic-city.md)
+
+## Alerts and outages
+
+- [When to warn, and when to be sure](alerts-verdicts.md)
+- [When the evidence disagrees, the verdict is undecided](alerts-disagreement.md)
+- [Where an alert's state lives, and why it waits for nothing](alerts-state.md)
+- [An alert is a versioned record, and its end must be settled](alert-versions.md)
+- [Heat plans](heat-plans.md)
+- [The record of outages](outage-record.md)
+- [The order of repair, and what if](order-of-repair.md)
+
+## Storage and history
+
+- [Storage: a hot file, hourly history files, and an index in memory](storage.md)
+- [The format of a block](block-format.md)
+- [Distrusting only what is damaged](damage.md)
+- [History in an archive](archive.md)
+- [What an hour or a day states](periods.md)
+- [Bounds on an hour](rollups.md)
+- [Reports, and the days that nodes compact](reports.md)
+
+## Reads and the map
+
+- [Serving reads](reads.md)
+- [Confirming the newest results](reads-direct-confirm.md)
+- [Reading with one node down and another restarted](reads-degraded.md)
+- [A change cursor that every node understands](reads-cursor.md)
+- [What a read costs: wake-ups](reads-wake-ups.md)
+- [The read port under a storm](read-port.md)
+- [What the map reads, and how it survives its node](map.md)
+- [A map for a duty officer and a resident](map-for-people.md)
+
+## Speed and scale
+
+- [Making it fast, and taking it to a million sensors](scale.md)
+- [A national network on fifteen machines](national.md)
+- [Taking 20,000 reports in a second](ingest.md)
+- [Front ends: gateways' connections in many processes](front-ends.md)
+- [The link port under a crowd](link-port.md)
+- [50,000 gateways that all reconnect](reconnections.md)
+- [The cost of a report, from the socket to the block](report-cost.md)
+- [Sensor lists that are never read whole](sensor-lists.md)
+- [One worker for each core](workers.md)
+- [What a worker spends outside the estimator](worker-cost.md)
+- [Halving the estimator's cost, and sharing its learning](estimator-cost.md)
+- [The estimator at a million sensors](estimator-million.md)
+- [A wide outage on many nodes](wide-outage.md)
+- [What the fixes since 0.2.0 cost in speed](cost-of-fixes.md)
+- [Running a whole city live](live-runs.md)
+- [A bench that times the nodes](light-bench.md)
