@@ -10,7 +10,7 @@ from vicinal.results.block import Summary
 
 R = TypeVar("R", Alert, Correction)
 Records = Callable[[int], list[Link]]
-"""Those of a window."""
+"""Gives the records of a window."""
 
 
 class History(Protocol):

@@ -22,7 +22,7 @@ class Shown:
     unsettled: set[str] = field(default_factory=set)
     """The ids of the alerts whose endings are held back."""
     successors: list[Alert] = field(default_factory=list)
-    """Those that follow if the endings stand. They are sent at once, and listed once their ids are sure."""
+    """Alerts that follow if the endings stand. They are sent at once, and listed once their ids are sure."""
 
 
 def shown(

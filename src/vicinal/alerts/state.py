@@ -317,7 +317,7 @@ class Track(msgspec.Struct, frozen=True, array_like=True):
     forks: tuple[int, ...] = ()
     """Other windows from which ended alerts are linked. Those alerts were told across a gap."""
     version: int = 0
-    """That of `alert`. Only a checkpoint's counts, and formats before 4 have none."""
+    """The version of `alert`. Only a checkpoint's counts, and formats before 4 have none."""
 
     @property
     def key(self) -> Key:

@@ -97,7 +97,7 @@ class Status:
     heads: dict[str, Head] = field(default_factory=dict)
     """For each district that is not retired and has been judged."""
     newest: int = -1
-    """Of any cell. Plans begin and end by this, not by the clock, which may be wrong."""
+    """The newest window of any cell. Plans begin and end by this, not by the clock, which may be wrong."""
     as_of: int | None = None
     """The newest window that every confirmed district has been judged in."""
     unavailable: set[str] = field(default_factory=set)
@@ -113,7 +113,7 @@ class Status:
     successors: list[Alert] = field(default_factory=list)
     """As in `Shown`."""
     ended: list[Track] = field(default_factory=list)
-    """Those of retired districts."""
+    """The tracks of retired districts."""
     orphans: list[Link] = field(default_factory=list)
     """Their open alerts, withdrawn."""
     twins: list[Track] = field(default_factory=list)

@@ -13,7 +13,7 @@ FOLDER = "progress"
 
 class Progress(msgspec.Struct, frozen=True):
     spans: list[Interval]
-    """Those that have a generation."""
+    """The spans that have a generation."""
     waiting: list[Interval]
     """Windows that are not archived yet, or not even published."""
 

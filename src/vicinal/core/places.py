@@ -21,7 +21,7 @@ class Places(msgspec.Struct, frozen=True, dict=True):
     lon: tuple[float, ...] = ()
     population: tuple[int, ...] = ()
     districts: tuple[str, ...] = ()
-    """That of its nearest sensor. It decides the place's cell, and where its people are counted."""
+    """The district of each place's nearest sensor. It decides its cell, and where its people are counted."""
 
     def __len__(self) -> int:
         return len(self.ids)

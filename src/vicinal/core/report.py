@@ -18,9 +18,9 @@ from vicinal.core.schedule import Schedule
 
 FORMAT = 5
 SAMPLES_FORMAT = 4
-"""That of a report with no `periods_s`, which nodes at level 1 read too."""
+"""The format of a report with no `periods_s`, which nodes at level 1 read too."""
 PLAIN_FORMAT = 2
-"""That of a report which ends before `short`, as nearly all do."""
+"""The format of a report which ends before `short`, as nearly all do."""
 CONTENT_TYPE = "application/msgpack"
 BATCH_REPORTS_MAX = 64
 BATCH_BYTES_MAX = 1 << 20

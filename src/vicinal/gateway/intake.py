@@ -40,7 +40,7 @@ class Taken(NamedTuple):
     basis: TimeBase
     """Of the clock that timed it."""
     losses: int
-    """Those of the spool, before any report held it."""
+    """The spool's count of losses, before any report held it."""
 
 
 @dataclass

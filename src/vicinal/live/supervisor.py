@@ -41,7 +41,7 @@ class Job(msgspec.Struct, frozen=True):
     log: str
     """The file that its output is appended to."""
     cores: Sequence[int] = ()
-    """Those that it and its children may run on. Empty means any."""
+    """The cores that it and its children may run on. Empty means any."""
     preload: str = ""
     """A function that the supervisor calls once, with the same arguments, to set up what jobs share."""
 

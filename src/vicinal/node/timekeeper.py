@@ -40,7 +40,7 @@ class _Saved(msgspec.Struct, frozen=True):
     site: str
     known: Timeline
     applied: tuple[Retraction, ...]
-    """Those whose windows have been taken out of this node's files."""
+    """The retractions whose windows have been taken out of this node's files."""
 
 
 class Timekeeper:
@@ -67,7 +67,7 @@ class Timekeeper:
         )
         stored = (CellFiles(data_dir, cell) for cell in site.membership.replicas)
         self._cells = [files for files in stored if files.folder.exists()]
-        """Those that have moved away too, since they may be read from, or come back."""
+        """This includes cells that have moved away, since they may be read from, or come back."""
         self._apply_retractions()
         self._record_last_moments(data_dir, cells)
 

@@ -34,7 +34,7 @@ class _Undecided(NamedTuple):
     key: Key
     total: int
     side: int
-    """That of the bound which reaches the threshold."""
+    """The side of the bound that reaches the threshold."""
     offset: float
     """It is decided once the row's offset on that side is no more than this."""
 

@@ -32,7 +32,7 @@ class Unused:
 
     later: int = 0
     conflicting: int = 0
-    """Those with the time of the one that was kept, and another value."""
+    """Readings with the time of the one that was kept, and another value."""
 
 
 def by_window(

@@ -122,7 +122,7 @@ class AskMissing(Message, frozen=True, tag="AskMissing"):
 class Found(Message, frozen=True, tag="Found"):
     share: Share
     stored: list[StoredReport]
-    """Those on its disk whose gateways it does not know, as after a restart."""
+    """The reports on its disk whose gateways it does not know, as after a restart."""
 
 
 class Prepare(Message, frozen=True, tag="Prepare"):

@@ -34,7 +34,7 @@ class Sums:
         """Of each statistic in `COUNTED`."""
         self.over = np.zeros((len(thresholds), 1), np.int32)
         self.days = np.zeros(1, np.int32)
-        """Those that have a mean."""
+        """The number of days that have a mean."""
         self._before = np.full((RUNNING_HOURS - 1, 1), np.nan, np.float32)
 
     def widen(self, series: int) -> None:

@@ -28,7 +28,7 @@ class Status(IntEnum):
 
 STATUSES = tuple(status.name.lower() for status in Status)
 SCOPES = ("sensor", "district")
-"""Those that have readings."""
+"""The scopes that have readings."""
 ALL_SCOPES = (*SCOPES, "place")
 STATS = ("avg", "sum", "leq")
 REASONS = tuple(reason.name.lower() for reason in Reason)

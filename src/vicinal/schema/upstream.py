@@ -92,7 +92,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """How many endings of credentials it knows of, and a digest of them."""
     release: str = ""
     levels: tuple[int, ...] = ()
-    """Those at which its release can run."""
+    """The levels at which its release can run."""
     level: int = 0
     """The site's."""
     caught_up: tuple[str, ...] = ()

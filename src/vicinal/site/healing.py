@@ -17,13 +17,13 @@ class Observation:
     """What one node sees of all the nodes, itself included."""
 
     running: Mapping[str, Collection[str]]
-    """Those that answer and have the newest configuration, each with the cells that it has caught up with."""
+    """The nodes that answer and have the newest configuration, each with the cells it has caught up with."""
     silent: Collection[str] = ()
-    """Those that have missed several calls."""
+    """The nodes that have missed several calls."""
     dead: Collection[str] = ()
-    """Those that have been silent for long enough to be replaced."""
+    """The nodes that have been silent for long enough to be replaced."""
     abandoned: Collection[str] = ()
-    """Those that have been dead for so long that they are not expected back."""
+    """The nodes that have been dead for so long that they are not expected back."""
     confirmed: bool = False
     """Whether every quorum of registrars is known to hold the newest configuration."""
     just_moved: Collection[str] = ()

@@ -19,7 +19,7 @@ from vicinal.results.block import Summary
 RECEDE_S = 60
 """How long a warning or a notice must be unfounded, and data be back, to say so."""
 HEARD_MIN = 0.5
-"""Of a district's readings in one window."""
+"""A share of a district's readings in one window."""
 JUDGED_AGAIN_MAX = 200
 """Windows, for each that is decided."""
 RELAPSE_S = 1800

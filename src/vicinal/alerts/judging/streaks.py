@@ -28,9 +28,9 @@ class Days(NamedTuple):
     """The hours that a verdict rests on. Each is named by its last window."""
 
     ended: tuple[tuple[int, ...], ...]
-    """Of the rule's last `days`, oldest first."""
+    """The hours of the rule's last `days`, oldest first."""
     today: tuple[int, ...]
-    """Those that have closed, of a day that has not."""
+    """The hours that have closed, of a day that has not."""
 
     @property
     def hours(self) -> list[int]:

@@ -89,7 +89,7 @@ class AlertmanagerSender:
         self._path = context.data_dir / f"alertmanager-{receiver.id}.json"
         self._firing = recall(self._path, dict[str, _Firing]) or {}
         self._kept = set(self._firing)
-        """Those of them that are on disk."""
+        """The firing alerts that are on disk."""
         self._found: list[Post] = []
         """What Alertmanager has listed, until the next round takes it over."""
         self._posted: dict[str | None, tuple[int, float]] = {}

@@ -67,7 +67,7 @@ class SenderContext:
     lost_s: tuple[float, float]
     """The times of the backup and of the restore, if this disk was restored. Otherwise zeros."""
     outages: Callable[[list[str]], Awaitable[list[OutageNews]]] = no_outages
-    """Those that are open, or ended in the last day. It takes the ids that need their order of repair."""
+    """The outages that are open, or ended in the last day. It takes the ids that need an order of repair."""
     started_s: float = -math.inf
     """When this node started, by the monotonic clock."""
 

@@ -76,7 +76,7 @@ class Limits:
         self.waiters = Gate("readers waiting for a window", WAITERS_MAX)
         self.subscribers = Gate("subscribers", SUBSCRIBERS_MAX)
         self.pieces = asyncio.Semaphore(PIECES_A_TURN)
-        """Of large answers, in one turn of the event loop. A quick read needs several turns."""
+        """Limits the pieces of large answers in one turn of the event loop. A quick read needs several."""
         self.shed = 0
         """Connections that were reset before their handshake."""
         self.lag_s = 0.0

@@ -19,7 +19,7 @@ TICKS = 40
 """It then listens again, so that readers who wait for each answer before the next read can be noticed."""
 EMPTY_TICKS = 3
 HANDLER_TURNS = 3
-"""Of the event loop, until a request that has gone to aiohttp can join the round."""
+"""Turns of the event loop, until a request that has gone to aiohttp can join the round."""
 READ_BYTES = 1 << 14
 
 

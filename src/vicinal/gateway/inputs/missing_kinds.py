@@ -4,7 +4,7 @@ import re
 from typing import NamedTuple
 
 NAMES_MAX = 256
-"""That are remembered for each device."""
+"""How many names are remembered for each device."""
 _HOUSEKEEPING = re.compile(
     r"bat|volt|vdd|vcc|rssi|snr|signal|linkquality|uptime|count|cnt|seq|version|firmware|interval|timestamp"
     r"|latitude|longitude|altitude|hdop|status|error|(?<![a-z])(lat|lon|lng|alt|f?port|type|mode|fw|ts)(?![a-z])"

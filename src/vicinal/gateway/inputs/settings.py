@@ -85,7 +85,7 @@ class MqttSettings(PayloadSettings, frozen=True):
 
 class MqttSource(MqttSettings, frozen=True):
     gateways: tuple[str, ...] = ()
-    """Those that take readings from it. By default, all."""
+    """The gateways that take readings from it. By default, all."""
 
 
 class PostSettings(PayloadSettings, frozen=True):

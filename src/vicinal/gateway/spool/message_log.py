@@ -127,7 +127,7 @@ class LogFile:
     path: Path
     size: int = 0
     basis: TimeBase | None = None
-    """That of its last message."""
+    """The time base of its last message."""
     spare: bool = False
 
 

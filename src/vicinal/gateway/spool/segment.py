@@ -64,7 +64,7 @@ class Segment:
         self.unnamed: set[int] = set()
         """The origins that release 0.1.0 had verified, for a site that it did not name."""
         self.sites: set[str] = set()
-        """Those that its reports were made for, as far as they say."""
+        """The sites that its reports were made for, as far as they say."""
         self.touched_s = time.monotonic()
         """When this process found the file, or last added to it."""
         self._items: dict[int, Item] | None = None

@@ -82,7 +82,7 @@ class Spool:
         self._loaded: list[Segment] = []
         self._unsaved: dict[int, ReportRecord] = {}
         self._answered: dict[int, tuple[Outcome, float]] = {}
-        """Those of the unsaved that have been settled. They stay, so that late readings can join them."""
+        """The unsaved reports that have been settled. They stay, so that late readings can join them."""
         self._rescued: dict[int, ReportRecord] = {}
         """By window: the latest record, from a file that was deleted to make room."""
         self.is_full = False

@@ -20,7 +20,7 @@ class BacklogOrder:
         self.turn = 0
         """Counts through the replicas, in their order of preference."""
         self.stuck: dict[Key, None] = {}
-        """Those to pass over, in the order of their next chance."""
+        """The reports to pass over, in the order of their next chance."""
         self._failures: Counter[Key] = Counter()
         self._unanswered = 0
         self._second_chance: set[Key] = set()

@@ -56,7 +56,7 @@ class Router:
         """The last acknowledgements' round trips. The smoothed one outlasts a bad spell by a minute."""
         self._link_s = math.inf
         self._probed: set[int] = set()
-        """Those that have been due a probe since any replica last came back."""
+        """The replicas that have been due a probe since any last came back."""
         self.patience_s = patience_s
         """From the last receipt. Its own past cannot tell a gateway where it will stand in the next queue."""
 

@@ -44,7 +44,7 @@ class Inlet:
         self._parser: _Parser | None = None
         """Only while a request is being read."""
         self._head = b""
-        """That of the last request, up to the digits of its length, if it ended with them."""
+        """The head of the last request, up to the digits of its length, if it ended with them."""
         self._proof = self._gateway = ""
         self._answering, self._keep = False, True
 

@@ -30,7 +30,7 @@ Callers that the kernel turns away come back in bursts, between which a short ba
 """
 SLICE_S = 0.005
 TURNS_BETWEEN = 12
-"""Of the event loop, between two slices. Storing a report takes about as many, and a vote thrice that."""
+"""Turns of the event loop between two slices. Storing a report takes about as many, a vote thrice that."""
 HANDSHAKES_A_JOB = 48
 """OpenSSL lets go of the interpreter, so handshakes run on a thread, and can use a second core."""
 CROWD, CROWDED_MEMORY_S = 500, 2.0

@@ -17,7 +17,7 @@ class GatewayStatuses:
         self._routes = routes
         self._statuses: dict[str, GatewayStatus] = {}
         self._troubled: set[str] = set()
-        """Those whose last status was not quiet."""
+        """The gateways whose last status was not quiet."""
         self._noted_s, self._stall = math.inf, (0.0, 0.0)
 
     def recent(self, now_s: float) -> list[GatewayStatus]:

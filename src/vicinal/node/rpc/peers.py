@@ -112,7 +112,7 @@ class Mesh:
         """The addresses that peers have given, for those that the site's files lack or that have moved."""
         self._edit_in_use = edit_in_use
         self.strangers: set[str] = set()
-        """Those whose certificate, when last dialled, was not among the credentials."""
+        """The peers whose certificate, when last dialled, was not among the credentials."""
 
     async def call(
         self,

@@ -53,7 +53,7 @@ class Grant(msgspec.Struct, frozen=True, omit_defaults=True):
 class GrantList(msgspec.Struct, frozen=True):
     held: tuple[Grant, ...] = ()
     ended: tuple[Grant, ...] = ()
-    """Those that were revoked or replaced."""
+    """The grants that were revoked or replaced."""
     base: int = 0
     """The revision of the list of format 2 that it inherits from."""
     revocation: Revocation | None = None

@@ -48,7 +48,7 @@ class Field(LiveCity):
         self.steady = spared
         """The gateways that the story leaves alone."""
         self.few = spared[: math.ceil(FEW_SHARE * len(self.gateways))]
-        """Those that are killed, or that have a wrong clock when the rest do not."""
+        """The gateways that are killed, or that have a wrong clock when the rest do not."""
         self.dials = {name: fault_shim.open_dial(self.dial_file(name)) for name in (FEW, MOST, *self.nodes)}
         self._own: Sequence[str] = ()
 

@@ -31,7 +31,7 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     nodes: tuple[str, ...] = ()
     """Those that are excused from answering until they have recovered."""
     alone: tuple[str, ...] = ()
-    """Those that run but reach no peer, and so must refuse."""
+    """The nodes that run but reach no peer, and so must refuse."""
     majority: bool = True
     """False if no two nodes could work together."""
     may_acknowledge: bool = False
