@@ -276,7 +276,7 @@ class Evaluator:
         return tracks, list(filter(None, records))
 
     def _needs_trigger(self, track: Track, evidence: Evidence, window: int, missed: bool) -> bool:
-        """Even an alert that is open does, if a block that this builder lacks may have ended it."""
+        """Whether the window needs a trigger. An open alert does too, if a missed block may have ended it."""
         if missed and window > self._newest:
             return evidence.calls_for is not None
         return lifecycle.is_raised_by(track, evidence.calls_for)

@@ -57,7 +57,7 @@ class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
     """The probability of being over at which it warns."""
     places: tuple[str, ...] = ()
     hours: str = ""
-    """Of the local day, such as "22:00-06:00". It applies only then, or if `daily` goes only by those."""
+    """Local hours, such as "22:00-06:00". The rule applies only then, or if `daily` goes only by those."""
     daily: str = ""
     """It goes by the `lowest`, `highest` or `mean` of each day's hourly averages, not by a rolling one."""
     days: int = 1

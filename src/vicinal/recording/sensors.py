@@ -171,7 +171,7 @@ def _by_columns(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> Se
 
 
 def _problems(city: City, of_site: bool) -> Iterator[tuple[int, str]]:
-    """Those that only the whole list shows, each with its sensor's place."""
+    """The mistakes that only the whole list shows, each with its sensor's index."""
     yield from _crowded(city)
     yield from misspelled(city)
     yield from without_members(city)

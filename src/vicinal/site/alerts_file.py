@@ -33,7 +33,7 @@ class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     default_rules: bool | tuple[str, ...] = True
     """Whether the default rules apply too, or the names of those that do."""
     time_zone: str = ""
-    """That of the rules' hours and days, unless a rule names its own."""
+    """The zone of the rules' hours and days, unless a rule names its own."""
     alertmanagers: tuple[str, ...] = ()
     """The base address of every instance."""
     webhooks: tuple[str, ...] = ()

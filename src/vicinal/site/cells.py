@@ -100,7 +100,7 @@ def _placed(city: City) -> Iterator[tuple[str, str]]:
 
 
 def _centres_m(city: City) -> tuple[Floats, Floats]:
-    """Those of the districts and of the gateways. One axis at a time needs half the memory of `City.xy_m`."""
+    """The districts' and the gateways' centres. One axis at a time needs half the memory of `City.xy_m`."""
 
     def means(axis_m: Floats) -> list[Floats]:
         return [group_means(axis_m[:, None], group) for group in (city.district, city.gateway)]

@@ -133,7 +133,7 @@ class Sensors:
         return None if (at := table.gateway_number(gateway)) is None else table.roster(at)
 
     def digest_and_kinds(self, gateway: str) -> tuple[int, bytes] | None:
-        """Those of its roster."""
+        """The digest and the kinds of a gateway's roster, or None if it is not listed."""
         table = self._table_of(gateway)
         return None if (at := table.gateway_number(gateway)) is None else table.digest_and_kinds(at)
 

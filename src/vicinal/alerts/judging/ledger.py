@@ -87,7 +87,7 @@ class Ledger:
             del self._digests[last]
 
     def hours_for(self, window: int, sample: Sample) -> Hours:
-        """Those for a block that may yet lose the vote, so an hour that ends with it is not kept."""
+        """The hours for a block. It may yet lose the vote, so an hour that ends with it is not kept."""
         noted, self._noted = np.array(sorted(self._noted)), set()
         for last in self._wanted(newest := max(window, self._newest)):
             low, high = noted.searchsorted([last - self._span, last], "right")
@@ -109,7 +109,7 @@ class Ledger:
         return tuple((last, hours[last].tobytes()) for last in due if hours[last]["version"].any())
 
     def spans(self, window: int, hours: Hours, simulated: Bools) -> Spans:
-        """Of the daily series. Each goes by real hours or by made-up ones, as its present readings are."""
+        """The daily series' spans. Each uses real hours or made-up ones, as its present readings are."""
         found = Spans.blank(len(self._keys))
         for terms, own in self._rules.items():
             assert terms.calendar is not None

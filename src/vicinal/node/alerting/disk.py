@@ -104,7 +104,7 @@ class LocalHistory:
         return serials
 
     def digests(self) -> dict[int, int]:
-        """Earlier cells are left out once no late data can reach them."""
+        """The spans' digests. Earlier cells are left out once no late data can reach them."""
         newest = 0
         with suppress(VicinalError):
             newest = (self._readers[self._cell].extent() or (0, 0))[1]
