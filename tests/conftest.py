@@ -8,6 +8,7 @@ from pathlib import Path
 
 import psutil
 import pytest
+from hypothesis import settings
 
 CORES = len(os.sched_getaffinity(0)) if psutil.LINUX else psutil.cpu_count()
 FEW_CORES = 8
@@ -23,6 +24,9 @@ LIVE_LOCK, CORES_LOCK, QUEUE_LOCK = Path(__file__), Path(__file__).parent, COMPU
 # As the `vicinal` command does, and before NumPy loads: idle BLAS threads spin on every core.
 for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
     os.environ.setdefault(variable, "1")
+
+# The same examples in every run, and no limit on their time. `--hypothesis-profile default` draws new ones.
+settings.load_profile("ci")
 
 
 @pytest.hookimpl(optionalhook=True)
