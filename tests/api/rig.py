@@ -62,6 +62,13 @@ def until(condition, seconds=30):
     return result
 
 
+async def cancel_other_tasks():
+    while others := asyncio.all_tasks() - {asyncio.current_task()}:
+        for task in others:
+            task.cancel()
+        await asyncio.wait(others)
+
+
 def strict(text):
     def refuse(constant):
         raise AssertionError(f"{constant} is not JSON")
@@ -112,7 +119,7 @@ class Protocol:
         self.checks += 1
         if node not in self.rig.paused:
             asyncio.ensure_future(self._check(node, claims)).add_done_callback(
-                lambda task: then(task.result())
+                lambda task: task.cancelled() or then(task.result())
             )
 
     async def _check(self, node, claims):
@@ -219,6 +226,7 @@ class Rig:
         self.stop(*self.services)
         for store in self.stores.values():
             self.run(store.close())
+        self.run(cancel_other_tasks())
         self.loop.call_soon_threadsafe(self.loop.stop)
         self._thread.join()
         self.loop.close()

@@ -393,6 +393,8 @@ class Coordinator:
         self._statuses.close()
         self.quorum.close()
         self._whole_cells.close()
+        for rounds in self._rounds.values():
+            rounds.close()
         for follower in self._followers.values():
             follower.cancel()
         for breaker in self._breakers.values():
