@@ -1,10 +1,9 @@
 """A real site folder whose confirmed reads come from hand-written cells."""
 
 import asyncio
-import time
 from types import SimpleNamespace
 
-from tests.alerts.town import HEAT, Cell, town
+from tests.alerts.town import HEAT, START, Cell, town
 from vicinal.alerts.records import RecordReader
 from vicinal.alerts.status import StatusReader
 from vicinal.alerts.tenure import since_by_district, tenures_by_cell
@@ -14,6 +13,9 @@ from vicinal.site.cells import cut_cells
 from vicinal.site.plan import Header, read_configurations, write_configuration
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
+
+NOW_S = 10 * START + 5
+"""The tests' present. It is fixed, since the ids of alerts depend on where their windows fall."""
 
 
 class Reads:
@@ -45,10 +47,12 @@ class Reads:
         return self.cells[cell].summaries
 
 
-def make_site(path, districts=("north", "south"), rules=(HEAT,), windows_ago=100, start=None, **options):
+def make_site(
+    path, districts=("north", "south"), rules=(HEAT,), windows_ago=100, start=None, now_s=NOW_S, **options
+):
     """The site, and a publisher for each of its cells by id."""
     site = create_site(path / "site", town(districts).city, **options)
-    start = start or site.settings.timing.window_at(time.time()) - windows_ago
+    start = start or site.settings.timing.window_at(now_s) - windows_ago
     return site, {cell.id: Cell(rules, site.layout(cell.id, None), start) for cell in site.plans[0].cells}
 
 

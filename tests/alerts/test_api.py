@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import time
 from types import SimpleNamespace
 from xml.etree import ElementTree
 
@@ -11,7 +10,7 @@ from aiohttp.test_utils import TestClient as Client
 from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace as edit
 
-from tests.alerts.site import Reads, just_after, make_site
+from tests.alerts.site import NOW_S, Reads, just_after, make_site
 from tests.alerts.town import HEAT, UNKNOWN, WARY, broken
 from vicinal.alerts.stoppages import Stoppage
 from vicinal.api.http.server import application
@@ -37,7 +36,7 @@ def city(tmp_path_factory):
     return site, cells, corrected
 
 
-def ask(city, story, down=False, now_s=time.time, trusted_from=-1, stoppages=()):
+def ask(city, story, down=False, now_s=lambda: NOW_S, trusted_from=-1, stoppages=()):
     async def known():
         return list(stoppages)
 

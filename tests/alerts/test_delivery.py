@@ -6,7 +6,6 @@ import contextlib
 import json
 import os
 import shutil
-import socket
 import subprocess
 import time
 from dataclasses import replace
@@ -19,7 +18,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace as edit
 
-from tests.alerts.site import Reads, just_after, make_site, replan
+from tests.alerts.site import NOW_S, Reads, just_after, make_site, replan
 from tests.alerts.town import HEAT, NORTH, UNKNOWN, WARY, broken, open_alerts
 from tests.storage.contract import BASE, value_of
 from tests.storage.test_disk import use
@@ -33,6 +32,7 @@ from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, proxy_for
 from vicinal.alerts.notify.test_message import send_test
 from vicinal.alerts.state import decode
 from vicinal.site.alerts_file import AlertSettings
+from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.storage.datadir import claim
 from vicinal.storage.maintenance.backup import back_up
 from vicinal.storage.maintenance.restoration import backed_up_s, restored_s
@@ -81,7 +81,8 @@ class Nodes:
 
     def __init__(self, path, rule=HEAT, windows_ago=100, districts=("north", "south"), **settings):
         self.path, self.settings = path, AlertSettings(**{"webhook_watchdog_s": 0} | settings)
-        self.site, self.cells = make_site(path, districts, rules=(rule,), windows_ago=windows_ago)
+        now_s = time.time() if self.settings.alertmanagers else NOW_S  # Alertmanager goes by the real time.
+        self.site, self.cells = make_site(path, districts, (rule,), windows_ago, now_s=now_s)
         [(self.name, self.cell)] = self.cells.items()
         self.names, self.running, self.late_s = self.site.cell(self.name).replicas, {}, 0
         self.intervals = INTERVALS
@@ -424,9 +425,11 @@ async def test_after_all_nodes_are_restored_a_new_warning_waits_behind_no_repeat
     nodes.start(0)
     await nodes.all_know(hook, 3)
     await nodes.stop()
-    back_up(nodes.site, name, data_dir, nodes.path / "backup")
-    shutil.rmtree(data_dir)
-    restore(nodes.site, name, nodes.path / "backup", data_dir)
+    with mock.patch.object(time, "time", lambda: NOW_S):
+        back_up(nodes.site, name, data_dir, nodes.path / "backup")
+        shutil.rmtree(data_dir)
+    with mock.patch.object(time, "time", lambda: NOW_S + 1):
+        restore(nodes.site, name, nodes.path / "backup", data_dir)
     nodes.cell.run(1, mean=36)
     nodes.start(0)
     await until(lambda: len(hook.accepted) > 3)
@@ -486,9 +489,7 @@ async def alertmanagers(path, count):
     hook, urls = Hook(), []
     async with hook.server, contextlib.AsyncExitStack() as stack:
         (config := path / "alertmanager.yml").write_text(CONFIG.format(url=hook.url))
-        for number in range(count):
-            with socket.create_server(("127.0.0.1", 0)) as probe:
-                address = f"127.0.0.1:{probe.getsockname()[1]}"
+        for number, address in enumerate(loopback_addresses(count)):
             command = [ALERTMANAGER, f"--config.file={config}", f"--storage.path={path / f'am{number}'}"]
             command += [f"--web.listen-address={address}", "--cluster.listen-address="]
             stack.callback(stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
