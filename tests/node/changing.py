@@ -143,6 +143,18 @@ class ChangingTier(Tier):
         for name in self.processes:
             until(lambda name=name: caught_up(name))
 
+    def warm_alerts(self):
+        """The ids of the open alerts, once every district that measures temperature has its own."""
+        districts = {row[1] for row in self.rows.values() if row[2] == Kind.TEMPERATURE}
+
+        def all_open():
+            alerts = client.alerts()["open"]
+            warm = {alert["district"] for alert in alerts if alert["rule"] == "warm"}
+            return warm == districts and {alert["id"] for alert in alerts}
+
+        with self.client() as client:
+            return until(all_open)
+
     def problems(self, name):
         """Those that a node reports, or none while it is still starting."""
         with suppress(VicinalError), self.client(name) as client:

@@ -215,6 +215,7 @@ def test_two_nodes_publish_after_a_blackout_although_only_the_third_has_the_edit
 
 def test_a_typo_in_the_files_stops_no_child_and_shows_in_status(tier):
     client = tier.client("n2")
+    tier.warm_alerts()
     for name in ("site.toml", "alerts.toml"):
         (tier.root / "n2" / name).write_text("[[rules")
     for child in psutil.Process(tier.processes["n2"].pid).children():
@@ -226,6 +227,7 @@ def test_a_typo_in_the_files_stops_no_child_and_shows_in_status(tier):
 
 
 def test_a_node_that_started_with_other_rules_takes_up_its_peers_and_says_so(tier):
+    tier.warm_alerts()
     tier.kill("n3")
     shutil.rmtree(tier.data("n3"))
     (tier.root / "n3" / "alerts.toml").write_text("")

@@ -97,11 +97,13 @@ def test_nobody_takes_a_plan_that_a_node_made_up(make_tier, revoked):
     tier.start("n3")
     until(lambda: problems(tier, "n3") != "no answer")
     time.sleep(3)
+    refusal = "n3 is revoked" if revoked else "authority did not sign"
+    until(lambda: all(refusal in problems(tier, name) for name in ("n1", "n2")))
     for folder in (tier.site.path, backup):
         printed = " ".join(vicinal("apply", folder, code=None).split())
         assert len(Site.open(folder).plans) == 1
         assert ("certificate of n3 is revoked" if revoked else "authority did not sign") in printed
     for name in ("n1", "n2"):
         assert len(Site.open(tier.root / name, tier.data(name)).plans) == 1
-        assert ("n3 is revoked" if revoked else "authority did not sign") in problems(tier, name)
+        assert refusal in problems(tier, name)
     exact_throughout(tier.client("n1"), next(iter(tier.rows)), now(), now() + 3)

@@ -40,7 +40,7 @@ def test_sensors_and_gateways_change_while_publishing_goes_on(make_tier):
     rows["unheard"] = [offline, *tier.rows[kept][1:]]
     del rows[next(name for name in tier.radio[offline] if name != kept)]
     sleep_until(began + 25)
-    alerts = until(lambda: {alert["id"] for alert in client.alerts()["open"]})
+    alerts = tier.warm_alerts()
     tier.watch()
     announced = tier.subscribe(began)
     control.hold(tier.root / "gateways" / offline)
@@ -103,6 +103,7 @@ def test_nodes_that_missed_or_forgot_a_change_learn_it(make_tier, fenced):
     tier.signal("n1", signal.SIGCONT)
     tier.apply(without_a_sensor(tier))
     switch = tier.site.plans[1].first_window
+    until(lambda: all((tier.data(name) / "cells" / "p2-c1").exists() for name in tier.processes))
     # The disk of a node that died with its fence, before it heard the outcome. Or one from before that.
     tier.kill("n1")
     shutil.rmtree(tier.data("n1") / "site")
@@ -214,13 +215,13 @@ def test_a_registrar_that_dies_holding_a_fence_stops_nothing(make_tier):
 def test_a_power_cut_across_the_switch_keeps_alerts_and_windows(make_tier):
     tier = make_tier()
     began, client = now() + 1, tier.client()
-    alerts = until(lambda: {alert["id"] for alert in client.alerts()["open"]})
+    alerts = tier.warm_alerts()
     tier.apply(rows := without_a_sensor(tier))
     switch = tier.site.plans[1].first_window
     tier.kill()
     sleep_until(switch + 8)
     tier.start("n2", "n3")
-    until(lambda: tier.published("n2")["p2-c1"])
+    until(lambda: tier.published("n2").get("p2-c1"))
     tier.start("n1")
     tier.check_each_window_has_one_plan(began, end := now() + 3)
     exact_throughout(client, next(iter(rows)), began, end)
@@ -237,7 +238,7 @@ def test_cells_move_to_new_nodes(make_tier):
     assert len(tier.site.plans) == 1
     tier.start("n4", "n5")
     tier.ready()
-    alerts = until(lambda: {alert["id"] for alert in tier.client().alerts()["open"]})
+    alerts = tier.warm_alerts()
     tier.watch()
 
     assert "Nodes added: 2 (n4, n5)" in tier.apply(None, *arguments)

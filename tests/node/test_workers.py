@@ -119,13 +119,14 @@ def test_a_recut_into_many_cells_starts_no_more_workers_than_cores(tmp_path, mon
     assert cells > 2
 
     async def story():
-        node = Node(site, "n1", site.data_dir("n1"))
+        node, earlier = Node(site, "n1", site.data_dir("n1")), set(psutil.Process().children())
         async with Background() as background, asyncio.timeout(90):
             background.spawn(node.run())
             await asyncio.sleep(0)
             while sum((cell.newest_window or 0) >= first for cell in node._status().cells) < cells:
                 await asyncio.sleep(0.1)
-            return [each for each in psutil.Process().children() if pool.WORKER in each.cmdline()]
+            children = set(psutil.Process().children()) - earlier
+            return [each for each in children if pool.WORKER in each.cmdline()]
 
     assert len(asyncio.run(story())) == 2
 

@@ -8,10 +8,13 @@ import sys
 import time
 import urllib.error
 import urllib.request
+from contextlib import suppress
 
 import msgspec
 import numpy as np
+import psutil
 
+from tests.live.test_supervisor import gone
 from vicinal.core.report import Batch, Outcome, Receipt
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
@@ -62,10 +65,16 @@ class Tier:
         return [self.site.path]
 
     def kill(self, *names):
-        for name in names or list(self.processes):
-            process = self.processes.pop(name)
-            process.kill()
-            process.wait()
+        """Their children die with them, since a busy one would go on writing to the node's disk."""
+        nodes = [self.processes.pop(name) for name in names or list(self.processes)]
+        running = [psutil.Process(node.pid) for node in nodes if node.poll() is None]
+        children = [child for node in running for child in node.children(recursive=True)]
+        for process in (*running, *children):
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+        for node in nodes:
+            node.wait()
+        until(lambda: gone(children))
 
     def report(self, gateway, window, level=20.0):
         roster = self.files[gateway].roster
