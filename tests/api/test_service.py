@@ -201,6 +201,7 @@ def samples(rig):
 
 def test_metrics_hold_all_that_the_example_rules_and_the_manual_use(town):
     town.get("/v1/districts")
+    town.await_worker("n1")
     found = samples(town)
     for file in ("deploy/prometheus/rules.yml", "docs/monitoring.md"):
         used = set(re.findall(r"vicinal_\w+", (ROOT / file).read_text(encoding="utf-8")))

@@ -6,6 +6,7 @@ import sys
 
 import numpy as np
 
+from tests import ports
 from vicinal.core.city import City
 
 
@@ -28,9 +29,8 @@ def grid_city(gateways=16, sensors_each=6, district_side=2.3, seed=0, name="g{}"
 
 def vicinal(*arguments, code=0):
     """What it printed."""
-    done = subprocess.run(
-        [sys.executable, "-m", "vicinal", *map(str, arguments)], capture_output=True, text=True
-    )
+    command = ports.VICINAL if arguments[:1] == ("init",) else [sys.executable, "-m", "vicinal"]
+    done = subprocess.run([*command, *map(str, arguments)], capture_output=True, text=True)
     assert code in (None, done.returncode), done.stderr
     assert "Traceback" not in done.stderr
     return done.stdout + done.stderr

@@ -1,8 +1,7 @@
 """What a process keeps of a long chain, and where a scheduled recut sends gateways meanwhile."""
 
-import tracemalloc
-
 from tests.admin.editing import decide
+from tests.memory import kept_bytes
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
 from vicinal.site.gateway_file import GatewayFile
@@ -14,21 +13,18 @@ HOSTS = tuple(f"host{number}.invalid:8400" for number in range(6))
 
 
 def test_configurations_share_what_they_leave_alone(tmp_path):
-    def kept_bytes():
-        tracemalloc.start()
+    def opened():
         chain = Site.open(site.path).configurations
         for each in chain:
             each.districts_of("")
-        size = tracemalloc.get_traced_memory()[0]
-        tracemalloc.stop()
-        return size
+        return chain
 
     site = create_site(tmp_path / "site", grid_city(400), HOSTS, sensors_max=1300)
     decide(site, 1)
-    before = kept_bytes()
+    before = kept_bytes(opened)
     for window in range(2, 22):
         decide(site, window)
-    assert (kept_bytes() - before) / 20 < 10_000
+    assert (kept_bytes(opened) - before) / 20 < 10_000
 
     decide(site, 30, city_of(dict(list(rows_of(site.newest.city).items())[1:])))
     old, new = site.configurations[-2:]

@@ -1,8 +1,7 @@
 """Every process keeps the whole chain, which grows for as long as the site lives."""
 
-import tracemalloc
-
 from benchmarks.endurance.years import change_of
+from tests.memory import kept_bytes
 from vicinal.core.timing import DAY_S
 from vicinal.site.plan import Configuration, write_packed
 from vicinal.site.provisioning.create import create_site
@@ -17,11 +16,6 @@ def test_a_days_change_costs_a_process_under_three_kilobytes(tmp_path):
     for day in range(DAYS):
         packed = change_of(site, day, 1e9 + day * DAY_S, sign=None)
         site.extend([Configuration.read(write_packed(site.path, packed), site.newest)])
-    tracemalloc.start()
-    try:
-        opened = Site.open(tmp_path)
-        kept_bytes = tracemalloc.get_traced_memory()[0]
-    finally:
-        tracemalloc.stop()
+    assert kept_bytes(lambda: Site.open(tmp_path)) < 3000 * DAYS
+    opened = Site.open(tmp_path)
     assert opened.shared == site.shared != opened.configurations[-2].signed_settings
-    assert kept_bytes < 3000 * DAYS
