@@ -32,7 +32,7 @@ class Role(StrEnum):
     NODE = "node"
 
 
-class Grant(msgspec.Struct, frozen=True, omit_defaults=True):
+class Grant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """One valid credential, without its secret."""
 
     role: Role
