@@ -49,6 +49,12 @@ def test_a_terminal_that_lacks_a_letter_does_not_stop_a_command(tmp_path, monkey
     assert "gr\\xf6\\xdfe" in vicinal("init", tmp_path / "site", "--sensors", tmp_path / "list.csv")
 
 
+def test_a_delay_too_long_to_store_is_refused(tmp_path):
+    (tmp_path / "list.csv").write_text(LIST.format("quay", "quay"), "utf-8")
+    options = "--sensors", tmp_path / "list.csv", "--replace-after", 10**20
+    assert str(10**9) in vicinal("init", tmp_path / "site", *options, code=2)
+
+
 def test_the_list_of_mutes_says_so_if_no_node_confirms_it(tmp_path):
     site = create_site(tmp_path / "site", grid_city(4))
     assert vicinal("mute", "list", site.path).startswith("No node answers")

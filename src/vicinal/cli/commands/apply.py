@@ -35,6 +35,7 @@ def command(
         int | None,
         typer.Option(
             min=1,
+            max=10**9,
             metavar="SECONDS",
             help="The silence after which a spare replaces a node.",
             show_default="as before",

@@ -52,7 +52,10 @@ def command(
         ),
     ] = 0,
     replace_after: Annotated[
-        int, typer.Option(min=1, metavar="SECONDS", help="The silence after which a spare replaces a node.")
+        int,
+        typer.Option(
+            min=1, max=10**9, metavar="SECONDS", help="The silence after which a spare replaces a node."
+        ),
     ] = 300,
     districts: listing.DistrictsOption = None,
     district_id_property: listing.DistrictIdOption = None,
