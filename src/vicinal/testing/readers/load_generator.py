@@ -82,7 +82,7 @@ def is_stale(story: Story, newest_end_s: float, asked_s: float) -> bool:
     """Whether a measured window after the one that ends at `newest_end_s` had to be published by then."""
     stall = story.stall_span_s
     if stall and stall[0] <= asked_s < stall[1] + STALE_S:
-        return False
+        asked_s = stall[0]
     return max(newest_end_s, story.start_s) + story.timing.window_s + STALE_S < asked_s
 
 
