@@ -119,9 +119,37 @@ fills up to two old hours, and the alerts then review those. A step of the revie
 took up to 2.7 s of processor time and 14 s by the clock, and reviews were 83% of two workers' samples. A step now ends after a second. Reading a cell's history after a start or
 a recut is still not bounded in time.
 
-**Open: the last run.** All nodes were restored 10 s after a recut began. A pending warning was told again, but the alert that was due
-in the next two windows was never opened, and the warning ended 40 s later. The rule was on noise, whose members are all quick. The cause is not known.
+**The alert that never opened.** All nodes were restored, and missed one window of a three-window hold. The first guess was the recut
+10 s before, which had no part in it. The stored blocks showed that the next five were `overloaded`, and such a block did not
+[draft missed windows](bugs/hold-over-missed-window-is-late.md). So the gap broke the hold, though its report was acknowledged before the last of the
+spell's windows closed. An overloaded block now drafts up to six, at 21 ms each for 40,000 sensors. The correction did come, but 107 s after the spell.
 
 **Two checks were wrong,** and now allow a little more, for this fleet only. A period takes the size of its unpublished windows from the
 others, so `observed` falls a little when a late mean makes a window from before a retirement. And late humidity revises a corrected
 reading with no more readings of its own. That is allowed only where the window's reports show it.
+
+### On four cores
+
+Two runs shared them at a time, with the sites of the next section.
+
+| Run | Seed | Commit | Faults | Worst wait | Slowest alert | Verdict |
+|---|---|---|---|---|---|---|
+| `--gateways 40 --minutes 12` | 14101 | 0f257494 | 27 | 5.0 s | 6.1 s | Pass |
+
+## Tried as a user
+
+A model followed the manual on real nodes, with two or three cells and the first node dead.
+
+| Trial | Outcome |
+|---|---|
+| One gateway with three MQTT sources on two brokers, and one by HTTP. A broker was stopped, and later the gateway killed | `status` named the source. Repeated means counted once. A corrected hour was partial until its last humidity came by another source, and then exact |
+| `feed` with means of an hour, a minute and a window | Right if the recording stated them. **If only the site did, each `mean_start` was published as exact a period early, and each `mean_end` of one window a period late.** `feed` now shares `load`'s code |
+| Heat index, with one district's hygrometers dead for ten minutes | It was estimated, and its alert stayed open for lack of data while the other two cleared |
+| The same, with all hygrometers dead as the heat returned | Two warnings, then `unknown` and `dark`. The broker's queue then made every window exact, and opened both alerts |
+| 45 sensor lists and 44 files of rules, as programs save them or with a mistake | None crashed. `NA` and `NULL` in optional columns were refused, TOML errors named no remedy, and a rule on a kind with only evidence was taken in silence. All three are mended |
+
+The first trial of a daily rule made one district 6 °C warmer than its neighbours a kilometre away. Its gateway was suspect, and so the verdict undecided.
+
+**Gateway files without `patience_s`** read it as 0, which is what a new file has up to 5,000 gateways a node. A larger site's cold start was
+unpaced, as was that of any site that had grown by `apply`. Rewriting the files would need new bundles on every pole, so a gateway now keeps the
+last receipt's figure. Its first start on this release is still unpaced.
