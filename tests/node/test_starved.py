@@ -24,7 +24,8 @@ SPIN = "import time\nend = time.monotonic() + 40\nwhile time.monotonic() < end: 
 def test_the_first_window_of_a_recut_is_read_in_time_on_a_starved_core(make_tier):
     tier = make_tier(gateways=32)
     tier.apply(None, "--cell-sensors", 200)
-    first, core = tier.site.plans[1].first_window, max(os.sched_getaffinity(0))
+    # The bench, which another test may be running, pins its nodes to the last cores.
+    first, core = tier.site.plans[1].first_window, min(os.sched_getaffinity(0))
     with ExitStack() as stack:
         busy = [subprocess.Popen([sys.executable, "-c", SPIN]) for _ in range(BUSY_PROGRAMS)]
         for program in busy:
