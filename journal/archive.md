@@ -46,6 +46,11 @@ machine. Sizes are in bytes a sensor and window.
 - *The first chaos run tested the store's faults.* It passed with no read refused: the reference read had warmed a node's
   cache, and the others borrowed from it. The reference now has another cache key.
 
+- *Loaded windows are not handed over at a recut,* as a model reported whose daily alert stayed open. The blocks were
+  [safe](#runs-on-real-nodes). But a new cell's worker dropped the loaded ones that it fetched from other nodes, so daily rules
+  took their days for unknown. It now keeps them for those rules alone. It still misses days that the old cell had not read
+  by the recut, if they are older than the windows that a new cell starts from.
+
 ## SQL
 
 DuckDB's own Parquet reader checks no checksum: in the study it answered wrongly for 185 of 200 flipped bits. Checking all
@@ -53,11 +58,44 @@ files first would read five years for a query of one day. So the views are Arrow
 check only the row groups that the filter admits. Rows are made by the API's own code, so there is no second formula for
 bounds. The price is speed on scans of windows, where the study had 1.1 to 2.5 s for a day's ranking.
 
+Ranking a day from `hours` is mostly imports. These are seconds of CPU for the whole command on a folder, in five alternate
+runs on two busy cores, all with the same answer:
+
+| | Median | Range |
+|---|---|---|
+| Before | 2.13 | 1.77 to 2.23 |
+| Scalars with their types. To guess one, Arrow tried an import that failed, 960 times | 2.09 | 1.97 to 2.14 |
+| Also no garbage collection during the imports, nor of their objects | 1.74 | 1.20 to 1.97 |
+
+The profiler put two thirds of the scan on those failed imports, and misled: each takes 0.11 ms, so their 0.1 s is lost in the noise.
+
 ## Quick history without an archive
 
-A sensor's day decoded 8,640 whole blocks. The cache now keeps the newest 75 spans in the archive's by-sensor table, for
+A sensor's day decoded 8,640 whole blocks. At first the cache kept the newest 75 spans in the archive's by-sensor table, for
 2.4 more bytes on those spans. Keeping all spans so would raise a node's disk by 57%. Replacing SQLite by that table would
 lower it, but would put every site through eviction's risks.
+
+- **Older spans.** A third of their time reads and checks the blocks, and a quarter decompresses them, so tuning cannot
+  give the tenfold that is needed. Reading them from the archive would make hot reads wait for the store. So the cache now reaches as
+  far as a tenth of the free disk allows. It yields as the disk fills, so no disk needs to be larger. The price is 4.5
+  core-seconds for each span that a new or upgraded node must build, at the lowest priority.
+- **A footer for each row group.** Parsing one for all 196 took longer than reading the group. Keeping a day's footers parsed
+  would take 54 MB in each worker, and help only a second read. So each group in the cache is a file of its own. A day's CPU in the
+  worker went from 0.26–0.38 s to 0.15–0.29, lower in each of five alternate pairs, with the same bytes in the answer.
+- **Evicted spans** keep one footer, for other programs. Fetching each one's manifest, footer and group in turn takes 0.24 s a day
+  from MinIO. Reading the next page ahead would hide that, and was not tried.
+
+`day` ran alternately at `1c2fe91` and `2848091`, with the node and the reads on three cores. Other tenants loaded the host from the middle of the
+fourth run, as its unchanged evicted read shows, and the last two runs timed out.
+
+| Run | A day from the cache | Evicted | Ranking from `hours` |
+|---|---|---|---|
+| Old | 0.43 s | 0.79 s | 1.27 s |
+| New | 0.34 | 0.64 | 0.86 |
+| Old | 0.35 | 0.58 | 1.04 |
+| New | 0.32 | 2.08 | 2.09 |
+| Old | 1.21 | | |
+| New | 1.27 | | |
 
 ## Long reads
 
@@ -85,9 +123,9 @@ Summing another view only for the rows in which it differs took the lossy hour's
 |---|---|---|
 | A sensor's five years by day in 2 s | 1.77 and 2.28 s in two runs | 1.1 s is the 1,826 files, and the rest is 59 pages |
 | A district's month in 0.2 s, on a new node | 0.21 s, with three nodes on three cores | |
-| A sensor's day in 0.3 s | 0.36 and 0.44 s, from 5 s. Evicted, 0.54 and 0.97 s | Half of the worker's time renders JSON, and a third reads Parquet |
-| A day's ranking in SQL in 0.5 s | 1.3 and 1.9 s, as a whole command on S3 | Importing Arrow and DuckDB takes about 0.5 s of it |
-| Archiving raises the median wait by under a tenth | By 22% and 20%, from 0.32 s | That is with a backlog of 24 hours to archive and to cache, at the lowest priority. Without one, under 2% of windows meet the archiver, which was not measured apart |
+| A sensor's day in 0.3 s | 0.32 and 0.34 s, from 5 s. Evicted, 0.54 to 0.97 s | Its 24 pages come one after another, and about half of the worker's time renders JSON |
+| A day's ranking in SQL in 0.5 s | 0.86 s, and 2.09 on a loaded host, as a whole command on S3 | Importing Arrow and DuckDB takes about 0.5 s of it |
+| Archiving raises the median wait by under a tenth | By 22% and 20%, from 0.32 s | That is with a backlog of 24 hours to archive and to cache, at the lowest priority. Without one, under 2% of windows meet the archiver, which was not measured apart. `SCHED_IDLE` might close it. It was not tried, since on busy cores it would give the archiver a fifth of today's share |
 | Lossy: 6.1 bytes, 0.4 TB, 12 GB | 6.72, 0.84 and 14. With a whole-hour zone, 6.25 and 0.54 | See below |
 
 A lossy tally takes 142 bytes, and 0.4 TB needs about 50. Most of it is 24 sums of offsets, each on a grid of 2^-26, which hours need to stay the same to the bit.
@@ -107,6 +145,10 @@ So only coarser bounds for old hours would meet the target, and those would chan
 
 `aqi36` was loaded on three nodes. One node was killed after 30 s, and the load after 60 s. A second load, with that node still down, added the other 6,455 windows. A third
 added none. All 683,202 results equalled a replay's.
+
+A site of two cells was loaded with a node down, recut into one cell on three new nodes, and loaded again. The old nodes handed over
+and were killed, a spare replaced a new one, and another was killed. The 64,800 exported results were the same after each of those losses,
+and so were the first load's report and its rows' counts in SQL. With no majority, `report` and `load` refused, and `sql` answered.
 
 | Commit | `vicinal chaos --archive` | Faults; of the store or an eviction | Result |
 |---|---|---|---|
