@@ -130,11 +130,20 @@ reading with no more readings of its own. That is allowed only where the window'
 
 ### On four cores
 
-Two runs shared them at a time, with the sites of the next section.
+The first run left its cores 70% idle, so the next two were run at once, beside the two sites of the next section. That was a mistake: twelve
+nodes then left no idle time.
 
 | Run | Seed | Commit | Faults | Worst wait | Slowest alert | Verdict |
 |---|---|---|---|---|---|---|
 | `--gateways 40 --minutes 12` | 14101 | 0f257494 | 27 | 5.0 s | 6.1 s | Pass |
+| The same, with `--cells 2` | 14102 | d615d4fc | 23 | 18.7 s | 10.3 s | Fail: two late windows, each just after a node's start |
+| B | 14103 | 28480916 | 21 | 12.4 s | 23.6 s | Fail: publishing took 46.5 s to resume after `restore-all`, and 17 messages were late |
+
+Both failures were of time alone. In 14102, workers published those or the next windows as `overloaded`. In 14103 the nodes had caught up after 12 s, and the rest
+went on loading seven cells. On a copy of that disk, a worker's imports take 2 s of processor time. Each cell takes 0.2 to 1.2 s to read its history, and
+0.6 to 1.4 s for its first review. That is about 60 s for three nodes.
+
+**Open:** the first review runs while the model loads, and so before the cell's first window. Putting it off would save up to half of a cell's start. It was not tried.
 
 ## Tried as a user
 
@@ -144,6 +153,8 @@ A model followed the manual on real nodes, with two or three cells and the first
 |---|---|
 | One gateway with three MQTT sources on two brokers, and one by HTTP. A broker was stopped, and later the gateway killed | `status` named the source. Repeated means counted once. A corrected hour was partial until its last humidity came by another source, and then exact |
 | `feed` with means of an hour, a minute and a window | Right if the recording stated them. **If only the site did, each `mean_start` was published as exact a period early, and each `mean_end` of one window a period late.** `feed` now shares `load`'s code |
+| A rule of two warm nights, whose past was loaded | It opened 28 s after the load. The third night was cool, and the all-clear came `clear_s` and one window after its end. Two other daily rules opened one window after that end |
+| A sample became a mean, and a mean a sample, while their gateway was held | Refused until the dead node was back. Then each reading counted as the list of its own time said |
 | Heat index, with one district's hygrometers dead for ten minutes | It was estimated, and its alert stayed open for lack of data while the other two cleared |
 | The same, with all hygrometers dead as the heat returned | Two warnings, then `unknown` and `dark`. The broker's queue then made every window exact, and opened both alerts |
 | 45 sensor lists and 44 files of rules, as programs save them or with a mistake | None crashed. `NA` and `NULL` in optional columns were refused, TOML errors named no remedy, and a rule on a kind with only evidence was taken in silence. All three are mended |
