@@ -2,7 +2,7 @@
 
 from array import array
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import overload
 
 
@@ -32,7 +32,7 @@ class PackedIds(Sequence[str]):
         return self._text[self._edges[first] : self._edges[first + 1]]
 
     def __iter__(self) -> Iterator[str]:
-        return map(self._text.__getitem__, map(slice, self._edges, self._edges[1:]))
+        return (self._text[first:end] for first, end in pairwise(self._edges))
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, PackedIds | list) and list(self) == list(other)
