@@ -1,5 +1,6 @@
 """Tokens, limits, the description, metrics and the processes behind them."""
 
+import asyncio
 import os
 import re
 import signal
@@ -16,9 +17,11 @@ from yarl import URL
 
 from tests.api.rig import DARK, REMOTE, START_S, Rig, Stream, W, until
 from tests.site.cities import vicinal
+from vicinal.api import worker_main
 from vicinal.api.feed import sse
 from vicinal.api.http import admission, server
 from vicinal.api.http.routing import JSON
+from vicinal.api.workers import Workers
 from vicinal.client import Client
 from vicinal.core.report import BATCH_BYTES_MAX
 from vicinal.schema.errors import Overloaded
@@ -265,3 +268,23 @@ asyncio.run(Worker({str(town.site.path)!r}, {str(tmp_path)!r}).run(endless))"""
         finally:
             process.kill()
     until(lambda: not psutil.pid_exists(worker.pid) or worker.status() == "zombie")
+
+
+def niceness(_):
+    return os.nice(0)
+
+
+def test_a_worker_starts_at_its_parents_priority_and_works_below_it(town, tmp_path, monkeypatch):
+    at_start = []
+    monkeypatch.setenv("PYTHONPATH", str(ROOT))
+    monkeypatch.setattr(os, "setpriority", lambda *given: at_start.append(given[-1]))
+
+    async def at_work():
+        pool = Workers(town.site.path, tmp_path)
+        try:
+            return await pool.run(niceness)
+        finally:
+            await pool.close()
+
+    assert asyncio.run(at_work()) == min(os.nice(0) + worker_main.NICENESS, 19)
+    assert os.nice(0) in at_start

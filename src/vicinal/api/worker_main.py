@@ -1,5 +1,6 @@
 """The process behind a `workers.Worker`."""
 
+import os
 import socket
 from collections.abc import Callable
 from pathlib import Path
@@ -12,8 +13,12 @@ from vicinal.rpc.child import run_child
 from vicinal.rpc.jobs import serve_jobs
 from vicinal.site.site import Site
 
+NICENESS = 5
+"""It applies only after the imports, which a restarted node's reads of history wait for."""
+
 
 async def main(link: socket.socket, site_path: str, data_dir: str, reads_archive: str = "") -> None:
+    os.nice(NICENESS)
     start_logging("heavy reads")
     catalog = Catalog(Site.open(site_path, Path(data_dir)), Path(data_dir), bool(reads_archive))
 

@@ -19,7 +19,6 @@ WORKERS = 2
 QUEUED_MAX = 32
 SECOND_AFTER_S = 0.2
 """A worker holds every cell's sensors, so another starts only once a job has waited this long."""
-NICENESS = 5
 
 Args = ParamSpec("Args")
 Result = TypeVar("Result")
@@ -29,7 +28,7 @@ class Worker(JobProcess):
     """One child, for one job at a time. It starts at its first."""
 
     def __init__(
-        self, site_path: Path, data_dir: Path, niceness: int = NICENESS, reads_archive: bool = False
+        self, site_path: Path, data_dir: Path, niceness: int = 0, reads_archive: bool = False
     ) -> None:
         arguments = [str(site_path), str(data_dir), *["archive"] * reads_archive]
         super().__init__("vicinal.api.worker_main", arguments, niceness)
@@ -48,7 +47,7 @@ class Workers:
         )
         """Other children wait for the archive, so that a slow store delays no read of the disk."""
         self.queued = 0
-        self._all = [Worker(site_path, data_dir, NICENESS, reads_archive) for _ in range(WORKERS)]
+        self._all = [Worker(site_path, data_dir, reads_archive=reads_archive) for _ in range(WORKERS)]
         self._background = Background()
         self._unstarted = list(self._all)
         self._starting: asyncio.Task[None] | None = None
