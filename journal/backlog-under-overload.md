@@ -63,3 +63,20 @@ after up to 17.4 s, and whole cells' sensors after up to 60 s. The read process 
 little. So the deadline is **missed** for readers on such a node. 49% of the run's sensor-windows were first published unheard, and
 93% of its estimates were unknown. Waits were normal from the third window after the cores came back. The run ended
 while gateways were still sending that backlog. A cheap answer to a repeated report would delay the collapse, and was not built.
+
+## Does it drain?
+
+That run ended with a backlog, as did [three on fifteen machines](national.md), so none could show that nothing was lost.
+`benchmarks/scale/overload.py` gives three nodes a core each, with 3,000 gateways of 50 sensors. For seven windows they all share one core with
+some busy loops. Two minutes or more after that, every window is read again and checked against the truth. Each row is one run.
+
+| Starved by | Worst wait | Most `overloaded` in a window: first, last | Backlog acknowledged, after the cores' return | The next two waits |
+|---|---|---|---|---|
+| Twelve loops. Hardly a report came in | Over 60 s | 150,000; 10,945 | 38 s | 6.3 s, 0.9 s |
+| Three loops, and a node killed. Reports were acknowledged long before they could be read | 35 s | 31,616; 10,945 | 1 s | 0.9 s, 0.9 s |
+| Twelve loops and a node killed, with `PATIENCE_S_A_GATEWAY` raised so that gateways backed off as 50,000 do | Over 60 s | 150,000; 10,945 | 34 s | 5.7 s, 1.4 s |
+
+Of about ten million results in each run, none lacked a reading, counted one twice or went back a version. Only the deadline was broken,
+while the nodes were starved. So at this size overload loses nothing and does not sustain itself. That is evidence for the large runs, and no proof.
+
+The 10,945 are the sensors of the dead gateways. A revision adds readings and never asks the estimator, so they stay unknown.

@@ -48,3 +48,4 @@ the lost zone held some for 24 s. That is where to look for the 3%.
 
 Ten million is two million for each three nodes, which is at the limit even on one quiet machine. Here the main process took about 7 of each node's
 core-seconds, and the read process 3. Its backlog had not drained when the run ended, so the run cannot show that nothing was lost.
+[A smaller site that was starved and left to drain](backlog-under-overload.md#does-it-drain) lost nothing.

@@ -65,11 +65,27 @@ system's cache either way.
 A read process now loads the other nodes' cells on a thread, 10 s after its start. The first read of all districts would otherwise stop it for
 8 s. That takes it from 0.64 to 1.3 GB, which any node that serves the map would reach anyway.
 
+## Under 2 GB for `apply`
+
+| Change | By itself |
+|---|---|
+| A plain list's ids are one string, as a layout's are | A dry run at ten million: 1.94 GB to 1.42, and 24.7 s to 25.3, once, side by side. At a million, in three runs on a quiet machine: 0.34 GB to 0.28 and 2.3 s to 2.4, with `init` unchanged |
+| The collector does not track credentials | Medians of seven on a quiet machine, with 200,000: a first reading 0.80 s to 0.68, and a full collection after a change 153 ms to 14. Under a running node's thresholds, reading is no quicker |
+| Packed ids are iterated without slice objects | Hashing two million: 0.82 s to 0.62, as medians of three on a busy machine |
+| Looking for quotes in a whole column at once | Reading two million rows: 3.77 s to 3.75. Not kept |
+
+With the first two, a real `apply` took 1.60 and 1.63 GB. It took 30.1 and 36.7 s, on five cores that the nodes shared and a busier machine than
+before. So the target for memory is met, and that of 30 s was missed in both runs.
+
+**A node's start still misses 1.5 GB.** Up to 0.35 GB of its 1.7 to 1.9 is mapped pages of the list, which the system can take back. Credentials are
+0.11 GB in each of two processes. A cell costs the read process 6.5 MB, and a worker 18 MB before its model and 27 more for an empty one. No array of those 18 MB is
+over 2, so narrowing a few would not close the gap.
+
 ## Still growing with the city
 
 - A read process holds every cell's layout: 5 MB each.
 - A recut sends the whole list. Every header still lists each cell's gateways: 2.5 MB on disk for each change.
 - A move of replicas, or a change of kinds, has `apply` read every gateway's file once.
 - A list with quotes, labels or calibrations is read by rows.
-- The main and read processes each hold all credentials, and take 0.9 s to read them again when one changes.
+- The main and read processes each hold all credentials, and take 0.7 s to read them again when one changes.
 - A list of format 1 is converted in memory by each process that opens it, until the next edit of the sensors at level 2.
