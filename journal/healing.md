@@ -59,6 +59,14 @@ The first row's benchmark also spent a third of its time giving way to windows t
 The writer now limits it too, at 120 to 140 MB/s, since the write-ahead log writes everything twice. Writing a whole span as a new file would be next. Several pages
 in flight were not tried, as they would time out on a slow link.
 
+Three more changes were tried, and none kept:
+
+| Change | Result |
+|---|---|
+| Sixteen blocks to a statement | 96 MB/s (83–112) against 85 (84–113), for 1,059 MB on a quiet machine. That is within the noise |
+| SQLite pages of 16 KiB | The store alone, in memory and once, wrote blocks of 42 kB at 394 MB/s against 307. But files grew by 3 to 8% for blocks of 6 kB or more |
+| A span's first page written into its new file, with no log | 444 MB/s in the same test. It was not timed between nodes. Blocks would be in a file before its name is synced, which a start after a crash does not allow for |
+
 With the heir killed a third of the way through 596 MB, the cell had three replicas 22 s after the delay. With a survivor killed, 18 s. Both records passed.
 
 The live tests first waited for `healthy`. With 28 nodes on three cores they failed 7 times of 7, as a node truly reports overload for minutes.

@@ -1,6 +1,6 @@
 # Chaos on sites with zones and spares
 
-Every run, on three or four cores of a shared machine. All but 8, 9 and 21 have `--gateways 24 --window 5 --reads 20 --nodes 6 --cells 2`, three zones and
+Every run, on a shared machine. Up to 22, each had three or four cores. The later ones ran three at a time on seven or eight. All but 8, 9 and 21 have `--gateways 24 --window 5 --reads 20 --nodes 6 --cells 2`, three zones and
 three spares. "Healing" is `--fault replace --fault zone --fault replaced-returns --fault zone`. Each replacement is followed by a second
 fault, which is counted too.
 
@@ -27,6 +27,10 @@ fault, which is counted too.
 | 19 | 9c95799f | All, 35 | 21 | 66 | 5 | **No verdict:** the harness crashed |
 | 20 | 9c95799f | Healing, 36 | 19 | 50 | 16 | Pass |
 | 21 | With run 19's fix | `restore` and `replace`, 37, on three nodes and one spare, with 8 gateways | 1.1 | 7 | 0 | Pass |
+| 22 | 899ad80a | Restores and replacements, on three cores that tests also used | 5 | 5 | 2 | **Fail:** slow reads and windows, and no 503 |
+| 23 | 0f257494 | All, 22 | 20 | 70 | 4 | Pass |
+| 24 | 0f257494 | All, 35 | 21 | 65 | 4 | **Fail:** a real noise got only a warning |
+| 25 | 0f257494 | Healing, 37 | 20 | 49 | 16 | **Fail:** eleven slow reads |
 
 On six nodes and three spares, runs 7, 11, 16 and 20 passed with 255 faults and 30 replacements, against a target of 200 with 20. But they are of four commits, and only
 run 20 has all the fixes below. Nine runs failed, among them all six earlier long runs of healing, on slow or refused reads. No judged run lost an acknowledged report, or gave
@@ -73,4 +77,22 @@ looked at, history was already slow before the fault, and in one on every node. 
 **Run 18.** `apply` ran while the restored nodes were still starting, reached too few registrars, and exited 0. The site then waited for it for ever. It now fails unless enough have answered.
 
 **Run 19** repeated run 18, and recovered from that `restore-all` in 23 s. Near its end, the fault `restore` found no backup to choose, since it went by the replicas from before the
-replacements. It now asks the nodes. The run was not repeated again.
+replacements. It now asks the nodes.
+
+**Run 22** is listed late, and a run like it, whose code was edited meanwhile, did not pass either. Its cores were so short that windows took 35 s. One of its findings was that
+n4 "never answered 503" in 15 s alone with a replaced node. That was no stale answer: the check reports each 200 or 404 from such a node by itself, and reported none.
+So n4 gave no answer that counts. It had just been restarted, and the fault begins after 10 s even if it is not yet up. The record is gone, so that it was still starting is
+an inference. In the 12 such faults of runs 23 to 25, both nodes answered 503 within 1.7 s, and nothing else.
+
+**Runs 23 and 24** repeated 12 and 19, and got through their restores. In run 24, a real noise lifted all 21 microphones of one gateway, and the screen took
+that for [a bad update](../bugs/loud-spot-taken-for-a-bad-update.md). The other sensors that it reached were all on a gateway that the run holds back at times. Healing had no part in it.
+
+**Run 25.** Eleven reads of history had no answer in 8 s, on the three nodes of a zone that had just been started again. Their other reads took at most 3 s. The next run was
+warming up on the same cores. A read worker needs 1.6 s of a core for its imports, and had a niceness of 14 from its start, so these took about 50 s. It now has the read process's 9
+until they are done. Beside one busy loop on one core, it is ready in 17.5 s where it took 52.8 s (once each). That is still over 8 s, so a node that restarts on overloaded cores can fail this check.
+At the node's own priority, it would compete with catching up.
+
+## Dropping a dead registrar
+
+Once, on three real nodes and a spare with six gateways. One node was killed, and replaced. `/safe-to-stop` on another first answered 503, naming the vote on changes, and 200 a second later.
+All three were then restarted in turn, one on an empty disk. Each was safe to stop again within 7 s of its start, and the newest window was exact meanwhile. The first node then returned as a spare, and the site was healthy.
