@@ -71,7 +71,7 @@ A read process now loads the other nodes' cells on a thread, 10 s after its star
 |---|---|
 | A plain list's ids are one string, as a layout's are | A dry run at ten million: 1.94 GB to 1.42, and 24.7 s to 25.3, once, side by side. At a million, in three runs on a quiet machine: 0.34 GB to 0.28 and 2.3 s to 2.4, with `init` unchanged |
 | The collector does not track credentials | Medians of seven on a quiet machine, with 200,000: a first reading 0.80 s to 0.68, and a full collection after a change 153 ms to 14. Under a running node's thresholds, reading is no quicker |
-| Packed ids are iterated without slice objects | Hashing two million: 0.82 s to 0.62, as medians of three on a busy machine |
+| Packed ids are iterated without slice objects | Hashing two million: 0.82 s to 0.62, as medians of three on a busy machine. Reading their list on a quiet one: 2.19 s to 2.15, which is within the noise |
 | Looking for quotes in a whole column at once | Reading two million rows: 3.77 s to 3.75. Not kept |
 
 With the first two, a real `apply` took 1.60 and 1.63 GB. It took 30.1 and 36.7 s, on five cores that the nodes shared and a busier machine than
