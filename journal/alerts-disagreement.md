@@ -74,6 +74,8 @@ not the gain. It ran before the last change to the oddest sensor's room.
   hold back every alert. They are doubted only if the slow ones would have outvoted them.
 - **Beginning a doubt only with a suspect gateway, and a leap of a whole margin.** A leap of 7 °C that straddles two windows was
   missed. And one gateway that escaped, because the rest of its neighbour's leap looked like a skirt, was enough for an alert.
+- **Calling an end sharp once three quarters of the sensors in reach were heard.** In healing seed 35 a real noise covered one gateway,
+  and its skirt lay on a late one, which had 8 of the 12 nearest sensors. It warned, but never opened. The nearest must now be heard too.
 - **Room for the oddest sensor by its share of all sensors.** A search over about 200 random towns with one liar found a
   microphone that opened an alert through the estimates of silent ones. It now counts as one of those that are left. The
   search's other finds were microphones 15 dB high, which is about the screen's least margin at their spacing.

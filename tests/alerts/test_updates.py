@@ -164,3 +164,13 @@ def test_a_source_as_small_as_one_gateway_is_vouched_for_by_the_few_other_sensor
     distance_m = KDTree(xy_m[own]).query(xy_m)[0]
     fleet.run(1, np.where(distance_m <= np.sort(distance_m[~own])[reached - 1], 400, 12))
     assert (Doubt.REWIRED in fleet.publisher.screen.memory.doubt) == doubted
+
+
+def test_no_doubt_begins_while_the_one_gateway_that_a_small_source_may_reach_is_late():
+    """It has few of the sensors within reach, but many of the nearest."""
+    fleet = Fleet(SMOKE, gateways=16, each=16)
+    fleet.run(5, 12)
+    own, xy_m = fleet.gateway == 6, fleet.layout.city.xy_m
+    nearest = fleet.gateway[~own][np.argsort(KDTree(xy_m[own]).query(xy_m[~own])[0], kind="stable")[:12]]
+    fleet.run(1, np.select([own, fleet.gateway == np.bincount(nearest).argmax()], [400, np.nan], 12))
+    assert Doubt.REWIRED not in fleet.publisher.screen.memory.doubt

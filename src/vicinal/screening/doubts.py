@@ -22,7 +22,7 @@ STILL = 1 / 3
 REACH = 2.0
 """Air that crosses a gateway's sensors within a window soon reaches those within this many of its widths."""
 HEARD_SHARE = 0.75
-"""Of the sensors within that reach. So many must be on gateways that are heard, to show a sharp end."""
+"""A sharp end shows only if this share of the sensors in reach, and of the nearest, have a heard gateway."""
 SMALL_SHARE = 0.15
 """Of the network. A gateway that is less than this, and leaps alone, begins a doubt even if it is not odd."""
 PEERS = 3
@@ -131,9 +131,10 @@ class Doubts:
         near = self._tree.query(xy_m, len(members) + 4 * WITNESSES, distance_upper_bound=reach_m)[1]
         near = np.unique(near[near < len(leap)])
         near = near[~whole[self._gateway[near]]]
-        heard = self._count(np.isfinite(leap))[self._gateway[near]] > 0
-        near = near[np.isfinite(leap[near]) & (heard.sum() >= HEARD_SHARE * len(near))]
         near = near[np.argsort(KDTree(xy_m).query(self._xy_m[near])[0], kind="stable")]
+        heard = self._count(np.isfinite(leap))[self._gateway[near]] > 0
+        enough = all(part.sum() >= HEARD_SHARE * len(part) for part in (heard, heard[:WITNESSES]))
+        near = near[np.isfinite(leap[near]) & enough]
         return np.asarray(leap[near] / np.nanmedian(leap[members]) > STILL)
 
     def _beside_peers(self, values: Floats, instead: Floats, odd: Bools) -> Floats:
