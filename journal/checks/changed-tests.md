@@ -70,3 +70,20 @@ Each is by a model tester who did not write the change.
 | c56c703a | `second-restarts` begins only with time left to judge it | No check changed |
 | fe212713 | A mixed fleet's means span at least two windows | The same for windows of up to 30 s. On longer ones the workload now avoids a case that the checker misjudged, so no fault test has a mean of exactly one window |
 | e33de830 | `restore` goes by the present replicas | As strict. No check changed |
+| 5660299c | The filter of evidence microphones is put back | It had a second reading, by another model. That reader also found the three weak checks below |
+| 2a49e5ad | The bench's test of a stall runs 36 windows in place of 16 | As strict. The late gateway's silence now outlasts the stall at both ends |
+| 20a1dcb5 | The bench's readers give the first measured window its 15 s, and do not time the lead-in | The old rule demanded more than is promised. **The new one excused an empty history throughout any stall.** In 94d713a0 the reader made a stall owe what was due before it, with a test |
+| 37eabeb9 | The nodes' live tests kill a node's children with it, and wait for every district's alert | The assertions are the same. **But no test was left that kills a node alone,** as `kill -9` does. In 690f7797 the reader restored one, which also demands that the children end |
+| 358922ab, 2b1b0968 | Alerts' tests have a fixed date; three property tests have fixed examples and no deadline | No check changed. Each run now tries the same cases |
+| 57d109e1 | The simulation applies its archive only after an upgrade | No check changed, and that `apply` must succeed |
+| 14f31965, 1c2fe915, 0da70747, 15b19651 | Another core is starved; one more case; new names | As strict |
+
+## Three weak checks
+
+A model tester tightened these in 3ebe6a03 and 4f56df72. Those commits, 94d713a0 and 690f7797 had no second reader.
+
+| Check | It passed | Now |
+|---|---|---|
+| `tests/alerts/test_live.py` | When the node that it killed had sent nothing | It kills the node whose log has the most openings, once all three have the receipts. It passed ten times of ten on busy cores |
+| The outside check of an alert's deadline | An alert that was withdrawn or replaced in the middle of a spell | One must be open at the deadline, unless it cleared after the spell |
+| The outside check's verdict | A promise that had no case | Such a run is `INCOMPLETE`, and exits 1 |

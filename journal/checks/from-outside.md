@@ -44,6 +44,18 @@ restored from the old backup, and at last all were, with no gateway running. The
 
 **At 1bb27f2d, 0.1.0, 0.2.0 and 0.3.3 all passed.** Each had over 316,000 rows and 2,300 acknowledged reports, and its backups gave back all 49,104 results that had been read.
 
+## The stricter checker
+
+Since [4f56df72](changed-tests.md#three-weak-checks), a run passes only if each promise in `checks.py` had a case. Spells at a run's ends are judged too, and
+faults go on until one outage has had a majority throughout. Three promises have new checks: late data raises an estimate's version, a partial answer
+names what it leaves out, and a version has one likely range, within its bound. An alert that is due while there is no majority is still not timed.
+
+| Run | Commit | Result |
+|---|---|---|
+| The record of 34 faults above, judged again | 1bb27f2d | Nothing broke, in 69 spells and 1,031 partial answers. It is incomplete, since it asked for no likely range |
+| 0.3.3, 16 gateways, three cores | 0f257494 | The old checker passed it without judging any alert's end. The new one judges four, and passes the same record |
+| Faults, seed 3, 36 gateways, an archive, three cores | 28480916 | Passed, with 12 faults. The longest wait was 3.9 s, and coverage 99.3% |
+
 ## Earlier runs
 
 All were on three cores.
