@@ -2,13 +2,13 @@
 
 import asyncio
 import math
-import time
 from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import aiohttp
 from msgspec.structs import replace
 
+from tests.alerts.site import NOW_S
 from tests.alerts.test_delivery import Hook
 from vicinal.alerts.notify.context import Intervals, OutageNews, SenderContext
 from vicinal.alerts.notify.outages import OutageAlertmanagerSender, OutageWebhookSender
@@ -17,8 +17,9 @@ from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, receivers_of
 from vicinal.site.alerts_file import AlertSettings
 
 NODES = ("n1", "n2", "n3")
-OPEN = OutageNews("7-a", datetime.now(UTC), None, False, "Outage.", "http://map", {"state": "open"})
-ENDED = replace(OPEN, end=datetime.now(UTC), outage={"state": "ended"})
+JUST_NOW = datetime.fromtimestamp(NOW_S - 1, UTC)
+OPEN = OutageNews("7-a", JUST_NOW, None, False, "Outage.", "http://map", {"state": "open"})
+ENDED = replace(OPEN, end=JUST_NOW, outage={"state": "ended"})
 
 
 def with_nodes(story):
@@ -46,7 +47,7 @@ def with_nodes(story):
                     DeliveryLog(folder),
                     session,
                     Intervals(rank_s=0),
-                    time.time,
+                    lambda: NOW_S,
                 )
                 context = SenderContext(*own, None, None, speakers, None, ask, (0, 0), outages)
                 site.senders[name] = kind(Receiver("webhook", site.hook.url, for_outages=True), context)
@@ -92,7 +93,7 @@ async def test_a_webhook_that_was_down_gets_the_start_before_the_end(site, start
 @with_nodes
 async def test_after_a_recut_to_other_nodes_only_those_send_and_they_repeat_nothing(site, start):
     await start("n1").send()
-    site.recut_s, site.news = time.time(), [ENDED]
+    site.recut_s, site.news = NOW_S, [ENDED]
     await site.senders["n1"].send()
     assert keys(site) == ["7-a.outage_started"]
     heir = start("n4")

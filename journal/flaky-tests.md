@@ -1,0 +1,29 @@
+# Tests that fail by chance
+
+Two full runs had each failed on one live test. A model read the tests that use real time or real processes. It then ran
+most of the live ones once on five crowded cores, with a preloaded library that put midnight UTC inside each test, and
+most of the others that read the clock at 00:20 UTC, ten weeks ahead.
+
+| Cause | Found by | Change |
+|---|---|---|
+| Tests with deadlines began beside 13 tests of old releases, each with about 12 processes | Running | On 12 cores or more, `.ci/run` runs them first, with six cores each |
+| The starved core was one to which the bench pins a node | Reading | It is the first core |
+| Outage messages were dated at collection, and expired if their test ran an hour later | The later date | A fixed clock |
+| Alert tests took their windows from the clock, and ids depend on the phase | Reading | A fixed time, except with Alertmanager |
+| Hypothesis had a deadline and new examples unless `CI` was set | Running | Its `ci` profile everywhere |
+| A killed node's busy child could write to a folder that was being deleted | Reading | Children are killed and awaited |
+| The first open alerts were taken for all of them | Reading | A wait for every district |
+| `vicinal init` chose ports outside the worker's share | Reading | It keeps to the share |
+| Growth of the table of interned strings could count as a site's memory | Reading | Nothing is interned while measuring |
+
+A starved upgrade also showed a fault of the product: upgraded nodes raised a false `dark` alert for a cell on old nodes.
+
+Wrong guesses: the estimator's draws are seeded by the window, but over 11 start times the bench's lowest coverage stayed
+between 98.9% and 99.2%, against a limit of 93%. Five simulations gave equal verdicts under two hash seeds. No failure was
+traced to midnight.
+
+## What remains
+
+No limit was loosened, so tests marked `loaded` still fail when their nodes are starved. The reader in
+`tests/node/changing.py` counts a silence of 0.8 s as a refusal. `tests/chaos/test_rolls.py` has failed on two cores: six
+nodes' first history reads took over 8 s, and the upgrade began too late to leave time for the second roll.
