@@ -139,6 +139,7 @@ nodes then left no idle time.
 | The same, with `--cells 2` | 14102 | d615d4fc | 23 | 18.7 s | 10.3 s | Fail: two late windows, each just after a node's start |
 | B | 14103 | 28480916 | 21 | 12.4 s | 23.6 s | Fail: publishing took 46.5 s to resume after `restore-all`, and 17 messages were late |
 | B, alone | 14104 | e3caaf86 | 28 | 9.1 s | 24.3 s | Pass |
+| `--gateways 40 --minutes 7 --history 120 --cells 2`, alone | 14105 | d6d01980 | 17 | 4.3 s | 7.3 s | Pass |
 
 Both failures were of time alone. In 14102, workers published those or the next windows as `overloaded`. In 14103 the nodes had caught up after 12 s, and the rest
 went on loading seven cells. On a copy of that disk, a worker's imports take 2 s of processor time. Each cell takes 0.2 to 1.2 s to read its history, and
