@@ -121,3 +121,10 @@ An opening that is first told under a restated key was told again after the next
 ended. Three runs of the history check found that. I first took it for the price of two restores, but a webhook's first start is enough for the
 first half. Sending the plain key beside each restated one would page twice after every restore. So a backup now has the webhooks' receipts, and
 a restored node repeats none of those messages, except to restate an alert that is open.
+
+## Silent peers
+
+In seed 13006 a restored node was cut off 8 s after a start, before its turn to ask for receipts. It took silence for a lack of them, and
+restated 20 openings. Waiting for an answer without limit would lose the message wherever blocks flow but questions time out. So a restatement
+waits 30 s for any peer. On 10 s windows a node that is cut off has fallen silent by then, as its block is too old. On windows of over 15 s it can
+still restate. An alert whose end this node has itself told is reopened without the wait.

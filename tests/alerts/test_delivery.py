@@ -326,7 +326,7 @@ async def test_an_alert_that_goes_on_after_a_lost_block_had_cleared_it_is_told_a
 
 @with_webhook
 async def test_an_alert_that_another_replaces_is_closed_only_where_it_was_told(hook, nodes):
-    cell = nodes.cell
+    cell, nodes.intervals = nodes.cell, replace(INTERVALS, silence_s=0.3)
     cell.run(4)
     behind, first = cell.cut_off(), cell.window
     cell.run(8, mean=36, only=None)

@@ -161,7 +161,6 @@ def test_an_opening_that_was_first_told_after_one_restore_has_the_same_key_after
     assert len({each.key for each in inbox if each.event == "opened"}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes their silence for a lack of receipts")
 def test_a_restored_node_restates_nothing_while_the_peers_that_have_receipts_are_silent(tmp_path, inbox):
     nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
 
@@ -179,6 +178,22 @@ def test_a_restored_node_restates_nothing_while_the_peers_that_have_receipts_are
 
     play(story())
     assert [each.event for each in inbox if each.restated] == [] and "opened" in inbox.events
+
+
+def test_an_open_alert_is_restated_even_if_no_peer_ever_answers(tmp_path, inbox):
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+
+    async def story():
+        nodes.cell.run(4, mean=36)
+        go_back(nodes, dict(nodes.cell.summaries))
+        nodes.start(0)
+        for _ in range(3):
+            assert "opened" not in inbox.events
+            await publish(nodes.cell, 1, mean=36)
+        await nodes.stop()
+
+    play(story())
+    assert [each.event for each in inbox if each.restated] == ["opened"]
 
 
 @pytest.mark.parametrize("ends_after_s", [0.1, 0.4, 0.7, 1.2, 2, 30])

@@ -29,6 +29,8 @@ class Intervals:
     retry_s: float = 0.5
     retry_s_max: float = 4.0
     post_s_max: float = 10.0
+    silence_s: float = 30.0
+    """How long a node waits for any peer's receipts before it restates an open alert."""
 
 
 class OutageNews(msgspec.Struct):

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from vicinal.aio import monotonic_s
 from vicinal.alerts.notify.context import SenderContext
+from vicinal.alerts.notify.progress import SILENCE
 from vicinal.alerts.notify.receiver import Receiver, recall, remember
 from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, is_behind
 from vicinal.alerts.state import ENDINGS, Alert, Correction, Event, Key, Link, public_rule
@@ -98,6 +99,8 @@ class _Item(NamedTuple):
     step: int = 0
     is_old: bool = False
     """Whether its record had ended before the receipts began. It is then likely a repeat."""
+    reopens: bool = False
+    """Whether the webhook has accepted an end of this alert, which goes on."""
 
     @property
     def lane(self) -> tuple[Key, bool]:
@@ -145,6 +148,7 @@ class WebhookSender:
         """Accepted before the backup from which this disk was restored. Only open alerts are told again."""
         self._ours_s: dict[str, float] = {}
         """When each owed message falls to this node, by the monotonic clock."""
+        self._owed_since_s: dict[str, float] = {}
         self._failures: Counter[str] = Counter()
         self._sending: dict[tuple[Key, bool], asyncio.Task[bool]] = {}
         self._accepts, self._surveyed = True, False
@@ -198,6 +202,7 @@ class WebhookSender:
         snapshot, context = await self._context.snapshot(), self._context
         owed, now_s = self._owed(snapshot), monotonic_s()
         self._ours_s = {item.key: self._ours_s.get(item.key) or now_s + self._delay_s(item) for item in owed}
+        self._owed_since_s = {key: self._owed_since_s.get(key, now_s) for key in self._ours_s}
         self._keep_order(owed)
         self._failures = Counter({key: count for key, count in self._failures.items() if key in self._ours_s})
         due = [item for item in owed if self._ours_s[item.key] <= now_s and item.lane not in self._sending]
@@ -253,13 +258,15 @@ class WebhookSender:
         """Whether it raises an open alert whose end may have been told before the receipts began."""
         return item.raises and item.time_s < self._receipts.began_s
 
+    def _is_restated(self, item: _Item, snapshot: Snapshot) -> bool:
+        """Whether its end may have been told from blocks that are lost. Its own key would then be dropped."""
+        return self._is_inherited(item) and _resumed(item, snapshot) > 0
+
     def _is_unsure(self, item: _Item, snapshot: Snapshot) -> bool:
         """Whether its key or its turn depends on the peers' receipts, or on a gap that may be under way."""
         if self._is_inherited(item) and not snapshot.has_every_ending(item.track[1]):
             return True
-        return not self._surveyed and (
-            item.is_old or (self._is_inherited(item) and _resumed(item, snapshot) > 0)
-        )
+        return not self._surveyed and (item.is_old or self._is_restated(item, snapshot))
 
     def _replicas(self, item: _Item) -> list[str]:
         return list(self._context.replicas(item.track[1] or None))
@@ -289,12 +296,13 @@ class WebhookSender:
         self._changes += len(theirs)
         outdated = self._go_back_to(min((each.since_s or math.inf for each in answers), default=math.inf))
         busy = {self._replicas(item)[0] for item in due if item.key in theirs and self._rank(item)}
-        left = []
+        cut_off, left = bool(answers) and all(answer == SILENCE for answer in answers), []
         for item in (item for item in due if item.key not in theirs):
             head = snapshot.status.heads.get(item.track[1])
             ends = item.event in (*ENDINGS, RESTORED)
             unconfirmed = ends and not context.is_confirmed(item.track[1], snapshot, answers)
             unconfirmed |= outdated and item.event == RESTORED
+            unconfirmed |= cut_off and self._awaits_receipts(item, snapshot)
             if unconfirmed or (head and not head.is_checkpoint and is_behind(head, answers)):
                 self._ours_s[item.key] = monotonic_s() + context.intervals.retry_s
             elif self._rank(item) and self._replicas(item)[0] in busy:
@@ -303,6 +311,11 @@ class WebhookSender:
                 left.append(item)
         self._keep_order([item for item in due if item.key not in theirs])
         return [item for item in left if self._ours_s[item.key] <= monotonic_s()]
+
+    def _awaits_receipts(self, item: _Item, snapshot: Snapshot) -> bool:
+        """A restated opening pages again, so silent peers get time to say that it has been told."""
+        patient = monotonic_s() < self._owed_since_s[item.key] + self._context.intervals.silence_s
+        return patient and not item.reopens and self._is_restated(item, snapshot)
 
     def _without_early_lists(self, items: list[_Item], owed: list[_Item]) -> list[_Item]:
         """A district's `RESTORED` waits for its openings, so that none follows a list that leaves it out."""
@@ -358,9 +371,8 @@ class WebhookSender:
         if self._finishing:
             return False
         message = _message(item, snapshot, context)
-        if self._is_inherited(item) and (resumed := _resumed(item, snapshot)):
-            # Its end may have been told from blocks that are lost, and then its own key would be dropped.
-            message.key, message.restated = f"{item.key}.restored.{resumed}", True
+        if self._is_restated(item, snapshot):
+            message.key, message.restated = f"{item.key}.restored.{_resumed(item, snapshot)}", True
         error = await self.receiver.post(context.session, message, message.key)
         if item.track[1] and not (error and self._failures[item.key]):
             about = (message.key, item.event, public_rule(item.track[0]), item.track[1])
@@ -412,7 +424,7 @@ def _reopenings(snapshot: Snapshot, items: list[_Item], accepted: Iterable[str])
     """An alert is told again if it goes on after a block that was passed over had its end told."""
     ends = {found[1]: int(found[2]) for key in accepted if (found := _ENDING_KEY.fullmatch(key))}
     return [
-        item._replace(key=f"{item.key}.{end}")
+        item._replace(key=f"{item.key}.{end}", reopens=True)
         for item in items
         if item.raises and isinstance(alert := item.record, Alert) and (end := ends.get(alert.id))
         if snapshot.status.heads[alert.district].checkpoint > end
