@@ -11,5 +11,9 @@
 - **Fix:** A hazard in any block that is no checkpoint is urgent, as is the start of a gap that a new evaluator reads of.
   The mark stays until the spell is told. An urgent review takes in the findings that it would otherwise cut in two.
 - **Cost:** Late data beside such a spell is reviewed with it, so it may be corrected sooner, and then again.
+- **A second cause:** An urgent run is joined to the late data beside it, and a new evaluator joins all that it reads. A run
+  longer than the judge's memory of 64 to 96 windows, or one that had run out of time, was not reviewed before the next block.
+  In a mixed fleet's record, four checkpoints listed such a run as unreviewed, and the spell came after 84 s. Seed 13005 fits
+  too, but its record was not kept. The urgent windows of such a run are now reviewed by themselves first.
 - **Still open:** The correction [waits for a checkpoint](alert-in-missed-window-is-late.md).
 - **Tests:** Those that follow the first expected failure in `tests/alerts/test_gaps.py`

@@ -181,6 +181,36 @@ def test_a_spell_in_missed_windows_is_told_at_once_by_a_builder_that_has_just_st
     assert corrected(cell.run(1)) == {missed}
 
 
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_spell_in_missed_windows_does_not_wait_for_the_review_of_a_long_backlog_beside_it(restarted):
+    cell = Cell([AT_ONCE])
+    missed = cell.run(400).window + 1
+    cell.miss(3)
+    cell.run(4)
+    for window in range(missed - 399, missed, 2):
+        cell.revise(window)
+    for step, mean in enumerate([36, 36, 20]):
+        cell.commit(cell.build(missed + step, mean=mean))
+    if restarted:
+        cell.evaluator = cell.replica()
+    assert corrected(cell.run(1)) == {missed, missed + 1}
+    cell.run(12)
+    assert len(cell.records()) == 1 and not cell.evaluator.unreviewed
+
+
+def test_a_spell_in_missed_windows_is_told_at_once_although_its_review_ran_out_of_time():
+    cell = Cell([AT_ONCE])
+    missed = cell.run(4).window + 1
+    cell.miss(3)
+    cell.run(4)
+    cell.commit(cell.build(missed, mean=36))
+    cell.evaluator = cell.replica()
+    cell.evaluator.review(for_s=-1)
+    assert corrected(cell.run(1)) == {missed}
+    cell.run(12)
+    assert len(cell.records()) == 1 and not cell.evaluator.unreviewed
+
+
 def test_the_rest_of_a_spell_is_told_at_once_when_another_builder_has_told_its_start():
     cell = Cell([AT_ONCE])
     missed = cell.run(4).window + 1

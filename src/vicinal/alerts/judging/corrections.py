@@ -121,6 +121,8 @@ class Reviewer:
         """The first window that has been revised since the review that is under way began."""
         self._touched: dict[int, int] = {}
         """For each window that was revised lately, the newest window at that time."""
+        self._urgent: set[tuple[int, int]] = set()
+        """The first and last window of each recent urgent run, before it was joined to others."""
         self.findings: list[Finding] = []
 
     @property
@@ -138,6 +140,8 @@ class Reviewer:
     def _add(self, run: _Run, now: int) -> None:
         """Joins it to the runs near it, but for those that are set for a later time."""
         first, last, near = run.first, run.last, self._judge.span + 1
+        if run.urgent:
+            self._urgent = {span for span in (*self._urgent, (first, last)) if self._is_at_hand(span[0], now)}
         begun = [each for each in self._runs if each.since <= now and each.end == FOREVER]
         for other in [each for each in begun if each.first - near <= last and first <= each.last + near]:
             self._runs.remove(other)
@@ -161,9 +165,17 @@ class Reviewer:
         return at_once or newest - run.latest >= self._settle or newest - run.since >= self._wait_max
 
     def review_urgent(self, newest: int) -> None:
-        """Reviews the urgent runs that need nothing from the disk, for a block that is about to be built."""
+        """Reviews the urgent runs that need nothing from the disk, for a block that is about to be built.
+
+        Of a run that is longer or is under way, it reviews only the urgent part, and the rest takes its time.
+        """
+        slow = [run for run in self._runs if not self._is_at_hand(run.first, newest)]
+        slow += [self._under_way[0]] if self._under_way else []
+        spans, self._urgent = [span for span in self._urgent if self._is_at_hand(span[0], newest)], set()
+        if ends := [at for span in spans for at in span if any(run.first <= at <= run.last for run in slow)]:
+            deque(self._review(_Run(min(ends), max(ends), newest, newest, urgent=True), newest), 0)
         for run in [run for run in self._runs if run.urgent]:
-            if run in self._runs and self._remembers(run.first - self._judge.hold, newest):
+            if run in self._runs and self._is_at_hand(run.first, newest):
                 self._runs.remove(run)
                 deque(self._review(run, newest), 0)
 
@@ -222,7 +234,7 @@ class Reviewer:
     def _widen(self, run: _Run, newest: int) -> None:
         """Takes in the recent findings that its review would cut, so that one block tells a whole spell."""
         hold, reach = self._judge.hold, self._judge.reach
-        found = [f.correction for f in self.findings if self._remembers(f.correction.first - hold, newest)]
+        found = [f.correction for f in self.findings if self._is_at_hand(f.correction.first, newest)]
         while cut := [
             each
             for each in found
@@ -272,6 +284,10 @@ class Reviewer:
         for last in {last for _, last in later}:
             first = min(first for first, its in later if its == last)
             self._runs.append(_Run(first, last, last, last - self._settle))
+
+    def _is_at_hand(self, first: int, newest: int) -> bool:
+        """Whether a run from this window on can be reviewed from memory."""
+        return self._remembers(first - self._judge.hold, newest)
 
     def _remembers(self, window: int, newest: int) -> bool:
         return self._recent.judge.remembers(window) and window > newest + 1 - self._recent.length
