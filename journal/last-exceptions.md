@@ -78,7 +78,18 @@ decided but unconfirmed for three windows or more, which real repair ends in sec
 |---|---|---|
 | 3089 | An alert began between two endings of its predecessor, and was taken for one that had ended | It is closed as a twin |
 | 3350 | A reader could not read the second of two endings, and a fork led it to the first | A track's walk stops at its first unread window |
-| 3129, 3191 | A reader without the checkpoint listed an alert that the checkpoint had gone on without | Open, as an expected failure. Both answers named the district `unavailable`, and hiding such alerts would hide real hazards |
+| 3129, 3191 | A reader without the checkpoint listed an alert that the checkpoint had gone on without | See [below](#builders-with-disks). Both answers named the district `unavailable`, and hiding such alerts would hide real hazards |
 
 With that wait gone, 3 of the fresh seeds 2000 to 2099 failed. Traced, 2007 and 2075 are that limit. In 2078 twins from two epochs had both been carried into one,
 where readers did not look for twins. They now always do. No fresh seeds were run after that, and each fresh hundred has so far shown something.
+
+### Builders with disks
+
+We had concluded from seeds 3129 and 3191 that such an alert gets no ending. That was the schedules' doing: their builders had no disk, so they never
+looked into their gaps. With `has_disk`, every alert of both seeds is listed in the end. In 3191 three are absent for two windows, until their block reaches a builder,
+and that stays an expected failure. The disks also showed two faults in taking up a gap, each of which ended an alert a second time.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 3129 | A district left the site and returned, and a gap had an alert from before it left | Only its present tenure counts |
+| 33, on 10 s windows | The disk had one earlier cell's block of a window, and lacked the other's, which had the ending | The gap waits for the district's own block |

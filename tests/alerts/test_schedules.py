@@ -9,6 +9,7 @@ import math
 import os
 import random
 from collections import Counter, defaultdict
+from copy import copy
 from types import SimpleNamespace
 
 import msgspec
@@ -31,12 +32,13 @@ SEEDS = int(os.environ.get("ALERT_SCHEDULES", "40"))
 
 
 class Schedule:
-    def __init__(self, path, seed, timing=None, asks_majority=False, cut_off_for=math.inf):
+    def __init__(self, path, seed, timing=None, asks_majority=False, cut_off_for=math.inf, has_disk=False):
         """A builder that `asks_majority`, as a real one does, has all that its own cell can confirm.
 
-        It can be `cut_off_for` so many windows from what an earlier cell has confirmed.
+        It can be `cut_off_for` so many windows from what an earlier cell has confirmed. If it `has_disk`, as
+        a real one does, it keeps the blocks that it gets, and looks in them for what was told in its gaps.
         """
-        self.asks_majority, self.cut_off_for = asks_majority, cut_off_for
+        self.asks_majority, self.cut_off_for, self.has_disk = asks_majority, cut_off_for, has_disk
         self.rng = rng = random.Random(seed)
         site, cells = make_site(
             path, DISTRICTS, RULES, start=180_000_000, sensors_max=rng.choice([12, 24, 48]), timing=timing
@@ -75,12 +77,18 @@ class Schedule:
             for (cell, at), left in self.left.items()
         )
 
+    def new_builder(self, name):
+        disk = {cell: copy(each) for cell, each in self.cells.items()}
+        for each in disk.values():
+            each.summaries, each.serials = {}, {}
+        return heir(self.site, disk, name, [each for cell, each in disk.items() if cell != name]), set(), disk
+
     def build(self, name, window, faulty):
         """By either of two replicas, which may have restarted on an old disk, or be cut off from a cell."""
         rng, turn = self.rng, (name, self.rng.randrange(2))
         if turn not in self.builders or (faulty and rng.random() < 0.15):
-            self.builders[turn] = heir(self.site, self.cells, name, hidden=range(1 << 48)), set()
-        evaluator, noted = self.builders[turn]
+            self.builders[turn] = self.new_builder(name)
+        evaluator, noted, disk = self.builders[turn]
         cut_off = {cell for cell in self.cells if faulty and rng.random() < 0.15}
         begins, districts = self.site.span(name)[0], set(self.site.cell(name).districts)
         for cell, at in rng.sample(list(self.decided), len(self.decided)):
@@ -90,6 +98,10 @@ class Schedule:
             if ours and (cell, at) not in noted and (cell not in cut_off or fetched):
                 noted.add((cell, at))
                 evaluator.note(self.decided[cell, at], None if cell == name else self.cells[cell].layout)
+                if self.has_disk:
+                    disk[cell].summaries[at], disk[cell].serials[at] = self.decided[cell, at], 1
+        if self.has_disk:
+            evaluator.review()
         heat = {"mean": rng.choice([25, 40]), "only": rng.choice([None, None, *DISTRICTS])}
         self.undecided.append((name, summary := self.cells[name].build(window, evaluator, **heat)))
         state = decode(summary.alerts)
@@ -163,10 +175,32 @@ def test_it_is_one_story_when_two_blocks_end_one_alert(tmp_path, seed):
     assert not findings.examples and findings.evidence["alerts"] >= 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is left to a correction")
 @pytest.mark.parametrize("seed", [3129, 3191])
 def test_an_alert_that_was_listed_only_for_an_unavailable_district_gets_an_ending(tmp_path, seed):
-    schedule, findings = Schedule(tmp_path, seed, Timing(120, 12), True, cut_off_for=2), Findings()
+    schedule = Schedule(tmp_path, seed, Timing(120, 12), True, cut_off_for=2, has_disk=True)
+    asyncio.run(schedule.run())
+    answers = [msgspec.json.decode(body) for _, body in schedule.answers]
+    in_the_end = {alert["id"] for alert in answers[-1]["open"] + answers[-1]["past"]}
+    assert {alert["id"] for answer in answers for alert in answer["open"]} <= in_the_end
+
+
+AWAITS_ITS_BLOCK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an alert leaves the list until its block reaches a builder"
+)
+
+
+@pytest.mark.parametrize("seed", [3129, pytest.param(3191, marks=AWAITS_ITS_BLOCK)])
+def test_it_is_one_story_when_builders_take_up_what_was_told_in_their_gaps(tmp_path, seed):
+    """In the first, a district leaves the site and returns, and a gap has an alert from before it left."""
+    schedule = Schedule(tmp_path, seed, Timing(120, 12), True, cut_off_for=2, has_disk=True)
+    findings = Findings()
+    asyncio.run(schedule.run())
+    alerts_tell_one_story(schedule.answers, findings)
+    assert not findings.examples
+
+
+def test_a_new_cell_withdraws_no_alert_whose_ending_is_in_a_block_that_it_has_yet_to_get(tmp_path):
+    schedule, findings = Schedule(tmp_path, 33, has_disk=True), Findings()
     asyncio.run(schedule.run())
     alerts_tell_one_story(schedule.answers, findings)
     assert not findings.examples

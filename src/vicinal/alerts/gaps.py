@@ -7,12 +7,12 @@ third and a disk that has since been lost. So after one that could hide a whole 
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from functools import cache
+from functools import cache, partial
 
 from msgspec.structs import replace
 
 from vicinal.alerts import lifecycle
-from vicinal.alerts.history import History, linked, records_in
+from vicinal.alerts.history import History, linked
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS, merged
 from vicinal.alerts.state import Alert, Gap, Key, Link, State, Track, decode
 from vicinal.core.errors import Unavailable
@@ -47,10 +47,14 @@ class Gaps:
             missing = set(range(start, search.end)).difference(history.serials(start, search.end))
             start = max(missing, default=start - 1) + 1
             states = (decode(summary.alerts) for summary, _ in history.summaries(start, search.end))
-            found = [state.of_districts(history.since) for state in states if state and state.live]
+            found = [self._ours(state) for state in states if state and state.live]
             search.states += found
             search.end = first if any(state.is_checkpoint for state in found) else start
             yield from found
+
+    def _ours(self, state: State) -> State:
+        """A district that has left the site and returned starts afresh. Its old alerts ended as it left."""
+        return state.of_districts({name for name, at in self._history.since.items() if at <= state.window})
 
     def join(self, gap: Gap, window: int, tracks: dict[Key, Track], records: list[Link]) -> bool:
         """Adds what was told in the gap to a checkpoint's tracks and records, if all that is known yet."""
@@ -58,12 +62,24 @@ class Gaps:
             return False
 
         @cache
-        def records_at(at: int) -> list[Link]:
-            return records if at == window else records_in(self._history, at, patient=True)
+        def states_at(at: int) -> list[State]:
+            return [
+                state for each, _ in self._history.summaries(at, at + 1) if (state := decode(each.alerts))
+            ]
+
+        def records_of(district: str, at: int) -> list[Link]:
+            """Before a recut, the disk may have a window of one cell and lack that of another."""
+            if at == window:
+                return records
+            for state in states_at(at):
+                if state.index is None or district in state.index.districts:
+                    return list(state.records)
+            raise Unavailable("a record has yet to reach this disk")
 
         for key, theirs in merged(search.states).items():
             ours, head = tracks.get(key) or Track(*key), theirs.closed_at
             since = min(gap[0], theirs.alert.steps[0].window if theirs.alert else window) - LOOK_BACK_WINDOWS
+            records_at = partial(records_of, key[1])
             try:
                 ended = {alert.id for alert in linked(key, head, Alert, gap[0], records_at)}
                 heads = (ours.closed_at, *ours.forks) if ended or theirs.alert else ()
