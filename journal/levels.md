@@ -51,3 +51,8 @@ the node had served 10 of 66. It now has Yates's correction.
 The failure of every reader's connection on conda-forge's Python came from a socket option whose name that build lacks.
 On 3.15 the read process also opened its port before it had joined its node, which then was never safe to stop. The pinned NumPy and
 SciPy have no wheels for 3.15, so it has pins of its own.
+
+## A false `dark` during a slow upgrade
+
+Nodes of level 1 answer no survey for stopped cells. On starved cores, a roll left all of one cell's nodes on that release for over 45 s after a
+majority of the registrars had been upgraded, and those raised `dark` for a cell that was publishing. Silence now counts only from level 2.

@@ -28,10 +28,10 @@ SETTINGS = AlertSettings(
 
 
 class Nodes:
-    def __init__(self, path, runner):
+    def __init__(self, path, runner, **options):
         hosts = [f"host{number}.invalid:8400" for number in range(6)]
         city = town(("north", "south")).city
-        self.site = create_site(path / "site", city, hosts, sensors_max=len(city) // 2)
+        self.site = create_site(path / "site", city, hosts, sensors_max=len(city) // 2, **options)
         self.cell = self.site.newest.cells[1]
         assert self.cell.replicas == ("n4", "n5", "n6")
         self._path, self._runner, self._watches, self._tasks, self._newest = path, runner, {}, {}, {}
@@ -95,7 +95,7 @@ class Nodes:
 
 
 @pytest.fixture
-def nodes(tmp_path, monkeypatch):
+def nodes(tmp_path, monkeypatch, request):
     async def post(receiver, session, body, key=None):
         if made.refusing:
             return "it answered 500"
@@ -108,7 +108,7 @@ def nodes(tmp_path, monkeypatch):
     monkeypatch.setattr(Receiver, "post", post)
     monkeypatch.setattr(asyncio, "to_thread", at_once)
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-        yield (made := Nodes(tmp_path, runner))
+        yield (made := Nodes(tmp_path, runner, **getattr(request, "param", {})))
 
 
 def steps(nodes, *events):
@@ -162,6 +162,13 @@ def test_a_cell_on_retired_nodes_is_not_taken_for_stopped_while_it_waits_to_move
     decide(nodes.site, 100, retire_nodes=nodes.cell.replicas)
     nodes.wait(120)
     assert nodes.stored() == {()}
+
+
+@pytest.mark.parametrize("nodes", [{"level": 1}], indirect=True)
+def test_a_cell_whose_nodes_have_yet_to_be_upgraded_is_not_taken_for_stopped(nodes):
+    nodes.kill(*nodes.cell.replicas)  # The release before publishes, but answers no survey.
+    nodes.wait(120)
+    assert nodes.stored() == {()} and not nodes.hook
 
 
 def test_a_webhook_that_was_down_gets_both_steps_in_order(nodes):
