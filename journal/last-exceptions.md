@@ -93,3 +93,9 @@ and that stays an expected failure. The disks also showed two faults in taking u
 |---|---|---|
 | 3129 | A district left the site and returned, and a gap had an alert from before it left | Only its present tenure counts |
 | 33, on 10 s windows | The disk had one earlier cell's block of a window, and lacked the other's, which had the ending | The gap waits for the district's own block |
+
+| Schedules, run before the second fix | Failed | Since |
+|---|---|---|
+| 3000 to 3119, on 120 s windows with disks | None | |
+| 0 to 119, on 10 s windows with disks | 7 | Six pass with that fix. **Open:** in 64, a twin is `withdrawn` and not `replaced`, by the block that ends its heir |
+| 1000 to 1149, on 10 s windows without disks | 1 | **Open:** in 1102 an ended alert is listed as open again. It failed before these changes too, and was not traced |
