@@ -31,9 +31,12 @@ fault, which is counted too.
 | 23 | 0f257494 | All, 22 | 20 | 70 | 4 | Pass |
 | 24 | 0f257494 | All, 35 | 21 | 65 | 4 | **Fail:** a real noise got only a warning |
 | 25 | 0f257494 | Healing, 37 | 20 | 49 | 16 | **Fail:** eleven slow reads |
+| 26 | 94d713a0 | All, 38 | 24 | 79 | 5 | **Fail:** eight slow reads |
+| 27 | 94d713a0 | All, 39 | 22 | 70 | 4 | **Fail:** one slow read |
+| 28 | 94d713a0 | Healing, 40 | 22 | 51 | 17 | **Fail:** one slow read |
 
-On six nodes and three spares, runs 7, 11, 16 and 20 passed with 255 faults and 30 replacements, against a target of 200 with 20. But they are of four commits, and only
-run 20 has all the fixes below. Nine runs failed, among them all six earlier long runs of healing, on slow or refused reads. No judged run lost an acknowledged report, or gave
+On six nodes and three spares, runs 7, 11, 16, 20 and 23 passed with 325 faults and 34 replacements, against a target of 200 with 20. But they are of five commits, and
+most long runs failed, nearly all on slow reads of history. None up to 28 has the fix for run 25, which is 8a68f408. No judged run lost an acknowledged report, or gave
 a version two values.
 
 ## What they found
@@ -91,6 +94,10 @@ that for [a bad update](../bugs/loud-spot-taken-for-a-bad-update.md). The other 
 warming up on the same cores. A read worker needs 1.6 s of a core for its imports, and had a niceness of 14 from its start, so these took about 50 s. It now has the read process's 9
 until they are done. Beside one busy loop on one core, it is ready in 17.5 s where it took 52.8 s (once each). That is still over 8 s, so a node that restarts on overloaded cores can fail this check.
 At the node's own priority, it would compete with catching up.
+
+**Runs 26 to 28** began before that fix. In each, a replacement began 2 to 5 s after restarted nodes had recovered, and reads of history on those nodes had no answer in 8 s.
+Each node's slow reads ended together, which fits a wait for its read worker. But some of these nodes had already answered one, so the worker's start may not be the whole cause. Workers
+also run at a low priority, and three sites shared the cores. The runs were not repeated.
 
 ## Dropping a dead registrar
 
