@@ -28,4 +28,12 @@ traced to midnight.
 No limit was loosened, so tests marked `loaded` still fail when their nodes are starved. The reader in
 `tests/node/changing.py` counts a silence of 0.8 s as a refusal. `tests/chaos/test_rolls.py` has failed on two cores: six
 nodes' first history reads took over 8 s, and the upgrade began too late to leave time for the second roll. On five shared
-cores it broke no promise, but again had no time for that roll, which must begin within 66 s.
+cores it broke no promise, but again had no time for that roll, which had to begin within 66 s. So that test
+now has a lead-in of 50 s, and runs for three minutes in place of two, with the same assertions.
+
+## The bench's stall
+
+The test of a stall asserted that some result was revised. In its 16 windows, the late gateway's whole silence lay inside the stall, so its
+reports raced the first estimates. It now has 36, and the silence outlasts the stall at both ends. Five of its next eight runs on busy cores failed
+for another reason: the readers called a history wrong if it was empty 1.5 s after the first close, and they timed the lead-in's windows.
+They now allow the first measured window its 15 s. Ten of ten runs then passed.
