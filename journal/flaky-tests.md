@@ -37,3 +37,8 @@ The test of a stall asserted that some result was revised. In its 16 windows, th
 reports raced the first estimates. It now has 36, and the silence outlasts the stall at both ends. Five of its next eight runs on busy cores failed
 for another reason: the readers called a history wrong if it was empty 1.5 s after the first close, and they timed the lead-in's windows.
 They now allow the first measured window its 15 s. Ten of ten runs then passed.
+
+## A plan adopted late
+
+A test kills a recut's proposer, and once did so just as the plan was chosen. The survivors adopted it 8 s later, and published every window under the right plan.
+But the test went by the operator's folder, which had not heard of it. It now waits for the windows in any cell, and checks their plans at its end.
