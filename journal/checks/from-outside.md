@@ -7,6 +7,43 @@ each report once it is acknowledged, so that nothing can mend a loss. They bring
 loses readings, and 7.5% are dead for a minute in every three. Every node is read, a subscriber resumes across nodes, and a webhook listens.
 All of it is recorded, and checked afterwards. `tests/chaos/test_blackbox.py` shows that spoiled records fail.
 
+## The final runs
+
+All were at dca63f04, once each, with the stricter checker. The upgrades follow the changelog's steps, but install no systemd unit or Prometheus
+rules, and upgrade only one gateway.
+
+| Run | Result |
+|---|---|
+| Faults, seed 4, 80 gateways, an archive, six cores | Passed, with 27 faults, 1,673,982 rows and 22,635 acknowledged reports. The longest wait with a majority was 3.7 s, and coverage 98.9% |
+| 0.3.3, three cores | Passed |
+| 0.2.0, three cores | **Failed:** one of five all-clears was missing, a minute before the upgrade. Every other check passed |
+| 0.1.0, three cores | Passed |
+
+No upgrade lost a report, and each one's backups gave back all 49,104 results.
+
+In the failure, all nodes still ran 0.2.0, which kept an alert `clearing` through eight calm windows. Its manual says that all-clears wait up to 30 windows
+after missed ones, which 0.3.0 changed. That is the likely cause, since the alert's warning was dated in the backlog's hour. After the upgrade, the
+warning was sent, the opening came again under the new form of key, and the alert cleared 20 s later.
+
+A one-off script held the record of faults to promises that `checks.py` leaves out:
+
+| Promise | Result |
+|---|---|
+| Bounds hold for sums, in other views, and at 80% | At least 97.9% at 95%, and 94.1% of 357 averages at 80% |
+| `first` is version 1; all nodes agree in the end | 8,397 and 5,688 results |
+| An unknown result and a 503 give their reasons | 793,416 versions and 2,095 refusals |
+| The newest window is not stale | 9,449 reads with a majority |
+| An unharmed node answers while there is a majority | All but one of 21,915 reads. That one was under way when the script stopped MinIO at its end |
+| A history leaves out no row | 26 of 6,463 had holes, none at a window that had been read before. Twenty lacked missed windows that were not yet filled in. Six were of the backlog's hour, from the time when its substation was out |
+| Warnings and openings come in time, and in order | 100, of which 30 followed a lost majority |
+| Corrections are true; each alert ends; no all-clear while a district is unavailable | 24, 87 and 58 |
+| Every spell is told | 75 of 76. In the other, the alert of the spell before was still open |
+| An outage names silent gateways | All 19, counting those that held reports back, and 11 gateways that the script cut off by accident |
+| An outage's message comes once, unless a node dies just after sending it | **Not as worded.** Seven came again under their keys: three after a kill, and four after a pause of two nodes |
+
+Those 11 gateways had learned their cells' heirs from one node's receipts, at the addresses of that node's proxies. Cutting it off also cut them off for 40 s.
+All their readings counted in the end.
+
 ## The promises
 
 **At 1bb27f2d no check failed.** The run had 160 gateways, 8,000 sensors and 160 places in 12 cells, on six nodes and three spares in three zones,
