@@ -77,10 +77,18 @@ Each is by a model tester who did not write the change.
 | 358922ab, 2b1b0968 | Alerts' tests have a fixed date; three property tests have fixed examples and no deadline | No check changed. Each run now tries the same cases |
 | 57d109e1 | The simulation applies its archive only after an upgrade | No check changed, and that `apply` must succeed |
 | 14f31965, 1c2fe915, 0da70747, 15b19651 | Another core is starved; one more case; new names | As strict |
+| 3ebe6a03 | The alerts' live test kills the node that sent most | Stricter. It first waits for the receipts, since a message may come twice if its sender dies sooner |
+| 4f56df72 | The outside checks of deadlines and of the verdict | Stricter. An alert that was open at any moment before its deadline used to pass. More spells and outages are judged |
+| 94d713a0, 690f7797 | A stall owes what was due before it; nodes are killed without their children | Stricter than their parents |
+| 292d2de3, f9252da7, 097c3d5e | Restatements, urgent reviews, and `dark` at level 1 | Stricter: new tests, and an expected failure now passes. One test shortens the new wait of 30 s, with the same assertions |
+| cd5fd334 | Schedules 3129 and 3191 get disks | As strict, with the checker unchanged. 3129 must now pass, and 3191 stays a strict expected failure. Neither runs without a disk any more |
+| c547ecd8 | Two tests of reads first wait for every worker | The assertions are the same. They no longer meet a peer whose first worker is starting, which can still cost a history read a 503 |
+| dca63f04 | The test of rolls has a lead-in of 50 s in place of 12, and runs a minute longer | As strict about both rolls. **Weaker about a cold start:** readers begin after the lead-in, so the first history reads of over 8 s on two cores are avoided, and not fixed. Reported |
+| 1e7b9839 | After a proposer dies, the test waits for the windows in any cell | As strict. Both survivors still owe every window while it is down, and the last check holds each stored window to its plan |
 
 ## Three weak checks
 
-A model tester tightened these in 3ebe6a03 and 4f56df72. Those commits, 94d713a0 and 690f7797 had no second reader.
+A model tester tightened these in 3ebe6a03 and 4f56df72.
 
 | Check | It passed | Now |
 |---|---|---|
