@@ -97,5 +97,5 @@ and that stays an expected failure. The disks also showed two faults in taking u
 | Schedules, run before the second fix | Failed | Since |
 |---|---|---|
 | 3000 to 3119, on 120 s windows with disks | None | |
-| 0 to 119, on 10 s windows with disks | 7 | Six pass with that fix. **Open:** in 64, a twin is `withdrawn` and not `replaced`, by the block that ends its heir |
-| 1000 to 1149, on 10 s windows without disks | 1 | **Open:** in 1102 an ended alert is listed as open again. It failed before these changes too, and was not traced |
+| 0 to 119, on 10 s windows with disks | 7 | Six pass with that fix. In 64, one block ended an alert and then found its twin in a gap. With no open alert to name, it gave the twin `withdrawn`. It now names the one that it has just ended |
+| 1000 to 1149, on 10 s windows without disks | 1 | In 1102 an ended alert was listed as open again. A builder that lacked 15 windows raised it, and the merge left it out. The next checkpoint raised an alert under the same id, and also withdrew that id. It now lets the alert go on. **Open:** in the same answer another alert leaves the list without an ending, as it did before. No block names it, so readers had inferred it, and that checkpoint opened the district's alert under another id. It is an expected failure |

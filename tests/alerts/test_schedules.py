@@ -206,6 +206,28 @@ def test_a_new_cell_withdraws_no_alert_whose_ending_is_in_a_block_that_it_has_ye
     assert not findings.examples
 
 
+def test_a_checkpoint_does_not_withdraw_an_alert_that_it_raises_again(tmp_path):
+    schedule, ended = Schedule(tmp_path, 1102), set()
+    asyncio.run(schedule.run())
+    for answer in (msgspec.json.decode(body) for _, body in schedule.answers):
+        ended |= {alert["id"] for alert in answer["past"]}
+        # An unavailable district shows what the node last saw of it.
+        vouched = {alert["id"] for alert in answer["open"] if alert["district"] not in answer["unavailable"]}
+        assert not ended & vouched
+    assert len(ended) >= 5
+
+
+VANISHES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an alert leaves the list unended")
+
+
+@pytest.mark.parametrize(("seed", "has_disk"), [(64, True), pytest.param(1102, False, marks=VANISHES)])
+def test_it_is_one_story_when_a_checkpoint_finds_an_alert_that_was_left_out(tmp_path, seed, has_disk):
+    schedule, findings = Schedule(tmp_path, seed, has_disk=has_disk), Findings()
+    asyncio.run(schedule.run())
+    alerts_tell_one_story(schedule.answers, findings)
+    assert not findings.examples
+
+
 # The later ones each once listed an ended alert as open again, or lost one from the list.
 @pytest.mark.parametrize("seed", sorted({*range(SEEDS), 64, 112, 124, 133}))
 def test_every_node_tells_one_story_or_refuses(tmp_path, seed):

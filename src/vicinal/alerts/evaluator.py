@@ -207,8 +207,10 @@ class Evaluator:
         tracks, records = self._advanced(now, window, missed, epoch)
         for alert in () if missed else self._merger.left_out():
             key = alert.rule, alert.district
-            twin = self._tracks.get(key, Track(*key)).alert
-            tracks[key], record = lifecycle.set_aside(tracks.get(key) or Track(*key), alert, twin, window)
+            track, twin = tracks.get(key) or Track(*key), self._tracks.get(key, Track(*key)).alert
+            if track.alert and track.alert.id == alert.id:
+                continue  # This window has raised it again, so it goes on.
+            tracks[key], record = lifecycle.set_aside(track, alert, twin, window)
             records.append(record)
         if self._gaps and not missed:
             gaps = tuple(gap for gap in gaps if not self._gaps.join(gap, window, tracks, records))

@@ -90,6 +90,13 @@ class Gaps:
             if head is not None and ended - listed:
                 tracks[key] = ours = replace(ours, forks=(*ours.forks, head))
             if theirs.alert and theirs.alert.id not in listed:
-                tracks[key], record = lifecycle.set_aside(ours, theirs.alert, ours.alert, window)
+                twin = ours.alert or _just_ended(key, records)
+                tracks[key], record = lifecycle.set_aside(ours, theirs.alert, twin, window)
                 records.append(record)
         return True
+
+
+def _just_ended(key: Key, records: list[Link]) -> Alert | None:
+    """The track's own alert, if the block with these records ends it."""
+    ended = (link.record for link in records if isinstance(link.record, Alert))
+    return next((each for each in ended if (each.rule, each.district) == key and not each.replaced), None)
