@@ -15,7 +15,7 @@ import pytest
 from tests.node.tier import Tier, until
 from tests.site.cities import vicinal
 from vicinal.client import Client, NotFound, NotPublished, Unavailable
-from vicinal.node.resends import PERIODS_MAX
+from vicinal.node.resends import PERIODS_MAX, Resends
 from vicinal.recording.sensors import write_sensors
 from vicinal.storage.reader import BlockReader
 
@@ -191,6 +191,8 @@ def test_after_a_blackout_gateways_are_asked_for_what_old_disks_would_lack(tier)
 
     tier.start()
     until(tier.live_row)
+    running_s = time.time()  # Or else the outage could merge with the time before the first start.
+    until(lambda: min(map(tier.newest, NODES)) > running_s)
     tier.kill()
     newest = max(map(tier.newest, NODES))
     until(lambda: time.time() > newest + 5)
@@ -199,6 +201,7 @@ def test_after_a_blackout_gateways_are_asked_for_what_old_disks_would_lack(tier)
     until(lambda: min(map(tier.newest, NODES)) > stopped_s + 5)
     after_s, before_s = max(orders := ordered())
     assert newest < after_s <= newest + 2 and stopped_s < before_s < time.time()
+    until(lambda: orders <= set(Resends(tier.site.data_dir("n1"), tuple).own()))  # Saved once a second.
     tier.kill("n1")
     tier.start("n1")
     until(tier.live_row)

@@ -89,7 +89,7 @@ def test_sensors_are_added_moved_and_retired_with_a_node_down_as_it_begins(tier,
             assert reader.sensor(sensor, stat="avg")["window_start"][0].as_py().timestamp() == switch - 1
         for sensor in (moved, kept):
             exact_throughout(reader, sensor, began, end)
-    assert client.district("new district", stat="avg")["status"].to_pylist() == ["exact"]
+    until(lambda: client.district("new district", stat="avg")["status"].to_pylist() == ["exact"])
     staying = {row[1] for row in rows.values() if row[2] == 0}
     assert {a["id"] for a in client.alerts()["open"] if a["rule"] == "warm"} >= {
         a["id"] for a in client.alerts()["open"] if a["id"] in alerts and a["district"] in staying
@@ -180,7 +180,12 @@ def test_a_gain_and_offset_apply_from_their_date_and_can_be_undone(tier):
     path.write_text("\n".join([f"{header},gain,offset,calibrated_from", *lines]))
     assert "Gains and offsets added: 1" in vicinal("apply", tier.site.path, "--sensors", path)
     exact_throughout(client, sensor, began, date)
-    rows = until(lambda: len(found := history(client, sensor, date, end)) == 3 and found)
+
+    def calibrated():
+        found = history(client, sensor, date, end)
+        return [row["status"] for row in found.values()] == ["exact"] * 3 and found
+
+    rows = until(calibrated)
     read = [level(sensor, window) for window in range(began, end)]
     assert [row["mean"] for row in rows.values()] == pytest.approx([v / 2 + 2 for v in read[-3:]], 1e-4)
     asked = {"from": began, "to": end, "stat": "avg", "raw": "true"}
