@@ -43,8 +43,22 @@ The same site ran for longer at 9208892, with a mute each minute.
 | 138 | 107 | 70 | 240 | 594 | 332 | 30 |
 
 Files and threads were flat, but the children passed the 390 MiB at which their caches should have been full. A cached block of 800 sensors took
-18 kB and was counted as 10, so each cache could reach 240 MiB. The count now has the unpacked columns and Python's own share. **Memory has not yet been
-seen to level off.**
+18 kB and was counted as 10, so each cache could reach 240 MiB. The count now has the unpacked columns and Python's own share.
+
+## Two hours again
+
+At 0f25749, on one core. The children's figure is the least in the five minutes either side, since a third comes and goes to build hours.
+
+| Minute | Main | Worker | Read process | Its children | Open files | Threads |
+|---|---|---|---|---|---|---|
+| 30 | 120 | 93 | 224 | 274 | 267 | 33 |
+| 60 | 126 | 95 | 242 | 391 | 304 | 35 |
+| 90 | 131 | 108 | 248 | 516 | 394 | 34 |
+| 115 | 136 | 115 | 256 | 537 | 260 | 36 |
+
+The children's growth nearly stopped at minute 84, when their caches were due to be full. **The node is still not flat:** each other process gained
+0.2 to 0.3 MiB a minute, at five times the usual rate of windows and with a mute each minute. That was not traced again. By the end the one core was
+saturated, and n1 did not give the closing status within 2 s.
 
 ## By reading
 

@@ -548,3 +548,23 @@ The other checks of that day:
 | `make demo` on two cores; the README's block from a wheel and a git URL | `62cbe6d` | Passed |
 | `make test` on two cores | `5660299` | Failed, in over an hour. The six failures of its first 85% pass at `6a9a8db`, where it was not run whole on two cores |
 | 80 fresh schedules of the whole simulation, with 718 faults | `6a9a8db` | 79 passed. In seed 182621806, `apply` refused to add nodes, since the site named an archive before it had finished its upgrade |
+
+## The final checks
+
+Each ran for 20 or 21 minutes at 800 gateways, on five cores of its own. The two commits have the same source.
+
+| Seed | Commit | Options | Faults | Worst wait | Verdict |
+|---|---|---|---|---|---|
+| 14001 | `dca63f0` | | 57 | 5.2 s | Failed: I |
+| 14002 | `dca63f0` | | 56 | 8.6 s | Passed |
+| 14003 | `dca63f0` | `--cells 3` | 53 | 5.5 s | Failed: J |
+| 14004 | `1e7b983` | | 54 | 6.6 s | Passed |
+| 14005 | `1e7b983` | | 52 | 6.1 s | Passed |
+| 13006 | `1e7b983` | `--cells 3` | 48 | 8.6 s | Passed, after the fix of H |
+
+That is 320 faults. No run lost an acknowledged report, sent a result's version back or gave a wrong exact value.
+
+| | What happened | State |
+|---|---|---|
+| I | One window of noise, 0.74 dB over its threshold, got a warning but no correction to `over`. The check allowed 0.64 dB for the loudest microphone, and the nodes seem to have allowed more | Not confirmed, and nothing changed |
+| J | Three all-clears came 1 s late. A node was killed 0.9 s after the close that issued them, so they probably waited for a peer's turn | A known issue |

@@ -22,11 +22,11 @@ Most figures are from one or two runs on a busy machine, at the commit that buil
 
 | Healing | Result | Target |
 |---|---|---|
-| A zone lost: worst window; reads refused | 3.6 s; under 5 s, in the one run with all fixes | 15 s; 5 s |
-| Three replicas again, with little history | 1 to 9 s after the delay | 90 s |
-| Copying | 91 MB/s idle, and about 45 under load | 100: **missed** |
+| A zone lost: worst window; reads refused | 3.6 s; under 5 s, in 27 losses | 15 s; 5 s |
+| Three replicas again, with little history | 1 to 14 s after the delay | 90 s |
+| Copying | 85 to 91 MB/s idle, and about 45 under load | 100: **missed** |
 | A second replica destroyed, and the first back on its old disk | Nothing lost, and no version with two values | The same |
-| Faults and replacements in passing runs | 255 and 30, over four commits; 50 and 16 with all fixes. [Nine runs failed](checks/healing.md) | 200 and 20 |
+| Faults and replacements in passing runs | 212 and 28, in the last three runs. [The five before them failed](checks/healing.md), as did nine earlier ones | 200 and 20 |
 
 | Restarts and upgrades | Result | Target |
 |---|---|---|
@@ -34,7 +34,7 @@ Most figures are from one or two runs on a busy machine, at the commit that buil
 | Repeated messages | 11 of 1,111, and then none of 377. [A race](levels.md#the-benchmark) has been fixed since | None: **not run again** |
 | Worst window in a roll | 4.7 s, before a fix to its likely cause | 3 s: **missed** |
 | Five years of daily changes | Open files are flat. A change costs each process 1.5 kB | Flat |
-| A live hour | Files and threads are flat. [A cache](endurance.md#two-hours) was still filling after two | Flat: **not shown** |
+| A live hour | Files and threads are flat. [Memory](endurance.md#two-hours-again) slows once the caches are full, but had not stopped after two | Flat: **missed** |
 
 | Scale | Result | Target |
 |---|---|---|
@@ -44,8 +44,9 @@ Most figures are from one or two runs on a busy machine, at the commit that buil
 | 50,000 gateways, a node killed | 2.53 s, 5.3 s | 2.5 s, **missed**; 8 s |
 | The same, all reconnecting: worst, recovery | 8.8 s, 25 s | 15 s, 60 s |
 | Results `overloaded` in those | 241,000 in the last storm, and none otherwise | None: **missed** |
-| Ten million: a node's start | 9.7 s, 1.9 GB | 10 s; 1.5 GB, **missed** |
-| Ten million: `apply`, with no load | 25 to 29 s, 2.3 GB | 30 s; 2 GB, **missed** |
+| Ten million: a node's start | 9.7 to 12.9 s, 1.7 to 1.9 GB | 10 s, 1.5 GB: **missed** |
+| Ten million: `apply`, with no load | 30 and 37 s on five shared cores, 1.6 GB | 30 s, **missed**; 2 GB |
+| 150,000 sensors starved for 70 s, in [three runs](backlog-under-overload.md#does-it-drain) | Nothing lost, and usual waits from the second window after | Overload ends |
 | [Fifteen nodes](national.md), 250,000 gateways: worst wait, live sensors estimated | 12.2 s, 3.0%. It failed on machines whose network took half their cores | 15 s; 0.1%, **missed** |
 | Fifteen nodes, ten million | Overloaded in both runs | The same: **missed** |
 
@@ -55,16 +56,16 @@ Most figures are from one or two runs on a busy machine, at the commit that buil
 | Five years, scaled from an hour | 0.117; 0.84 TB | 0.12; 0.4, **missed** |
 | A node's disk, scaled | 5.9; 14 GB | 12: **missed** when lossy |
 | Replacing a node, scaled | About 3 minutes | 5 |
-| A sensor's day | 0.36 to 0.97 s, and 5 s if hot but older than 75 spans | 0.3 s: **missed** |
+| A sensor's day | 0.32 to 0.34 s cached, 0.54 to 2.1 evicted, and 5 s if hot but past the cache | 0.3 s: **missed** |
 | A district's month | 0.11 to 0.16 s, and 0.21 on a new node | 0.2 s |
-| A sensor's five years; a day's ranking in SQL | 1.8 to 2.3 s; 1.3 to 1.9 s | 2 s; 0.5 s, **missed** |
+| A sensor's five years; a day's ranking in SQL | 1.8 to 2.3 s; 0.86 s, and 2.1 on a loaded host | 2 s; 0.5 s, **missed** |
 | Memory to archive an hour | 265; 385 MiB | 400 MB |
 | The wait while archiving a backlog | A fifth more | A tenth: **missed** |
 
 | Estimates | Result | Target |
 |---|---|---|
 | The promise: campaign; `unseen` | 330 of 330; 336 of 336 | Every run |
-| Each kind and scope | 328 | 324 |
+| Each kind and scope | 328, and 326 on later seeds | 324 |
 | The bound's score: sensors, districts | 0.902, 1.000 | 0.9, 1 |
 | Runs in which the likely range holds | 230 of 230 | 95% |
 | Its district score over today's bound's; over inverse distance's | 0.28; 0.93 | 0.35 of 0.3.3's; 0.9, **missed** |
@@ -90,13 +91,15 @@ Most figures are from one or two runs on a busy machine, at the commit that buil
 | PurpleAir's days over 25 µg/m³, before and after correction | 17, 6 | 17, 6 |
 | Days decided wrongly under AQI-36's mask | None of 3,144 | None |
 | A year's report of 40,000 sensors | 25 to 35 s, once its days are compacted | 60 s |
-| A mixed fleet in `vicinal chaos` | No mean lost or doubled, but [most runs failed](partners.md) other checks | |
+| A mixed fleet in `vicinal chaos` | No mean lost or doubled. [Three of the last five runs](partners.md) passed, and two were late on shared cores | |
 
 | The whole simulation | Result | Target |
 |---|---|---|
 | Times real time | 6 to 9 | 20: **missed** |
 | Earlier bugs found | 5 of 14 tried | 5 |
 | All features together | A mixed fleet never meets an upgrade or a failing store | All: **missed** |
+
+[The final checks](history-check.md#the-final-checks) have a table of their own.
 
 ## 0.3.0
 

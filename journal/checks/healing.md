@@ -34,6 +34,9 @@ fault, which is counted too.
 | 26 | 94d713a0 | All, 38 | 24 | 79 | 5 | **Fail:** eight slow reads |
 | 27 | 94d713a0 | All, 39 | 22 | 70 | 4 | **Fail:** one slow read |
 | 28 | 94d713a0 | Healing, 40 | 22 | 51 | 17 | **Fail:** one slow read |
+| 29 | dca63f04 | All, 35 | 21 | 71 | 5 | Pass |
+| 30 | dca63f04 | Healing, 37 | 20 | 57 | 19 | Pass |
+| 31 | 1e7b9839 | All, 39 | 22 | 84 | 4 | Pass |
 
 On six nodes and three spares, runs 7, 11, 16, 20 and 23 passed with 325 faults and 34 replacements, against a target of 200 with 20. But they are of five commits, and
 most long runs failed, nearly all on slow reads of history. None up to 28 has the fix for run 25, which is 8a68f408. No judged run lost an acknowledged report, or gave
@@ -97,7 +100,10 @@ At the node's own priority, it would compete with catching up.
 
 **Runs 26 to 28** began before that fix. In each, a replacement began 2 to 5 s after restarted nodes had recovered, and reads of history on those nodes had no answer in 8 s.
 Each node's slow reads ended together, which fits a wait for its read worker. But some of these nodes had already answered one, so the worker's start may not be the whole cause. Workers
-also run at a low priority, and three sites shared the cores. The runs were not repeated.
+also run at a low priority, and three sites shared the cores.
+
+**Runs 29 to 31** repeated 24, 25 and 27 with both fixes, and the same source. Each also had four cores to itself, so they do not tell how much the
+workers' priority helped. The worst wait was 5.2 s, and 3.6 s in 27 losses of a zone. Seeds 38 and 40 were not repeated.
 
 ## Dropping a dead registrar
 
