@@ -42,3 +42,6 @@ They now allow the first measured window its 15 s. Ten of ten runs then passed.
 
 A test kills a recut's proposer, and once did so just as the plan was chosen. The survivors adopted it 8 s later, and published every window under the right plan.
 But the test went by the operator's folder, which had not heard of it. It now waits for the windows in any cell, and checks their plans at its end.
+
+A further, partial reading by models found four races in `test_edits.py` and `test_clocks.py`, which took a window for exact or an outage for saved too soon.
+Another model read those fixes, and found them as strict. The alerts' live test still needs single reads to succeed after a kill, so starved nodes may fail it.

@@ -568,3 +568,20 @@ That is 320 faults. No run lost an acknowledged report, sent a result's version 
 |---|---|---|
 | I | One window of noise, 0.74 dB over its threshold, got a warning but no correction to `over`. The check allowed 0.64 dB for the loudest microphone, and the nodes seem to have allowed more | Not confirmed, and nothing changed |
 | J | Three all-clears came 1 s late. A node was killed 0.9 s after the close that issued them, so they probably waited for a peer's turn | A known issue |
+
+| Other check | Commit | Result |
+|---|---|---|
+| [From outside](checks/from-outside.md): 27 faults, and upgrades from three releases | `dca63f0` | Nothing lost, and the backups restore. That from 0.2.0 failed on an all-clear that was late before its upgrade began |
+| The campaign, on seeds from 4100000 | `0f25749` | 330 of 330, and 326 for each kind and scope. NumPy twice warned of an invalid value in a product of counts, which was not traced |
+| Spin, and 2,000 fresh schedules of the protocol's simulations | `dca63f0` | No violation |
+| Scripts of earlier bugs, 14 at a time, mostly on three cores | `dca63f0` | 225 of 244. Eleven of the rest did not pass before |
+| The other eight, again on idle cores | `dca63f0` | Passed |
+| Older cases | `dca63f0` | 21 of 21 |
+| `make demo` on two cores; the README's block from a wheel and a git URL | `1e7b983` | Passed |
+| `make test` on two cores | `0f25749`, `dca63f0` | **Not passed whole.** The first was stopped at 46%, with two failures, which pass in the second. That had one failure, fixed in `1e7b983` |
+
+Two of those eight scripts had given findings, and not only missed a deadline. In one, a stopped gateway's spool lacked 7,218 of 60,000 accepted readings.
+A stopping gateway files for 45 s and leaves the rest in its log, which that script does not read, but that they were there was not checked.
+In the other, one of 2,038 messages told of an opening that the list did not have. It was not traced, and fits the expected failure of schedule 1102.
+
+Only one change to the source came after these checks: `a4168c7` withdraws no alert that the same checkpoint raises again.
