@@ -46,6 +46,32 @@ waits a turn and a half more, and the stop's 1.5 s is deleted.
 The test that blames missing gateways on a restarted node used a normal approximation on counts of one or two. One silent gateway passed it, if
 the node had served 10 of 66. It now has Yates's correction.
 
+### After both fixes
+
+The same seeds ran once each at dca63f04, on ten cores of an otherwise idle AMD EPYC machine. `OLD` is the `vicinal` of 85dca58:
+
+```sh
+vicinal chaos --gateways 400 --nodes 6 --cells 6 --seed 0 --minutes 4 --fault upgrade --fault reimage --fault roll --upgrade-from OLD
+```
+
+Before each, 85dca58 ran alone as a baseline, with `--minutes 1.5 --fault roll`. All six runs passed the checkers, whose deadline is 15 s.
+
+| Commit | Seed | Restarts | Worst wait: upgrade | Reimage | Roll | No node restarting | Windows over 3 s | Slowest alert | Repeated messages |
+|---|---|---|---|---|---|---|---|---|---|
+| dca63f04 | 0 | 20 | 2.6 s | 4.7 s | 1.7 s | 3.7 s | 2 of 24 | 7.7 s | 0 of 380 |
+| dca63f04 | 1 | 20 | 3.7 s | 4.7 s | 4.7 s | 2.6 s | 4 of 24 | 7.1 s | 0 of 282 |
+| dca63f04 | 2 | 20 | 4.9 s | 3.8 s | 1.7 s | 2.2 s | 3 of 24 | 5.3 s | 0 of 483 |
+| 85dca58 | 0 | 6 | | | 1.8 s | 4.7 s | 1 of 9 | 4.6 s | 0 of 211 |
+| 85dca58 | 1 | 6 | | | 1.7 s | 1.8 s | 0 of 9 | 4.6 s | 0 of 122 |
+| 85dca58 | 2 | 6 | | | 1.6 s | 1.7 s | 0 of 9 | 5.8 s | 0 of 256 |
+
+**No message was repeated or late. The 3 s target is still missed,** and Yates's correction did not lower the worst wait.
+
+Five of the nine slow windows took 3.7 to 3.8 s, which fits `RECONNECT_S` (3.5 s) and a build. By reading, `Gatherer._moving_until_s` has two
+ways there. A replica waits that long from its own start for any expected gateway, and after a start it expects all of them, the dead ones too.
+Its peers wait that long from the close if the restarted node's gateways stand out among the missing. Neither asks whether the stop was planned.
+The other four took 4.7 to 4.9 s, as did one of the baseline's, and that further second is not explained. No cause was confirmed from logs.
+
 ## Python
 
 The failure of every reader's connection on conda-forge's Python came from a socket option whose name that build lacks.

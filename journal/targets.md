@@ -30,9 +30,9 @@ Most figures are from one or two runs on a busy machine, at the commit that buil
 
 | Restarts and upgrades | Result | Target |
 |---|---|---|
-| Lost reports, missed deadlines, late alerts and failed reads, in 80 restarts | None | None |
-| Repeated messages | 11 of 1,111, and then none of 377. [A race](levels.md#the-benchmark) has been fixed since | None: **not run again** |
-| Worst window in a roll | 4.7 s, before a fix to its likely cause | 3 s: **missed** |
+| Lost reports, missed deadlines, late alerts and failed reads, in 140 restarts | None | None |
+| Repeated messages | None of 1,145. It was 11 of 1,111 before [a race](levels.md#the-benchmark) was fixed | None |
+| Worst window in a roll | 4.9 s, with [9 of 72 over 3 s](levels.md#after-both-fixes) | 3 s: **missed** |
 | Five years of daily changes | Open files are flat. A change costs each process 1.5 kB | Flat |
 | A live hour | Files and threads are flat. [Memory](endurance.md#two-hours-again) slows once the caches are full, but had not stopped after two | Flat: **missed** |
 
