@@ -578,7 +578,7 @@ That is 320 faults. No run lost an acknowledged report, sent a result's version 
 | The other eight, again on idle cores | `dca63f0` | Passed |
 | Older cases | `dca63f0` | 21 of 21 |
 | `make demo` on two cores; the README's block from a wheel and a git URL | `1e7b983` | Passed |
-| `make test` on two cores | `0f25749`, `dca63f0` | **Not passed whole.** The first was stopped at 46%, with two failures, which pass in the second. That had one failure, fixed in `1e7b983` |
+| `make test` on two cores | `0f25749`, `dca63f0` | **Not passed whole.** The first was stopped at 46%, with two failures, which pass in the second. One of its live tests failed, which `1e7b983` fixes |
 
 Two of those eight scripts had given findings, and not only missed a deadline. In one, a stopped gateway's spool lacked 7,218 of 60,000 accepted readings.
 A stopping gateway files for 45 s and leaves the rest in its log, which that script does not read, but that they were there was not checked.
