@@ -7,15 +7,16 @@ import venv
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
-LEVEL_BEFORE = "85dca58e2641427bcedb370b9e71e9253a582618"
-"""The last commit of that level."""
+COMMITS = {1: "85dca58e2641427bcedb370b9e71e9253a582618", 2: "4dece0a2862d71b2d902dfab0ff487c04c1fbbf5"}
+LEVEL_BEFORE = COMMITS[max(COMMITS)]
+"""Each is the last commit of its level."""
 
 
-def unpack_level_before(folder: Path) -> bool:
+def unpack_level_before(folder: Path, level: int = max(COMMITS)) -> bool:
     """Writes its `src` in the folder. False if Git lacks it."""
     try:
         archive = subprocess.run(
-            ["git", "-C", ROOT, "archive", LEVEL_BEFORE, "src"], capture_output=True, check=True
+            ["git", "-C", ROOT, "archive", COMMITS[level], "src"], capture_output=True, check=True
         )
     except (OSError, subprocess.CalledProcessError):
         return False

@@ -1,8 +1,6 @@
 """Six real nodes under load, upgraded and then emptied, one at a time."""
 
-import socket
 import subprocess
-import sys
 
 import pytest
 
@@ -12,10 +10,6 @@ from vicinal.testing.chaos.run import Trial, run
 pytestmark = [pytest.mark.live, pytest.mark.loaded, pytest.mark.alone]
 
 
-@pytest.mark.skipif(
-    sys.version_info >= (3, 14) or not hasattr(socket, "TCP_NOTSENT_LOWAT"),
-    reason="level 1 does not run on this Python",
-)
 def test_nobody_notices_an_upgrade_from_the_level_before_or_a_roll_on_empty_disks(tmp_path):
     if not (old := install_level_before(tmp_path / "old")):
         pytest.skip(f"needs Git, and commit {LEVEL_BEFORE} in this checkout's history")

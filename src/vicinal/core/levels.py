@@ -1,8 +1,8 @@
 """Levels, by which two releases run side by side in one site.
 
 A level is one set of stored formats, messages between nodes, and rules for what is computed on reading. The
-chain records the site's level, which only rises. A release speaks its own level and the one before. It reads
-and answers both, but writes, sends and derives only at the site's, so a node can go back until that rises.
+chain records the site's level, which only rises. A release speaks its own level and those before. It reads
+and answers all, but writes, sends and derives only at the site's, so a node can go back until that rises.
 
 - What is written or sent goes by `Site.level`, which can rise at any moment.
 - What is built into a block, or derived from one, goes by the block's `CellConfiguration.level`.
@@ -13,9 +13,9 @@ from vicinal.core.errors import InputError, TooNew
 
 FIRST = 1
 """Also the level of a site that a release before 0.4.0 made."""
-NEWEST = 2
+NEWEST = 3
 """New sites start at it."""
-SPOKEN = tuple(range(max(FIRST, NEWEST - 1), NEWEST + 1))
+SPOKEN = tuple(range(FIRST, NEWEST + 1))
 
 
 def require(level: int, needed: int, feature: str) -> None:

@@ -24,7 +24,7 @@ def main(asked, folder):
     resource.setrlimit(resource.RLIMIT_CPU, (CPU_S_MAX, CPU_S_MAX + 1))
     faulthandler.register(signal.SIGXCPU)
     shape, mutant, leave = asked.shape, asked.mutant, os._exit
-    old_package = releases.add_level_before(folder / "before") if shape.old_release else ""
+    old_package = releases.add_level_before(folder / "before", shape.old_level) if shape.old_release else ""
     kernel = Kernel(asked.seed, EPOCH_S)
     network = Network(kernel)
     tester = kernel.process = Process(kernel, Machine("tester", EPOCH_S), "tester", sys.stdout)

@@ -1,4 +1,4 @@
-"""Readies a release for the simulated system, and brings in that of the level before beside it."""
+"""Readies a release for the simulated system, and brings in that of an earlier level beside it."""
 
 import importlib
 import re
@@ -21,9 +21,9 @@ def adapt(package, kernel):
     cell.ReplicaConfig = lambda *given, **named: config(*given, **named | {"process": kernel.process.image})
 
 
-def add_level_before(folder):
+def add_level_before(folder, level):
     """Returns the name that its package has here, or nothing if Git lacks it."""
-    if not unpack_level_before(folder):
+    if not unpack_level_before(folder, level):
         return ""
     for path in (folder / "src/vicinal").rename(folder / "src" / BEFORE).rglob("*.py"):
         source = re.sub(rb"(?m)^( *(?:from|import) )vicinal\b", rb"\1" + BEFORE.encode(), path.read_bytes())

@@ -76,7 +76,7 @@ def _prepare(seed, shape, chance, site):
         history - FIRST_HOUR_WINDOWS if shape.archive or shape.mixed else -chance.randrange(2 * shape.windows)
     )
     time.sleep(DAY_S - time.time() % DAY_S + hour * HOUR_S + past_windows * shape.window_s)
-    chaos.prepare(trial, site, levels.SPOKEN[0] if shape.upgrade else levels.NEWEST)
+    chaos.prepare(trial, site, shape.old_level if shape.upgrade else levels.NEWEST)
     write_settings(site, msgspec.structs.replace(read_settings(site), reader_tls=shape.reader_tls))
     if not shape.archive:
         return None

@@ -14,7 +14,8 @@ class Shape:
     cells: int = 1
     archive: bool = False
     upgrade: bool = False
-    """Whether the site begins at the level before, and is upgraded between two faults."""
+    """Whether the site begins at an earlier level, and is upgraded between two faults."""
+    old_level: int = 1
     old_release: bool = False
     """Whether its nodes begin on that level's own code."""
     reader_tls: bool = False
@@ -40,8 +41,10 @@ class Shape:
             reader_tls=chance.random() < 0.2,
             **{"window_s": 60, "windows": 12} if chance.random() < 0.1 and not archive else {},
             mixed=chance.random() < 0.4 and not upgrade,
+            old_level=chance.choice((1, 2, 2)),
         )
 
     def __str__(self):
-        features = ((name, value) for name, value in vars(self).items() if value)
+        shown = vars(self) | {"old_level": self.old_level * self.upgrade}
+        features = ((name, value) for name, value in shown.items() if value)
         return " ".join(name if value is True else f"{name}={value}" for name, value in features)

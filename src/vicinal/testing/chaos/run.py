@@ -135,7 +135,7 @@ class Trial:
 
 def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None) -> Verdict:
     """`folder` is new or empty, and is left holding the site, its logs and the record."""
-    prepare(trial, folder, levels.SPOKEN[0] if trial.old_release else levels.NEWEST)
+    prepare(trial, folder, levels.NEWEST - 1 if trial.old_release else levels.NEWEST)
     store = Minio(folder / paths.DATA / "store" / "minio") if trial.has_store else None
     if store:
         archive.configure(folder, store)
