@@ -1,12 +1,17 @@
-"""Converts readings from the unit that a file or a message states to that of their kind."""
+"""Converts readings from the unit that a file or a message states to that of their kind, or refuses them."""
 
 import re
 import unicodedata
-from collections.abc import Collection, Sequence
+from functools import lru_cache
 from typing import NamedTuple
+
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import KindSpec
 
 MOLAR_VOLUME_L = 24.055
 """Of air at 20 °C and 101.3 kPa, the conditions of European limit values."""
+MOLAR_MASSES_G = {"no2": 46.0055, "ozone": 47.9982}
+UNIT_CHARACTERS_MAX = 80
 
 
 class Conversion(NamedTuple):
@@ -15,92 +20,103 @@ class Conversion(NamedTuple):
 
 
 SAME = Conversion()
-FAHRENHEIT = Conversion(1 / 1.8, -32 / 1.8)
-_MASS = {
-    **dict.fromkeys(("μg/m3", "ug/m3", "microgramspercubicmeter"), SAME),
-    **dict.fromkeys(("micrograms/cubicmeter", "microgramspercubicmetre", "microg/m3"), SAME),
-    "mg/m3": Conversion(1e3),
-    "ng/m3": Conversion(1e-3),
+
+
+class _Unit(NamedTuple):
+    """A value times `scale`, plus `offset`, is in the first unit of its dimension."""
+
+    dimension: str
+    scale: float = 1.0
+    offset: float = 0.0
+
+
+_MICROGRAMS = {"kg": 1e9, "g": 1e6, "mg": 1e3, "ug": 1.0, "ng": 1e-3}
+_IN_A_CUBIC_METRE = {"m3": 1.0, "l": 1e3, "dm3": 1e3, "cm3": 1e6}
+_SPELLINGS = {
+    _Unit("temperature"): "c cel celsius centigrade",
+    _Unit("temperature", 1 / 1.8, -32 / 1.8): "f fah fahrenheit",
+    _Unit("temperature", 1.0, -273.15): "k kel kelvin",
+    _Unit("volume"): "ppb ppbv parts/billion nmol/mol",
+    _Unit("volume", 10.0): "pphm",
+    _Unit("volume", 1e3): "ppm ppmv parts/million umol/mol",
+    _Unit("level"): "db dba decibel decibels dbspl",
+    _Unit("level", 10.0): "bspl",
+    _Unit("share"): "% %rh rh rh% /100 pct percent percentrelativehumidity",
+    _Unit("share", 100.0): "/",
+    _Unit("pressure"): "pa",
+    _Unit("pressure", 100.0): "hpa mbar",
+    _Unit("pressure", 1e3): "kpa",
 }
-_PARTS_A_BILLION = {"ppb": 1, "ppbv": 1, "partsperbillion": 1, "nmol/mol": 1, "pphm": 10}
-_PARTS_A_BILLION |= dict.fromkeys(("ppm", "ppmv", "partspermillion", "μmol/mol"), 1000)
-
-
-def _gas(molar_mass_g: float) -> dict[str, Conversion]:
-    per_ppb = molar_mass_g / MOLAR_VOLUME_L
-    return _MASS | {unit: Conversion(parts * per_ppb) for unit, parts in _PARTS_A_BILLION.items()}
-
-
-_BY_KIND = {
-    "temperature": {
-        **dict.fromkeys(("c", "cel", "celsius", "centigrade"), SAME),
-        **dict.fromkeys(("f", "fahrenheit"), FAHRENHEIT),
-        **dict.fromkeys(("k", "kelvin"), Conversion(1.0, -273.15)),
-    },
-    "pm25": _MASS,
-    "pm10": _MASS,
-    "no2": _gas(46.0055),
-    "ozone": _gas(47.9982),
-    "noise": dict.fromkeys(("db", "dba", "decibel", "decibels"), SAME),
-    "humidity": dict.fromkeys(("%", "%rh", "rh", "rh%", "percent", "percentrelativehumidity"), SAME),
+_UNITS = {spelling: unit for unit, spellings in _SPELLINGS.items() for spelling in spellings.split()} | {
+    f"{mass}/{volume}": _Unit("mass", micrograms * count)
+    for mass, micrograms in _MICROGRAMS.items()
+    for volume, count in _IN_A_CUBIC_METRE.items()
 }
-_IN_HEADING = re.compile(
-    r"(?<![a-z])([μumn]?g|#|particles)[_/.]*c?m[_^]*3|pp(h?m|b|t)v?(?![a-z])|(0[.,]1_?)?°_?[cfk](?![a-z])"
-    r"|deg(rees?)?_?[cfk](?![a-z])|fahrenheit|kelvin|celsius"
-    r"|((?<=temp)|(?<=temp_)|(?<=temperature)|(?<=temperature_))f(?![a-z])"
-    r"|(?<![a-z])(aqi|fraction|(?<=[(\[])(mv|pa)(?=[)\]]))(?![a-z])"
+"""By `_plain` spelling. It has the units of SenML (RFC 8428 and 8798) too."""
+_SHORTENINGS = (
+    (r"^deg(rees?)?[-_]?|[\s°^.·*()\[\]]", ""),
+    (r"[-_]?per(?!cent)[-_]?", "/"),
+    (r"cubic[-_]?met(er|re)s?", "m3"),
+    (r"^(micro|mc)(?=g)", "u"),
+    (r"^([mn])(illi|ano)(?=g)", r"\1"),
+    (r"grams?", "g"),
+    (r"g[-_/]*([cd]?m)[-_]?3$", r"g/\g<1>3"),
 )
-"""What is surely a unit, of whichever kind and wherever in a heading it stands."""
-_ENDING = re.compile(r"[(\[]_?([^(\[]+?)_?[)\]]$|[_/]([^_(\[]+)$")
-_UNIT_WORD = re.compile(
-    r"(value|measurement)?units?(ofmeasure(ment)?)?|uom|(mass)?einheit|unité|unite|unidade?|unità|unita|eenheid"
-)
-_FILLERS = {
-    *("of", "de", "di", "measure", "measurement", "mesure", "medida", "misura"),
-    *("value", "parameter", "pollutant", "concentration", "result", "reporting"),
-}
-_LABELS = {"name", "code"}
+_REMARK = re.compile(r"(.+?)\s*[(\[](.*)[)\]]\s*")
+_CONDITIONS = re.compile(r"lc|stp|(0|20|25)c|2[79][38]k")
+"""Of the air in which a mass is given."""
 
 
-class UnitColumn(NamedTuple):
-    position: int
-    sure: bool
-    """If not, it may be a device's, as `unit_name` may."""
-
-
-def _folded(text: str) -> str:
+def folded(text: str) -> str:
     return unicodedata.normalize("NFKC", text.replace("º", "°")).casefold().replace("−", "-")
 
 
-def conversion_of(kind: str, unit: str) -> Conversion | None:
-    """None if the text is no unit of that kind. A remark in brackets, as in `dB(A)`, is passed over."""
-    plain = re.sub(r"\(.*\)|^deg(rees?)?-?|[\s°^.·]", "", _folded(unit).replace("_", "-"))
-    return _BY_KIND.get(kind, {}).get(re.sub(r"g[-/]*m-?3$", "g/m3", plain))
+def _plain(text: str) -> str:
+    text = folded(text).replace("μ", "u").strip("[]() ")
+    for pattern, short in _SHORTENINGS:
+        text = re.sub(pattern, short, text)
+    return text
 
 
-def is_by_volume(unit: str) -> bool:
-    return conversion_of("ozone", unit) is not None and conversion_of("pm25", unit) is None
+def _unit_of(text: str) -> _Unit | None:
+    """A remark in brackets may say the unit again, or the air's conditions. Any other may change it."""
+    if not (unit := _UNITS.get(_plain(text))) and (parts := _REMARK.fullmatch(text)):
+        unit, remark = _UNITS.get(_plain(parts[1])), _plain(parts[2])
+        if unit != _UNITS.get(remark) and not (unit and unit[0] == "mass" and _CONDITIONS.fullmatch(remark)):
+            return None
+    return unit
 
 
-def unit_in_name(kind: str, column: str) -> str:
-    """The unit in a column's name, as in `O3 (ppm)`, `o3_ppb_mean` or `temp_f`, or else nothing."""
-    if sure := _IN_HEADING.search(_folded(column)):
-        return sure[0]
-    found = _ENDING.search(column)
-    unit = (found[1] or found[2]) if found else ""
-    return unit if conversion_of(kind, unit) or is_by_volume(unit) else ""
+def is_unit(text: str) -> bool:
+    """Whether the table has it, for whichever kind."""
+    return _unit_of(text[:UNIT_CHARACTERS_MAX]) is not None
 
 
-def unit_column(names: Sequence[str], values: str, taken: Collection[str] = ()) -> UnitColumn | None:
-    """The column that gives the unit of `values`: one named after it, or else the next that is for any."""
-    own, start, found = _words(values), names.index(values), []
-    for at, name in enumerate(names):
-        rest = {word for word in _words(name) if not _UNIT_WORD.fullmatch(word)}
-        if rest != _words(name) and name not in (values, *taken) and rest <= own | _FILLERS | _LABELS:
-            order = not rest & own, (at - start) % len(names)
-            found.append((order, UnitColumn(at, rest.isdisjoint(_LABELS))))
-    return min(found)[1] if found else None
+def is_by_volume(text: str) -> bool:
+    return (unit := _unit_of(text)) is not None and unit.dimension == "volume"
 
 
-def _words(name: str) -> set[str]:
-    return set(re.findall(r"[^\W_]+", _folded(name)))
+def fits(kind: KindSpec, unit: str) -> bool:
+    """Whether this is a unit that `conversion_of` takes."""
+    return _conversion(kind.name, kind.unit, unit[:UNIT_CHARACTERS_MAX]) is not None
+
+
+def conversion_of(kind: KindSpec, unit: str) -> Conversion:
+    """From this unit to the kind's. No text means the kind's own. Raises `InputError` if there is none."""
+    found = _conversion(kind.name, kind.unit, unit[:UNIT_CHARACTERS_MAX]) if unit.strip() else SAME
+    if found is None:
+        raise InputError(f"{kind.name} cannot be converted from {unit!r:.60}")
+    return found
+
+
+@lru_cache(maxsize=256)
+def _conversion(kind: str, own_unit: str, given_unit: str) -> Conversion | None:
+    own, given = _unit_of(own_unit), _unit_of(given_unit)
+    if not (own and given):
+        return SAME if _plain(own_unit) == _plain(given_unit) else None
+    scale = given.scale
+    if {given.dimension, own.dimension} == {"mass", "volume"} and kind in MOLAR_MASSES_G:
+        scale *= (MOLAR_MASSES_G[kind] / MOLAR_VOLUME_L) ** (1 if own.dimension == "mass" else -1)
+    elif given.dimension != own.dimension:
+        return None
+    return Conversion(scale / own.scale, (given.offset - own.offset) / own.scale)

@@ -12,8 +12,9 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import InputError
+from vicinal.core.headings import unit_column, unit_in_name
 from vicinal.core.kinds import DEFAULT_KINDS, Kind
-from vicinal.core.units import FAHRENHEIT, SAME, conversion_of, is_by_volume, unit_column, unit_in_name
+from vicinal.core.units import SAME, conversion_of, fits, is_by_volume
 from vicinal.recording.rows import Readings
 from vicinal.recording.sensors import SensorRow, parse_sensor
 from vicinal.recording.tables.batches import NO_TIME, TableBatch, header_of, read_batches
@@ -103,25 +104,27 @@ class SourceFile:
     def _converted(self, batch: TableBatch, code: int) -> Floats:
         """A kind's readings in its own unit, from that in the row, the column's name or the options."""
         kind, name, column = DEFAULT_KINDS[code], self.values[code], self._unit_columns.get(code)
-        value, usual = batch.numbers(name), unit_in_name(kind.name, column_name(name))
+        value, usual = batch.numbers(name), unit_in_name(kind, column_name(name))
         units = [usual]
         which: Ints = np.zeros(len(value), np.intp)
         if column:
             texts, which = batch.distinct(f"unit of {code}")
             units = [text if self._is_meant_for(code, text) else usual for text in texts.to_pylist()]
         stated = self.dialect.fahrenheit if code == Kind.TEMPERATURE else None
-        table = np.tile(FAHRENHEIT if stated else SAME, (len(units), 1))
+        table = np.tile(by_option := conversion_of(kind, "°F" if stated else ""), (len(units), 1))
         for at in np.flatnonzero(np.bincount(which, np.isfinite(value))).tolist():
             if not (unit := units[at]):
                 continue
-            found, row = conversion_of(kind.name, unit), int(np.argmax(which == at))
-            if found is None:
+            row = int(np.argmax(which == at))
+            try:
+                found = conversion_of(kind, unit)
+            except InputError as error:
                 source = self._names[column.position] if column and unit != usual else name
                 remedy = f"choose rows with --where, or rename the column {source!r} if it is wrong"
-                raise batch.mistake(row, f"{kind.name} cannot be converted from {unit!r}; {remedy}")
-            if usual and found != conversion_of(kind.name, usual):
+                raise batch.mistake(row, f"{error}; {remedy}") from None
+            if usual and not (fits(kind, usual) and found == conversion_of(kind, usual)):
                 raise batch.mistake(row, f"its unit is {unit!r}, but the heading {name!r} says {usual!r}")
-            if stated is not None and found != (FAHRENHEIT if stated else SAME):
+            if stated is not None and found != by_option:
                 raise batch.mistake(row, f"the file gives the unit {unit!r}; drop --fahrenheit or --celsius")
             if found != SAME:
                 self.converted.add((kind.name, unit, kind.unit))
@@ -132,7 +135,7 @@ class SourceFile:
         """A column of units that several kinds share speaks of those that it fits, if it fits any."""
         column = self._unit_columns[code]
         sharing = [kind for kind, each in self._unit_columns.items() if each == column]
-        fitting = [kind for kind in sharing if conversion_of(DEFAULT_KINDS[kind].name, unit)]
+        fitting = [kind for kind in sharing if fits(DEFAULT_KINDS[kind], unit)]
         return code in fitting or (bool(unit) and not fitting and (column.sure or is_by_volume(unit)))
 
     def _refuse_mixed_quantities(self, batch: TableBatch) -> None:

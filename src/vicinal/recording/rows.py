@@ -11,9 +11,10 @@ import pyarrow.compute as pc
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
+from vicinal.core.headings import unit_column
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds
 from vicinal.core.traits import mean_periods_s, period_ends_s
-from vicinal.core.units import SAME, conversion_of, unit_column
+from vicinal.core.units import conversion_of
 from vicinal.recording.sensors import not_listed, parse_kind
 from vicinal.recording.tables.batches import TableBatch, header_of, read_batches
 
@@ -99,10 +100,10 @@ def _converted(batch: TableBatch, codes: Ints, kinds: Kinds) -> Floats:
     value, (texts, which) = batch.numbers("value").copy(), batch.distinct("unit")
     for code, at in np.unique(np.column_stack([codes, which])[np.isfinite(value)], axis=0).tolist():
         kind, unit, rows = kinds[code], texts[at].as_py(), (codes == code) & (which == at)
-        found = SAME if unit in ("", kind.unit) else conversion_of(kind.name, unit)
-        if found is None:
-            problem = f"{kind.name} cannot be converted from {unit!r}; give it in {kind.unit}"
-            raise batch.mistake(int(rows.argmax()), problem)
+        try:
+            found = conversion_of(kind, unit)
+        except InputError as error:
+            raise batch.mistake(int(rows.argmax()), f"{error}; give it in {kind.unit}") from None
         value[rows] = value[rows] * found.scale + found.offset
     return value
 

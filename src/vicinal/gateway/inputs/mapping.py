@@ -1,26 +1,37 @@
 """Reads one device's JSON message by a mapping of its fields, with presets for LoRaWAN network servers."""
 
 import re
-from collections import deque
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from itertools import islice
-from typing import Any
+from typing import Any, NamedTuple
 
 from vicinal.core.errors import InputError
-from vicinal.core.iso_time import parse_iso
 from vicinal.core.kinds import KIND_NAME, Kinds, KindSpec
-from vicinal.core.timing import TIME_S_MAX
-from vicinal.core.units import SAME, Conversion, conversion_of
+from vicinal.core.units import SAME, Conversion
+from vicinal.gateway.inputs import unread
+from vicinal.gateway.inputs.documents import (
+    KEY_CHARACTERS_MAX,
+    Keys,
+    Leaves,
+    find,
+    leaves_of,
+    names_in,
+    path_of,
+    time_in,
+    value_at,
+)
 from vicinal.gateway.inputs.frames import Doubt, Frame, Frames
 from vicinal.gateway.inputs.missing_kinds import NAMES_MAX, Contents
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, number_in
 from vicinal.gateway.inputs.settings import Field, PayloadSettings
+from vicinal.gateway.inputs.stated_units import StatedUnits
 
-PATH_CHARACTERS_MAX = 200
+ARRIVAL_SLACK_S, NETWORK_SLACK_S = 3.0, 60.0
+"""Another time in a message casts no doubt on its arrival, or on its network's time, if it is this close."""
 _TOPIC_LEVEL = re.compile(r"topic\[(-?\d+)\]")
-_MISSING: Any = object()
+_OR_IGNORE = "in inputs.toml, or list it under `ignore`"
 _ALIASES = {"pm2_5": "pm25", "pm2.5": "pm25", "o3": "ozone"}
 
 
@@ -95,6 +106,26 @@ _PRESETS = {
 }
 
 
+class _Entry(NamedTuple):
+    """The values that a message gives for one time."""
+
+    keys: Keys
+    values: Any
+    leaves: Leaves
+    """Those of the present values include the rest of the message."""
+    units: StatedUnits
+    stamp: Any
+    other_time: str = ""
+    """The path of a time that may be theirs, and by which they cannot be dated."""
+
+
+class _Value(NamedTuple):
+    keys: Keys
+    given: Any
+    field: Field
+    kind: KindSpec
+
+
 class MappedParser:
     def __init__(
         self, settings: PayloadSettings, kind_table: Kinds, frames: Frames, period_s: float = 1.0
@@ -107,6 +138,8 @@ class MappedParser:
             given["ids"] = (settings.id,)
         self._paths = replace(_PRESETS[settings.format], **given)
         self._needs_time = settings.format != "json" or bool(settings.time)
+        self._names_time, starts = bool(settings.time), ("", f"{self._paths.values}.")
+        self._ignored = tuple(f"{start}{path}." for path in settings.ignore for start in starts)
         self._fields = {
             path: Field(each) if isinstance(each, str) else each
             for path, each in (settings.fields or {}).items()
@@ -141,21 +174,19 @@ class MappedParser:
         ) is None:
             parsed.unknown.append(names[0])
             return
-        if _at(document, "simulated") is True:
+        if value_at(document, "simulated") is True:
             parsed.problems.append(f"{device!r} sent a simulated message")
             return
-        if not isinstance(values := _at(document, paths.values), dict):
+        if not isinstance(values := value_at(document, paths.values), dict):
             raise InputError(
                 f"{device!r} sent no {paths.values!r}: its decoder is missing or failed, "
                 "or the network's filter drops it"
             )
         before = len(parsed.readings), len(parsed.problems), len(parsed.unknown), len(parsed.undated)
-        stamp = self._stamp(parsed, device, document, message)
-        kinds = self._add_entries(parsed, device, "", [(values, stamp)], message, sensors)
-        if isinstance(history := _at(values, paths.history) if paths.history else None, list) and history:
-            entries = [(each, _at(each, paths.history_time)) for each in history]
-            kinds |= self._add_entries(parsed, device, paths.history, entries, message, sensors)
-        self._check_arrays(parsed, device, values, kinds)
+        present, stored = self._entries(parsed, device, document, message)
+        kinds = self._add_entries(parsed, device, "", [present], message, sensors)
+        if stored:
+            kinds |= self._add_entries(parsed, device, paths.history, stored, message, sensors)
         if not kinds:
             parsed.unknown += [device] * (device not in parsed.unknown)
         elif before == (len(parsed.readings), len(parsed.problems), len(parsed.unknown), len(parsed.undated)):
@@ -167,17 +198,17 @@ class MappedParser:
     def _is_network_event(self, document: Any) -> bool:
         """A join, a status or an uplink on port 0. A missing port does not say so, as filters drop it too."""
         paths = self._paths
-        if not paths.port or (port := _at(document, paths.port)) or _at(document, paths.values):
+        if not paths.port or (port := value_at(document, paths.port)) or value_at(document, paths.values):
             return False
-        if port is None and _at(document, paths.frame[0]):
+        if port is None and value_at(document, paths.frame[0]):
             return False
-        return any(_at(document, path) is not None for path in paths.events)
+        return any(value_at(document, path) is not None for path in paths.events)
 
     def _stamp(self, parsed: Parsed, device: str, document: Any, message: Message) -> Any:
-        stamp = _at(document, self._paths.time)
-        if not (self._frames and self._paths.frame and (time_s := _time_s(stamp))):
+        stamp = value_at(document, self._paths.time)
+        if not (self._frames and self._paths.frame and (time_s := time_in(stamp))):
             return stamp
-        data, counter, *session = (_at(document, path) for path in self._paths.frame)
+        data, counter, *session = (value_at(document, path) for path in self._paths.frame)
         if data is None:
             return stamp
         frame = Frame((device, *session), counter, data)
@@ -189,53 +220,105 @@ class MappedParser:
             )
         return first_s
 
+    def _entries(
+        self, parsed: Parsed, device: str, document: Any, message: Message
+    ) -> tuple[_Entry, list[_Entry]]:
+        """The present values, and the stored ones."""
+        paths = self._paths
+        start, values = find(document, paths.values) or ((), {})
+        inner, history = (paths.history and find(values, paths.history)) or ((), None)
+        ids = [found[0] for path in paths.ids if (found := find(document, path))]
+        # The rest of a network's message is about its radios.
+        scope = (values, start) if paths.port else (document, ())
+        leaves = self._heeded(leaves_of(*scope, without=[(*start, *inner), *ids]))
+        units = StatedUnits(leaves, device)
+        present = _Entry(start, values, leaves, units, self._stamp(parsed, device, document, message))
+        places: Leaves = {(*start, *inner): history} if isinstance(history, dict) else {}
+        if isinstance(history, list):
+            places = {(*start, *inner, at): each for at, each in enumerate(history)}
+        stored = []
+        for keys, each in places.items():
+            own = self._heeded(leaves_of(each, keys))
+            stamp = value_at(each, paths.history_time)
+            stored.append(_Entry(keys, each, own, StatedUnits(own, device, units), stamp))
+        return self._by_other_times(present, message.received_s), stored
+
+    def _heeded(self, leaves: Leaves) -> Leaves:
+        if not self._ignored:
+            return leaves
+        paths = {keys: ".".join(names_in(keys)) + "." for keys in leaves}
+        return {keys: leaves[keys] for keys, path in paths.items() if not path.startswith(self._ignored)}
+
+    def _by_other_times(self, entry: _Entry, came_s: float) -> _Entry:
+        """Unless the settings say where the time is, one in another place is either used or a doubt."""
+        if self._names_time or (entry.stamp is not None and not self._paths.port):
+            return entry
+        times = unread.times_in(entry.leaves, came_s)
+        stamps = {
+            k: v for k, v in times.items() if k[:-1] in ((), entry.keys) and unread.is_stamp_name(k[-1])
+        }
+        if self._paths.port:
+            times, due_s, slack_s = stamps, time_in(entry.stamp), max(self._period_s, NETWORK_SLACK_S)
+        elif len(given_s := set(map(time_in, stamps.values()))) == 1 and None not in given_s:
+            return entry._replace(stamp=given_s.pop())
+        else:
+            due_s, slack_s = came_s, ARRIVAL_SLACK_S
+        others = (keys for keys, each in times.items() if abs((time_in(each) or 0) - (due_s or 0)) > slack_s)
+        return entry._replace(other_time=path_of(next(others, ())))
+
     def _add_entries(
         self,
         parsed: Parsed,
         device: str,
         part: str,
-        entries: list[tuple[Any, Any]],
+        entries: list[_Entry],
         message: Message,
         sensors: Sensors,
     ) -> dict[str, KindSpec]:
         """Adds the present values or, with the path of a `part`, the stored ones. Returns their kinds."""
-        paths, listed, found, unread = self._paths, dict[str, KindSpec](), set[str](), dict[str, None]()
+        paths, listed, found, others = self._paths, dict[str, KindSpec](), set[str](), dict[str, None]()
         time_path = paths.history_time if part else paths.time
-        has_units = b"nit" in message.payload
-        for entry, stamp in entries:
-            dated = bool(part) or self._needs_time or stamp is not None
-            time_s = _time_s(stamp) if dated else message.received_s
+        for entry in entries:
+            dated = bool(part) or self._needs_time or entry.stamp is not None
+            time_s = time_in(entry.stamp) if dated else message.received_s
             listed |= (kinds := sensors.kinds_at(device, time_s or message.received_s))
-            self._note_unlisted(parsed, device, entry, kinds, time_s or message.received_s, sensors)
-            parsed.other_field |= self._has_other_field(entry, kinds, time_path)
+            self._note_unlisted(parsed, device, entry.values, kinds, time_s or message.received_s, sensors)
+            parsed.other_field |= self._has_other_field(entry.values, kinds, time_path)
             fields = self._fields_for(kinds)
-            if len(unread) < NAMES_MAX:
-                known = {*fields, *self._all_fields, time_path, paths.history, *paths.ids}
-                unread |= dict.fromkeys(_other_numbers(entry, known))
-            for path, field in fields.items():
-                if field.kind not in kinds or (value := _at(entry, path, _MISSING)) is _MISSING:
-                    continue
-                found.add(field.kind)
-                if value is None:
-                    continue
-                if (number := number_in(value)) is None:
-                    parsed.lose(f"{device!r} sent {path!r} as {value!r:.40}, which is not a number")
-                elif time_s is None:
+            if len(others) < NAMES_MAX:
+                known = {*fields, *self._all_fields, time_path, *paths.ids}
+                others |= dict.fromkeys(islice(_other_numbers(entry, known), NAMES_MAX))
+            fields = {path: field for path, field in fields.items() if field.kind in kinds}
+            values = [
+                _Value((*entry.keys, *at[0]), at[1], field, kinds[field.kind])
+                for path, field in fields.items()
+                if (at := find(entry.values, path))
+            ]
+            found.update(each.kind.name for each in values)
+            _name_unread(parsed, device, entry, fields, values, message.received_s)
+            for kind, number in _converted(parsed, device, entry, values):
+                if time_s is None:
                     parsed.lose(
-                        f"{device!r} sent {time_path!r} as {stamp!r:.40}, "
+                        f"{device!r} sent {time_path!r} as {entry.stamp!r:.40}, "
                         "and not a time since 1970, as Unix time or ISO 8601 with a zone"
                     )
+                elif entry.other_time:
+                    parsed.lose(
+                        f"{device!r} sent a time under {entry.other_time!r:.60}; if it is Unix time or "
+                        f"ISO 8601 with a zone, name it as `time` {_OR_IGNORE}"
+                    )
+                    reading = Reading(device, kind, message.received_s, number)
+                    parsed.add(reading, message._replace(replayed=True), dated=False)
                 else:
-                    scale, offset = _conversion(entry, path, field, has_units)
-                    parsed.add(Reading(device, field.kind, time_s, number * scale + offset), message, dated)
-        parsed.contents.append(Contents(device, part, frozenset(listed), frozenset(found), tuple(unread)))
+                    parsed.add(Reading(device, kind, time_s, number), message, dated)
+        parsed.contents.append(Contents(device, part, frozenset(listed), frozenset(found), tuple(others)))
         return listed
 
     def _note_unlisted(
         self, parsed: Parsed, device: str, entry: Any, kinds: Collection[str], time_s: float, sensors: Sensors
     ) -> None:
         for path, field in self._all_fields.items():
-            if field.kind not in kinds and _at(entry, path) is not None:
+            if field.kind not in kinds and value_at(entry, path) is not None:
                 if (name := f"{device}/{field.kind}") not in parsed.unlisted_kinds:
                     parsed.unlisted_kinds.append(name)
                 name = name if kinds else device
@@ -243,17 +326,6 @@ class MappedParser:
                     not kinds or sensors.gains_later(device, field.kind, time_s)
                 ) and name not in parsed.unknown:
                     parsed.unknown.append(name)
-
-    def _check_arrays(self, parsed: Parsed, device: str, values: Any, kinds: dict[str, KindSpec]) -> None:
-        """Stored readings may come under another name than `history` gives."""
-        for key, array in values.items():
-            first = array[0] if isinstance(array, list) and array and key != self._paths.history else None
-            if isinstance(first, dict) and first.keys() & {self._paths.history_time, "time", "ts"}:
-                fields = self._fields_for(kinds).items()
-                if any(field.kind in kinds and _at(first, path) is not None for path, field in fields):
-                    parsed.lose(
-                        f"{device!r} sent readings in {key!r:.40}; name it as `history` in inputs.toml"
-                    )
 
     def _has_other_field(self, entry: Any, kinds: dict[str, KindSpec], time_path: str) -> bool:
         """Without `fields` in the settings, a field is read as the kind of its name."""
@@ -268,64 +340,62 @@ class MappedParser:
         }
 
 
-def _at(document: Any, path: str, default: Any = None) -> Any:
-    """The value at a dotted path. Any key may itself hold dots, and a number picks from an array."""
-    if not path:
-        return document
-    keys = path.split(".")
-    for count in range(len(keys), 0, -1):
-        key = ".".join(keys[:count])
-        if isinstance(document, dict) and key in document:
-            inner = document[key]
-        elif isinstance(document, list) and key.isdecimal() and int(key) < len(document):
-            inner = document[int(key)]
-        else:
+def _converted(
+    parsed: Parsed, device: str, entry: _Entry, values: list[_Value]
+) -> Iterator[tuple[str, float]]:
+    """Each value in its kind's unit, by the settings' conversion or else by what the message states."""
+    for keys, given, field, kind in values:
+        if (number := number_in(given)) is None:
+            if given is not None:
+                path = path_of(keys[len(entry.keys) :])
+                parsed.lose(f"{device!r} sent {path!r} as {given!r:.40}, which is not a number")
             continue
-        if (value := _at(inner, ".".join(keys[count:]), _MISSING)) is not _MISSING:
-            return value
-    return default
+        try:
+            if (conversion := Conversion(field.scale, field.offset)) == SAME and keys:
+                conversion = entry.units.conversion(keys, kind, [each.kind for each in values])
+        except InputError as error:
+            parsed.lose(f"{device!r} sent {path_of(keys)!r:.60}, but {error}; see `ignore` in inputs.toml")
+        else:
+            yield kind.name, number * conversion.scale + conversion.offset
 
 
-def _conversion(entry: Any, path: str, field: Field, has_units: bool) -> Conversion:
-    """The settings' conversion, or else that of a unit which the message gives beside the value."""
-    given = Conversion(field.scale, field.offset)
-    if given != SAME or not has_units:
-        return given
-    parent = path[: path.rfind(".") + 1]
-    places = f"{path}_unit", f"{path}Unit", f"units.{path}", f"{parent}unit", f"{parent}units", "unit"
-    units = (unit for place in places if isinstance(unit := _at(entry, place), str))
-    return next(filter(None, (conversion_of(field.kind, unit) for unit in units)), SAME)
+def _name_unread(
+    parsed: Parsed, device: str, entry: _Entry, fields: Collection[str], read: list[_Value], now_s: float
+) -> None:
+    """Readings may come under another name than `history` gives, or in another layout."""
+    taken = {each.keys for each in read}
+    # The other places of an array that is read by place hold other quantities.
+    arrays = {
+        keys[:at] for keys in taken for at in range(len(entry.keys), len(keys)) if isinstance(keys[at], int)
+    }
+    rest = {
+        keys: value
+        for keys, value in entry.leaves.items()
+        if keys not in taken and not any(keys[: len(each)] == each for each in arrays)
+    }
+    found = dict(unread.readings_in(rest, len(entry.keys), fields, now_s))
+    if not (read or isinstance(entry.values, dict)):
+        found = {keys: True for keys, value in rest.items() if number_in(value) is not None}
+    if found and fields:
+        keys = max(found, key=found.__getitem__)
+        where = ".".join(names_in(keys[:-1])).removeprefix(f"{path_of(entry.keys)}.") or keys[-1]
+        (parsed.lose if found[keys] else parsed.problems.append)(
+            f"{device!r} sent readings in {where!r:.60} that nothing reads; name it as `history` {_OR_IGNORE}"
+        )
 
 
-def _other_numbers(document: Any, known: Collection[str]) -> list[str]:
-    """The paths of its numbers, apart from those at or under a known path. It looks at the first few."""
-    found, waiting = [], deque([("", document)])
-    for _ in range(NAMES_MAX):
-        if not waiting:
-            break
-        path, value = waiting.popleft()
-        if isinstance(value, dict | list):
-            pairs = islice(value.items() if isinstance(value, dict) else enumerate(value), NAMES_MAX)
-            inner = ((f"{path}.{key}".removeprefix(".")[:PATH_CHARACTERS_MAX], each) for key, each in pairs)
-            waiting.extend(pair for pair in inner if pair[0] not in known)
-        elif number_in(value) is not None:
-            found.append(path)
-    return found
+def _other_numbers(entry: _Entry, known: Collection[str]) -> Iterator[str]:
+    """The paths of its numbers, apart from those at or under a known path."""
+    starts, depth = tuple(f"{path}." for path in known), len(entry.keys)
+    for keys, value in entry.leaves.items():
+        path = path_of(keys[depth:])
+        if keys[:depth] == entry.keys and number_in(value) is not None and not f"{path}.".startswith(starts):
+            yield path[:KEY_CHARACTERS_MAX]
 
 
 def _id_at(document: Any, path: str, topic: str) -> str | int | None:
     if level := _TOPIC_LEVEL.fullmatch(path):
         with suppress(IndexError):
             return topic.split("/")[int(level[1])]
-    name = _at(document, path)
+    name = value_at(document, path)
     return name if isinstance(name, str | int) else None
-
-
-def _time_s(stamp: Any) -> float | None:
-    """Parses Unix seconds or milliseconds, whose ranges do not overlap, or ISO 8601 with a zone."""
-    if (number := number_in(stamp)) is not None and 0 < number < 1000 * TIME_S_MAX:
-        return number if number < TIME_S_MAX else number / 1000
-    with suppress(ValueError, TypeError, OverflowError):
-        if (moment := parse_iso(stamp)).tzinfo and 0 < moment.timestamp() < TIME_S_MAX:
-            return moment.timestamp()
-    return None

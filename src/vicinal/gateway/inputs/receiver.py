@@ -6,12 +6,13 @@ import time
 
 from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.mapping import MappedParser
-from vicinal.gateway.inputs.missing_kinds import MissingKinds
+from vicinal.gateway.inputs.missing_kinds import Harmless, MissingKinds
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors
 from vicinal.gateway.inputs.senml import parse_senml
 from vicinal.gateway.inputs.settings import PayloadSettings
 from vicinal.gateway.inputs.strangers import Strangers
 from vicinal.gateway.intake import Intake, Taken
+from vicinal.gateway.memo import Memo
 from vicinal.gateway.notices import DROPS
 from vicinal.gateway.spool.message_log import Readings
 from vicinal.gateway.stamper import BY_SETTING, Stamper
@@ -39,7 +40,10 @@ class Receiver:
             else MappedParser(settings, self._file.kind_table, intake.frames, self.core.timing.period_s)
         )
         self._stamper, self._delay_s = BY_SETTING[settings.stamped_by], settings.delay_s
-        self._heard_own, self._missing, self._bad = False, MissingKinds(), 0
+        self._harmless: Memo[Harmless] = Memo(
+            self.core.spool.data_dir / self.own(f"fields-{protocol}"), Harmless, self.core.notices
+        )
+        self._heard_own, self._missing, self._bad = False, MissingKinds(self._harmless.read() or []), 0
         self._came_ms: dict[str, int] = {}
         """By sensor, the arrival that its last message with no time was given."""
         self.strangers: Strangers[Sensors] = Strangers(self.core, self.own(protocol))
@@ -136,9 +140,18 @@ class Receiver:
             self._unread.hold(message, self._sensors)
 
     async def keep_taking_held(self) -> None:
-        while True:
-            await asyncio.sleep(HELD_GAP_S if self.take_held(time.time()) else 1.0)
-            await self.strangers.save()
+        try:
+            while True:
+                await asyncio.sleep(HELD_GAP_S if self.take_held(time.time()) else 1.0)
+                await self.strangers.save()
+                self.keep_names()
+        finally:
+            self.keep_names()
+
+    def keep_names(self) -> None:
+        """Saves which of its devices' other numbers have proved to be none of their kinds."""
+        if self._missing.has_learned:
+            self._harmless.write(self._missing.harmless())
 
     def take_held(self, now_s: float) -> bool:
         """Files what a change of sensors has made known of one held message. False if none waits for that."""

@@ -1,10 +1,12 @@
 """Reads a SenML pack in JSON (RFC 8428), with the secondary units of RFC 8798."""
 
+from contextlib import suppress
 from typing import Any
 
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import KindSpec
 from vicinal.core.timing import TIME_S_MAX
+from vicinal.core.units import conversion_of
 from vicinal.gateway.inputs.missing_kinds import Contents
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number, number_in
 
@@ -17,14 +19,7 @@ SECONDARY_UNITS = 1 << 4
 _TEXTS, _NUMBERS = ("bn", "bu", "n", "u"), ("bt", "bv", "t", "v")
 _LABELS = {*_TEXTS, *_NUMBERS, "bver", "bs", "s", "vs", "vb", "vd"}
 _BASES = {"bn", "bt", "bu", "bv", "bs", "bver"}
-_UNITS: dict[str, dict[str, tuple[float, float]]] = {
-    "°C": {"Cel": (1, 0), "K": (1, -273.15)},
-    "dB": {"Bspl": (10, 0), "dBA": (1, 0)},
-    "µg/m³": {"ug/m3": (1, 0), "mg/m3": (1e3, 0), "kg/m3": (1e9, 0)},
-    "%": {"%RH": (1, 0), "/100": (1, 0), "/": (100, 0)},
-    "hPa": {"Pa": (0.01, 0)},
-}
-"""For a kind's unit: the others that can be turned into it, each with a factor and an offset."""
+_VALUES = {"v", "vs", "vb", "vd", "s"}
 
 
 def parse_senml(message: Message, sensors: Sensors) -> Parsed:
@@ -36,9 +31,9 @@ def parse_senml(message: Message, sensors: Sensors) -> Parsed:
         raise InputError(
             "not SenML, which is an array of records; for other JSON, set a format in inputs.toml"
         )
-    bases: dict[str, Any] = {"bn": "", "bt": 0, "bv": 0}
+    bases: dict[str, Any] = {"bn": "", "bt": 0}
     found: dict[str, dict[str, float]] = {}
-    valueless = []
+    valueless, only_bases = [], []
     for record in pack:
         if not isinstance(record, dict):
             parsed.cannot_read(f"{record!r:.40} is not a record")
@@ -46,6 +41,11 @@ def parse_senml(message: Message, sensors: Sensors) -> Parsed:
         _check_understood(record)
         bases |= {label: record[label] for label in ("bn", "bt", "bv", "bu") if label in record}
         name, whole = f"{bases['bn']}{record.get('n', '')}", bases | record
+        if "bv" in bases and record.keys() <= _LABELS - _VALUES | {"ut"}:
+            if record.keys() <= _BASES:
+                only_bases += [(name, whole)] * ("bv" in record and sensors.owner(name) is not None)
+            else:
+                record["v"] = whole["v"] = 0  # RFC 8428, 4.5.4
         try:
             if "v" in record:
                 _add_record(parsed, name, whole, message, sensors)
@@ -57,10 +57,23 @@ def parse_senml(message: Message, sensors: Sensors) -> Parsed:
             (parsed.problems.append if failed_probe else parsed.lose)(str(error))
         if "v" in record and (device := sensors.owner(name)):
             found.setdefault(device, {})[sensors.as_listed(name)] = _stamp_s(whole, message)
+    _check_bases(parsed, only_bases, message, sensors)
     if valueless and not (parsed.readings or parsed.problems or parsed.undated):
         parsed.problems.append(f"{valueless[0]!r:.60} sent no number under the label 'v'")
     parsed.contents = [_contents(device, names, sensors) for device, names in found.items()]
     return parsed
+
+
+def _check_bases(
+    parsed: Parsed, records: list[tuple[str, dict[str, Any]]], message: Message, sensors: Sensors
+) -> None:
+    """A record of only bases may be a heading, or a reading of its base value if no other has its time."""
+    taken = {each[:3] for each in (*parsed.readings, *parsed.undated)} if records else set()
+    for name, record in records:
+        with suppress(InputError):  # It names a device of several kinds, and so no reading.
+            found = sensors.named(name, stamp_s := _stamp_s(record, message))
+            if found and (found[0], found[1].name, stamp_s) not in taken:
+                parsed.lose(f"{name!r:.60} has a base value and no 'v'; if that is a reading, add \"v\": 0")
 
 
 def _contents(device: str, stamps_s: dict[str, float], sensors: Sensors) -> Contents:
@@ -115,7 +128,7 @@ def _add_record(
         return
     _check_type(record, name, "bu", "u", *_NUMBERS)
     sensor, kind = found
-    value = _converted(record["bv"] + record["v"], record.get("u", record.get("bu")), name, kind)
+    value = _converted(record.get("bv", 0) + record["v"], record.get("u", record.get("bu")), name, kind)
     if time_s >= TIME_S_MAX:
         raise InputError(f"{name!r} has the time {time_s:.0f}, but SenML times are in seconds")
     if AHEAD_S_MAX < time_s < RELATIVE_S:
@@ -126,9 +139,10 @@ def _add_record(
 
 
 def _converted(value: float, unit: str | None, name: str, kind: KindSpec) -> float:
-    if unit is None or unit == kind.unit:
-        return value
-    if unit not in _UNITS.get(kind.unit, {}):
-        raise InputError(f"{name!r} measures {kind.name}, which has no unit {unit!r:.40}")
-    factor, offset = _UNITS[kind.unit][unit]
-    return value * factor + offset
+    if unit == "%" and kind.name == "humidity" and 0 < value <= 1:
+        raise InputError(f"{name!r} sent {value:g} in '%', which in SenML may be a ratio; send '%RH' or '/'")
+    try:
+        scale, offset = conversion_of(kind, unit or "")
+    except InputError:
+        raise InputError(f"{name!r} measures {kind.name}, which has no unit {unit!r:.40}") from None
+    return value * scale + offset

@@ -54,6 +54,8 @@ class PayloadSettings(TimeSettings, frozen=True):
     fields: dict[str, str | Field] | None = None
     history: str | None = None
     history_time: str | None = None
+    ignore: tuple[str, ...] = ()
+    """The paths of fields that only look like a reading, or like its time or unit."""
     deduplicate: bool = True
     """Whether a LoRaWAN frame that returns under a new time counts once."""
     shared: bool | None = None
@@ -67,7 +69,7 @@ class PayloadSettings(TimeSettings, frozen=True):
 
     def __post_init__(self) -> None:
         mapping = self.id, self.time, self.values, self.fields, self.history, self.history_time
-        if self.format == "senml" and any(each is not None for each in mapping):
+        if self.format == "senml" and (self.ignore or any(each is not None for each in mapping)):
             raise InputError('SenML takes no mapping; for other JSON, set format = "json"')
 
 

@@ -224,6 +224,15 @@ class ReadingBuffer:
         for early_stamp, early_value in early:
             self._tally.counts["readings"] -= 1
             self.file(row, window - 1, early_stamp + self._window_ms, early_value, now_s, sheet.simulated)
+        self._count_copies(sheet, row, window, now_s)
+
+    def _count_copies(self, sheet: Sheet, row: int, window: int, now_s: float) -> None:
+        """Files what was taken for copies, once the sensor has proved to be fast."""
+        if row in sheet.copies and (self._is_fast(sheet, row) or sheet.has_burst(row, self._period_ms)):
+            sheet.bursting.add(row)
+            for stamp, value in sheet.copies.pop(row).items():
+                self._tally.counts["repeats"] -= 1
+                self.file(row, window, stamp, value, now_s, sheet.simulated)
 
     def _refuse(self, emptied: Sheet, row: int, window: int, stamp: int, value: float) -> None:
         """The readings that it may repeat have left the disk.
@@ -271,7 +280,9 @@ class ReadingBuffer:
         return stamp >= self._window_ms - self._early_ms and window + 1 in self.windows
 
     def _is_fast(self, sheet: Sheet | None, row: int) -> bool:
-        return sheet is not None and len(sheet.extra.get(row, ())) > self._timing.readings
+        return sheet is not None and (
+            len(sheet.extra.get(row, ())) > self._timing.readings or row in sheet.bursting
+        )
 
     def _is_copy(self, sheet: Sheet, row: int, window: int, stamp: int, value: float, now_s: float) -> bool:
         """Two values under one stamp cannot both be right, so then the sensor's window is not exact."""
@@ -289,6 +300,9 @@ class ReadingBuffer:
         ]
         if any(held == value for _, _, held in near):
             self._tally.add("repeats")
+            if all(distance for _, distance, _ in near):
+                sheet.copies.setdefault(row, {})[stamp] = value
+                self.sheets[window], sheet.touched_s = sheet, now_s
             return True
         for at, distance, _ in near:
             if distance == 0:

@@ -67,6 +67,10 @@ class Sheet:
     """For a fast sensor, the stamps of its last reading before the window and its first after, if known."""
     short: set[int] = field(default_factory=set)
     """Rows that were last reported with a reading in every period, and yet not as complete."""
+    copies: dict[int, dict[int, float]] = field(default_factory=dict)
+    """By row and stamp: what was taken for restamped copies. They count if the sensor proves to be fast."""
+    bursting: set[int] = field(default_factory=set)
+    """The rows that have proved so."""
     early_report: bytes = b""
     """A report of it that was spooled before the window had ended."""
     inherited: bool = False
@@ -133,6 +137,11 @@ class Sheet:
         """Whether the row has a reading of its own so soon after the window's start."""
         return any(0 <= stamp < within_ms for stamp, _ in self.readings(row))
 
+    def has_burst(self, row: int, period_ms: int) -> bool:
+        """Whether the row has more readings within one period than a sensor that sends twice in it can."""
+        stamps = [stamp for stamp, _ in self.readings(row) if stamp != UNDATED] if row in self.extra else []
+        return any(last - first < period_ms for first, last in zip(stamps, stamps[3:], strict=False))
+
     def may_end(self, row: int, period_ms: int) -> bool:
         """Whether the row may have a reading in about the last half of its last period."""
         since = self.values.shape[1] * period_ms - period_ms // 2 - COPY_MS
@@ -184,6 +193,7 @@ class Sheet:
     def forget(self, rows: list[int]) -> None:
         self.values[rows], self.stampers[rows] = np.nan, 0
         self.doubtful.difference_update(rows)
+        self.copies = {row: copies for row, copies in self.copies.items() if row not in rows}
         self.extra = {row: extra for row, extra in self.extra.items() if row not in rows}
 
     def count(self, row: int) -> int:

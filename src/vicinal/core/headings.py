@@ -1,0 +1,123 @@
+"""What the name of a file's column, or of a message's field, says of its unit and its quantity."""
+
+import re
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+from vicinal.core.kinds import KindSpec
+from vicinal.core.units import fits, folded, is_by_volume
+
+KIND_NAMES = {
+    "temperature": "temp",
+    "humidity": "hum",
+    "pm25": "pm_?2|dust",
+    "pm10": "pm_?10|dust",
+    "no2": "no2|nitrogen_?dioxide",
+    "ozone": "ozon|o3",
+    "noise": "noise|sound|la?eq",
+}
+"""What a name may have in it that stands for each. A site's own kind may be any other quantity."""
+OTHER_QUANTITY = re.compile(
+    r"press|baro|co2|voc|lux|light|illum|wind|rain|dew|motion|monoxide|sul(f|ph)ur"
+    r"|(?<![a-z])(uv|co|so2|nox|pm_?[14]([._]0)?)(?![a-z0-9])"
+)
+VALUE_WORDS = frozenset({"value", "val", "v", "state", "result", "reading", "measurement", "concentration"})
+"""These name a number, and not what it measures."""
+LABELS = frozenset({"name", "code", "symbol", "label", "text"})
+_FILLERS = {
+    *("of", "de", "di", "measure", "measurement", "mesure", "medida", "misura"),
+    *("value", "parameter", "pollutant", "concentration", "result", "reporting"),
+}
+_UNIT_WORD = re.compile(
+    r"(value|measurement)?units?(ofmeasure(ment)?)?|uom|(mass)?einheit|unité|unite|unidade?|unità|unita|eenheid"
+)
+_QUANTITY_HEADING = re.compile(
+    r"(air|observed|measured)?(parameter|param|pollutant|variable|species|kind|phenomenon|property|quantity"
+    r"|component|compound|substance|analyte|measurand|metric|polluant|contaminante|inquinante|schadstoff"
+    r"|komponente|magnitud|(value|measurement|reading)type|deviceclass)(name|code|id|label)?"
+)
+_IN_HEADING = re.compile(
+    r"(?<![a-z])([μumn]?g|#|particles)[_/.]*c?m[_^]*3|pp(h?m|b|t)v?(?![a-z])|(0[.,]1_?)?°_?[cfk](?![a-z])"
+    r"|deg(rees?)?_?[cfk](?![a-z])|fahrenheit|kelvin|celsius"
+    r"|((?<=temp)|(?<=temp_)|(?<=temperature)|(?<=temperature_))f(?![a-z])"
+    r"|(?<![a-z])(aqi|fraction|db_?[cz]|[μumn]?(g|mol)[_/](per_)?(l|kg|m3))(?![a-z])"
+)
+"""What is surely a unit, of whichever kind and wherever in a heading it stands."""
+_BRACKET = re.compile(r"[(\[]((?:[^()\[\]]|\([^()]*\))+)[)\]]")
+_ENDING = re.compile(r"[_/]([^_(\[]+)$")
+_REMARK_WORD = re.compile(
+    r"mean|avg|average|median|min|max|raw|corrected|calibrated|adjusted|validated|ratified|provisional|final"
+    r"|hourly|daily|\d+|\d*(h|hrs?|hours?|mins?|minutes?|m)|[ab]|channel|sensor|indoor|outdoor|ambient|air|dry"
+    r"|bulb|relative|atm|cf|lc|stp|fem|frm|bam|teom|measured|in|at|of"
+)
+"""What a bracket may hold that leaves the unit as it is."""
+
+
+class UnitColumn(NamedTuple):
+    position: int
+    sure: bool
+    """If not, it may be a device's, as `unit_name` may."""
+
+
+def words_of(name: str) -> list[str]:
+    return re.findall(r"[^\W_]+", folded(re.sub(r"(?<=[a-z0-9])(?=[A-Z][a-z])", " ", name)))
+
+
+def unit_subject(name: str) -> list[str] | None:
+    """The words that say whose unit a column or field gives, as `no2` in `no2_units`. None if it has none."""
+    words = words_of(name)
+    rest = [word for word in words if not _UNIT_WORD.fullmatch(word)]
+    return None if rest == words else [word for word in rest if word not in _FILLERS]
+
+
+def names_quantities(name: str) -> bool:
+    """Whether a column or field of this name says what is measured."""
+    return bool(_QUANTITY_HEADING.fullmatch("".join(words_of(name))))
+
+
+def stands_for(kind: str, name: str) -> bool:
+    return bool(re.search(KIND_NAMES.get(kind, re.escape(kind)), "_".join(words_of(name))))
+
+
+def is_other_quantity(kind: str, name: str) -> bool:
+    """Whether the name is known to be that of something else than this built-in kind."""
+    if kind not in KIND_NAMES or stands_for(kind, name):
+        return False
+    plain = "_".join(words_of(name))
+    return plain == "no" or bool(OTHER_QUANTITY.search(plain)) or any(stands_for(k, name) for k in KIND_NAMES)
+
+
+def unit_in_name(kind: KindSpec, name: str) -> str:
+    """The unit in a name, as in `O3 (ppm)`, `o3_ppb_mean` or `temp_f`, or else nothing.
+
+    A bracket is taken for a unit unless it is a known remark, so that an unknown unit is refused.
+    """
+    brackets = [each.strip("_ ") for each in _BRACKET.findall(name) if not _is_remark(kind, each)]
+    units = [_without_remarks(kind, each) for each in brackets]
+    if sure := _IN_HEADING.search(folded(name)):
+        units.append(sure[0])
+    if units:
+        return min(units, key=lambda unit: fits(kind, unit))
+    unit = found[1] if (found := _ENDING.search(name)) else ""
+    return unit if fits(kind, unit) or is_by_volume(unit) else ""
+
+
+def _is_remark(kind: KindSpec, text: str) -> bool:
+    words = [word for word in words_of(text) if not stands_for(kind.name, word)]
+    return not re.search(r"[/%°*×#]|\b0[.,]\d", text) and all(map(_REMARK_WORD.fullmatch, words))
+
+
+def _without_remarks(kind: KindSpec, bracket: str) -> str:
+    sure = _IN_HEADING.search(text := folded(bracket))
+    return sure[0] if sure and _is_remark(kind, text.replace(sure[0], " ", 1)) else bracket
+
+
+def unit_column(names: Sequence[str], values: str, taken: Collection[str] = ()) -> UnitColumn | None:
+    """The column that gives the unit of `values`: one named after it, or else the next that is for any."""
+    own, start, found = set(words_of(values)), names.index(values), []
+    for at, name in enumerate(names):
+        subject = unit_subject(name)
+        if subject is not None and name not in (values, *taken) and set(subject) <= own | LABELS:
+            order = own.isdisjoint(words_of(name)), (at - start) % len(names)
+            found.append((order, UnitColumn(at, LABELS.isdisjoint(subject))))
+    return min(found)[1] if found else None

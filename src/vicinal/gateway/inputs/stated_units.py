@@ -1,0 +1,153 @@
+"""Finds the unit and the quantity that a JSON message states for one of its values, wherever it does so."""
+
+import re
+from collections.abc import Sequence
+from enum import IntEnum
+from functools import lru_cache
+from typing import NamedTuple
+
+from vicinal.core import headings
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
+from vicinal.core.units import SAME, Conversion, conversion_of, fits, is_unit
+from vicinal.gateway.inputs.documents import KEY_CHARACTERS_MAX, Keys, Leaves, path_of
+from vicinal.gateway.inputs.readings import number_in
+
+STATEMENTS_MAX = 256
+_DESCRIPTION = re.compile(r"meta|attr|propert|param|pollutant|info|header|sensor$|config|setting|datastream")
+"""The name of an object that describes the message's values, and is no measurement of its own."""
+_NO_UNIT = re.compile(
+    r"|-|none|null|n/a|metric|si|[^/%°^*×]*(?<![\d.,x])(?<!m)(?<!m-)\d+|[0-9a-f:-]{8,}", re.I
+)
+"""Says nothing, or names a device, which is called a unit too."""
+
+
+class _Claim(IntEnum):
+    """How surely a stated unit is that of a value."""
+
+    NAMED = 0
+    SHARED = 1
+    """It stands beside or above the value, and names no field."""
+    NEARBY = 2
+    """It may be another measurement's."""
+
+
+class _Statement(NamedTuple):
+    keys: Keys
+    text: str
+    depth: int
+    """The place in `keys` of the one that says "unit"."""
+    subject: str
+    """Whose unit it is, if that key or a later one says."""
+    sure: bool
+
+
+@lru_cache(maxsize=1024)
+def _squashed(key: str | int) -> str:
+    return "".join(headings.words_of(str(key)))
+
+
+_subject_of = lru_cache(maxsize=1024)(headings.unit_subject)
+
+
+@lru_cache(maxsize=1024)
+def _in_name(kind: KindSpec, name: str) -> Conversion:
+    return conversion_of(kind, headings.unit_in_name(kind, name) if is_unit(kind.unit) else "")
+
+
+class StatedUnits:
+    """What one part of a message states. `outer` is the rest of the message, for a stored reading."""
+
+    def __init__(self, leaves: Leaves, device: str, outer: "StatedUnits | None" = None) -> None:
+        self._leaves, self._outer = leaves, outer
+        texts = {keys: text for keys, text in leaves.items() if isinstance(text, str) and text != device}
+        self._texts, self._units = texts, list(filter(None, map(_statement, texts, texts.values())))
+        if len(self._units) > STATEMENTS_MAX:
+            raise InputError(f"{device!r} states over {STATEMENTS_MAX} units; name its array as `history`")
+        numbers = (
+            [keys for keys, each in leaves.items() if number_in(each) is not None] if self._units else []
+        )
+        self._fields = {_squashed(key) for keys in numbers for key in keys}
+        self._measurements = {keys[:-1] for keys in numbers}
+        self._shipped = [
+            kind for kind in DEFAULT_KINDS if any(headings.stands_for(kind.name, f) for f in self._fields)
+        ]
+
+    def conversion(self, keys: Keys, kind: KindSpec, beside: Sequence[KindSpec]) -> Conversion:
+        """That of the value at `keys`, which came `beside` values of those kinds. Raises `InputError`."""
+        self._check_quantity(keys, kind)
+        parts = [self, self._outer] if self._outer else [self]
+        beside = [*beside, *(each for part in parts for each in part._shipped)]
+        claims = [
+            (claim, each)
+            for part in parts
+            for each in part._units
+            if (claim := part._claim(each, keys, kind, beside))
+        ]
+        if not claims:
+            return _in_name(kind, str(keys[-1]))
+        best = min(claim for claim, _ in claims)
+        first, *others = (each for claim, each in claims if claim == best)
+        where = f"which it states under {path_of(first.keys)!r:.60}"
+        try:
+            found = conversion_of(kind, first.text)
+        except InputError as error:
+            raise InputError(f"{error}, {where}") from None
+        if best[0] is _Claim.NEARBY or any(conversion_of(kind, each.text) != found for each in others):
+            raise InputError(f"it may or may not be in {first.text!r:.40}, {where}")
+        return found
+
+    def _claim(
+        self, unit: _Statement, keys: Keys, kind: KindSpec, beside: Sequence[KindSpec]
+    ) -> tuple[_Claim, int] | None:
+        """With how far above the value it is stated. None if it is not about this value."""
+        shared = max(at for at in range(unit.depth + 1) if unit.keys[:at] == keys[:-1][:at])
+        own, within = [_squashed(key) for key in keys[shared:]], unit.keys[shared : unit.depth]
+        distance, fitting = len(keys) - shared, fits(kind, unit.text)
+        if not (unit.sure or fitting or is_unit(unit.text)):
+            return None
+        if unit.subject:
+            return (_Claim.NAMED, distance) if self._is_about(unit.subject, own, kind) else None
+        if within and not _DESCRIPTION.match(name := _squashed(within[-1])):
+            if isinstance(within[-1], str) and self._is_about(name, own, kind):
+                return _Claim.NAMED, distance
+            if headings.is_other_quantity(kind.name, name) or not all(isinstance(k, str) for k in within):
+                return None
+            if name in self._fields or unit.keys[: unit.depth] in self._measurements:
+                return (_Claim.NEARBY, 0) if fitting and conversion_of(kind, unit.text) != SAME else None
+            if not is_unit(unit.text):
+                return None
+        if not fitting and any(fits(other, unit.text) for other in beside):
+            return None
+        # That of a stored reading's own entry goes before any that the rest of the message names.
+        return (_Claim.NAMED if self._outer else _Claim.SHARED), distance + bool(self._outer)
+
+    def _is_about(self, subject: str, own: list[str], kind: KindSpec) -> bool:
+        """A short name, such as `temp` or `pm`, stands for a field unless another field has just that."""
+        if subject in own or ("".join(own).endswith(subject) and subject.endswith(own[-1])):
+            return True
+        begins = re.compile(re.escape(subject) + r"(?!\d)" * subject[-1].isdigit()).match
+        return subject not in self._fields and (
+            headings.stands_for(kind.name, subject) or bool(begins(own[-1]))
+        )
+
+    def _check_quantity(self, keys: Keys, kind: KindSpec) -> None:
+        """A field such as `value` may hold another quantity in each message."""
+        if _squashed(keys[-1]) not in headings.VALUE_WORDS:
+            return
+        for at, text in self._texts.items():
+            name = path_of(at[len(keys) - 1 :]) if at[: len(keys) - 1] == keys[:-1] else ""
+            says = name.lower() == "type" or (name and headings.names_quantities(name))
+            if says and headings.is_other_quantity(kind.name, text[:KEY_CHARACTERS_MAX]):
+                raise InputError(f"its {path_of(at)!r:.60} is {text!r:.40}, and not {kind.name}")
+
+
+def _statement(keys: Keys, text: str) -> _Statement | None:
+    for depth, key in enumerate(keys):
+        if isinstance(key, str) and (subject := _subject_of(key)) is not None:
+            if _NO_UNIT.fullmatch(text[:KEY_CHARACTERS_MAX].strip()):
+                return None
+            words = [*subject, *headings.words_of(path_of(keys[depth + 1 :]))]
+            about = "".join(word for word in words if word not in headings.LABELS)
+            return _Statement(keys, text, depth, about, not {"name", "code", "label"}.intersection(words))
+    return None

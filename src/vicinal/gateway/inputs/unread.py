@@ -1,0 +1,84 @@
+"""Finds the times and the readings that a JSON message has where its input's settings do not look."""
+
+import re
+from collections.abc import Collection, Iterator
+from functools import lru_cache
+from typing import Any
+
+from vicinal.core.headings import VALUE_WORDS, words_of
+from vicinal.core.timing import DAY_S
+from vicinal.gateway.inputs.documents import Keys, Leaves, names_in, path_of
+from vicinal.gateway.inputs.readings import number_in
+
+RECENT_S = 40 * DAY_S
+"""A number this close to the present is taken for a time, whatever its name."""
+MODERN_S = 1e9, 4.2e9
+_DATE_OR_HOUR = re.compile(r"\d{4}[-/]\d\d?[-/]\d\d?(?!\d)|\d\d?[-/.]\d\d?[-/.]\d{4}(?!\d)|\d{8}T\d|\d:\d\d")
+_DATE_AND_HOUR = re.compile(r"\d+[-/.]\d+[-/.]\d+[T ,]+\d\d?:\d\d")
+_STAMP = re.compile(r"(unix|utc)?(time|timestamp|ts|datetime|epoch)(utc|s|ms)?")
+_TIMELY = re.compile(
+    r"(?<!up)time|date|stamp|epoch|zeit|fecha|heure|(?<![a-z])(t|ts|dt|at|utc|when)(?![a-z])"
+)
+_OTHER_EVENT = re.compile(
+    r"boot|uptime|runtime|zone|install|calibr|firmware|build|version|expir|next|sunrise|sunset|sync|serial"
+    r"|(?<![a-z])(id|sn|fw)(?![a-z])"
+)
+
+
+@lru_cache(maxsize=1024)
+def _plain(name: str) -> str:
+    return "_".join(words_of(name))
+
+
+def is_stamp_name(key: str | int) -> bool:
+    """Whether a field of this name can only be the time of the values beside it."""
+    return bool(_STAMP.fullmatch(_plain(str(key)).replace("_", "")))
+
+
+def _is_time(name: str, value: Any, now_s: float) -> bool:
+    if (number := number_in(value)) is None:
+        pattern = _DATE_OR_HOUR if _TIMELY.search(name) else _DATE_AND_HOUR
+        return isinstance(value, str) and bool(pattern.search(value[:40]))
+    if number < MODERN_S[0]:
+        return False
+    low_s, high_s = MODERN_S if _TIMELY.search(name) else (now_s - RECENT_S, now_s + DAY_S)
+    return any(low_s <= number / per_s <= high_s for per_s in (1, 1e3, 1e4, 1e6, 1e9))
+
+
+def times_in(leaves: Leaves, now_s: float) -> Leaves:
+    """Those that may say when a reading was taken, in whatever form."""
+    names = {keys: "_".join(map(_plain, names_in(keys))) for keys in leaves}
+    return {
+        keys: leaves[keys]
+        for keys, name in names.items()
+        if _is_time(name, leaves[keys], now_s) and not _OTHER_EVENT.search(name)
+    }
+
+
+def readings_in(
+    leaves: Leaves, depth: int, fields: Collection[str], now_s: float
+) -> Iterator[tuple[Keys, bool]]:
+    """Those of these unread leaves that look like values of the `fields`, which are read at `depth`.
+
+    Each comes with whether it is surely a stored reading: it is in an array, or has a time of its own.
+    """
+    deeper = {keys: value for keys, value in leaves.items() if len(keys) != depth + 1}
+    times = times_in(deeper, now_s)
+    dated = {keys[:-1] for keys in times if len(keys) > depth + 1}
+    for keys, value in deeper.items():
+        if keys in times or number_in(value) is None:
+            continue
+        names = names_in(keys)
+        has_time = any(keys[:end] in dated for end in range(len(keys))) or any(
+            _is_time("", name, now_s) for name in names
+        )
+        nameless = isinstance(keys[-1], int) or _plain(keys[-1]) in VALUE_WORDS
+        path = f".{path_of(keys)}."
+        own = [field for field in fields if f".{field}." in path and _plain(field) not in VALUE_WORDS]
+        in_series = isinstance(keys[-1], int) and any(
+            _plain(f) in _plain(names[-1]) for f in fields if len(f) > 2
+        )
+        if in_series or (has_time and (own or (nameless and keys[:-1] in dated))):
+            yield keys, True
+        elif any(path.endswith(f".{field}.") for field in own):
+            yield keys, len(names) < len(keys)

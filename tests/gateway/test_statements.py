@@ -1,0 +1,237 @@
+"""What a message says of its values is honoured or refused, and no value is passed over in silence."""
+
+import json
+import random
+
+import pytest
+
+from tests.gateway.pole import ROSTER, START, Pole
+from tests.gateway.test_payloads import EUI, NOW, read
+from tests.gateway.test_refusals import dropped, receiver, uplink
+from vicinal.core.errors import InputError
+from vicinal.core.headings import unit_in_name
+from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
+from vicinal.core.timing import Timing
+from vicinal.core.units import conversion_of
+from vicinal.gateway.inputs.readings import Message
+
+__all__ = ["receiver"]
+FORMATS = pytest.mark.parametrize("format_", ["json", "chirpstack", "tts"])
+STORED = {"timestamp": NOW - 60, "pm25": 30}
+
+
+@pytest.mark.parametrize(
+    ("kind", "unit", "given", "wanted"),
+    [
+        ("temperature", "degrees Fahrenheit", 41, 5),
+        ("temperature", "Celsius (°C)", 5, 5),
+        ("pm25", "µg/L", 0.25, 250),
+        ("pm25", "kg m-3", 3e-8, 30),
+        ("pm25", "Micrograms/cubic meter (LC)", 7, 7),
+        ("pm25", "milligrams per cubic metre", 0.1, 100),
+        ("no2", "Parts per billion", 100, 191.25),
+        ("noise", "dB(A)", 60, 60),
+        ("noise", "dB(C)", 60, None),
+        ("temperature", "°C (x10)", 215, None),
+        ("pm25", "ppm", 1, None),
+    ],
+)
+def test_a_unit_is_converted_or_refused(kind, unit, given, wanted):
+    if wanted is None:
+        with pytest.raises(InputError, match="cannot be converted"):
+            conversion_of(DEFAULT_KINDS.named(kind), unit)
+    else:
+        scale, offset = conversion_of(DEFAULT_KINDS.named(kind), unit)
+        assert given * scale + offset == pytest.approx(wanted, rel=1e-4)
+
+
+def test_a_sites_own_kind_is_converted_to_its_own_unit():
+    assert conversion_of(KindSpec(9, "pressure", "hPa", 0, 2000), "kPa") == (10, 0)
+    assert conversion_of(KindSpec(9, "light", "lux", 0, 2000), "Lux") == (1, 0)
+    assert conversion_of(KindSpec(6, "no2", "ppb", 0, 2000), "ppm") == (1000, 0)
+
+
+@pytest.mark.parametrize("unit", ["DU", "µmol/m3", "pcs/0.01cf", "g/kg", "sone", "0.1 ug/m3", "dB(C)"])
+def test_an_unknown_bracket_in_a_heading_is_refused(unit):
+    with pytest.raises(InputError, match="cannot be converted"):
+        conversion_of(kind := DEFAULT_KINDS.named("ozone"), unit_in_name(kind, f"O3 ({unit}) (mean)"))
+
+
+@FORMATS
+@pytest.mark.parametrize(
+    "statement",
+    [
+        {"Unit": "F"},
+        {"UOM": "degF"},
+        {"temperature_units": "F"},
+        {"tempUnit": "F"},
+        {"units": {"temperature": "°F", "pm25": "AQI"}},
+        {"meta": {"units": {"temperature": "F"}}},
+        {"meta": {"temperature": {"unit": "F"}, "pm25": {"unit": "ppm"}}},
+        {"parameter": {"id": 7, "units": "f"}},
+        {"attributes": {"unit_of_measurement": "°F", "battery": 80}},
+        {"unitOfMeasurement": {"name": "degree Fahrenheit", "symbol": "°F", "definition": "ucum"}},
+        {"unitCode": "FAH", "unit_id": "A", "battery": {"value": 3, "unit": "V"}},
+        {"unit": "F", "cpu_temp": 330, "cpu_temp_unit": "K"},
+    ],
+)
+def test_a_unit_in_any_layout_applies_to_present_and_stored_values(receiver, format_, statement):
+    history = [
+        {"timestamp": NOW - 60, "temperature": 41},
+        {"timestamp": NOW - 90, "temperature": 3, "unit": "C"},
+    ]
+    found, _ = read(
+        receiver(format=format_), uplink(format_, {"temperature": 50, "history": history} | statement)
+    )
+    assert [each[2:] for each in found] == [(0, 10), (-60, 5), (-90, 3)]
+
+
+def test_a_unit_may_stand_beside_the_values_or_in_a_fields_name(receiver):
+    document = {"id": "pier:air", "data": {"t": 41}, "units": {"t": "F"}}
+    assert read(receiver(format="json", values="data", fields={"t": "temperature"}), document)[0][0][3] == 5
+    document = {"id": "pier:air", "temp_f": 41}
+    assert read(receiver(format="json", fields={"temp_f": "temperature"}), document)[0][0][3] == 5
+
+
+@FORMATS
+@pytest.mark.parametrize(
+    "statement",
+    [
+        {"unit": "ppm"},
+        {"pm25_unit": "AQI"},
+        {"units": {"pm25": "°C"}},
+        {"Unit": "pcs/0.01cf"},
+        {"unit": "mg/m3", "units": "ug/m3"},
+        {"probe": {"age": 3, "unit": "mg/m3"}},
+    ],
+)
+def test_a_value_in_a_foreign_or_doubtful_unit_is_refused(receiver, format_, statement):
+    taker, document = receiver(format=format_), uplink(format_, {"pm25": 8} | statement)
+    found, problems = read(taker, document)
+    assert not found and "which it states under" in problems and "pm25" in dropped(taker)
+    assert read(receiver(format=format_, ignore=list(statement)), document) == ([(EUI, "pm25", 0, 8)], "")
+
+
+def test_a_shared_unit_speaks_of_the_fields_that_it_fits(receiver):
+    found, problems = read(
+        receiver(format="json"), uplink("json", {"pm25": 8, "temperature": 41, "unit": "F"})
+    )
+    assert sorted(each[3] for each in found) == [5, 8] and not problems
+
+
+@pytest.mark.parametrize(
+    ("path", "values"),
+    [
+        ("value", lambda name: {"value": 8, "parameter": {"name": name}}),
+        ("Value", lambda name: {"Value": 8, "ParameterName": name}),
+        ("list.0.value", lambda name: {"list": [{"value_type": name, "value": "8"}, {"value": 2}]}),
+    ],
+)
+def test_a_value_of_another_quantity_is_refused(receiver, path, values):
+    taker = receiver(format="json", fields={path: "pm25"})
+    for name, counts in [("PM2.5", True), ("SDS_P2", True), ("O3", False), ("humidity", False)]:
+        found, problems = read(taker, {"id": "pier:dust"} | values(name))
+        assert bool(found) == counts and (name in problems) != counts
+
+
+@pytest.mark.parametrize(
+    "stamp", [{"timestamp": NOW - 600}, {"ts": 1000 * NOW - 600_000}, {"Time": "2027-01-15T07:50Z"}]
+)
+def test_a_time_under_a_usual_name_dates_the_reading(receiver, stamp):
+    document = {"id": "pier:dust", "pm25": 8, "boot_time": NOW - 9000, "uptime": 9000} | stamp
+    assert read(receiver(format="json"), document) == ([("pier:dust", "pm25", -600, 8)], "")
+
+
+@pytest.mark.parametrize(
+    "stamp",
+    [
+        {"Time": "2027-01-15T08:50:00"},
+        {"meta": {"observedAt": "2027-01-15T07:50:00Z"}},
+        {"date": "15/01/2027", "hour": "07:50"},
+        {"x": NOW - 600},
+        {"ts": (NOW - 600) * 10**9},
+        {"ts": NOW - 600, "timestamp": NOW - 60},
+    ],
+)
+def test_a_reading_with_a_time_that_cannot_be_used_is_withheld_and_named(receiver, stamp):
+    taker, document = receiver(format="json"), {"id": "pier:dust", "pm25": 8} | stamp
+    parsed = taker.parse(Message(json.dumps(document).encode(), NOW))
+    assert not parsed.readings and len(parsed.undated) == 1 and next(iter(stamp)) in dropped(taker)
+    assert read(receiver(format="json", ignore=list(stamp)), document) == ([("pier:dust", "pm25", 0, 8)], "")
+
+
+@pytest.mark.parametrize("format_", ["chirpstack", "tts"])
+def test_a_devices_own_time_must_agree_with_its_networks(receiver, format_):
+    assert read(receiver(format=format_), uplink(format_, {"pm25": 8, "timestamp": NOW - 20}))[0]
+    found, problems = read(receiver(format=format_), uplink(format_, {"pm25": 8, "timestamp": NOW - 600}))
+    assert not found and "timestamp" in problems
+
+
+@FORMATS
+def test_a_lone_stored_reading_counts(receiver, format_):
+    found, problems = read(receiver(format=format_), uplink(format_, {"pm25": 8, "history": STORED}))
+    assert (EUI, "pm25", -60, 30) in found and not problems
+
+
+@FORMATS
+@pytest.mark.parametrize(
+    "stored",
+    [
+        {"records": [{"datetime": "2027-01-15T07:50Z", "pm25": 30}]},
+        {"records": [{"note": "boot"}, {"age": 60, "pm25": 30}]},
+        {"log": {"entries": [STORED]}},
+        {"last": STORED},
+        {"log": {str(NOW - 60): {"pm25": 30}}},
+        {"series": {"time": [NOW - 60], "pm25": [30]}},
+        {"pm25_history": [30, 31]},
+        {"rows": [[NOW - 60, 30]]},
+        {"history": [[NOW - 60, 30]]},
+        {"history": [30, 31]},
+        {"history": [{"timestamp": NOW - 60, "data": {"pm25": 30}}]},
+    ],
+)
+def test_stored_readings_in_any_other_layout_are_a_loss(receiver, format_, stored):
+    taker = receiver(format=format_)
+    found, problems = read(taker, uplink(format_, {"pm25": 8, "temperature": 5} | stored))
+    assert len(found) == 2 and "that nothing reads" in problems and next(iter(stored)) in dropped(taker)
+
+
+def test_a_kinds_name_in_another_object_is_named_and_is_no_loss(receiver):
+    taker, document = (
+        receiver(format="json"),
+        {"id": "pier:air", "temperature": 5, "cpu": {"temperature": 55}},
+    )
+    assert "'cpu'" in read(taker, document)[1] and not dropped(taker)
+    assert not read(receiver(format="json", ignore=["cpu"]), document)[1]
+
+
+def test_a_senml_record_with_no_value_has_its_base_value(receiver):
+    bases = {"bn": "pier:air", "bt": NOW - 8, "bv": 21.5}
+    found, problems = read(receiver(), [bases, {"t": 0, "v": 1}, {"t": 4}])
+    assert [each[2:] for each in found] == [(-8, 22.5), (-4, 21.5)] and not problems
+    assert "no 'v'" in read(taker := receiver(), [bases, {"t": 4, "v": 0.5}])[1] and dropped(taker)
+
+
+def test_harmless_names_are_known_after_a_restart(receiver):
+    taker = receiver(format="json")
+    for second, kind in enumerate(["pm25", "temperature"]):
+        read(taker, uplink("json", {kind: 12, "fan_rpm": 2400}, second))
+    taker.keep_names()
+    taker = receiver(format="json")
+    assert not read(taker, uplink("json", {"pm25": 12, "fan_rpm": 2400}, 2))[1]
+    assert not dropped(taker)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_fast_sensors_equal_readings_all_count_after_a_pause(tmp_path, monkeypatch, seed):
+    pole, sensor = Pole(tmp_path, monkeypatch, Timing(5, 1)), ROSTER.sensors[1]
+    pole.prove()
+    pole.run(20)
+    burst = [(sensor, START + 5.03 + k / 10, 10 if k % 50 < 15 else 50) for k in range(100)]
+    if seed:
+        random.Random(seed).shuffle(burst)
+    for _ in ("first", "again"):
+        for each in burst:
+            pole.post([each])
+        pole.run(20)
+        assert [pole.result(sensor, START + at) for at in (5, 10)] == [(5, 38), (5, 38)]
