@@ -22,6 +22,7 @@ from benchmarks.accuracy.cases import BUILDERS, TIMING
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.tape import CONFIDENCES
 from vicinal.core.channels import is_leq
+from vicinal.core.events import whole_rooms
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Frame, Source
 from vicinal.replay.run import Replay
@@ -92,7 +93,9 @@ def record(path: Path, generator: str, scenario: str, gateways: int, hours: int,
     while len(step := list(itertools.islice(firsts, STEP_WINDOWS))) == STEP_WINDOWS:
         of_districts = Tally.of_districts(layout, [each.block.summary.districts for each in step])
         of_sensors = Tally.of_sensors(layout, [each.block.sensors for each in step], sensors)
-        tallies.append(Tally.concatenate([of_districts, of_sensors]))
+        tally = Tally.concatenate([of_districts, of_sensors])
+        channels = np.r_[layout.published.channel, layout.row_channel[sensors]]
+        tallies.append(tally.with_room(whole_rooms(layout.kinds)[channels]))
         values = np.array([numbering.truth(each.frame).value[rows] for each in step])
         values[:, is_leq(channel)] = 10 ** (values[:, is_leq(channel)] / 10)
         truth.append(values.mean(axis=0))

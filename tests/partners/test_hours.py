@@ -69,7 +69,7 @@ def test_a_late_mean_makes_its_hour_and_day_exact_and_the_archive_keeps_them(tmp
         hours, [day] = past.history("ref", "hour"), past.history("ref", "day")
         assert [each["status"] for each in hours] == ["exact"] * LATE + ["partial"] + ["exact"] * (23 - LATE)
         assert (day["status"], day["observed"]) == ("partial", pytest.approx(23 / 24))
-        assert day["lo"] < HOURLY.mean() < day["hi"] < HOURLY.mean() + 3
+        assert day["lo"] < HOURLY.mean() < day["hi"] - 300 / 24 < HOURLY.mean() + 3  # A fire in that hour.
 
         past.run(past.commit(past.cell, stages[1], past.names))
         later, [whole] = past.history("ref", "hour"), past.history("ref", "day")

@@ -100,7 +100,8 @@ def _of_channel(shares: list[_Share], scope: str, channel: int, extents: Ints) -
         for file, part, index, pieces in shares:
             chosen = (low <= numbers[index]) & (numbers[index] < low + step)
             keys.append((numbers[index][chosen, None] * len(extents) + list(pieces)).ravel())
-            parts.append(file.tally(part, View.READ, rows[index][chosen], list(pieces.values())))
+            tally = file.tally(part, View.READ, rows[index][chosen], list(pieces.values()))
+            parts.append(tally.with_room(index.gap_room(scope, rows[index][chosen].repeat(len(pieces)))))
         key, tally = Tally.concatenate(parts).merged_by(np.concatenate(keys))
         owner, period = np.divmod(key, len(extents))
         first, end = extents[period].T

@@ -12,6 +12,7 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.channels import leq_channel
+from vicinal.core.events import whole_room
 from vicinal.core.kinds import KindSpec
 from vicinal.core.spread import offsets_at
 from vicinal.report.calendar import Calendar, Day
@@ -147,7 +148,8 @@ class Figures:
         level, share = self._level(_mean(self._published, parts)), self._gap_share(parts)
         seen = self._level(np.column_stack([low.seen[0], high.seen[1]])) * SIDES
         channel = np.full(len(level), leq_channel(self.kind.code) if self.kind.has_leq else self.kind.code)
-        gaps = level[:, None] + SIDES * offsets_at(gap_offsets(level, seen, channel), self._confidence)
+        offsets = gap_offsets(level, seen, channel, whole_room(self.kind))
+        gaps = level[:, None] + SIDES * offsets_at(offsets, self._confidence)
         gaps = self._summable(gaps.clip(self.kind.low, self.kind.high))
         share = np.where(share <= GAP_SHARE_MAX, share, np.nan)
         ends = (

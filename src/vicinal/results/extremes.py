@@ -23,7 +23,8 @@ def extreme_hour(hours: Rolled, channel: Ints, highest: bool) -> Rolled:
     enough = (~known).sum(0) <= GAP_SHARE_MAX * shape[0]
     level = np.cumsum(np.where(known, mean, 0.0), 0)[-1] / np.maximum(known.sum(0), 1)
     mean = np.where(known, mean, level)
-    gap = gap_offsets(level, (mean[..., None] * SIDES).max(0), channel)
+    room = np.broadcast_to(hours.room, (len(hours.mean), 2)).reshape(*shape, 2).max(0)
+    gap = gap_offsets(level, (mean[..., None] * SIDES).max(0), channel, room)
     offsets = np.where(known[..., None, None], hours.offsets.reshape(*shape, 2, KNOTS), gap)
     reach = _of_highest(mean, offsets) if highest else _of_highest(-mean, offsets[:, :, ::-1])[:, ::-1]
     return Rolled(

@@ -6,10 +6,13 @@ from functools import cached_property
 import numpy as np
 import pyarrow as pa
 
+from vicinal.core import levels
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.events import whole_rooms
 from vicinal.core.kinds import CHANNELS
 from vicinal.core.layout import Layout
 from vicinal.core.places import NO_PLACES, Places
+from vicinal.results.rollup import NO_ROOM
 from vicinal.results.selection import Box, Selection
 from vicinal.results.table import ResultTable
 
@@ -17,7 +20,9 @@ from vicinal.results.table import ResultTable
 class Index:
     """Finds a layout's rows by id. An *owner* is a sensor, a district or a place, by its number in `ids`."""
 
-    def __init__(self, layout: Layout, places: Places = NO_PLACES) -> None:
+    def __init__(self, layout: Layout, places: Places = NO_PLACES, level: int = levels.NEWEST) -> None:
+        self.level = level
+        """That of its blocks."""
         self.layout, self.places, city = layout, places, layout.city
         channel, owner = np.meshgrid(layout.place_channels, np.arange(len(places)), indexing="ij")
         self.ids = {"sensor": city.sensor_ids, "district": city.district_ids, "place": list(places.ids)}
@@ -63,6 +68,11 @@ class Index:
     def _latitudes(self) -> tuple[float, float]:
         lat = self.layout.city.lat[: self.layout.owned]
         return lat.min(initial=90.0), lat.max(initial=-90.0)
+
+    def gap_room(self, scope: str, rows: Ints) -> Floats:
+        """(rows, 2): for an unseen event in the gaps of a period with such blocks, from level 3 on."""
+        room = whole_rooms(self.layout.kinds)[self.channel[scope][rows]]
+        return np.where(self.level >= 3, room, NO_ROOM)
 
     def has(self, scope: str, name: str) -> bool:
         return name in self._districts if scope == "district" else bool(self.rows_of(scope, name))

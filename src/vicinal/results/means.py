@@ -45,7 +45,7 @@ def plus_means(
 def _tally_of(means: PeriodMeans, chosen: Ints, layout: Layout, view: View) -> Tally:
     mean, sd, windows = (each[chosen].astype(np.float64) for each in (means.mean, means.sd, means.windows))
     leq, suspect = is_leq(layout.row_channel[means.row[chosen]]), means.suspect[chosen]
-    terms, extremes = np.zeros((len(chosen), TALLY_TERMS)), np.full((len(chosen), 4), -np.inf)
+    terms, extremes = np.zeros((len(chosen), TALLY_TERMS)), Tally.empty(len(chosen)).extremes
     terms[:, COVERED], terms[:, INEXACT] = windows, sd > 0
     terms[:, LONG] = QUARTER_S % (windows * layout.timing.window_s) > 0
     terms[:, TOTAL] = windows * np.where(leq, energy(mean), mean)

@@ -8,7 +8,8 @@ An average's error has three parts:
 - Lasting: from silent sensors. It persists through an outage, so its offsets add, as if fully correlated.
 - Fleeting: from part-filled sensors. It is new in each window, so mostly its variances add.
 - Gaps: windows that are unknown or missing. Up to `GAP_SHARE_MAX` of a span, they are taken to be at the
-  mean of the rest, with a bound that reaches well past everything seen. Beyond that the span is unknown.
+  mean of the rest, with a bound that reaches well past everything seen, and has room for a whole unseen
+  event. Beyond that the span is unknown.
 
 Leq rows are summed as energy, and converted last. One burst can outweigh an hour, so none of their error
 is taken to average away, and their upper bound leaves room for a burst that nobody heard.
@@ -35,8 +36,10 @@ FORMAT, PLAIN_FORMAT = b"VT\x00\x00\x00\x00\x00\x04", b"VT\x00\x00\x00\x00\x00\x
 """The second leaves out `ROOM`, and is used whenever that is zero. Nodes at level 1 read only that one."""
 MEANS_FORMAT = b"VT\x00\x00\x00\x00\x00\x05"
 """It has every column, and is used only if there are `MEANS`."""
+GAP_ROOM_FORMAT = b"VT\x00\x00\x00\x00\x00\x06"
+"""It comes before one of those, whose extremes then include `GAP_ROOM`. Only blocks of level 3 give any."""
 FORMULA = 1
-"""Raise it with any change to the arithmetic of periods, here or in `rollup_aqi`.
+"""Raise it with any change to what is made of blocks that exist already, here or in `rollup_aqi`.
 
 Periods are computed when they are read, so without that a new release would give an old version a new value.
 """
@@ -74,6 +77,10 @@ MEANS = slice(UNHEARD_TOTAL + 1, UNHEARD_TOTAL + 6)
 """See `results.means`."""
 TALLY_TERMS = MEANS.stop
 _SENT_TERMS = {MEANS_FORMAT: TALLY_TERMS, FORMAT: ROOM.stop, PLAIN_FORMAT: TERMS}
+SEEN, LIMITS, GAP_ROOM = slice(0, 2), slice(2, 4), slice(4, 6)
+"""The columns of a tally's extremes."""
+NO_ROOM = -np.inf
+"""In place of a room: gaps go by the means alone, as in the likely range, and before level 3."""
 SIDES = np.array([-1.0, 1.0])
 
 
@@ -191,6 +198,8 @@ class Rolled:
     """It rises with any window's version. Zero if the span holds no window at all."""
     limits: Floats | None = None
     """(rows, 2): the possible readings, which bounds are clipped to."""
+    room: Floats | float = NO_ROOM
+    """(rows, 2), or for all rows: how far an unseen event could lower and raise a gap."""
 
     @property
     def status(self) -> list[str]:
@@ -213,11 +222,11 @@ class Tally:
     limbs: Floats
     """(limbs, rows, TALLY_TERMS): see `results.exact`."""
     extremes: Floats
-    """(rows, 4): `Samples.extremes`, and then the limits in the same form, so that the widest win."""
+    """(rows, 6): `Samples.extremes`, the limits in the same form, and `Rolled.room`. The widest win."""
 
     @classmethod
-    def empty(cls, rows: int) -> "Tally":
-        return cls(np.zeros((USUAL_LIMBS, rows, TALLY_TERMS)), np.full((rows, 4), -np.inf))
+    def empty(cls, rows: int, limbs: int = USUAL_LIMBS) -> "Tally":
+        return cls(np.zeros((limbs, rows, TALLY_TERMS)), np.full((rows, GAP_ROOM.stop), -np.inf))
 
     @classmethod
     def of(
@@ -229,9 +238,7 @@ class Tally:
         totals, order = limbs_of(total, small).sum(1), np.argsort(row, kind="stable")
         errors = samples.tally_error_terms(channel[row], sensors[row], readings, total[samples.unsure])
         errors = limbs_of(errors[order], small[samples.unsure][order, None])
-        tally = cls(
-            np.zeros((max(len(totals), len(errors)), len(channel), TALLY_TERMS)), np.empty((len(channel), 4))
-        )
+        tally = cls.empty(len(channel), max(len(totals), len(errors)))
         for column, count in enumerate(counts):
             tally.limbs[0, :, column] = count.sum(0)
         tally.limbs[: len(totals), :, TOTAL] = totals
@@ -241,9 +248,14 @@ class Tally:
                 errors, starts, 1
             )
         ends = np.column_stack([-np.fmin.reduce(samples.mean), np.fmax.reduce(samples.mean)])
-        tally.extremes[:, :2] = np.where(np.isfinite(ends), ends, -np.inf)
-        tally.extremes[:, 2:] = np.inf if limits is None else limits[channel] * SIDES
+        tally.extremes[:, SEEN] = np.where(np.isfinite(ends), ends, -np.inf)
+        tally.extremes[:, LIMITS] = np.inf if limits is None else limits[channel] * SIDES
         return tally
+
+    def with_room(self, room: Floats | float) -> "Tally":
+        extremes = self.extremes.copy()
+        extremes[:, GAP_ROOM] = room
+        return Tally(self.limbs, extremes)
 
     def raised(self, by: int) -> "Tally":
         """With that much more in each row's sum of versions."""
@@ -303,21 +315,18 @@ class Tally:
         limbs = self.limbs.copy()
         limbs[..., LASTING] -= limbs[..., ROOM]
         limbs[..., ROOM] = 0
-        return Tally(limbs, self.extremes)
+        return Tally(limbs, self.extremes).with_room(NO_ROOM)
 
     def roll(self, windows: int | Ints, channel: Ints, readings: int) -> Rolled:
         """The results for a span of `windows` windows. Those that the tally lacks are gaps.
 
         They are rounded to 2^-24, unless that would spoil them.
         """
-        seen, leq, limits = self.extremes[:, :2], is_leq(channel), self.extremes[:, 2:] * SIDES
+        seen, leq, limits = self.extremes[:, SEEN], is_leq(channel), self.extremes[:, LIMITS] * SIDES
+        given = seen, self.extremes[:, GAP_ROOM], windows, channel, readings
         with np.errstate(divide="ignore", invalid="ignore"):  # A faint energy rounds to zero.
-            usual = roll(self.limbs[:USUAL_LIMBS].sum(0), seen, windows, channel, readings)
-        fine = (
-            roll(self.limbs.sum(0), seen, windows, channel, readings)
-            if len(self.limbs) > USUAL_LIMBS
-            else usual
-        )
+            usual = roll(self.limbs[:USUAL_LIMBS].sum(0), *given)
+        fine = roll(self.limbs.sum(0), *given) if len(self.limbs) > USUAL_LIMBS else usual
         mean, offsets = (np.rint(each * 2**24) / 2**24 for each in (usual.mean, usual.offsets))
         most = np.where(leq, energy(seen[:, 1]), seen.max(1))
         spoilt = fine.exact & (np.abs(mean - fine.mean) > SPOILT * np.where(leq, 10, most))
@@ -351,20 +360,26 @@ class Tally:
     def to_bytes(self) -> bytes:
         limbs = trimmed(self.limbs) + 0.0  # No minus zero.
         head = MEANS_FORMAT if limbs[..., MEANS].any() else FORMAT if limbs[..., ROOM].any() else PLAIN_FORMAT
-        limbs = limbs[..., : _SENT_TERMS[head]]
-        return head + np.concatenate([[len(limbs)], limbs, self.extremes], axis=None).astype("<f8").tobytes()
+        limbs, extremes = limbs[..., : _SENT_TERMS[head]], self.extremes[:, : GAP_ROOM.start]
+        if (self.extremes[:, GAP_ROOM] > NO_ROOM).any():
+            head, extremes = GAP_ROOM_FORMAT + head, self.extremes
+        return head + np.concatenate([[len(limbs)], limbs, extremes], axis=None).astype("<f8").tobytes()
 
     @classmethod
     def from_bytes(cls, data: bytes) -> "Tally":
+        width = GAP_ROOM.start
+        if data[: len(FORMAT)] == GAP_ROOM_FORMAT:
+            data, width = data[len(FORMAT) :], GAP_ROOM.stop
         try:
             terms = _SENT_TERMS[bytes(data[: len(FORMAT)])]
             numbers = np.frombuffer(data, "<f8", offset=len(FORMAT))
             count = int(numbers[0])
-            rows = (len(numbers) - 1) // (count * terms + 4)
+            rows = (len(numbers) - 1) // (count * terms + width)
             stored, extremes = np.split(numbers[1:], [count * rows * terms])
-            limbs = np.zeros((count, rows, TALLY_TERMS))
-            limbs[..., :terms] = stored.reshape(count, rows, terms)
-            return cls(limbs, extremes.reshape(rows, 4))
+            tally = cls.empty(rows, count)
+            tally.limbs[..., :terms] = stored.reshape(count, rows, terms)
+            tally.extremes[:, :width] = extremes.reshape(rows, width)
+            return tally
         except (ValueError, LookupError) as error:
             raise Damaged("these bytes are not a tally of this release") from error
 
@@ -372,12 +387,16 @@ class Tally:
 def roll(
     sums: Floats,
     extremes: Floats,
+    room: Floats,
     windows: int | Ints,
     channel: Ints,
     readings: int,
     gap_share_max: float = GAP_SHARE_MAX,
 ) -> Rolled:
-    """Makes results of summed `Samples.terms`, (rows, TERMS), and the maximum of `Samples.extremes`."""
+    """Makes results of summed `Samples.terms`, (rows, TERMS), and the maximum of `Samples.extremes`.
+
+    `room` is as in `Rolled`.
+    """
     sensors = np.maximum(sums[:, SENSORS], 1) * windows / np.maximum(sums[:, WINDOWS], 1)
     gap_share = 1 - sums[:, KNOWN] / sensors
     enough = np.maximum(gap_share, 1 - sums[:, KNOWN_WINDOWS] / windows) <= gap_share_max
@@ -386,9 +405,13 @@ def roll(
     level = mean.copy()
     level[leq] = decibels(mean[leq])
 
-    gap = gap_offsets(level, extremes, channel)
+    gap = gap_offsets(level, extremes, channel, room)
     gap[leq] = _energy_offsets(mean[leq], gap[leq])
-    lasting = sums[:, LASTING].reshape(-1, 2, KNOTS) / sensors[:, None, None] + gap * gap_share[:, None, None]
+    lasting = sums[:, LASTING].reshape(-1, 2, KNOTS) / sensors[:, None, None]
+    # A window that could not be estimated is no surer than those that could.
+    estimated = np.maximum(sums[:, KNOWN_WINDOWS] - sums[:, EXACT], 1) / windows
+    np.maximum(gap, lasting / estimated[:, None, None], out=gap, where=room[..., None] > NO_ROOM)
+    lasting += gap * gap_share[:, None, None]
     fleeting_variance = (
         FLEETING_CORRELATION * sums[:, FLEETING] ** 2 + (1 - FLEETING_CORRELATION) * sums[:, FLEETING_SQUARED]
     ) / sensors**2
@@ -406,6 +429,7 @@ def roll(
         observed=observed,
         suspect=sums[:, SUSPECT] > 0,
         version=sums[:, VERSION].astype(np.int64),
+        room=room,
     )
 
 
@@ -414,15 +438,17 @@ def with_base(summed: Ints) -> Ints:
     return np.where(summed > 0, summed + VERSION_BASE, 0)
 
 
-def gap_offsets(level: Floats, extremes: Floats, channel: Ints) -> Floats:
+def gap_offsets(level: Floats, extremes: Floats, channel: Ints, room: Floats | float) -> Floats:
     """(rows, 2, KNOTS): how far the average of the windows that nobody saw may lie from `level`.
 
     Its standard deviation is the distance to the furthest window that was seen, plus the channel's reach.
     A gap at the end of a trend lies beyond everything seen, and 95% reaches twice as far.
+    An unseen event may fill the gap, so at any confidence its `room` can take the place of the reach.
     """
     seen = np.clip(extremes - level[:, None] * SIDES, 0.0, GAP_SEEN_MAX[channel])
     sd = seen + GAP_REACH[channel] + GAP_REACH_SHARE[channel] * np.abs(level)[:, None]
-    return np.asarray(sd[:, :, None] * KNOT_Z)
+    with_event = seen[:, :, None] * KNOT_Z + np.expand_dims(room, -1)
+    return np.asarray(np.maximum(sd[:, :, None] * KNOT_Z, with_event))
 
 
 def _means(block: Rows, rows: Ints | slice) -> Floats:

@@ -47,7 +47,8 @@ def nowcast(hours: Sequence[Rolled]) -> Rolled:
     value = _weighted(mean, _weight(np.nanmin(mean, 0), np.nanmax(mean, 0)))
 
     extremes = np.nanmax(mean[..., None] * SIDES, 0)
-    offsets = np.stack([gap_offsets(value, extremes, np.full(len(value), PM25.code))] * NOWCAST_HOURS)
+    room = np.max([np.broadcast_to(hour.room, extremes.shape) for hour in hours], 0)
+    offsets = np.stack([gap_offsets(value, extremes, np.full(len(value), PM25.code), room)] * NOWCAST_HOURS)
     offsets[known] = np.array([hour.offsets for hour in hours])[known[: len(hours)]]
     ends = np.where(known, mean, value)[..., None, None] + SIDES[:, None] * offsets
     low, high = ends[:, :, 0], ends[:, :, 1]

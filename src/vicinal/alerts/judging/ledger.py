@@ -22,6 +22,7 @@ from vicinal.alerts.judging.streaks import Days, Streak, days_at
 from vicinal.alerts.judging.verdicts import Judge, windows_in
 from vicinal.alerts.state import HOUR, SeriesIndex, State, Terms
 from vicinal.core.arrays import Bools, Floats
+from vicinal.core.events import whole_rooms
 from vicinal.core.kinds import DERIVED_FROM
 from vicinal.core.rules import AT
 from vicinal.core.timing import HOUR_S, SPAN
@@ -118,10 +119,10 @@ class Ledger:
             if self._asked.get(terms) != (asked := (days, data, simulated[own].tobytes())):
                 given = np.frombuffer(data, HOUR).reshape(len(days.hours), -1).copy()
                 given["mean"][given["simulated"] != simulated[own]] = np.nan
-                channel = (
-                    DERIVED_FROM[0] if self._judge.layout.kinds[terms.channel].derived else terms.channel
-                )
-                self._answers[terms] = _streak_spans(terms, Streak(terms, channel), days, given)
+                kinds = self._judge.layout.kinds
+                channel = DERIVED_FROM[0] if kinds[terms.channel].derived else terms.channel
+                streak = Streak(terms, channel, whole_rooms(kinds)[terms.channel])
+                self._answers[terms] = _streak_spans(terms, streak, days, given)
                 self._asked[terms] = asked
             found.put(own, self._answers[terms])
         return found._replace(simulated=simulated)

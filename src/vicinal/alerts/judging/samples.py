@@ -13,6 +13,7 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq
 from vicinal.core.estimates import Reason
+from vicinal.core.events import whole_rooms
 from vicinal.core.layout import Layout
 from vicinal.core.spread import KNOT_Z
 from vicinal.results import rollup
@@ -185,7 +186,8 @@ def _terms(
     samples = rollup.Samples.of_districts(screened, rows)
     if not (seen := np.isfinite(samples.mean)).all():
         unsure = (size - current + (current - sensors) / np.sqrt(np.maximum(current, 1))) / size
-        reach = rollup.gap_offsets(mean, mean[:, None] * rollup.SIDES, channel) * unsure[:, None, None]
+        event = _diluted(whole_rooms(layout.kinds)[channel], 1 - current / size, channel)
+        reach = np.maximum(_reach(mean, channel) * unsure[:, None, None], event[:, :, None])
         samples = rollup.Samples.of_districts(screened, rows, (mean, reach))
         seen = seen | (current >= HEARD_SHARE_MIN * size)
     terms = np.empty((len(rows), TERMS))
@@ -272,13 +274,14 @@ def _poll_terms(sensors: Floats | Ints, mean: Floats, windows: Floats | float) -
 
 
 def polled(
-    sums: Floats, span: int, size: Ints, channel: Ints, rolled: Floats, rolled_offsets: Floats
+    sums: Floats, span: int, size: Ints, channel: Ints, event: Floats, rolled: Floats, rolled_offsets: Floats
 ) -> tuple[Bools, Floats, Floats]:
     """The rows whose span is a poll of slow sensors, and for those the readings' mean and its offsets.
 
     Few such sensors report in any window, so each window's estimate lags by minutes. But over a span in which
     most have reported, the readings themselves are a fair sample of the average, if each sensor counts once.
     The more sensors it lacks, the further its bound reaches toward the `rolled` mean of the windows' results.
+    Sensors that are overdue have room for an unseen `event`, which is (rows, 2).
     It need reach no further than their own bound, plus the distance between the two means.
     """
     unheard = 1 - sums[:, POLL.start] / (span * size)
@@ -287,11 +290,24 @@ def polled(
     (weight, total, squares, weight_squares), unheard = sums[chosen, POLL].T, unheard[chosen].clip(0)
     mean, count = total / weight, (weight**2 / weight_squares)[:, None, None]
     spread = np.maximum(squares / weight - mean**2, 0)[:, None, None] * KNOT_Z**2
-    reach = rollup.gap_offsets(mean, mean[:, None] * rollup.SIDES, channel[chosen])
+    reach = _reach(mean, channel[chosen])
     apart = np.nan_to_num((rolled[chosen] - mean)[:, None] * rollup.SIDES).clip(0) / (1 - HEARD_SHARE_MIN)
     room = np.maximum(reach, apart[:, :, None]) * unheard[:, None, None]
+    overdue = 1 - sums[chosen][:, [HEARD, HELD]].sum(1) / (size * sums[:, rollup.WINDOWS])[chosen]
+    room = np.maximum(room, (event[chosen] * np.minimum(overdue, unheard)[:, None])[:, :, None])
     enough = rolled_offsets[chosen] + np.abs(rolled[chosen] - mean)[:, None, None]
     return chosen, mean, np.fmin(np.sqrt((spread + reach**2) / count) + room, enough)
+
+
+def _diluted(event: Floats, share: Floats, channel: Ints) -> Floats:
+    """(rows, 2): how far an event on this share of the sensors lowers and raises their mean."""
+    leq, share = is_leq(channel)[:, None], share.clip(0)[:, None]
+    return np.abs(level(share * linear(rollup.SIDES * event, leq) + (1 - share) * leq, leq))
+
+
+def _reach(mean: Floats, channel: Ints) -> Floats:
+    """How far sensors that were not heard may lie from the others' `mean`, if nothing unseen happens."""
+    return rollup.gap_offsets(mean, mean[:, None] * rollup.SIDES, channel, rollup.NO_ROOM)
 
 
 def linear(values: Floats, leq: Bools | bool) -> Floats:

@@ -4,6 +4,7 @@ The hours are those of the local clock, so a day has 23 or 25 when the clocks ch
 """
 
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from functools import lru_cache
 from itertools import groupby
 from typing import NamedTuple
@@ -77,9 +78,10 @@ class Figure(NamedTuple):
 class Streak:
     """One daily rule. Each of its `hours` has a mean and offsets, for each of its districts."""
 
-    def __init__(self, terms: Terms, channel: int) -> None:
-        """`channel` says how far an hour that nobody saw may lie from the others."""
+    def __init__(self, terms: Terms, channel: int, room: Floats) -> None:
+        """`channel` and `room` say how far an hour that nobody saw may lie from the others."""
         assert terms.calendar is not None
+        self._room = room
         self._daily, self._channel, self._side = terms.calendar.daily, channel, -1.0 if terms.below else 1.0
         self._threshold = self._side * terms.threshold - 2e-7 * abs(terms.threshold)
         self.one_hour_is_enough = self._daily == ("lowest" if terms.below else "highest")
@@ -109,13 +111,13 @@ class Streak:
             sums[:, rollup.COUNT] = sums[:, rollup.EXACT] = known.sum(
                 0
             )  # Each hour has its own room for bursts.
-            rolled = rollup.roll(sums, each.extremes().max(0), len(mean), channel, 1)
+            rolled = rollup.roll(sums, each.extremes().max(0), self._room, len(mean), channel, 1)
             return Figure.of(rolled.mean, rolled.offsets, self._side)
         flat = none.ravel()
         given = rollup.Rolled(
             mean.ravel(), offsets.reshape(-1, 2, KNOTS), flat > 0, flat + 0.0, flat + 0.0, flat > 0, flat
         )
-        rolled = extreme_hour(given, channel, self._daily == "highest")
+        rolled = extreme_hour(replace(given, room=self._room), channel, self._daily == "highest")
         seen = [Figure.of(*hour, self._side) for hour in zip(mean, offsets, strict=True)]
         day = self._extreme(seen, np.fmax if self.one_hour_is_enough else np.fmin)
         whole, enough = Figure.of(rolled.mean, rolled.offsets, self._side), np.isfinite(rolled.mean)

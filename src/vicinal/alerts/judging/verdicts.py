@@ -23,6 +23,7 @@ from vicinal.alerts.judging.watches import Watch, WatchSampler
 from vicinal.alerts.state import JUDGED, SeriesIndex, State, Terms, Verdict
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq, leq_channel, limits_of
+from vicinal.core.events import whole_rooms
 from vicinal.core.layout import Layout
 from vicinal.core.rules import AT, Rule
 from vicinal.core.spread import KNOT_Z, KNOTS, offsets_at
@@ -268,7 +269,8 @@ class Judge:
         size, readings = layout.published.size[self.rows[average.rows]], layout.timing.readings
         windows = np.maximum(span, sums[:, rollup.WINDOWS])
         observed = sums[:, rollup.COUNT] / (windows * size * readings)
-        rolled = rollup.roll(sums[:, : rollup.TERMS], extremes, windows, channel, readings, 1 - 1e-9)
+        event = whole_rooms(layout.kinds)[channel]
+        rolled = rollup.roll(sums[:, : rollup.TERMS], extremes, event, windows, channel, readings, 1 - 1e-9)
         seen, glimpsed = sums[:, samples.SEEN], sums[:, samples.GLIMPSED]
         unseen, allowed = span - seen, span * rollup.GAP_SHARE_MAX
         void = unseen - glimpsed > max(allowed, GAP_S_MAX // layout.timing.window_s)
@@ -285,7 +287,7 @@ class Judge:
         newest = samples.newest(sums, size, channel)
         offsets = np.maximum(offsets, (np.nan_to_num(newest - mean)[:, None] * rollup.SIDES)[:, :, None])
         if (sums[:, samples.POLL.start] > sums[:, samples.HEARD]).any():
-            poll, *polled = samples.polled(sums, span, size, channel, mean, results_offsets)
+            poll, *polled = samples.polled(sums, span, size, channel, event, mean, results_offsets)
             mean[poll], offsets[poll] = polled
             void[poll], may_be_under[poll], may_be_over[poll], newest[poll] = False, True, True, np.nan
         room = _room(mean, samples.suspects_pull(sums, size), channel)

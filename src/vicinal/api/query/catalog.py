@@ -79,8 +79,9 @@ class Catalog:
             kept = {
                 key: each for key, each in list(self._indexes.items()) if self.site.lists.has_loaded(*key)
             }
-            alike = (each for each in kept.values() if (each.layout, each.places) == (own.layout, own.places))
-            index = next(alike, None) or Index(own.layout, own.places)
+            wanted = own.layout, own.places, own.level
+            alike = (each for each in kept.values() if (each.layout, each.places, each.level) == wanted)
+            index = next(alike, None) or Index(*wanted)
             self._indexes = kept | {(cell, configuration): index}
         return index
 

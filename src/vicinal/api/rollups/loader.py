@@ -163,6 +163,7 @@ class _Loader:
                 return 0, None  # It has just been revised. This claim is false, so it is loaded again.
             floors = {w: floor for w, serial in serials.items() if serial <= (floor := floor_of(w))}
             found = [(i, t.raised(sum(floors.get(w, 0) for w in own)), own) for i, t, own in found]
+        found = [(i, t.with_room(i.gap_room(self._scope, self._rows(i))), own) for i, t, own in found]
         keys, tally = self._chosen(found[0][0])[1], found[0][1]
         if len(found) > 1:
             keys = np.concatenate([self._chosen(index)[1] for index, _, _ in found])

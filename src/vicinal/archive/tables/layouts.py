@@ -25,6 +25,8 @@ class _Stored(msgspec.Struct, omit_defaults=True):
     kind: Column
     places: Places
     traits: Column | None = None
+    level: int = 2
+    """Of its blocks, or a later one that derives the same from them."""
 
 
 def name_of(data: bytes) -> str:
@@ -38,6 +40,7 @@ def encode(index: Index) -> bytes:
     stored = _Stored(
         layout.timing, layout.kinds, list(city.sensor_ids), list(city.district_ids), *columns, index.places
     )
+    stored.level = max(stored.level, index.level)
     if city.traits.any():
         stored.traits = pack(city.traits)
     return zstandard.compress(msgspec.msgpack.encode(stored))
@@ -51,4 +54,4 @@ def decode(data: bytes) -> Index:
     city = City(stored.sensor_ids, [""], stored.district_ids, *columns, np.zeros(size), np.zeros(size))
     if stored.traits:
         city = replace(city, traits=unpack(stored.traits))
-    return Index(Layout(city, size, stored.timing, stored.kinds), stored.places)
+    return Index(Layout(city, size, stored.timing, stored.kinds), stored.places, stored.level)

@@ -36,6 +36,7 @@ FIRST_READ_BYTES = 32 << 10
 ZSTD_LEVEL = 16
 """Tallies are kept for years, and this is a small part of the work of making them."""
 EXTREMES = 4
+"""The room for gaps is not stored, since it follows from a part's configuration."""
 _PREFIX = struct.Struct("<8sII")
 """What the file is, and the size and checksum of its header."""
 _MAGIC = b"VICITAL1"
@@ -204,7 +205,7 @@ def summed(
 
 
 def _flat(tally: Tally) -> Floats:
-    return np.hstack([tally.extremes, *(tally.limbs + 0.0)])  # No minus zero.
+    return np.hstack([tally.extremes[:, :EXTREMES], *(tally.limbs + 0.0)])  # No minus zero.
 
 
 def _packed(bits: NDArray[Any]) -> bytes:
@@ -261,7 +262,8 @@ class Reader:
             starts = np.cumsum([0, *(group.stop - group.start for group in groups[:-1])])
             sums = np.add.reduceat(chosen[:, :, EXTREMES:], starts, 1)
             extremes = np.maximum.reduceat(chosen[:, :, :EXTREMES], starts, 1)
-        tally = Tally(np.zeros((limbs, rows, TALLY_TERMS)), extremes.reshape(rows, EXTREMES))
+        tally = Tally.empty(rows, limbs)
+        tally.extremes[:, :EXTREMES] = extremes.reshape(rows, EXTREMES)
         tally.limbs[:, :, : self._terms] = sums.reshape(rows, limbs, self._terms).transpose(1, 0, 2)
         return tally
 

@@ -15,6 +15,7 @@ from functools import partial
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.events import has_fronts
 from vicinal.estimator.covariance.geometry import Geometry, joined
 from vicinal.estimator.history import History, Past
 from vicinal.estimator.intervals.witnesses import compared_blocks
@@ -22,7 +23,6 @@ from vicinal.estimator.kriging.districts import DistrictTotals
 from vicinal.estimator.kriging.neighbourhoods import nearest
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
-from vicinal.estimator.plume.room import has_fronts
 
 LIVE_MIN, AROUND = 2, 40
 """Live clusters: those that show how changes range around a dark one. A small network heeds all."""

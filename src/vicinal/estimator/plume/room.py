@@ -20,6 +20,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.events import FRONT, has_fronts, strength
 from vicinal.core.kinds import KindSpec
 from vicinal.core.spread import CONFIDENCES
 from vicinal.estimator.covariance.geometry import Geometry, shallow_tree
@@ -36,8 +37,6 @@ FEW, COUNTED_MAX, LONE_SLACK = 4, 32, 1.1
 """Sensors stand far apart if n is under the first. Their room is in quadrature with their usual error."""
 DISTRICTS_WHOLE = 100
 """With fewer sensors silent, and these not close together, a district is too much of the run to miss."""
-STRENGTH, LOUD_DB = 2.0, 20.0
-"""S: times the kind's `source`, or for decibels that have none."""
 HIDDEN = {"root": 100.0, "linear": 14.0}
 """A source can hide if it is at least this many times what it adds to the nearest live sensor."""
 SHOWN, ALARM = 2.5, 0.1
@@ -50,8 +49,8 @@ TRACED_SLACK, TRACED_ALARM = 1.1, 0.2
 DISTRICT_SHARE = 0.7
 """Of the source. `plume.margin` has the rest, except for sound."""
 RISE_S = 120
-FRONT, FRONT_M_S, FRONT_WIDTH_M = 1.5, 2.0, 150
-"""Its step, times the kind's `source`; its speed; and the distance over which it takes that step."""
+FRONT_M_S, FRONT_WIDTH_M = 2.0, 150
+"""Its speed, and the distance over which it takes its step."""
 DIRECTIONS = np.exp(2j * np.pi * np.arange(128) / 128)
 
 
@@ -153,15 +152,6 @@ class Exposure:
 def is_close(geometry: Geometry, width_m: float) -> bool:
     """Whether live sensors see nearly all of a source that stands on a lone silent one."""
     return geometry.spacing_m <= width_m / 2
-
-
-def strength(spec: KindSpec) -> float:
-    """S"""
-    return STRENGTH * spec.source or LOUD_DB * spec.has_leq
-
-
-def has_fronts(spec: KindSpec) -> bool:
-    return spec.source > 0 and spec.transform == "linear" and not spec.has_leq
 
 
 def room(members: Members, exposure: Exposure, district: Ints, dark: float) -> tuple[Floats, Floats]:

@@ -10,12 +10,13 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.events import has_fronts, strength
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import SPAN_MAX, History
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
 from vicinal.estimator.plume.margin import RIM, Margin, PlumeRisk, has_rims
-from vicinal.estimator.plume.room import FRONT_WIDTH_M, Exposure, has_fronts, strength
+from vicinal.estimator.plume.room import FRONT_WIDTH_M, Exposure
 from vicinal.estimator.plume.smoke import Smoke
 
 SLOW, PAUSE_MAX_S = 1.5, 300
