@@ -38,6 +38,13 @@ def test_a_list_is_read_as_people_save_it(tmp_path, name, text):
     assert read_places(tmp_path / name) == SCHOOL
 
 
+@pytest.mark.parametrize("row", ["50.001;4.002;420.000", "50,001;4,002;420,125", "50.001;4.002;1,420.000"])
+def test_a_population_with_three_decimals_is_not_taken_for_thousands(tmp_path, row):
+    (tmp_path / "a.csv").write_text(f"place_id;lat;lon;population\na;{row}\n")
+    with pytest.raises(InputError, match="thousands or decimals"):
+        read_places(tmp_path / "a.csv")
+
+
 def test_every_wrong_row_is_named(tmp_path):
     (tmp_path / "a.csv").write_text(
         "place_id,lat,lon,population\na,50,4,\na,50,4,1\nb,95,4,1\nc,50,4,-3\n,50,4,1"

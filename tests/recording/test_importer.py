@@ -47,8 +47,12 @@ def test_one_file_a_sensor_with_different_columns(tmp_path):
 
 def test_fahrenheit_with_no_position_and_the_id_in_the_name(tmp_path):
     run(tmp_path, {"042 export.csv": EXPORT}, f"{EXPORT_OPTIONS} --fahrenheit --position 37.2,-77.4")
-    expected = {("042-temperature", 0): 20, ("042-temperature", 600): 25, ("042-pm25", 0): 3.5}
-    assert found(tmp_path / "out") == expected
+    rows = pq.read_table(tmp_path / "out/readings.parquet").to_pylist()
+    assert [(row["sensor_id"], row["kind"], row["time"].minute, row["value"]) for row in rows] == [
+        ("042", "temperature", 0, 20),
+        ("042", "temperature", 10, 25),
+        ("042", "pm25", 0, 3.5),
+    ]
     city = read_sensors(tmp_path / "out/sensors.csv")
     assert (city.gateway_ids, city.lon.tolist()) == (["042"], [-77.4, -77.4])
 

@@ -8,7 +8,7 @@ outage ends, and the gateway then reports those windows again, more fully.
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +27,7 @@ class Shipment(NamedTuple):
     window: int
     arrival_s: float  # the window's close, unless something held it up
     readings: Floats  # (the gateway's sensors in roster order, readings), NaN where missing
+    tallied: Mapping[int, tuple[list[float], int]] | None = None  # as in `Frame`, by place in the roster
 
 
 class Delivery:
@@ -91,7 +92,20 @@ class Delivery:
         for gateway, ready_s in sorted(set(arrivals)):
             fuller = self._held(frame.truth[members[gateway]], reach_s[members[gateway]], ready_s)
             shipments.append(Shipment(gateway, frame.window, self.arrival_s(gateway, ready_s), fuller))
-        return shipments
+        return self._with_tallies(shipments, frame.tallied) if frame.tallied else shipments
+
+    def _with_tallies(
+        self, shipments: list[Shipment], tallied: Mapping[int, tuple[list[float], int]]
+    ) -> list[Shipment]:
+        own = {
+            gateway: {
+                at: tallied[each]
+                for at, each in enumerate(self._city.members[gateway].tolist())
+                if each in tallied
+            }
+            for gateway in set(self._city.gateway[list(tallied)].tolist())
+        }
+        return [each._replace(tallied=own.get(each.gateway)) for each in shipments]
 
     @staticmethod
     def _held(truth: Floats, reach_s: Floats, time_s: float) -> Floats:

@@ -12,9 +12,10 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import InputError
-from vicinal.core.headings import unit_column, unit_in_name
+from vicinal.core.headings import names_quantities, stands_for, unit_column, unit_in_name
 from vicinal.core.kinds import DEFAULT_KINDS, Kind
 from vicinal.core.units import SAME, conversion_of, fits, is_by_volume
+from vicinal.recording.quantities import Quantities
 from vicinal.recording.rows import Readings
 from vicinal.recording.sensors import SensorRow, parse_sensor
 from vicinal.recording.tables.batches import NO_TIME, TableBatch, header_of, read_batches
@@ -23,8 +24,6 @@ from vicinal.recording.tables.table import column_name
 DEFAULT_DISTRICT = "city"
 MOVE_DEGREES_MAX = 0.002
 CELSIUS_USUAL_MAX = 50.0
-QUANTITY_COLUMNS = ("parameter", "pollutant", "variable", "species", "kind")
-"""A file that has one of these may have a row for each quantity."""
 
 
 @dataclass(frozen=True)
@@ -45,13 +44,13 @@ class Dialect:
     zone: tzinfo = UTC
     time_pattern: str | None = None
     shift_s: float = 0.0
-    where: dict[str, str] = field(default_factory=dict)  # only rows with these cells are taken
+    where: dict[str, set[str]] = field(default_factory=dict)  # a row must have one of each column's cells
 
 
 class SourceFile:
     """One file, and which of the dialect's columns it has."""
 
-    def __init__(self, path: Path, dialect: Dialect) -> None:
+    def __init__(self, path: Path, dialect: Dialect, quantities: Quantities) -> None:
         self.path, self.dialect = path, dialect
         names = header_of(path, [dialect.time, dialect.id, *dialect.values.values()]).names
         self.values = {kind: name for kind, name in dialect.values.items() if column_name(name) in names}
@@ -59,10 +58,17 @@ class SourceFile:
         has_places = {column_name(dialect.lat), column_name(dialect.lon)} <= set(names)
         self.placed = not dialect.position and (has_places or not dialect.positions)
         self.unclear: set[str] = set()
-        chosen = {*map(column_name, [*dialect.where, dialect.id, *self.values.values()])}
-        self._quantities: dict[str, set[str]] = {
-            name: set() for name in QUANTITY_COLUMNS if name in names and name not in chosen
-        }
+        self.left_out = 0
+        """The rows that --where did not take, in the last pass."""
+        self._quantities, values = quantities, [*map(column_name, self.values.values())]
+        says_kind = len(set(values)) == len(values) and all(
+            stands_for(DEFAULT_KINDS[kind].name, name) for kind, name in self.values.items()
+        )
+        self._quantity_columns = [
+            name
+            for name in names
+            if names_quantities(name) and not says_kind and name not in (*values, column_name(dialect.id))
+        ]
         named = [*map(column_name, filter(None, [dialect.id, dialect.gateway, dialect.district]))]
         self._names = names
         self._unit_columns = {
@@ -89,22 +95,25 @@ class SourceFile:
                 )
         self.columns = [name for name, _ in needed if name is not None] + [
             *self.values.values(),
-            *self._quantities,
+            *self._quantity_columns,
         ]
 
     def _batches(self) -> Iterator[TableBatch]:
         units = {f"unit of {kind}": each.position for kind, each in self._unit_columns.items()}
+        self.left_out = 0
         for batch in read_batches(self.path, self.columns, placed=units):
+            rows = len(batch.rows)
             for name, wanted in self.dialect.where.items():
                 texts, which = batch.distinct(name)
-                batch = batch.only(np.array([text == wanted for text in texts.to_pylist()], bool)[which])
+                batch = batch.only(np.array([text in wanted for text in texts.to_pylist()], bool)[which])
+            self.left_out += rows - len(batch.rows)
             if len(batch.rows):
                 yield batch
 
     def _converted(self, batch: TableBatch, code: int) -> Floats:
         """A kind's readings in its own unit, from that in the row, the column's name or the options."""
         kind, name, column = DEFAULT_KINDS[code], self.values[code], self._unit_columns.get(code)
-        value, usual = batch.numbers(name), unit_in_name(kind, column_name(name))
+        value, usual = self._own_numbers(batch, code), unit_in_name(kind, column_name(name))
         units = [usual]
         which: Ints = np.zeros(len(value), np.intp)
         if column:
@@ -138,21 +147,19 @@ class SourceFile:
         fitting = [kind for kind in sharing if fits(DEFAULT_KINDS[kind], unit)]
         return code in fitting or (bool(unit) and not fitting and (column.sure or is_by_volume(unit)))
 
-    def _refuse_mixed_quantities(self, batch: TableBatch) -> None:
-        for name, seen in self._quantities.items():
-            texts, which = batch.distinct(name)
-            seen.update(filter(None, texts.take(np.unique(which)).to_pylist()))
-            if len(seen) > 1:
-                raise InputError(
-                    f"{self.path} has rows of different quantities, whose {name} is "
-                    f"{', '.join(sorted(seen)[:8])}; choose one with --where {name}=VALUE"
-                )
+    def _own_numbers(self, batch: TableBatch, code: int) -> Floats:
+        """NaN in the rows of other kinds, where a file has a row for each quantity."""
+        name, units = self.values[code], f"unit of {code}" * (code in self._unit_columns)
+        rivals = [
+            DEFAULT_KINDS[k] for k, each in self.values.items() if column_name(each) == column_name(name)
+        ]
+        own = self._quantities.rows_of(batch, DEFAULT_KINDS[code], rivals, self._quantity_columns, units)
+        return np.where(own, batch.numbers(name), np.nan)
 
     def find_sensors(self, found: dict[tuple[str, int], SensorRow]) -> None:
         """Adds each device and kind that has a number in this file."""
         temperatures = too_hot = 0
         for batch in self._batches():
-            self._refuse_mixed_quantities(batch)
             devices, which = self._devices(batch)
             axes = (self.dialect.lat, self.dialect.lon) if self.placed else ()
             place = [batch.numbers(name, degrees=True) for name in axes]

@@ -4,27 +4,36 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
-from vicinal.core.arrays import Ints
+from vicinal.core.arrays import Floats, Ints
 from vicinal.core.channels import limits_of
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.fleet import check_means
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds, read_kinds
 from vicinal.core.timing import Timing
-from vicinal.core.traits import mean_periods_s
+from vicinal.core.toml import read_toml
+from vicinal.core.traits import ReadingType, mean_periods_s, reading_types
 from vicinal.recording.periods import Outage, Phase, read_outages, read_phases
 from vicinal.recording.rows import Readings, read_readings, read_span_s, span_of
 from vicinal.recording.sensors import read_sensors
-from vicinal.recording.slots import Unused, by_window
+from vicinal.recording.slots import Unused, by_window, rows_by_window
 from vicinal.recording.source import Frame, window_range
 from vicinal.recording.tables.times import format_time
 
 __all__ = ["Frame", "Outage", "Phase", "Recording"]
 
+ORIGIN = "import.toml"
 WINDOWS_MAX = 10_000_000
 UNSET_CLOCK_S_MAX, MODERN_S_MIN = 3e7, 1e9  # the years 1970 and 2001
+
+
+class _Origin(msgspec.Struct, frozen=True):
+    """What `vicinal import` did to the publisher's readings."""
+
+    shift_s: float = 0.0
 
 
 @dataclass(frozen=True, eq=False)
@@ -81,11 +90,29 @@ class Recording:
                 f"the recording has means of {own_s[unlike][0]:,} s from "
                 f"{self.city.sensor_ids[unlike.argmax()]!r}, which the site's list did not state"
             )
+        self._check_shift(np.where(own_s > 0, 0, traits))
         traits = np.where(own_s == mean_periods_s(traits), own, traits)
         return self if np.array_equal(traits, own) else self.with_traits(traits)
 
-    def windows(self, timing: Timing, kinds: Kinds | None = None) -> Iterator[Frame]:
-        """Every window in order. Readings outside their kind's range count as missing."""
+    def _check_shift(self, traits: Ints) -> None:
+        """A shift by one period may have moved a mean's stamp to its other end, or have mended a zone."""
+        if not (self.path / ORIGIN).exists():
+            return
+        try:
+            shift_s = msgspec.convert(read_toml(self.path / ORIGIN), _Origin).shift_s
+        except (ValueError, msgspec.ValidationError) as error:
+            raise InputError(f"{self.path / ORIGIN}: {error}") from None
+        to_other_end_s = mean_periods_s(traits) * np.where(
+            reading_types(traits) == ReadingType.MEAN_END, -1, 1
+        )
+        if shift_s and (unclear := to_other_end_s == shift_s).any():
+            raise InputError(
+                f"the recording was imported with --shift {shift_s:g}, but the site's list already says "
+                f"where {self.city.sensor_ids[unclear.argmax()]!r} stamps its means; import it with no "
+                "shift, or give its sensors.csv the reading_period_s and reading_type of the shifted times"
+            )
+
+    def _window_range(self, timing: Timing) -> range:
         check_means(self.city, timing)
         windows = window_range(self, timing)
         if len(windows) > WINDOWS_MAX:
@@ -94,27 +121,43 @@ class Recording:
                 f"which is more than {WINDOWS_MAX:,} windows of {timing.window_s} s; "
                 "remove any readings with a wrong clock, or choose a longer --window"
             )
-        kinds, size, found = kinds or self.kinds, len(self.city), False
-        limits = limits_of(kinds)[self.city.kind].T.copy()
-        low, high = limits[:, :, None]
-        readings = read_readings(self.readings_file, self.city, True, kinds)
+        return windows
+
+    def _readings(self, kinds: Kinds) -> Iterator[Readings]:
+        (low, high), found = limits_of(kinds)[self.city.kind].T, False
+        for rows in read_readings(self.readings_file, self.city, True, kinds):
+            found = found or bool(
+                ((low[rows.sensor] <= rows.value) & (rows.value <= high[rows.sensor])).any()
+            )
+            yield rows
+        if not found:
+            raise InputError(f"no value in {self.readings_file} is a physically possible reading")
+
+    def _drops(self, windows: range, timing: Timing, kinds: Kinds) -> Iterator[Floats]:
         drops = read_readings(self.drops_file, self.city, False, kinds) if self.drops_file else ()
+        return by_window(drops, len(self.city), windows, timing)
+
+    def stamped_windows(self, timing: Timing, kinds: Kinds) -> Iterator[tuple[int, Readings]]:
+        """Every window in order, with all its readings but the dropped ones, as the file has them."""
+        windows = self._window_range(timing)
+        each_window = rows_by_window(self._readings(kinds), len(self.city), windows, timing)
+        for window, rows, dropped in zip(
+            windows, each_window, self._drops(windows, timing, kinds), strict=True
+        ):
+            slot = rows.time_us // (1_000_000 * timing.period_s) % timing.readings
+            kept = np.isnan(dropped[rows.sensor, slot]) & ~np.isnan(rows.value)
+            yield window, Readings(rows.time_us[kept], rows.sensor[kept], rows.value[kept])
+
+    def windows(self, timing: Timing, kinds: Kinds | None = None) -> Iterator[Frame]:
+        """Every window in order. Readings outside their kind's range count as missing."""
+        kinds = kinds or self.kinds
+        windows, limits = self._window_range(timing), limits_of(kinds)[self.city.kind].T.copy()
+        low, high = limits[:, :, None]
         self.unused.later = self.unused.conflicting = 0
-
-        def checked(batches: Iterator[Readings]) -> Iterator[Readings]:
-            nonlocal found
-            for rows in batches:
-                found = found or bool(
-                    ((low[rows.sensor, 0] <= rows.value) & (rows.value <= high[rows.sensor, 0])).any()
-                )
-                yield rows
-            if not found:
-                raise InputError(f"no value in {self.readings_file} is a physically possible reading")
-
         for window, sent, dropped in zip(
             windows,
-            by_window(checked(readings), size, windows, timing, limits, self.unused),
-            by_window(drops, size, windows, timing),
+            by_window(self._readings(kinds), len(self.city), windows, timing, limits, self.unused),
+            self._drops(windows, timing, kinds),
             strict=True,
         ):
             if (impossible := (sent < low) | (sent > high)).any():

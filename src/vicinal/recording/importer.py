@@ -18,6 +18,8 @@ from vicinal.recording.dialect import (
     Dialect,
     SourceFile,
 )
+from vicinal.recording.folder import ORIGIN
+from vicinal.recording.quantities import Quantities
 from vicinal.recording.rows import Readings
 from vicinal.recording.sensors import SensorRow, city_of, misspelled, write_sensors
 from vicinal.recording.tables.table import Mistakes, read_rows
@@ -73,11 +75,9 @@ def read_positions(path: Path) -> dict[str, tuple[str, str]]:
 def import_files(
     files: Sequence[Path], dialect: Dialect, path: Path, on_pass: Callable[[], None] = lambda: None
 ) -> Imported:
-    """Reads each file twice, for its sensors and then for its readings, and calls `on_pass` after each.
-
-    A device that measures several kinds becomes one sensor for each, named DEVICE-KIND.
-    """
-    tables = [SourceFile(file, dialect) for file in files]
+    """Reads each file twice, for its sensors and then for its readings, and calls `on_pass` after each."""
+    quantities = Quantities(dialect.where)
+    tables = [SourceFile(file, dialect, quantities) for file in files]
     for kind, column in dialect.values.items():
         if not any(kind in table.values for table in tables):
             raise InputError(f"no file has the column {column!r} of {DEFAULT_KINDS[kind].name}")
@@ -86,6 +86,8 @@ def import_files(
         for table in tables:
             table.find_sensors(found)
             on_pass()
+        if problem := quantities.misnamed():
+            raise InputError(problem)
         city = _city(found, dialect)
         index = {key: number for number, key in enumerate(found)}
         missing, gaps_s = 0, []
@@ -109,6 +111,8 @@ def import_files(
             )
         if conflicts.readings:
             drop_conflicts(folder / "readings.parquet", city, conflicts)
+        if dialect.shift_s:
+            (folder / ORIGIN).write_text(f"shift_s = {dialect.shift_s}\n", encoding="utf-8")
         write_sensors(city, folder / "sensors.csv")
     gap_s = float(np.median(gaps_s)) if gaps_s else np.inf
     period_s = next((s for s in PERIODS_S if s >= 0.98 * gap_s), None)
@@ -120,6 +124,8 @@ def _notices(tables: list[SourceFile], conflicts: Conflicts) -> list[str]:
         f"Readings of {kind} were converted from {unit} to {own}" + ", at 20 °C" * is_by_volume(unit)
         for kind, unit, own in sorted({each for table in tables for each in table.converted})
     ]
+    if left_out := sum(table.left_out for table in tables):
+        notices.append(f"--where left out {left_out:,} rows")
     if unclear := sorted({time for table in tables for time in table.unclear}):
         notices.append(
             f"Rows at {len(unclear):,} local times from {unclear[0]} count as missing, "
@@ -138,13 +144,7 @@ def _city(found: dict[tuple[str, int], SensorRow], dialect: Dialect) -> City:
         )
     if dialect.position and len(kinds) > 1:
         raise InputError(f"--position places one device, and there are {len(kinds)}; use --positions")
-    sensors = [
-        (f"{device}-{DEFAULT_KINDS[kind].name}" if kinds[device] > 1 else device, *sensor[1:])
-        for (device, kind), sensor in found.items()
-    ]
-    [(name, uses)] = Counter(sensor[0] for sensor in sensors).most_common(1)
-    if uses > 1:
-        raise InputError(f"two sensors would be named {name!r}; import one kind at a time")
+    sensors = list(found.values())
     [(gateway, served)] = Counter(sensor[1] for sensor in sensors).most_common(1)
     if served > SENSORS_MAX:
         raise InputError(f"gateway {gateway!r} would have {served} sensors, and the limit is {SENSORS_MAX}")

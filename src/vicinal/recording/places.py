@@ -23,11 +23,12 @@ def read_places(path: Path, encoding: str | None = None) -> Places:
     mistakes = Mistakes(path, "feature" if is_geojson(path) else "row")
     places: dict[str, tuple[int, tuple[float, float, int]]] = {}
     for row, (name, lat, lon, people) in _cells(path, encoding or "utf-8-sig", mistakes):
+        decimal_mark = "," if "," in lat + lon else "."
         try:
             check_id("place_id", name)
             if name in places:
                 raise InputError(f"place_id {name!r} is already on {mistakes.unit} {places[name][0]}")
-            places[name] = row, (*parse_position(lat, lon), _population(people))
+            places[name] = row, (*parse_position(lat, lon), _population(people, decimal_mark))
         except InputError as error:
             mistakes.add(row, error)
         if len(places) > PLACES_MAX:
@@ -36,7 +37,11 @@ def read_places(path: Path, encoding: str | None = None) -> Places:
     return Places(tuple(places), *zip(*(figures for _, figures in places.values()), strict=True))
 
 
-def _population(text: str) -> int:
+def _population(text: str, decimal_mark: str) -> int:
+    if re.fullmatch(rf"[^{decimal_mark}]+[{decimal_mark}]\d{{3}}", text):
+        raise InputError(
+            f"population {text!r} could be thousands or decimals; write a whole number, in digits only"
+        )
     if not (match := _WHOLE.fullmatch(text or "0")):
         raise InputError(f"population must be a whole number of people, or empty, not {text!r}")
     return int(re.sub(r"\D", "", match[1] or match[2]))

@@ -9,12 +9,13 @@ import tempfile
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import IO, Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from vicinal.core.arrays import Floats
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.timing import Timing
 from vicinal.recording.rows import Readings
 
@@ -22,6 +23,7 @@ STRETCH_CELLS = 1 << 22
 MEMORY_BYTES_MAX = 64 << 20
 
 _RECORD = np.dtype([("cell", "<u4"), ("key", "<u8")])
+_ROW = np.dtype([("time_us", "<i8"), ("sensor", "<i4"), ("value", "<f4")])
 _LAST_PLACE = np.uint64(1 << 31)
 _EMPTY = np.iinfo(np.uint64).max  # its low half is a NaN
 
@@ -62,12 +64,7 @@ def by_window(
                 possible = (limits[0, rows.sensor] <= rows.value) & (rows.value <= limits[1, rows.sensor])
                 place[~possible] = _LAST_PLACE + np.isnan(rows.value[~possible])
             records["key"] = place << np.uint64(32) | rows.value.view(np.uint32)
-            inside = np.flatnonzero((slot >= 0) & (slot < len(windows) * timing.readings))
-            narrow = stretch[inside].astype(np.min_scalar_type(len(windows) // stretch_windows))
-            order = inside[np.argsort(narrow, kind="stable")]
-            for part in np.split(order, np.flatnonzero(np.diff(stretch[order])) + 1) if len(order) else ():
-                pieces[int(stretch[part[0]])].append((spill.tell(), len(part) * _RECORD.itemsize))
-                spill.write(records.take(part).tobytes())
+            _spill(spill, pieces, records, stretch, (slot >= 0) & (slot < len(windows) * timing.readings))
 
         for number, first in enumerate(range(0, len(windows), stretch_windows)):
             keys = np.full(stretch_slots * sensors, _EMPTY, np.uint64)
@@ -82,10 +79,50 @@ def by_window(
                 yield window.T.copy()
 
 
-def _reread(spill: IO[bytes], pieces: list[tuple[int, int]]) -> Iterator[NDArray[Any]]:
+def rows_by_window(
+    batches: Iterable[Readings], sensors: int, windows: range, timing: Timing
+) -> Iterator[Readings]:
+    """All the rows of each of `windows`, in the order in which they came."""
+    stretch_windows, window_us = (
+        max(1, STRETCH_CELLS // (4 * sensors * timing.readings)),
+        timing.window_s * 1_000_000,
+    )
+    pieces: dict[int, list[tuple[int, int]]] = defaultdict(list)
+    with tempfile.SpooledTemporaryFile(MEMORY_BYTES_MAX, prefix="vicinal-") as spill:
+        for rows in batches:
+            window, records = rows.time_us // window_us - windows.start, np.rec.fromarrays(list(rows), _ROW)
+            _spill(spill, pieces, records, window // stretch_windows, (window >= 0) & (window < len(windows)))
+        for number, first in enumerate(windows[::stretch_windows]):
+            stored = np.concatenate([np.empty(0, _ROW), *_reread(spill, pieces.pop(number, []), _ROW)])
+            stored = stored[np.argsort(stored["time_us"] // window_us, kind="stable")]
+            edges = np.arange(first, min(first + stretch_windows, windows.stop) + 1)
+            for start, end in pairwise(np.searchsorted(stored["time_us"] // window_us, edges).tolist()):
+                yield Readings(*(stored[name][start:end] for name in Readings._fields))
+
+
+def _spill(
+    spill: IO[bytes],
+    pieces: dict[int, list[tuple[int, int]]],
+    records: NDArray[Any],
+    stretch: Ints,
+    wanted: Bools,
+) -> None:
+    """Writes the `wanted` records, and notes where those of each stretch lie."""
+    if not len(inside := np.flatnonzero(wanted)):
+        return
+    narrow = stretch[inside].astype(np.min_scalar_type(stretch[inside].max()))
+    order = inside[np.argsort(narrow, kind="stable")]
+    for part in np.split(order, np.flatnonzero(np.diff(stretch[order])) + 1):
+        pieces[int(stretch[part[0]])].append((spill.tell(), len(part) * records.itemsize))
+        spill.write(records.take(part).tobytes())
+
+
+def _reread(
+    spill: IO[bytes], pieces: list[tuple[int, int]], dtype: np.dtype[Any] = _RECORD
+) -> Iterator[NDArray[Any]]:
     for offset, size in pieces:
         spill.seek(offset)
-        yield np.frombuffer(spill.read(size), _RECORD)
+        yield np.frombuffer(spill.read(size), dtype)
 
 
 def _count_unused(unused: Unused, keys: NDArray[Any], kept: NDArray[Any]) -> None:

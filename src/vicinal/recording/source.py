@@ -1,7 +1,7 @@
 """What a recording and a synthetic scenario both offer."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -20,6 +20,8 @@ class Frame(NamedTuple):
     truth: Floats  # float32; NaN where there is no possible reading
     dropped: Bools  # lost on the way to the gateway
     sent: Floats | None = None  # `truth` with the impossible values too, if there are any
+    tallied: Mapping[int, tuple[list[float], int]] | None = None
+    """By sensor, where the periods do not say it: all its values, and how many more it seems to lack."""
 
 
 class Source(Protocol):

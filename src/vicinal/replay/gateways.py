@@ -15,7 +15,7 @@ from vicinal.core.errors import VicinalError
 from vicinal.core.kinds import Kinds
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
-from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.gateway.windowing.aggregate import Aggregator, Tallied
 from vicinal.gateway.windowing.arrivals import Arrivals
 from vicinal.gateway.windowing.means import MeanSensors
 from vicinal.recording.delivery import Shipment, deliveries
@@ -47,16 +47,17 @@ class GatewayGroup:
 
     def close(self, shipments: list[Shipment]) -> list[SentReport]:
         return [
-            SentReport(math.ceil(arrival_s / self._window_s) - 1, gateway, body)
-            for gateway, window, arrival_s, readings in shipments
-            if gateway in self._aggregators and (body := self._report(gateway, window, readings))
+            SentReport(math.ceil(each.arrival_s / self._window_s) - 1, each.gateway, body)
+            for each in shipments
+            if each.gateway in self._aggregators and (body := self._report(each))
         ]
 
-    def _report(self, gateway: int, window: int, readings: Floats) -> bytes | None:
+    def _report(self, shipment: Shipment) -> bytes | None:
         """Closes one window.
 
         Like a live gateway, it sends an empty report while its sensors are only slow.
         """
+        gateway, window, _, readings, tallied = shipment
         aggregator, arrivals = self._aggregators[gateway], self._arrivals[gateway]
         if window > self._closed[gateway]:
             self._closed[gateway], close_s = window, (window + 1) * self._window_s
@@ -64,6 +65,12 @@ class GatewayGroup:
             arrivals.close(window, readings, close_s)
         readings, periods_s = self._means[gateway].spread(window, readings)
         body = aggregator.close(window, readings, periods_s=periods_s)
+        if body and tallied:
+            own, counts = (
+                {row: Tallied(*each) for row, each in tallied.items()},
+                np.isfinite(readings).sum(axis=1),
+            )
+            body = aggregator.amended(body, own, np.zeros(len(readings), bool), counts)
         return aggregator.silence(window) if body is None and arrivals.any_in_touch(window) else body
 
 
@@ -105,11 +112,11 @@ def _one_window_ahead(
         yield waiting, answers()
 
 
-def _packed(shipments: list[Shipment]) -> tuple[list[tuple[int, int, float]], Ints, Floats]:
+def _packed(shipments: list[Shipment]) -> tuple[list[tuple[object, ...]], Ints, Floats]:
     """Joins the shipments' readings, since one array crosses a pipe much faster than hundreds."""
     ends = np.cumsum([len(each.readings) for each in shipments], dtype=np.int64)
     readings = np.concatenate([each.readings for each in shipments]) if shipments else np.empty(0)
-    return [each[:3] for each in shipments], ends, readings
+    return [(*each[:3], each.tallied) for each in shipments], ends, readings
 
 
 def _start_worker(stack: ExitStack) -> Connection:
@@ -132,6 +139,9 @@ def _work(pipe: Connection) -> None:
             parts = zip(heads, np.split(readings, ends), strict=False)
             pipe.send(
                 group.close(
-                    [Shipment(gateway, window, at_s, part) for (gateway, window, at_s), part in parts]
+                    [
+                        Shipment(gateway, window, at_s, part, own)
+                        for (gateway, window, at_s, own), part in parts
+                    ]
                 )
             )

@@ -16,7 +16,9 @@ from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
 from vicinal.recording.folder import Recording
 from vicinal.recording.periods import Outage, Phase
+from vicinal.recording.rows import Readings
 from vicinal.recording.source import Frame, window_range
+from vicinal.replay.filing import RecordedFiling
 from vicinal.replay.run import Replay, usual_workers
 from vicinal.replication.store import ID_BYTES, MORE_TO_LOAD, Value
 from vicinal.results import codec
@@ -61,17 +63,23 @@ class _Excerpt:
 
     def windows(self, timing: Timing) -> Iterator[Frame]:
         places, listed = self.places(), self.recording.kinds
-        lacking, nothing = (places < 0)[:, None], np.float32(np.nan)
+        ours = np.full(len(self.recording.city), -1)
+        ours[places[places >= 0]] = np.flatnonzero(places >= 0)
         specs = (
             msgspec.structs.replace(self.kinds.by_name.get(each.name, each), code=each.code)
             for each in listed
         )
-        for window, truth, dropped, sent in self.recording.windows(timing, Kinds(tuple(specs))):
-            if timing.start_s(window) >= self.end_s:
-                return
-            if timing.start_s(window) >= self.start_s:
-                sent = None if sent is None else np.where(lacking, nothing, sent[places])
-                yield Frame(window, np.where(lacking, nothing, truth[places]), dropped[places], sent)
+        wanted = window_range(self, timing)
+
+        def own_rows() -> Iterator[tuple[int, Readings]]:
+            for window, rows in self.recording.stamped_windows(timing, Kinds(tuple(specs))):
+                if window >= wanted.stop:
+                    return
+                if window in wanted:
+                    kept = ours[rows.sensor] >= 0
+                    yield window, Readings(rows.time_us[kept], ours[rows.sensor[kept]], rows.value[kept])
+
+        return RecordedFiling(self.city, timing, self.kinds, wanted).frames(own_rows())
 
 
 def _keys(city: City, kinds: Kinds) -> list[tuple[str, str]]:
@@ -142,6 +150,13 @@ class Past:
                 "their ids and kinds must be the site's"
             )
         return sorted(missed)
+
+    def strangers(self) -> list[str]:
+        """Those of the `unlisted` that the site lacks now too, as `ID/KIND`. They may only be misnamed."""
+        keys = set(_keys(self._recording.city, self._recording.kinds))
+        for _, excerpt in self._excerpts:
+            keys -= set(_keys(excerpt.city, excerpt.kinds))
+        return sorted(map("/".join, keys - set(_keys(self._site.newest.city, self._site.shared.kinds))))
 
     def __iter__(self) -> Iterator[tuple[str, Value]]:
         for configuration, excerpt in self._excerpts:

@@ -28,7 +28,8 @@ def command(
     where: Annotated[
         list[str] | None,
         typer.Option(
-            metavar="COLUMN=VALUE", help="Take only such rows, as with parameter=pm25. May be repeated."
+            metavar="COLUMN=VALUE",
+            help="Take only such rows, as with parameter=pm25. Repeat it for more columns or values.",
         ),
     ] = None,
     time: Annotated[str, _column("times")] = "time",
@@ -90,7 +91,7 @@ def command(
         zone=UTC if timezone.upper() == "UTC" else zone_of(timezone, "--timezone"),
         time_pattern=time_format,
         shift_s=shift,
-        where={name.strip(): cell.strip() for name, _, cell in (each.partition("=") for each in where or ())},
+        where=_filters(where or []),
     )
     with progress_bars() as progress:
         task = progress.add_task("Importing", total=2 * len(files))
@@ -105,6 +106,15 @@ def command(
     if period_s:
         timing = f"--period {period_s} --window {max(10, period_s)}"
         print(f"Next: vicinal replay {shlex.quote(str(out))} --out results.parquet {timing}")
+
+
+def _filters(options: list[str]) -> dict[str, set[str]]:
+    from vicinal.recording.tables.table import column_name
+
+    filters: dict[str, set[str]] = {}
+    for name, _, cell in (each.partition("=") for each in options):
+        filters.setdefault(column_name(name.strip()), set()).add(cell.strip())
+    return filters
 
 
 def _pattern(text: str) -> re.Pattern[str]:

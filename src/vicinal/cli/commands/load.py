@@ -9,6 +9,7 @@ from typing import Annotated
 import typer
 
 from vicinal.cli.progress import progress_bars
+from vicinal.core.errors import InputError
 
 NICENESS = 10
 """It may share its machine with a node."""
@@ -21,16 +22,19 @@ def command(
     folder: Annotated[
         Path, typer.Argument(metavar="DIR", help="A recording, as `vicinal import` writes one.")
     ],
+    leave_out: Annotated[
+        bool, typer.Option("--leave-out", help="Go on even if the site does not know some of its sensors.")
+    ] = False,
 ) -> None:
     """Put a recording's past into a running site, with its gaps estimated and no alerts.
 
     It fills only windows that have no results yet, so it can be stopped and run again.
     """
     os.nice(NICENESS)
-    asyncio.run(_load(site, folder))
+    asyncio.run(_load(site, folder, leave_out))
 
 
-async def _load(site_path: Path, folder: Path) -> None:
+async def _load(site_path: Path, folder: Path, leave_out: bool) -> None:
     from vicinal.admin.client import connected
     from vicinal.admin.exchange import catch_up
     from vicinal.admin.loading import Ledger, Sender
@@ -51,6 +55,12 @@ async def _load(site_path: Path, folder: Path) -> None:
         closed = windows[: max(timing.window_at(time.time()) - windows.start, 0)]
         past, sender = Past(site, recording, closed), Sender(client)
         unlisted = past.unlisted()
+        if unlisted and not leave_out and (strangers := past.strangers()):
+            raise InputError(
+                f"nothing is loaded, as the site does not know {len(strangers):,} of the recording's "
+                f"sensors, such as {strangers[0]!r}, and they could not be added later; "
+                "correct their ids, or give --leave-out"
+            )
         with progress_bars() as progress:
             task = progress.add_task("Loading", total=len(closed))
 

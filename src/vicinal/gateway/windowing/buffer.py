@@ -14,6 +14,7 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Tally
 from vicinal.gateway.stamper import Stamper
+from vicinal.gateway.windowing.aggregate import Tallied
 from vicinal.gateway.windowing.arrivals import Arrivals
 from vicinal.gateway.windowing.cadence import JITTER_SHARE, Around, Cadences, is_next_tick
 from vicinal.gateway.windowing.means import MeanSensors
@@ -124,6 +125,25 @@ class ReadingBuffer:
         if before is not None:
             alive |= ~np.isnan(before.values).all(axis=1)
         return bool(missing[alive].any())
+
+    def lacking(self, window: int, covered: Bools, recent: bool) -> dict[int, int]:
+        """How many readings these rows lack, though they have one in each period.
+
+        If the window is `recent`, the next one's readings may be still to come.
+        """
+        around = self.around(window)
+        return {row: 1 for row in around.sheet.doubtful if covered[row]} | self.cadences.lacking(
+            around, covered, recent
+        )
+
+    def tallied(self, window: int, complete: Bools, lacking: dict[int, int]) -> dict[int, Tallied]:
+        """Those of the `complete` rows that one value for each period does not sum up."""
+        sheet = self.sheets[window]
+        return {
+            row: Tallied([value for _, value in sheet.readings(row)], lacking.get(row, 0))
+            for row in sheet.extra.keys() | lacking.keys()
+            if complete[row]
+        }
 
     def around(self, window: int) -> Around:
         get = self.sheets.get

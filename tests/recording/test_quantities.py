@@ -1,0 +1,53 @@
+"""Files with a row for each quantity, and `--where`."""
+
+import pyarrow.parquet as pq
+import pytest
+
+from tests.recording.test_importer import run
+from vicinal.core.errors import InputError
+
+
+def table(column, cells):
+    rows = "".join(f"box,50,4,2025-06-16T{hour:02}:00,{cell},{10 + hour}\n" for hour, cell in cells.items())
+    return f"sensor_id,lat,lon,time,{column},Value\n{rows}"
+
+
+def values(folder):
+    return [
+        (row.get("kind"), row["value"]) for row in pq.read_table(folder / "out/readings.parquet").to_pylist()
+    ]
+
+
+@pytest.mark.parametrize(
+    ("column", "cells", "kinds"),
+    [
+        ("AirPollutant", ["PM2.5", "PM10"], ["pm25", "pm10"]),
+        ("unit", ["°C", "µg/m³"], ["temperature", "pm25"]),
+    ],
+)
+def test_kinds_that_share_a_column_take_only_their_own_rows(tmp_path, column, cells, kinds):
+    run(tmp_path, {"a.csv": table(column, dict(enumerate(cells)))}, " ".join(f"--{k} Value" for k in kinds))
+    assert values(tmp_path) == [(kinds[0], 10), (kinds[1], 11)]
+
+
+@pytest.mark.parametrize(("column", "cell"), [("unit", "µg/m³"), ("Pollutant", "6001"), ("note", "")])
+def test_a_row_that_may_be_either_kinds_is_refused(tmp_path, column, cell):
+    with pytest.raises(InputError, match="pm25 or pm10"):
+        run(tmp_path, {"a.csv": table(column, {0: cell})}, "--pm25 Value --pm10 Value")
+
+
+@pytest.mark.parametrize("column", ["Pollutant", "Parameter Name", "phenomenon"])
+@pytest.mark.parametrize("cells", [["6001", "7"], ["PM2.5", "O3"], ["O3", "O3"]])
+def test_another_quantity_is_refused_in_whichever_file(tmp_path, column, cells):
+    with pytest.raises(InputError, match=f"is '?.*{cells[1]}"):
+        run(
+            tmp_path,
+            {f"{at}.csv": table(column, {at: cell}) for at, cell in enumerate(cells)},
+            "--pm25 Value",
+        )
+
+
+def test_where_takes_any_of_one_columns_values(tmp_path):
+    files = {"a.csv": table("Validity", {0: 1, 1: 2, 2: -1})}
+    assert "left out 1 rows" in run(tmp_path, files, "--pm25 Value --where Validity=1 --where validity=2")
+    assert values(tmp_path) == [(None, 10), (None, 11)]
