@@ -8,3 +8,6 @@
 - **Cost:** Fast sensors' readings are filed one by one, as on a gateway.
 - **Test:** `tests/replay/test_ways_in.py::test_every_way_in_gives_the_same_results`.
 - **Script:** `load-calls-the-first-of-several-readings-exact.py`.
+- **Still unlike:** A gateway with a backlog judges a fast sensor's gaps again whenever a neighbouring window is reported, and
+  `load` only once. In 2 of 80 seeds with a fifth of such readings lost, `load` left one window partial that the gateway called
+  exact. So the test loses no reading of a fast sensor.

@@ -144,3 +144,16 @@ def test_live_messages_are_known_as_such_on_a_link_whose_delay_is_uneven(most_ti
 @pytest.mark.parametrize(("age_s", "came_s", "counts"), [(8, 19, True), (8, 17, False), (3, 11, True)])
 def test_a_message_counts_if_all_its_possible_times_lie_in_one_window(age_s, came_s, counts):
     assert is_datable(age_s, came_s, 3.5, Timing(10, 1)) == counts
+
+
+@pytest.mark.parametrize(
+    ("places", "queued", "jammed"), [(1, True, True), (1, False, False), (100, True, False)]
+)
+def test_an_idle_window_proves_nothing_if_queued_qos_0_messages_may_have_used_it_up(places, queued, jammed):
+    freshness = Freshness(0.0, resumed=True)
+    for second in (1, 2):
+        if queued or second > 1:
+            assert freshness.received_unconfirmed(places) == jammed
+        freshness.probed(second, second)
+        freshness.answered(second, second + 0.01)
+    assert freshness.published_after_s == (-math.inf if jammed else pytest.approx(2))

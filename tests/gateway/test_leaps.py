@@ -289,8 +289,13 @@ def test_the_readings_of_a_jump_that_began_and_ended_in_a_stall_are_withheld(pol
 @pytest.mark.parametrize("stamped_by", ["gateway", None])
 @pytest.mark.parametrize(
     "errors",
-    [[0] * 24 + [-15] * 14 + [0] * 2, [0] * 2 + [-3600] * 16 + [0] * 22, [-25] * 11 + [0]],
-    ids=["within", "far", "short"],
+    [
+        [0] * 24 + [-15] * 14 + [0] * 2,
+        [0] * 2 + [-3600] * 16 + [0] * 22,
+        [-25] * 11 + [0],
+        [0] + [-25] * 4 + [0],
+    ],
+    ids=["within", "far", "short", "brief"],
 )
 def test_what_waited_is_withheld_if_the_kernel_says_that_the_clock_was_set(
     pole, monkeypatch, stamped_by, errors

@@ -144,6 +144,9 @@ def test_every_way_in_gives_the_same_results(tmp_path, seed):
     for kind, units in UNITS.items():
         unit, (scale, offset) = rng.choice(list(units.items()))
         gap_s, phase_s, loss = rng.choice([1, 4, 4, 8]), rng.choice([0.5, 2.5, 3.75]), rng.choice([0, 0, 0.2])
+        loss *= (
+            gap_s >= TIMING.period_s
+        )  # Whether a fast sensor's gaps are seen depends on when windows close.
         for tick in range(0, WINDOWS * TIMING.window_s - 4, gap_s):
             if rng.random() >= loss:
                 time_s, value = START + tick + phase_s + rng.choice([-0.125, 0, 0.125]), rng.randrange(20, 60)

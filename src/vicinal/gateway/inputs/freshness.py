@@ -8,6 +8,9 @@ or less than at the probe before. Under steady traffic, a probe on each side of 
 With a wide window, so does a message that follows an answer while nothing has been acknowledged since the
 probe left. An acknowledgement spoils that, as Mosquitto may send several queued messages for one.
 
+Mosquitto 2.0.11 loses a place in its window for each QoS 0 message that it has queued. Its queue then stands
+still with nothing in flight, and new messages may pass it, so nothing on that connection shows it empty.
+
 A broker that has stalled may answer the probes before it reads what was published meanwhile. So for a moment
 after a slow answer, every probe is taken to have been as slow.
 """
@@ -31,12 +34,13 @@ def is_datable(age_s: float, came_s: float, allowed_s: float, timing: Timing) ->
 
 
 class Freshness:
-    """For one connection. Calls are in the order of the packets on it, and concern only QoS 1."""
+    """For one connection. Calls are in the order of the packets on it."""
 
     def __init__(self, opened_s: float, resumed: bool, wide: bool = False) -> None:
         self.published_after_s = -math.inf if resumed else opened_s
         """Every message that is still to come was published after this."""
-        self._received = self._acknowledged = 0
+        self._received = self._acknowledged = self._maybe_queued = 0
+        self._jammed = False
         self._in_flight = 0
         """At the last probe. The broker's window is at least as large."""
         self._wide, self._last = wide, (self.published_after_s, 0)
@@ -48,10 +52,16 @@ class Freshness:
         """When the last answered probe left."""
 
     def received(self) -> None:
-        """Call it before judging the message."""
+        """Takes a QoS 1 message. Call it before judging that."""
         self._received += 1
-        if self._wide and self._acknowledged == self._last[1]:
+        if self._wide and not self._jammed and self._acknowledged == self._last[1]:
             self.published_after_s = self._last[0]
+
+    def received_unconfirmed(self, places: float) -> bool:
+        """Takes a QoS 0 message. Returns whether so many may have been queued that no bound is to be had."""
+        self._maybe_queued += self.published_after_s == -math.inf
+        self._jammed |= self._maybe_queued >= places
+        return self._jammed
 
     def acknowledged(self) -> None:
         self._acknowledged += 1
@@ -64,7 +74,7 @@ class Freshness:
 
     def answered(self, probe: int, now_s: float) -> bool:
         """Returns whether the broker's queue is known to have been empty."""
-        if probe not in self._probes:
+        if probe not in self._probes or self._jammed:
             return False
         sent_s, acknowledged = self._probes.pop(probe)
         if sent_s >= self._caught_up_s or now_s - sent_s > self._longest_s:

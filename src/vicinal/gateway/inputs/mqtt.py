@@ -1,6 +1,7 @@
 """Takes readings from an MQTT broker, by MQTT 3.1.1, which every broker and network server speaks.
 
-Behind a slow or failed disk it changes to MQTT 5, by which it can ask for more messages in flight.
+It changes to MQTT 5, by which it can ask for more messages in flight, behind a slow or failed disk, and when
+queued QoS 0 messages may have jammed the broker's window.
 """
 
 import asyncio
@@ -61,6 +62,7 @@ CLOSING_S = 2.0
 class _Connection:
     freshness: Freshness
     opened_s: float
+    wide: bool = False
     granted: bool = False
     """Whether its first subscription has been answered. The client's thread sets it."""
     subscribed: bool = False
@@ -106,7 +108,7 @@ class Subscriber:
         self._drops, self._closed, self._refused = 0, False, False
         self._unacknowledged, self._wide = 0, False
         self._newest: Taken | None = None
-        self._behind, self._attempted = asyncio.Event(), asyncio.Event()
+        self._narrow, self._attempted, self._may_jam = asyncio.Event(), asyncio.Event(), True
         # A new topic gets a new session, as the old one would keep its subscription.
         name = hashlib.sha256(f"{receiver.own(core.site)} {core.gateway} {broker.topic}".encode()).hexdigest()
         self._name, self._tls = f"vicinal{name[:16]}", None
@@ -154,20 +156,25 @@ class Subscriber:
 
     async def _widen(self) -> None:
         """The session goes on, so the broker sends again what has not been acknowledged."""
-        while not self._wide:
-            await self._behind.wait()
-            text = "the disk is too slow for the broker's usual limit of messages in flight"
-            if self._receiver.core.spool.is_full:
-                text = "the broker must keep what the full spool cannot"
-            self._notices.tell("slow_disk", f"{text}: unless it allows more by MQTT 5, it may drop some")
+        while True:
+            await self._narrow.wait()
             await self._reconnect(wide=True)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(2 * KEEP_ALIVE_S):
                     await self._attempted.wait()
             if not self._connection.open:
+                self._may_jam = False  # It is no Mosquitto 2.
                 await self._reconnect(wide=False)
                 await asyncio.sleep(WIDEN_GAP_S)
-                self._behind.clear()
+                self._narrow.clear()
+
+    def _fall_behind(self) -> None:
+        if not (self._wide or self._narrow.is_set()):
+            text = "the disk is too slow for the broker's usual limit of messages in flight"
+            if self._receiver.core.spool.is_full:
+                text = "the broker must keep what the full spool cannot"
+            self._notices.tell("slow_disk", f"{text}: unless it allows more by MQTT 5, it may drop some")
+            self._narrow.set()
 
     async def _reconnect(self, wide: bool) -> None:
         self._wide = True  # It lets the client's thread past a full queue.
@@ -175,6 +182,7 @@ class Subscriber:
         await self._events.join()
         self._wide = wide
         self._attempted.clear()
+        self._narrow.clear()
         self._connect()
 
     async def __aenter__(self) -> None:
@@ -225,6 +233,10 @@ class Subscriber:
     def _receive(self, connection: _Connection, message: MQTTMessage, came_s: float) -> None:
         if message.qos:
             connection.freshness.received()
+        elif self._may_jam and self._probes and not message.retain:
+            jammed = connection.freshness.received_unconfirmed(IN_FLIGHT_MAX if connection.wide else 1)
+            if jammed and connection.open:
+                self._narrow.set()
         is_state = self._bridges.take_state(message.topic, bytes(message.payload), message.retain, came_s)
         taken = None if is_state else self._take(connection, message, came_s)
         if message.qos:
@@ -266,7 +278,7 @@ class Subscriber:
             self._receiver.intake,
             self._receiver.strangers.save,
             lambda: self._unacknowledged,
-            self._behind.set,
+            self._fall_behind,
         )
         while True:
             batch = [await self._owed.get()]
@@ -350,7 +362,7 @@ class Subscriber:
             self._tell(f"refuses this gateway: {reason}")
             return
         freshness = Freshness(elapsed_s(), flags.session_present, self._wide)
-        self._connection = _Connection(freshness, elapsed_s(), stopped_s=self._stopped_s)
+        self._connection = _Connection(freshness, elapsed_s(), self._wide, stopped_s=self._stopped_s)
         self._asking, self._hangups = False, self._hangups + self._asking
         client.subscribe(self._broker.topic, qos=1)
         self._pass(self._attempted.set)

@@ -48,14 +48,18 @@ class Quarantine:
         """The last stall, by the monotonic clock. The wall clock may have been set and set back in it."""
         self._sets, self._was_set = clock_sets.count(), False
         """`clock_sets.count` at the last look, and whether the kernel says that this did happen."""
+        self._set_s = -math.inf, -math.inf
+        """The last two looks, with no stall between, that found the clock where it was after it was set."""
         self.filings = 0
 
     def watch(self, clock: Clock) -> None:
         """Call it before each `look` at the clock."""
         before, self._sets = self._sets, clock_sets.count()
+        was_set = self._sets > before and _is_unset(clock.basis, Clock().basis)
         if (unseen_s := clock.unseen_s()) > STALL_S:
-            self._stall_s = time.monotonic() - unseen_s, time.monotonic()
-            self._was_set = self._sets > before and _is_unset(clock.basis, Clock().basis)
+            self._stall_s, self._was_set = (time.monotonic() - unseen_s, time.monotonic()), was_set
+        elif was_set:
+            self._set_s = time.monotonic() - unseen_s, time.monotonic()
 
     def screen(self, piece: Datagram, now_s: float, among: tuple[int, ...] | None = None) -> list[Datagram]:
         """Takes the readings that an ended clock may have stamped, and returns the rest.
@@ -63,7 +67,9 @@ class Quarantine:
         For a message from the log, `among` are the unproved clocks that had ended when it came.
         """
         trusts, present = self._spool.trusts, self._history.present
-        if piece.stamper in (Stamper.GATEWAY, Stamper.EITHER) and self._is_of_unseen_clock(piece, now_s):
+        if piece.stamper in (Stamper.GATEWAY, Stamper.EITHER) and (
+            self._is_of_unseen_clock(piece, now_s) or self._is_of_brief_clock(piece, now_s)
+        ):
             self.file_under(self._no_clock(CONTESTED), piece, now_s)
             return []
         if piece.stamper is Stamper.SENSOR or not self._history.ended:
@@ -117,6 +123,14 @@ class Quarantine:
         seen = [present, *(each.basis for each in ended if each.until_s - each.basis.origin_s >= from_s)]
         stamp_s = piece.span_s[1] if piece.span_s else piece.last_s
         return not any(from_s - TOLERANCE_S <= stamp_s - each.origin_s <= came_s + EARLY_S for each in seen)
+
+    def _is_of_brief_clock(self, piece: Datagram, now_s: float) -> bool:
+        """Whether the clock has just been set, perhaps away and back, and was not seen to show its stamp."""
+        (from_s, until_s), origin_s = self._set_s, self._history.present.basis.origin_s
+        if not -EARLY_S <= now_s - origin_s - until_s <= STALL_S:
+            return False
+        stamp_s = piece.span_s[1] if piece.span_s else piece.last_s
+        return not from_s + origin_s - TOLERANCE_S - piece.delay_s <= stamp_s <= now_s + EARLY_S
 
     def _told_apart(self, piece: Datagram, proved: list[Ended], now_s: float) -> list[Datagram]:
         """A stamp that a proved clock may have made can be right as it stands, just as a sensor's own is.
