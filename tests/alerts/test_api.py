@@ -352,3 +352,33 @@ def test_a_lost_cell_keeps_only_the_alerts_that_were_open_just_before(tmp_path, 
         assert listed == ([] if has_ended else [(alert["id"], True)])
 
     ask((site, cells, None), story, down=down, now_s=lambda: just_after(other))
+
+
+@pytest.mark.parametrize(("mean", "sd", "clear"), [(20, 0, True), (33, 0.9, False), (40, 0, False)])
+def test_the_list_and_the_feed_say_clear_by_one_test_once_a_rules_hours_have_ended(tmp_path, mean, sd, clear):
+    site, cells = make_site(
+        tmp_path, rules=[edit(HEAT, hours="07:00-07:59", time_zone="UTC")], windows_ago=20
+    )
+    [cell] = cells.values()
+    cell.run(5, mean=36)
+    cell.run(10)
+    assert cell.run(3, mean=mean, sd=sd).label(0) == "off"
+
+    async def story(get):
+        assert (await get("/v1/alerts"))["clear"] == clear == (b"AllClear" in await get("/v1/alerts/cap"))
+
+    ask((site, cells, None), story, now_s=lambda: just_after(cell))
+
+
+@pytest.mark.parametrize(("sd", "clear"), [(0, True), (0.9, False)])
+def test_a_corrected_verdict_is_clear_by_the_same_test_as_any_other(tmp_path, sd, clear):
+    site, cells = make_site(tmp_path)
+    [cell] = cells.values()
+    cell.revise(window := cell.run(5, mean=34, sd=2, observed=0.5).window, mean=33, sd=sd)
+
+    async def story(get):
+        answer = await get("/v1/alerts/verdicts", at=site.timing.close_s(window), district="north")
+        corrected = answer["verdicts"][0]["corrected"]
+        assert (corrected["verdict"], corrected["clear"]) == ("under", clear)
+
+    ask((site, cells, None), story)

@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.alerts.fleet import Fleet, lacking
+from tests.alerts.borough import Borough
+from tests.alerts.fleet import HAZE, Fleet, lacking
 
 
 class Ward(Fleet):
@@ -45,3 +46,24 @@ def test_sensors_that_send_in_bursts_are_not_overdue_between_them():
     for window in range(120):
         fleet.run(1, np.where((window + fleet.sensor) % 16 < 3, 12, np.nan))
     assert not any(track.alert for state in fleet.states[40:] for track in state.tracks)
+
+
+@pytest.mark.parametrize("back", [1, 5, 6])
+def test_darkness_ends_after_a_minute_of_readings_and_never_in_silence(back):
+    fleet = Fleet()
+    silent = np.where(fleet.district == 0, np.nan, 12)
+    for windows, level in ((12, 12), (20, silent), (back, 12)):
+        fleet.run(windows, level)
+    assert (story := fleet.story(rule="dark")) == ["opened", *["cleared"] * (back == 6)]
+    fleet.run(10, silent)
+    assert "cleared" not in fleet.story(rule="dark")[len(story) :]
+
+
+def test_hourly_sensors_are_not_dark_on_a_new_site_and_stay_dark_once_they_have_died():
+    town = Borough(HAZE, window_s=300, readings=1)
+    turn = town.rng.integers(12, size=len(town.ids))
+    for window in range(70):
+        heard = (window % 12 == turn) & ~(town.mill & (window >= 30))
+        town.run(1, np.where(heard, 10, np.nan))
+        assert window >= 30 or not town.alerts()
+    assert town.story(("dark", "mill")) == ["opened"]

@@ -475,3 +475,23 @@ def test_a_rule_with_a_long_average_has_a_verdict_as_soon_as_a_node_has_started(
     cell.run(400, mean=36)
     cell.evaluator = cell.replica()
     assert cell.judged(cell.run(1, mean=36), "long")["verdict"] == Verdict.OVER
+
+
+def test_a_past_window_goes_by_the_size_that_its_district_had():
+    rule = edit(HEAT, average_s=100)
+    before, after = Cell([rule], town(each=12)), Cell([rule], town(each=4))
+    before.run(10, observed=0.5)
+    after.window, after.evaluator = before.window, after.replica(predecessors=[before])
+    assert after.judged(after.run(1, observed=0.5))["observed"] == pytest.approx(0.5)
+
+
+@pytest.mark.parametrize(("suspects", "verdict"), [(1, Verdict.OVER), (4, Verdict.UNDECIDED)])
+def test_a_district_is_not_over_if_most_of_its_sensors_are_suspect_and_read_under(suspects, verdict):
+    cell = Cell()
+    assert cell.judged(cell.run(4, mean=36, suspects=[broken(30, START)] * suspects))["verdict"] == verdict
+
+
+def test_muting_one_sensor_leaves_room_for_what_another_read():
+    cell = Cell([edit(HEAT, average_s=100)])
+    cell.run(10, suspects=[broken(20, START), broken(200, START)])
+    assert cell.judged(cell.run(1, suspects=[broken(20, START, Cause.MUTED)]))["verdict"] == Verdict.UNDECIDED

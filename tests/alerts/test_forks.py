@@ -420,7 +420,7 @@ def test_an_upgrade_keeps_an_open_alert_and_brings_back_none_that_the_last_old_b
     cell.run(5, mean=36, only=None)
     window = cell.run(1, mean=36).window
     state = msgspec.to_builtins(decode(cell.summaries[window].alerts), builtin_types=[bytes])
-    fields = [*state[:4], [track[:-1] for track in state[4]], *state[5:-2]]
+    fields = [*state[:4], [track[:-1] for track in state[4]], *state[5:17]]
     old = b"\x03" + zstandard.compress(msgspec.msgpack.encode(fields))
     cell.summaries[window] = replace(cell.summaries[window], alerts=old)
     before = Reader(site, cells).read(just_after(cell))

@@ -12,16 +12,21 @@ from tests.alerts.town import UNKNOWN, Cell, broken, open_alerts, town
 from tests.heat.muggy import VECTORS
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.judging import ledger
-from vicinal.alerts.state import Alert, Verdict
-from vicinal.alerts.views import Views
+from vicinal.alerts.state import Alert, Mark, Verdict
+from vicinal.alerts.views import Verdicts, Views
 from vicinal.core.rules import Rule
 from vicinal.core.timing import HOUR_S, Timing
+from vicinal.results.block import Cause
 
 ZONE = "Europe/Madrid"
 NIGHTS = Rule("heat", "temperature", 20.0, hours="22:00-06:00", daily="lowest", days=3, time_zone=ZONE)
 NIGHTS = replace(NIGHTS, districts=("north",))
 HOT_DAYS = replace(NIGHTS, threshold=35.0, hours="", daily="highest", days=2)
 UNSURE = {"sd": 3.0, "observed": 0.5}
+
+
+def is_clear(state):
+    return Verdicts(state, state.index, None).is_clear(0, trial=False)
 
 
 class Summer(Cell):
@@ -193,6 +198,39 @@ def test_a_rule_with_hours_opens_only_within_them_and_ends_with_them_without_an_
             "has ended, as the rule applies only from 22:30 to 06:00. This is not an all-clear."
         )
     )
+
+
+def test_outside_its_hours_a_rule_is_clear_only_if_the_air_is():
+    cell = Summer(replace(NIGHTS, daily="", days=1), window_s=300)
+    assert not is_clear(cell.until("01T13", 30)) and is_clear(state := cell.until("01T14", 15))
+    assert not is_clear(cell.until("01T15", **UNKNOWN))
+    assert not is_clear(replace(state, marks=bytes([Mark.OFF | Mark.CLEAR])))  # As 0.4.0.dev1 stored it.
+
+
+@pytest.mark.parametrize(
+    ("evening", "night", "opens"), [(30, 15, None), (30, 21, "22:05"), (10, 22, "22:50")]
+)
+def test_a_rule_with_hours_opens_neither_on_what_came_before_them_nor_on_part_of_an_average(
+    evening, night, opens
+):
+    cell = Summer(replace(NIGHTS, daily="", days=1, average_s=3600, warn=False), window_s=300)
+    cell.until("01T22", evening)
+    assert cell.story(cell.until("02T01", night)) == [f"01T{opens} opened"] * bool(opens)
+
+
+@pytest.mark.parametrize("kind", ["temperature", "noise"])
+def test_suspects_that_decide_a_day_are_told_of_and_only_their_own_mute_releases_it(kind):
+    cell = Summer(replace(HOT_DAYS, days=1, kind=kind), "2026-07-01T00:00", kinds=(0, 2))
+    cell.until("02T00", 36)
+    sound, liar = broken(20, cell.window), broken(140, cell.window)
+    state = cell.until("03T01", 20, suspects=[sound, liar])
+    assert open_alerts(state) and "03T00:00 notice" in cell.story(state)
+    # A new builder, which has only the hours that the last blocks carry.
+    cell.until("03T12", 20)
+    cell.evaluator = cell.replica(hidden=range(cell.window - 20))
+    muted = broken(140, cell.window, Cause.MUTED)
+    assert open_alerts(cell.until("03T13", 20, suspects=[muted]))
+    assert not open_alerts(cell.run(1, suspects=[muted, muted]))
 
 
 def test_late_data_corrects_a_rule_with_hours_only_within_them():

@@ -66,7 +66,7 @@ def test_the_manuals_plan_can_be_applied(tmp_path):
 
 def test_plain_rules_are_stored_as_level_1_has_them():
     cell = Cell()
-    assert cell.build(cell.window).alerts[0] == 4
+    assert cell.evaluator.decide(cell.draft(cell.window, [{}]), level=1)[0] == 4
     assert {*msgspec.to_builtins(DEFAULT_RULES[2])} == {"name", "kind", "threshold"}
 
 

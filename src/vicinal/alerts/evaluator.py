@@ -39,6 +39,7 @@ from vicinal.alerts.state import (
     decode,
     encode,
 )
+from vicinal.core import levels
 from vicinal.core.arrays import Ints
 from vicinal.core.layout import Layout
 from vicinal.core.rules import DEFAULT_RULES, Rule
@@ -168,7 +169,12 @@ class Evaluator:
                 self._ledger.read_on()
 
     def decide(
-        self, summary: Summary, trial: bool = False, draft: Draft | None = None, overloaded: bool = False
+        self,
+        summary: Summary,
+        trial: bool = False,
+        draft: Draft | None = None,
+        overloaded: bool = False,
+        level: int = levels.NEWEST,
     ) -> bytes:
         """The state for a block's first version, which may yet lose the vote.
 
@@ -200,7 +206,7 @@ class Evaluator:
             as_read=b"" if np.isnan(as_read).all() else as_read.astype("<f4").tobytes(),
         )
         if not state.live:
-            return encode(state)
+            return encode(state, level)
         missed = window <= self._newest or self._missed(window)
         epoch, gaps = self._epoch(window)
         resumed = max([self._merger.resumed, epoch, *(end for _, end in gaps)])
@@ -223,24 +229,25 @@ class Evaluator:
         kept = [
             each for _, each in sorted(tracks.items()) if each.phase != Phase.QUIET or merge.is_lasting(each)
         ]
-        state = replace(state, tracks=tuple(kept), records=tuple(records), missed=missed, hours=now.hours)
+        state = replace(state, tracks=tuple(kept), records=tuple(records), missed=missed)
+        state = replace(state, hours=now.carried.hours, hour_suspects=now.carried.suspects)
         state = replace(state, epoch=epoch, gaps=gaps, resumed=resumed, holds_endings=self._holds_endings)
         triggers = ((each.key, each.trigger) for each in kept if each.trigger)
         openings = {key: trigger for key, trigger in triggers if trigger.step.event == Event.OPENED}
         self._proposed[window] = _Proposal(now.firm_verdicts(), openings, epoch, gaps)
         if missed:  # An ending that is not held may have been told, so its block is never void.
             void = self._merger.void(window, self._proposed) if self._holds_endings else None
-            return encode(replace(state, void=void))
+            return encode(replace(state, void=void), level)
         follows = 0 <= self._merger.checkpoint == window - 1
         before = {track.key: track for track in self._merger.chain[0].tracks} if follows else {}
         stamped = (settling.stamped(_without_trigger(each), window, before.get(each.key)) for each in kept)
-        return encode(replace(state, tracks=tuple(stamped)))
+        return encode(replace(state, tracks=tuple(stamped)), level)
 
     def revised(self, previous: bytes) -> bytes:
         """The state for a revision. It changes only from format 1, whose corrected verdicts are now stale."""
         if (state := decode(previous)) is None or state.index is not None:
             return previous
-        return encode(replace(state, index=index_of(self._layout, state.rules), changes=()))
+        return encode(replace(state, index=index_of(self._layout, state.rules), changes=()), levels.FIRST)
 
     def _epoch(self, window: int) -> tuple[int, tuple[Gap, ...]]:
         """`State.epoch` and `State.gaps`, for a live block of that window."""

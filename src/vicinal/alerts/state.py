@@ -14,14 +14,17 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
+from vicinal.core import levels
 from vicinal.core.calendar import Calendar
 from vicinal.core.errors import Damaged
 from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.rules import SUSPECT
+from vicinal.core.rules import AT, SUSPECT
 from vicinal.core.spread import KNOTS
 
-FORMAT, PLAIN_FORMAT = 5, 4
-"""A state none of whose rules has a calendar is written in the second, which nodes at level 1 read too."""
+FORMAT, CALENDAR_FORMAT, PLAIN_FORMAT = 6, 5, 4
+"""Those of levels 3, 2 and 1. Below level 3, a state none of whose rules has a calendar is in the last."""
+CALENDAR_FIELDS = 19
+"""How many of a state's fields the formats before 6 have."""
 SUSPECTS_MAX = 20
 """How many a verdict names."""
 VERSIONS_A_WINDOW = 32
@@ -32,6 +35,8 @@ Key = tuple[str, str]
 """A rule's name and a district's id."""
 Gap = tuple[int, int]
 """The windows [first, end)."""
+Shares = tuple[tuple[str, float, float], ...]
+"""Suspect sensors' ids, each with its share of how far they would lower an average, and raise it."""
 LOADED = b"loaded"
 """In place of the state, in a block that `vicinal load` made. Alerts take its window for a missing one."""
 
@@ -52,7 +57,9 @@ class Mark(IntFlag):
     """What a window shows beside its verdict."""
 
     CLEAR = 1
-    """Under at the confidence that an all-clear needs, even with the sensors that have turned suspect."""
+    """Under at the confidence that an all-clear needs, on sound readings, and even if the suspects are right.
+
+    Nothing else says that a hazard is gone. Read it through `views.Verdicts.is_clear`."""
     UNLIKELY = 2
     """Short of the chance that warns."""
     SUSPECT = 4
@@ -64,7 +71,7 @@ class Mark(IntFlag):
     GAPPED = 64
     """Some windows of its average had yet to be published."""
     OFF = 128
-    """The window lies outside the rule's hours. Its verdict is then stored as `UNDER`."""
+    """The window lies outside the rule's hours. Its verdict is then stored as `UNDER`, whatever its value."""
 
 
 class Phase(IntEnum):
@@ -140,6 +147,11 @@ class Terms(msgspec.Struct, frozen=True, array_like=True):
     @property
     def is_daily(self) -> bool:
         return bool(self.calendar and self.calendar.daily)
+
+    @property
+    def place(self) -> str:
+        """The id of the place that it watches, or nothing if it watches districts."""
+        return self.name.partition(AT)[2]
 
     @property
     def kind(self) -> str:
@@ -405,6 +417,8 @@ class State(msgspec.Struct, frozen=True, array_like=True):
     """Whether they wait for a later block. Those of long windows, and of formats before 4, do not."""
     hours: tuple[tuple[int, bytes], ...] = ()
     """Some that daily rules go by: each one's last window, and its `HOUR` for each series of those rules."""
+    hour_suspects: tuple[tuple[int, int, Shares], ...] = ()
+    """Whose the `suspects_room` of those is: an hour's last window, a place in its `HOUR`, and the shares."""
 
     @property
     def is_checkpoint(self) -> bool:
@@ -466,9 +480,12 @@ class _State1(msgspec.Struct, array_like=True):
 _DECODER, _DECODER_1 = msgspec.msgpack.Decoder(State), msgspec.msgpack.Decoder(_State1)
 
 
-def encode(state: State) -> bytes:
-    number = FORMAT if any(terms.calendar for terms in state.rules) else PLAIN_FORMAT
-    return bytes([number]) + zstandard.compress(msgspec.msgpack.encode(state), 1)
+def encode(state: State, level: int = levels.NEWEST) -> bytes:
+    number, fields = FORMAT, msgspec.structs.astuple(state)
+    if level < 3:
+        number = CALENDAR_FORMAT if any(terms.calendar for terms in state.rules) else PLAIN_FORMAT
+        fields = fields[:CALENDAR_FIELDS]
+    return bytes([number]) + zstandard.compress(msgspec.msgpack.encode(fields), 1)
 
 
 def decode(data: bytes) -> State | None:

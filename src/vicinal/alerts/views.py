@@ -38,6 +38,8 @@ from vicinal.site.alerts_file import AlertSettings
 from vicinal.site.site import Site
 
 _STATES = {Event.CLEARED: "cleared", Event.WITHDRAWN: "withdrawn", Event.REPLACED: "replaced"}
+_MERELY_OFF = Mark.OFF | Mark.CLEAR
+"""Release 0.4 gave just these to every rule outside its hours. One that is clear is also `UNLIKELY`."""
 
 
 class RuleView(msgspec.Struct):
@@ -92,7 +94,7 @@ class VerdictView(KnownView):
     lacking_data: bool = False
     simulated: bool = False
     clear: bool = False
-    """Whether it counts toward an all-clear: under at 99%, on readings that are as real as the site."""
+    """Whether it counts toward an all-clear: under at 99%, on sound readings that are as real as the site."""
     corrected: "VerdictView | None" = None
     """What late data has since shown. The rest is what was known at the time."""
 
@@ -203,13 +205,11 @@ class Verdicts:
     def verdict(self, series: int) -> Verdict:
         return Verdict(self.state.verdicts[series * JUDGED.itemsize])
 
-    def is_under(self, series: int) -> bool:
-        """Surely, and with readings."""
-        return self.verdict(series) == Verdict.UNDER and not self.has(series, Mark.LACKING)
-
     def is_clear(self, series: int, trial: bool) -> bool:
-        """Whether it counts toward an all-clear. Made-up readings do only in a `trial` of the whole site."""
-        return self.has(series, Mark.CLEAR) and (trial or not self.has(series, Mark.SIMULATED))
+        """Whether its hazard is gone. Every all-clear asks this. Made-up readings count in a `trial`."""
+        if not self.has(series, Mark.CLEAR) or self.state.marks[series] == _MERELY_OFF:
+            return False
+        return trial or not self.has(series, Mark.SIMULATED)
 
     def has(self, series: int, mark: Mark) -> bool:
         return bool(self.state.marks and self.state.marks[series] & mark)
@@ -231,7 +231,7 @@ class Views:
     def place(self, record: Alert | Correction) -> wording.Place:
         """Its district as that was named when it began, so that a later edit rewords no message."""
         window = record.steps[0].known.window if isinstance(record, Alert) else record.first
-        place = record.rule.partition(AT)[2]
+        place = record.terms.place if record.terms else ""
         return wording.Place(
             self.name(record.district, window) + f" at {place}" * bool(place), self.timing.window_s
         )
@@ -329,17 +329,17 @@ class Views:
 
     def verdict(self, verdicts: Verdicts, series: int, track: Track | None) -> VerdictView:
         terms, district = verdicts.keys[series]
-        view = self.bare_verdict((terms.name, district), verdicts.verdict(series), verdicts.known(series))
+        known, clear = verdicts.known(series), verdicts.is_clear(series, self.simulated)
+        view = self.bare_verdict((terms.name, district), verdicts.verdict(series), known, clear)
         view.verdict = verdicts.state.label(series)
         view.lacking_data = verdicts.has(series, Mark.LACKING)
         view.simulated = verdicts.has(series, Mark.SIMULATED)
-        view.clear = verdicts.is_clear(series, self.simulated)
         if track:
             view.level, view.pending = track.level, track.phase == Phase.PENDING
         return view
 
-    def bare_verdict(self, key: Key, verdict: Verdict, known: Known) -> VerdictView:
-        return VerdictView(*self._numbers(known), *key, verdict.label)
+    def bare_verdict(self, key: Key, verdict: Verdict, known: Known, clear: bool) -> VerdictView:
+        return VerdictView(*self._numbers(known), *key, verdict.label, clear=clear)
 
     def _numbers(self, known: Known) -> tuple[datetime, Any, Any, Any, Any, float, Any, tuple[str, ...]]:
         bound = (known.mean, known.lo, known.hi, known.probability)

@@ -61,6 +61,7 @@ def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool, plac
     if alert.is_notice:
         suspects = known.suspects or alert.steps[0].known.suspects
         named = ", ".join(suspects) + " and any others on the map" * (len(suspects) == SUSPECTS_MAX)
+        named = named or "the sensors that were suspect in that time"
         return (
             f"{what} may be {past} {threshold}, by suspect sensors alone. "
             f"This is not an alert, and the district is not known to be safe. Check {named}."
@@ -84,7 +85,8 @@ def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool, plac
 
 def _darkness(alert: Alert, district: str) -> str:
     if alert.is_open:
-        return f"District {district} is dark: its readings are missing, so a hazard may go unseen."
+        lost = "missing or unsound" if alert.steps[0].known.observed > 0.25 else "missing"
+        return f"District {district} is dark: its readings are {lost}, so a hazard may go unseen."
     if isinstance(alert, StoppageAlert):  # Its gateways may still be silent.
         return f"District {district} has results again. Its other alerts stand."
     return f"District {district} can be seen again."

@@ -1,7 +1,7 @@
 """A rule's local hours and days."""
 
 import re
-from datetime import date, datetime, timedelta
+from datetime import date, datetime, time, timedelta
 from functools import cached_property
 
 import msgspec
@@ -44,6 +44,13 @@ class Calendar(msgspec.Struct, frozen=True, array_like=True, dict=True):
     def is_off(self, time_s: float) -> bool:
         """Whether the rule does not apply then. A daily rule's verdict stands round the clock."""
         return not self.daily and self.day_of(time_s) is None
+
+    def began_s(self, time_s: float) -> float | None:
+        """When the hours that hold this time began. None if it lies outside them."""
+        if (day := self.day_of(time_s)) is None:
+            return None
+        start = datetime.combine(day, time(*divmod(self.minutes[0], 60)), zone_of(self.time_zone))
+        return min(start.timestamp(), time_s)
 
     def check(self) -> None:
         if self.daily and self.daily not in DAILY:

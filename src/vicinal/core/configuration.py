@@ -117,7 +117,12 @@ class CellConfiguration:
 
     @cached_property
     def rules(self) -> tuple[Rule, ...]:
-        return tuple(for_each_place(self.settings.rules, self.places))
+        rules = tuple(for_each_place(self.settings.rules, self.places))
+        if self.level >= 3:
+            return rules
+        # Nodes of level 2 cannot read a verdict on a place whose district lacks the kind.
+        rows, kinds = self.layout.published.row_of, self.layout.kinds
+        return tuple(r for r in rules if not r.places or (r.districts[0], kinds.named(r.kind).code) in rows)
 
     def muted(self, window: int) -> Bools:
         """Which of the layout's sensors are muted in this window."""

@@ -144,6 +144,9 @@ def _with_screened(
         )
     last_read = np.full(len(layout.city), np.nan, np.float32)
     last_read[standing.sensor] = standing.last_read
+    if standing.instead is not None:
+        dropped = (standing.cause == Cause.SENTINEL) & np.isfinite(standing.instead)
+        last_read[standing.sensor[dropped]] = standing.instead[dropped]
     suspects = Suspects(
         listed.astype(np.int32),
         cause[sensor[listed]],

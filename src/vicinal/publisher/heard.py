@@ -5,6 +5,8 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import kind_of
 from vicinal.core.estimates import Evidence, Reason
+from vicinal.core.layout import Layout
+from vicinal.core.timing import HOUR_S
 from vicinal.publisher.district_errors import energy, level_db
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received
@@ -19,7 +21,7 @@ Older ones lag so far behind a rise that they would call a district under when i
 """
 
 
-def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> Heard:
+def heard_in(block: Block, received: Received, memory: Memory, trial: bool, level: int) -> Heard:
     """`memory` has the sensors' earlier readings. In a `trial` the whole site is simulated."""
     indices, window, before = received.indices, block.summary.window, block.summary.heard
     layout, rows = indices.layout, block.sensors
@@ -72,6 +74,7 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
         earlier = before.simulated if before.tainted is None else before.simulated | before.tainted
         tainted |= earlier & (sensors < layout.total_size)
     tainted &= ~simulated
+    on_time = sound & (~read & (age > 0) & (age <= due))[sensor]
     return Heard(
         sensors,
         mean,
@@ -80,7 +83,7 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
         current_mean if waits else None,
         slow,
         odd.astype(np.float32) if odd.any() else None,
-        _missing(received, memory, window, sound & (~read & (age > 0) & (age <= due))[sensor]),
+        _missing(received, memory, window, on_time, cause > 0, level),
         gateways if gateways.any() else None,
         tainted if tainted.any() else None,
         remote.astype(np.float32) if remote.any() else None,
@@ -186,20 +189,46 @@ def _doubted(
     return shifts
 
 
-def _missing(received: Received, memory: Memory, window: int, on_time: Bools) -> Ints | None:
+def _missing(
+    received: Received, memory: Memory, window: int, on_time: Bools, unsound: Bools, level: int
+) -> Ints | None:
     """`Heard.missing`. A gateway that reports vouches for a sensor that has paused for as long before."""
     indices, unread = received.indices, received.count == 0
-    if not unread.any():
+    if not (unread.any() or unsound.any()):
         return None
     layout, most = indices.layout, CADENCE_S_MAX // indices.layout.timing.window_s
     pace = np.where((memory.pace > 0) & (memory.pace < -NEVER), memory.pace, most)
     pause = np.where(received.reported[layout.city.gateway], memory.longest.clip(max=most), 0)
     never, patience = unread & (memory.window == NEVER), np.maximum(pace, pause)
-    overdue = unread & ~never & (window - memory.window >= patience + patience // 2)
+    early = unread & _early(layout, memory, window) & (level >= 3)
+    overdue = ~never & (unsound | unread & ~early & (window - memory.window >= patience + patience // 2))
     sensor, slow = layout.row_sensor, (memory.pace > 1) & (memory.pace < -NEVER)
     chosen = overdue[sensor], never[sensor], on_time & slow[sensor]
     counts = [layout.total_sums(each) for each in chosen]
+    counts += [layout.total_sums(early[sensor])] if early.any() else []
     return np.column_stack(counts).astype(np.int32) if np.any(counts) else None
+
+
+def _early(layout: Layout, memory: Memory, window: int) -> Bools:
+    """The sensors that have yet to show their pace, and are not due by a slow one that they may have.
+
+    That is the listed one. Failing that, one that has been heard once may be as slow as the kind's slow
+    sensors, or hourly. One that has never been heard may be if most of its district's are, or of its kind's.
+    """
+    city, window_s = layout.city, layout.timing.window_s
+    never, most = memory.window == NEVER, CADENCE_S_MAX // window_s
+    if not (unknown := never | (memory.pace >= -NEVER)).any():
+        return np.zeros(len(never), bool)
+    presumed, slow = memory.stated.copy(), memory.pace > most
+    for code in np.unique(city.kind[slow]).tolist():
+        ours = city.kind == code
+        paces = memory.pace[ours & slow & ~unknown]
+        heard, votes = (np.bincount(city.district, ours & each) for each in (~never, slow))
+        alike = np.where(heard > 0, 2 * votes > heard, 2 * votes.sum() > heard.sum())[city.district]
+        chosen = ours & (memory.stated == 0) & (alike | ~never)
+        presumed[chosen] = max(HOUR_S // window_s, int(np.median(paces)) if len(paces) else 0)
+    waited = window - np.where(never, np.minimum(memory.listed, window), memory.window)
+    return np.asarray(unknown & (presumed > max(most, 1)) & (waited <= presumed + presumed // 4))
 
 
 def _slow(indices: Indices, used: Bools, windows: Ints, linear: Floats) -> Floats | None:

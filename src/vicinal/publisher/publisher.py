@@ -23,7 +23,8 @@ from vicinal.core.timing import SPAN
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.history import SPAN_MAX
 from vicinal.outages.tracker import Tracker, has_outage
-from vicinal.places.listed import ListedPlaces, watched
+from vicinal.places.listed import ListedPlaces
+from vicinal.places.watched import WatchedPlaces
 from vicinal.publisher.blocks import first_block, revised_block
 from vicinal.publisher.district_errors import first_holes
 from vicinal.publisher.heard import heard_in
@@ -92,7 +93,7 @@ class Publisher:
         """The serial of each recent block that the models have taken in."""
         self._overruled: dict[str, int] = {}
         """The newest window in which each gateway's errors were found absurd."""
-        self._indices = Indices(layout)
+        self._indices, self._watched = Indices(layout), WatchedPlaces(layout, rules)
 
     @cached_property
     def estimator(self) -> Estimator:
@@ -131,8 +132,9 @@ class Publisher:
     ) -> Block:
         block = self._unjudged(window, reports, halo, overloaded)
         with self._guard("alerts", window):
-            trial = self.configuration.settings.simulated
-            block = _with_alerts(block, self.alerts.decide(block.summary, trial, self._draft, overloaded))
+            trial, level = self.configuration.settings.simulated, self.configuration.level
+            state = self.alerts.decide(block.summary, trial, self._draft, overloaded, level)
+            block = _with_alerts(block, state)
         if self.configuration.level >= 2:
             with self._guard("outages", window):
                 block = replace(
@@ -161,8 +163,10 @@ class Publisher:
         block = replace(block, summary=replace(block.summary, configuration=self.configuration.name))
         if self.configuration.places:
             rows = self._place_rows(block, overloaded)
-            summary = replace(block.summary, watched=watched(self.configuration.places, rows, self._rules))
-            block = replace(block, summary=summary, places=rows)
+            block = replace(block, places=rows)
+            with self._guard("alerts", window):
+                watched = self._watched.of(block, rows, self.configuration)
+                block = replace(block, summary=replace(block.summary, watched=watched))
         with self._guard("alerts", window):
             block = self._with_heard(block, received)
         return replace(block, summary=with_derived(block.summary, self.layout))
@@ -306,7 +310,8 @@ class Publisher:
             self.estimator.add(saved.estimator)
 
     def _with_heard(self, block: Block, received: Received) -> Block:
-        heard = heard_in(block, received, self.screen.memory, self.configuration.settings.simulated)
+        trial, level = self.configuration.settings.simulated, self.configuration.level
+        heard = heard_in(block, received, self.screen.memory, trial, level)
         return replace(block, summary=replace(block.summary, heard=heard))
 
     def _screened(

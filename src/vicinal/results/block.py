@@ -43,7 +43,7 @@ class Cause(IntEnum):
     STUCK = 7
     """It repeats one value while its neighbours move."""
     SENTINEL = 8
-    """It sends a number that stands for no reading, such as 6553.5."""
+    """It sends a number that stands for no reading, such as 6553.5, or has leapt to a dead sensor's."""
 
 
 class Doubt(IntEnum):
@@ -166,7 +166,7 @@ class Suspects:
     estimate: Floats
     """What stands for it in its district's screened mean. NaN if that is unknown."""
     last_read: Floats | None = None
-    """What a silent one last read, or NaN. None before format 3."""
+    """What one last read before it fell silent or dropped out, or NaN. None before format 3."""
 
 
 NO_SUSPECTS = Suspects(*(np.zeros(0, kind) for kind in ("i4", "u1", "i8", "f4", "f4")))
@@ -187,7 +187,9 @@ class Standing:
     """What a faulty sensor that has fallen silent last read, and so may be reading still. Else NaN."""
     doubt: Ints | None = None
     instead: Floats | None = None
-    """What other evidence says that a sensor in doubt should read. Both are None if no sensor is in doubt."""
+    """What other evidence says that a sensor in doubt should read, or what one read before it dropped out.
+
+    Both are None if there is no such sensor."""
 
     def doubts(self, sensors: int) -> tuple[Ints, Floats]:
         """The `doubt` and `instead` of every sensor."""
@@ -231,8 +233,9 @@ class Heard:
     """(rows, 2): how far the row may be too high, and too low, by its oddest sensor or by those in doubt.
     An Leq's are in energy."""
     missing: Ints | None = None
-    """(rows, 3): of the silent sensors, how many are overdue by their own pace, how many have never been
-    heard, and how many are sound and not yet due, however slow."""
+    """(rows, 3 or 4): how many sensors are suspect, muted or overdue by their own pace; and of the silent,
+    how many have never been heard, how many are sound and not yet due, however slow, and from format 6 how
+    many have yet to show their pace, and are not due by the one that they are presumed to have."""
     made_up: Bools | None = None
     """For each gateway of the layout: whether it gave made-up readings."""
     tainted: Bools | None = None
@@ -249,6 +252,13 @@ class Watched:
     mean: Floats
     """NaN where unknown."""
     offsets: Floats
+    """Those of the place's result, widened to reach what its nearest sensors say."""
+    home: Ints | None = None
+    """The district row of its nearest member of that kind, or -1. This and the next are of format 6."""
+    suspects: Ints | None = None
+    """(2, pairs): a row, and a sensor near it that is suspect and not muted."""
+    shift: Floats | None = None
+    """How far each would move its row, if it were right."""
 
 
 @dataclass(frozen=True)

@@ -35,12 +35,17 @@ from vicinal.results.block import (
 )
 from vicinal.results.columns import Column, pack, unpack, unpack_at, unpack_many
 
-FORMAT = 5
-"""Format 4 lacks likely ranges, places, outages and periods' means. Format 3 also lacks `extra`, and format 2
-some columns of `Heard` and `Suspects`. Format 1 also lacks the fields that have defaults here, and `_lift`
-does the rest."""
+FORMAT, LEVEL_2_FORMAT = 6, 5
+"""A part is written in the first only if it holds something of level 3: the homes and suspects of watched
+places, or the last column of `Heard.missing`.
+
+Format 4 also lacks likely ranges, places, outages and periods' means. Format 3 also lacks `extra`, and
+format 2 some columns of `Heard` and `Suspects`. Format 1 also lacks the fields that have defaults here, and
+`_lift` does the rest."""
 PLAIN_FORMAT = 4
 """A part that holds nothing newer is written in this format, which nodes at level 1 read too."""
+
+_WATCHED = "mean", "offsets", "home", "suspects", "shift"
 
 T = TypeVar("T")
 Columns = dict[str, Column]
@@ -121,9 +126,13 @@ def encode_summary(head: Summary) -> bytes:
         _pack_changes(head.first, districts) if head.first else None,
         _pack_fields(head.heard) if head.heard else None,
         head.outages,
-        (head.watched.ids, _pack_fields(head.watched, ("mean", "offsets"))) if head.watched else None,
+        (head.watched.ids, _pack_fields(head.watched, _WATCHED)) if head.watched else None,
     )
-    return _wrap(summary, likely=any(head.view(view).likely_offsets is not None for view in View))
+    missing = head.heard.missing if head.heard else None
+    newest = (missing is not None and missing.shape[1] > 3) or bool(
+        head.watched and head.watched.home is not None
+    )
+    return _wrap(summary, any(head.view(view).likely_offsets is not None for view in View), newest)
 
 
 def encode(block: Block) -> tuple[bytes, bytes]:
@@ -343,9 +352,10 @@ def _lower(size: int) -> Bools:
     return np.tri(size, dtype=bool)
 
 
-def _wrap(part: msgspec.Struct, likely: bool) -> bytes:
+def _wrap(part: msgspec.Struct, likely: bool, newest: bool = False) -> bytes:
     fields, old = msgspec.structs.astuple(part), _PLAIN_FIELDS[type(part)]
-    number, fields = (FORMAT, fields) if likely or any(fields[old:]) else (PLAIN_FORMAT, fields[:old])
+    number = FORMAT if newest else LEVEL_2_FORMAT if likely or any(fields[old:]) else PLAIN_FORMAT
+    fields = fields[:old] if number == PLAIN_FORMAT else fields
     compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
     return bytes([number]) + compressor.compress(msgspec.msgpack.encode(fields))
 

@@ -8,6 +8,7 @@ witnesses, and no two of them exceed that median by a third of that gap. The tes
     a patch     neighbours that read alike, and unlike the network; witnesses are its border
 
 A patch that is too wide to be a fault is believed, cliff or not, and so is a peak amid raised neighbours.
+The network is what its *voters* read: no evidence, and no gateway as a majority by itself.
 Suspects stay witnesses, and nothing is learned. So a fault is found from its first reading and is never
 forgiven, and the first sensors that a fire reaches vouch for the next.
 """
@@ -76,10 +77,11 @@ class Scores:
 class BuddyCheck:
     """Needs three sensors or more."""
 
-    def __init__(self, xy_m: Floats, gateway: Ints, kind: KindSpec) -> None:
+    def __init__(self, xy_m: Floats, gateway: Ints, kind: KindSpec, members: Bools | None = None) -> None:
         self.neighbours, self._gateway = Neighbours(xy_m), gateway
-        self._xy_m = xy_m
+        self._xy_m, self._voters = xy_m, _voters(gateway, gateway >= 0 if members is None else members)
         self._gateway_size = np.bincount(gateway)
+        self._voting_gateways = len(np.unique(gateway[self._voters]))
         span = kind.high - kind.low
         self._knee = (kind.margin / KNEES or span / 2000) if kind.transform == "root" else None
         self._is_sound = kind.has_leq
@@ -123,6 +125,10 @@ class BuddyCheck:
         """The values on the scale of `margin`."""
         return np.log(np.maximum(values, 0) + np.float32(self._knee)) if self._knee else values
 
+    def reads_dead(self, values: Floats) -> Bools:
+        """Which values a dead sensor would give."""
+        return values < BLOCKED * self._knee if self._knee else (values == DEAD[0]) | (values == DEAD[1])
+
     def scores(self, values: Floats, wanted: Bools, suspect: Bools, frozen: Bools, last: Floats) -> Scores:
         """`values` is in real units, NaN where silent. Only `wanted` and `reviewed` scores are right.
 
@@ -133,18 +139,22 @@ class BuddyCheck:
         score, cause = np.zeros(len(x), np.float32), np.full(len(x), Cause.APART, np.uint8)
         if len(heard) < 3:
             return Scores(score + np.nan, cause, score > 0, score > 0)
-        usual = _median(x[heard[:: len(heard) // (3 * SAMPLE) + 1]])
+        voting = x == x
+        if len(voters := heard[self._voters.take(heard)]) < 3:
+            voters = heard
+        else:
+            voting &= self._voters
+        usual = _median(x[voters[:: len(voters) // (3 * SAMPLE) + 1]])
         margin = self._window_margin(x, heard[:: len(heard) // SAMPLE + 1])
         # Only a sensor that is far from the network, or beside one that is raised, can score `RELEASE`.
         excess = (x - usual) / margin
         near_raised = np.abs(excess) > RELEASE
         far = np.flatnonzero((np.abs(excess) > 1) | near_raised & suspect)
         near_raised[self.neighbours.of(np.flatnonzero(excess > RELEASE))] = True
-        dead = frozen | (x < np.log((1 + BLOCKED) * self._knee) if self._knee else np.isin(x, DEAD))
-        dead &= excess < 0
+        dead = (frozen | self.reads_dead(values)) & (excess < 0)
         leapt = (np.abs(values[far] - last[far]) > self._leap / GROSS) | suspect[far]
         unreal = dead[far] | leapt & (np.abs(x[far] - usual) > self._leap)
-        patch, believed = self._patches(x, far, unreal, len(heard), usual, margin)
+        patch, believed = self._patches(x, far, unreal, voting, usual, margin)
         touched = np.bincount(patch, wanted[far] | wanted[self.neighbours.of(far)].any(axis=1))[patch] > 0
         reviewed, doubted = np.zeros(len(x), bool), np.flatnonzero(suspect & (x == x))
         reviewed[far[touched]] = reviewed[doubted[wanted[self.neighbours.of(doubted)].any(axis=1)]] = True
@@ -230,7 +240,7 @@ class BuddyCheck:
         return members, self._gateway[members]
 
     def _patches(
-        self, x: Floats, far: Ints, unreal: Bools, heard: int, usual: float, margin: float
+        self, x: Floats, far: Ints, unreal: Bools, voting: Bools, usual: float, margin: float
     ) -> tuple[Ints, Bools]:
         """The patch of each sensor that is far from the network, and whether that patch is real air."""
         if not len(far):
@@ -252,9 +262,10 @@ class BuddyCheck:
             return np.bincount(label, marks.reshape(len(far), -1).sum(axis=1))
 
         # Many gateways do not fail at once. Scattered faults link up too, but have sound sensors between.
-        wide = (size > WITNESSES) & (size >= WIDE_GATEWAYS * heard / np.count_nonzero(self._gateway_size))
+        votes, heard = count(voting[far]), np.count_nonzero(voting)
+        wide = (votes > WITNESSES) & (votes >= WIDE_GATEWAYS * heard / self._voting_gateways) & (gateways > 1)
         for least_gateways, least_size, share in WIDE:
-            wide |= (gateways >= least_gateways) & (size >= max(least_size, share * heard))
+            wide |= (gateways >= least_gateways) & (votes >= max(least_size, share * heard))
         border = ~joined & (around == around)
         solid = count(joined[:, :LINKS]) > count(border[:, :LINKS])
         whole &= count(joined[:, :WHOLE_LINKS]) > count(border[:, :WHOLE_LINKS])
@@ -263,7 +274,7 @@ class BuddyCheck:
         foreign &= np.cumsum(foreign, axis=1) <= 2
         rising = foreign & (around > usual + margin) & (around < own[:, None])
         peak = (size >= QUORUM) & (2 * count(rising) > count(foreign))
-        believed = (solid & wide | whole | peak | (size >= TIE * heard)) & (2 * count(unreal) < size)
+        believed = (solid & wide | whole | peak | (votes >= TIE * heard)) & (2 * count(unreal) < size)
         return label, believed[label]
 
     def _border(self, x: Floats, members: Ints, label: Ints) -> tuple[Ints, Ints]:
@@ -300,15 +311,24 @@ def _group_scores(
     inside, start, count = _ranked_groups(label, value, groups)
     tenth = (count - 1) // 10
     low, high = inside[start + tenth], inside[start + count - 1 - tenth]
-    tolerance = np.maximum(np.clip(ECHO * (high - low), margin, 2 * margin), ECHO * spread)
-    tolerance[count < 2] = np.nan
     above = np.minimum(low[label], value) - np.maximum(middle, usual)[label]
     below = np.minimum(middle, usual)[label] - np.maximum(high[label], value)
-    gap = np.maximum(above, below)
+    # Raised witnesses vouch for no low reading.
+    gap, echoed = np.maximum(above, below), np.maximum(margin, ECHO * spread[label] * (above >= below))
+    tolerance = np.maximum(np.clip(ECHO * (high - low), margin, 2 * margin)[label], echoed)
+    tolerance[count[label] < 2] = np.nan
     # Its unevenness decides whether it is odd, but not how soon it is then suspect.
-    return np.asarray(
-        gap / np.where(gap > tolerance[label], np.maximum(margin, ECHO * spread)[label], tolerance[label])
-    )
+    return np.asarray(gap / np.where(gap > tolerance, echoed, tolerance))
+
+
+def _voters(gateway: Ints, members: Bools) -> Bools:
+    """The members. Among `WHOLE_GATEWAYS` or more, those of the largest are thinned to a third of all."""
+    voters, size = members.copy(), np.bincount(gateway[members], minlength=1)
+    if np.count_nonzero(size) >= WHOLE_GATEWAYS and (most := (size.sum() - size.max()) // 2) < size.max():
+        own = np.flatnonzero(members & (gateway == size.argmax()))
+        voters[own] = False
+        voters[own[np.arange(most) * len(own) // most]] = True
+    return voters
 
 
 def _median(values: Floats) -> float:

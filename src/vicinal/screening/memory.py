@@ -35,6 +35,8 @@ class Memory:
     """Its longest recent pause, which for one that sends in bursts is far more than its pace."""
     made_up: Bools
     value: Floats
+    earlier: Floats
+    """The value before that."""
     step: Floats
     """How far its mean usually moves from one window to the next."""
     repeats: Ints
@@ -47,6 +49,8 @@ class Memory:
     """The newest window in which a sound reading took strikes off."""
     doubt: Ints
     instead: Floats
+    listed: Ints
+    """The first window of which it was asked, heard or not."""
     stated: Ints
     """The pace that the sensor list gives it, or zero. That replaces what its gaps suggest."""
 
@@ -60,6 +64,7 @@ class Memory:
             longest=np.zeros(size, np.int64),
             made_up=np.zeros(size, bool),
             value=np.full(size, np.nan, np.float32),
+            earlier=np.full(size, np.nan, np.float32),
             step=first_steps(layout.kinds)[layout.city.kind],
             repeats=np.zeros(size, np.int32),
             habit=np.full(size, HABIT_AT_FIRST, np.float32),
@@ -69,6 +74,7 @@ class Memory:
             eased=np.zeros(size, np.int64),
             doubt=np.zeros(size, np.uint8),
             instead=np.full(size, np.nan, np.float32),
+            listed=np.full(size, -NEVER),
             stated=-(-layout.city.period_s // layout.timing.window_s),
         )
 
@@ -96,7 +102,9 @@ class Memory:
         np.copyto(self.longest, np.maximum(gap, self.longest - 1), where=new & (self.window != NEVER))
         np.copyto(self.cadence, gap, where=new)
         np.copyto(self.made_up, made_up, where=new)
+        np.copyto(self.earlier, self.value, where=new)
         np.copyto(self.value, values, where=new)
+        np.minimum(self.listed, window, out=self.listed)
         np.copyto(self.window, window, where=new)
         self._take_stated()
 

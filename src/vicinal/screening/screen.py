@@ -3,15 +3,18 @@
 import math
 from dataclasses import replace
 from functools import cached_property
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.layout import Layout
 from vicinal.core.sentinels import sentinels
 from vicinal.results.block import Cause, Doubt, Standing
 from vicinal.screening.buddy import GROSS, RELEASE, BuddyCheck, Scores
 from vicinal.screening.doubts import Doubts
+from vicinal.screening.dropouts import dropped_out
 from vicinal.screening.memory import Memory
 from vicinal.screening.persistence import frozen, improbable, rounded, saturated
 
@@ -25,6 +28,31 @@ CHRONIC_S = 600
 BY_WITNESSES = Cause.APART, Cause.GATEWAY, Cause.PATCH
 
 
+class _Checks(NamedTuple):
+    """Those of one kind."""
+
+    sensors: Ints
+    buddies: BuddyCheck
+    doubts: Doubts
+    members: Ints
+    """Places among `sensors`."""
+    among_members: BuddyCheck | None
+    """None if all are members, or too few to judge each other."""
+    has_dead_values: bool
+    """A site's own kind, such as rain, may well stop dead."""
+
+    def scores(self, *given: Any) -> Scores:
+        """As `BuddyCheck.scores`. Evidence may vouch for a member, but only members can make one odd."""
+        found = self.buddies.scores(*given)
+        if len(members := self.members) < len(self.sensors):
+            theirs = np.zeros(len(members), np.float32)
+            if self.among_members:
+                values, wanted, *known = (each[members] for each in given)
+                theirs = self.among_members.scores(values, wanted | found.reviewed[members], *known).score
+            found.score[members] = np.minimum(found.score[members], theirs)
+        return found
+
+
 class Screen:
     """`judge` leaves no trace, since its block may lose the vote. `memory` observes each committed one."""
 
@@ -35,13 +63,17 @@ class Screen:
         self.memory = Memory.blank(layout)
 
     @cached_property
-    def _checks(self) -> list[tuple[Ints, BuddyCheck, Doubts]]:
-        city, checks = self._layout.city, list[tuple[Ints, BuddyCheck, Doubts]]()
+    def _checks(self) -> list[_Checks]:
+        city, checks = self._layout.city, []
         for code in np.unique(city.kind).tolist():
             if len(sensors := np.flatnonzero(city.kind == code)) >= 3:
-                places = city.xy_m[sensors], city.gateway[sensors]
-                check = BuddyCheck(*places, self._layout.kinds[code])
-                checks.append((sensors, check, Doubts(*places, check)))
+                xy_m, gateway, kind = city.xy_m[sensors], city.gateway[sensors], self._layout.kinds[code]
+                members = np.flatnonzero(is_member := ~city.is_evidence[sensors])
+                check, inner = BuddyCheck(xy_m, gateway, kind, is_member), None
+                if 3 <= len(members) < len(sensors):
+                    inner = BuddyCheck(xy_m[members], gateway[members], kind, is_member[members])
+                shipped = kind.name in DEFAULT_KINDS.by_name
+                checks.append(_Checks(sensors, check, Doubts(xy_m, gateway, check), members, inner, shipped))
         return checks
 
     def judge(
@@ -97,7 +129,32 @@ class Screen:
             last_read[before.sensor] = before.last_read
         last_read = np.where(np.isnan(values[listed]) & (cause[listed] > 0), last_read[listed], np.nan)
         standing = Standing(listed.astype(np.int32), strikes[listed], cause[listed], since[listed], last_read)
-        return replace(standing, doubt=doubt[listed], instead=instead[listed]) if doubt.any() else standing
+        if len(coded := listed[cause[listed] == Cause.SENTINEL]):
+            instead[coded] = self._before_failing(window, coded, values[coded])
+        if doubt.any() or np.isfinite(instead[coded]).any():
+            return replace(standing, doubt=doubt[listed], instead=instead[listed])
+        return standing
+
+    def _dropped_out(self, window: int, values: Floats) -> Ints:
+        memory, found = self.memory, list[Ints]([np.zeros(0, np.int64)])
+        for sensors, check, *_ in (each for each in self._checks if each.has_dead_values):
+            if check.reads_dead(own := values.take(sensors)).any():
+                before = np.fmax(memory.value[sensors], memory.earlier[sensors])
+                # A suspect that comes down to nothing has more likely recovered.
+                before[(memory.window[sensors] >= window) | (memory.cause[sensors] > 0) & (own != 0)] = np.nan
+                failed = (memory.cause[sensors] == Cause.SENTINEL) & np.isfinite(memory.instead[sensors])
+                failed &= memory.since[sensors] <= window
+                found.append(
+                    sensors[dropped_out(check, self._layout.city.gateway[sensors], own, before, failed)]
+                )
+        return np.concatenate(found)
+
+    def _before_failing(self, window: int, sensors: Ints, values: Floats) -> Floats:
+        """What those of these sensors that have dropped out last read before that."""
+        memory = self.memory
+        before = np.fmax(memory.value[sensors], memory.earlier[sensors])
+        before[sentinels(values)] = before[memory.window[sensors] >= window] = np.nan
+        return np.where(memory.cause[sensors] == Cause.SENTINEL, memory.instead[sensors], before)
 
     def _doubts(
         self,
@@ -116,7 +173,7 @@ class Screen:
         np.copyto(doubt, memory.doubt, where=judged)
         np.copyto(instead, memory.instead, where=judged)
         news = judged & (memory.window < window)
-        for sensors, _, doubts in self._checks:
+        for sensors, _, doubts, *_ in self._checks:
             if not judged[sensors].any():
                 continue
             own, was, held = current[sensors], doubt[sensors], instead[sensors]
@@ -142,7 +199,7 @@ class Screen:
             sorts = [Doubt.REWIRED, Doubt.OVERRULING, Doubt.LONE, Doubt.REMOTE]
             doubt[sensors] = np.select(chosen, sorts, Doubt.NONE)
             instead[sensors] = np.select(chosen, found, np.nan)
-        doubt[cause == Cause.MUTED] = Doubt.NONE
+        doubt[(cause == Cause.MUTED) | (cause == Cause.SENTINEL)] = Doubt.NONE
         return doubt, instead
 
     def _check(
@@ -164,8 +221,11 @@ class Screen:
         values[current] = memory.value[current]
         stopped = same & frozen(memory.repeats, memory.habit)
         coded = sentinels(values)
+        if len(dropped := self._dropped_out(window, values)):
+            coded = np.union1d(coded, dropped)
         values[coded] = np.nan
-        for sensors, check, doubts in self._checks:
+        for checks in self._checks:
+            sensors, check, doubts, *_ = checks
             own = values.take(sensors)
             if not (wanted := judged.take(sensors) & (own == own)).any():
                 continue
@@ -176,14 +236,14 @@ class Screen:
                 if check.has_moved(own, age[sensors], suspect_for, memory.strikes[sensors], sound_ago):
                     old, outvoted = (
                         current[sensors] & (own == own),
-                        check.scores(own, wanted, *known).score > 1,
+                        checks.scores(own, wanted, *known).score > 1,
                     )
                     overruled[sensors] = doubts.overruling(own, old, memory.pace[sensors], outvoted)
                     own[old] = np.nan
-            found = check.scores(own, wanted, *known)
+            found = checks.scores(own, wanted, *known)
             if leq is not None and ((loud := leq.take(sensors)) - own > check.margin).any():
                 # Rules go by the Leq, which a few loud readings can lift far above the mean.
-                found = found.or_worse(check.scores(np.where(loud > own, loud, own), wanted, *known))
+                found = found.or_worse(checks.scores(np.where(loud > own, loud, own), wanted, *known))
             if len(repeating := np.flatnonzero(same.take(sensors) & wanted)):
                 at = sensors[repeating]
                 peers = np.count_nonzero(memory.repeats.take(sensors) > 0) / np.count_nonzero(own == own)

@@ -5,11 +5,12 @@ from functools import cached_property, partial
 
 import numpy as np
 
-from vicinal.alerts.judging.ledger import Ledger
+from vicinal.alerts.judging.ledger import Carried, Ledger
 from vicinal.alerts.judging.recent import ABSENT, MISSING, Recent
 from vicinal.alerts.judging.samples import SIMULATED
 from vicinal.alerts.judging.suspects import SuspectSensors
 from vicinal.alerts.judging.verdicts import Judge, windows_in
+from vicinal.alerts.judging.watches import Watch
 from vicinal.alerts.lifecycle import Evidence
 from vicinal.alerts.state import Event, Key, Known, Level, Mark, Phase, Track, Verdict, notice_rule
 from vicinal.core.arrays import Bools, Ints
@@ -46,12 +47,11 @@ class Assessment:
         self._visible = recent.visibility(summary.window, sample)
         self._recede, self._relapse = windows_in(judge.layout, RECEDE_S), windows_in(judge.layout, RELAPSE_S)
         self._off, days = judge.off(summary.window), None
-        self.hours: tuple[tuple[int, bytes], ...] = ()
-        """As `State.hours`."""
+        self.carried = Carried()
         if ledger:
             hours = ledger.hours_for(summary.window, sample)
-            days = ledger.spans(summary.window, hours, self._simulated[judge.daily])
-            self.hours = ledger.to_carry(summary.window, hours)
+            days = ledger.spans(summary.window, hours, self._simulated[judge.daily], sample.muted)
+            self.carried = ledger.to_carry(summary.window, hours)
         self.judgement = judge.judge(summary.window, sample, days)
         self.marks = self._marks()
 
@@ -76,7 +76,8 @@ class Assessment:
             elif key[0] == DARK and key[1] in judge.sampler.districts:
                 yield track, self._fit_for(track, self._darkness(track))
             elif key in self._notice_series:
-                yield track, self._fit_for(track, self._notice(track, self._notice_series[key]))
+                notice = self._notice(track, self._notice_series[key])
+                yield track, notice and self._fit_for(track, notice)
             else:
                 yield track, None
 
@@ -93,12 +94,11 @@ class Assessment:
         return np.where(heard & ~self._simulated & (verdict != Verdict.UNDECIDED.value), verdict, MISSING)
 
     def _marks(self) -> Ints:
+        """This alone decides that a hazard is gone. A rule that is off raises nothing, but is no clearer."""
         judge, judgement = self._judge, self.judgement
-        verdict, mean = judgement.judged["verdict"], judgement.judged["mean"]
+        mean = judgement.judged["mean"]
         lacking = self._visible.lacking | np.isnan(mean)
-        clear = (
-            (verdict == Verdict.UNDER.value) & (judge.excess(judgement.worst) + judgement.pull < 0) & ~lacking
-        )
+        clear = judgement.safe & ~lacking
         suspect = judgement.disputed.copy()
         for series in np.flatnonzero((judge.excess(judgement.as_read) >= 0) & np.isnan(mean)).tolist():
             suspect[series] = self._over_if_believed(series, judgement.as_read[series], -1)
@@ -117,20 +117,21 @@ class Assessment:
                 clear[at] = not self._over_if_believed(
                     at, judgement.worst[at], track.alert.opening.known.window
                 )
+                suspect[at] |= not clear[at]
         unlikely = ~(judgement.judged["probability"] >= judge.chance) & ~np.isnan(mean)
         flags = (
             (Mark.CLEAR, clear),
-            (Mark.UNLIKELY, unlikely),
-            (Mark.SUSPECT, suspect),
+            (Mark.UNLIKELY, np.where(self._off, judge.excess(mean) < 0, unlikely)),
+            (Mark.SUSPECT, suspect & ~self._off),
             (Mark.LACKING, lacking),
             (Mark.SIMULATED, self._simulated),
             (Mark.GAPPED, judgement.gapped),
+            (Mark.OFF, self._off),
         )
-        marks = sum(mark.value * each for mark, each in flags)
-        return np.where(self._off, (Mark.OFF | Mark.CLEAR).value, marks).astype(np.uint8)
+        return np.asarray(sum(mark.value * each for mark, each in flags), np.uint8)
 
     def _over_if_believed(self, series: int, value: float, after: int) -> bool:
-        believed = self._suspects.believing(self._row(series), value, after)
+        believed = self._suspects.believing(self._watch(series), value, after)
         return believed is not None and bool(self._judge.excess(np.array(believed), series) >= 0)
 
     @cached_property
@@ -227,11 +228,13 @@ class Assessment:
             clear=bool(sight.bright[place]),
         )
 
-    def _notice(self, track: Track, watched: list[int]) -> Evidence:
+    def _notice(self, track: Track, watched: list[int]) -> Evidence | None:
         """A notice names one rule, and ends with it. If another is over by suspects, the next names that."""
         judge, trusted = self._judge, self._runs["trusted"]
         named = [series for series in watched if track.alert and judge.keys[series][0] == track.alert.terms]
         series = min(named or watched, key=lambda series: trusted[series])
+        if self._off[series]:
+            return None
         return Evidence(
             judge.keys[series][0],
             partial(self._known, series),
@@ -251,11 +254,11 @@ class Assessment:
         terms, district = self._judge.keys[series]
         return notice_rule(terms), district
 
-    def _row(self, series: int) -> int:
-        return int(self._judge.rows[self._judge.series_row[series]])
+    def _watch(self, series: int) -> Watch:
+        return self._judge.rows[int(self._judge.series_row[series])]
 
     def _known(self, series: int) -> Known:
-        suspects = self._suspects.names(self._row(series))
+        suspects = self._suspects.names(self._watch(series))
         return Known.of(self._window, self.judgement.judged[series], self.judgement.as_read[series], suspects)
 
 

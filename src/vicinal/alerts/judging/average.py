@@ -1,10 +1,12 @@
 """Sums over a rolling span of windows, in bounded memory. Real and made-up windows never share a sum."""
 
-from dataclasses import dataclass
+from collections import defaultdict
+from collections.abc import Container, Iterator
+from dataclasses import dataclass, field
 
 import numpy as np
 
-from vicinal.alerts.judging.samples import MUTED, SIMULATED, TERMS, Sample, with_remote, without_muted
+from vicinal.alerts.judging.samples import SIMULATED, SUSPECTS, TERMS, Sample, Suspect, with_remote
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.results.rollup import COUNT, VERSION, WINDOWS
 
@@ -18,6 +20,22 @@ class _Chunk:
     extremes: Floats
     whole: tuple[bytes, tuple[Floats, Floats]] | None = None
     """The last answer for all its windows, after its `simulated`."""
+    suspects: dict[str, dict[int, Floats]] = field(default_factory=dict)
+    """By sensor and row: its part of each window's `SUSPECTS`, so that a mute can take that out again."""
+    muted: dict[int, frozenset[str]] = field(default_factory=dict)
+    """By slot."""
+
+    def note_suspects(self, slot: int, rows: Container[int], suspects: dict[Suspect, Floats]) -> None:
+        """Replaces those of these rows."""
+        for by_row in self.suspects.values():
+            for row, held in by_row.items():
+                if row in rows:
+                    held[slot] = 0
+        for (row, name), terms in suspects.items():
+            if row in rows:
+                if row not in (by_row := self.suspects.setdefault(name, {})):
+                    by_row[row] = np.zeros((CHUNK_WINDOWS, len(terms)), np.float32)
+                by_row[row][slot] = terms
 
     def reduce(self, first: int, end: int, simulated: Bools) -> tuple[Floats, Floats]:
         """Takes, for each row, only the made-up windows or only the real ones."""
@@ -66,45 +84,98 @@ class Average:
         chunk.terms[slot, ours[fresh]] = sample.terms_over(self.windows)[theirs[fresh]]
         chunk.extremes[slot, ours[fresh]] = sample.extremes[theirs[fresh]]
         chunk.whole = None
+        if chunk.suspects or sample.suspects:
+            suspects = {(int(self._place[row]), name): each for (row, name), each in sample.suspects.items()}
+            chunk.note_suspects(slot, set(ours[fresh].tolist()), suspects)
+        if sample.muted:
+            muted = sample.muted.union(chunk.muted.get(slot, ()))
+            chunk.muted[slot] = next((each for each in chunk.muted.values() if each == muted), muted)
 
     def remembers(self, window: int) -> bool:
         return window - self.reach >= self._oldest * CHUNK_WINDOWS
 
-    def ending_with(self, window: int, sample: Sample | None = None) -> list[tuple[Floats, Floats]]:
+    def ending_with(
+        self, window: int, sample: Sample | None = None, since: int = 0
+    ) -> list[tuple[Floats, Floats]]:
         """The summed terms and the extremes. `sample` stands for the last window, and is not kept.
 
-        If some rows' readings keep coming late, a second pair follows, in which their spans end earlier.
+        Windows before `since` are left out. If some rows' readings keep coming late, a second pair follows,
+        in which their spans end earlier.
         """
         last = self._terms_of(window) if sample is None else self._spread(sample)[0]
         # A window with no result was missed, which is no sign that its readings are late.
         simulated, unread = last[:, SIMULATED] > 0, (last[:, COUNT] == 0) & (last[:, WINDOWS] > 0)
-        spans = [self._span(window, sample, simulated)]
+        muted = self._muted_in(window) if sample is None else sample.muted
+        spans = [self._span(window, sample, simulated, since, muted)]
         for earlier in range(window - 1, window - 1 - self._lag, -1):
             if not unread.any():
                 break
             terms = self._terms_of(earlier)
             if (late := unread & (terms[:, COUNT] > 0) & (terms[:, VERSION] > 1)).any():
                 sums, extremes = (each.copy() for each in spans[-1])
-                sums[late], extremes[late] = (each[late] for each in self._span(earlier, None, simulated))
+                arrived = self._span(earlier, None, simulated, since, muted)
+                sums[late], extremes[late] = (each[late] for each in arrived)
                 spans[1:] = [(sums, extremes)]
             unread &= terms[:, COUNT] == 0
         for sums, _ in spans:
             with_remote(sums, last)
-            if last[:, MUTED].any():
-                without_muted(sums, last)
         return spans
 
-    def _span(self, window: int, sample: Sample | None, simulated: Bools) -> tuple[Floats, Floats]:
-        sums, extremes = self._spread(sample)
-        first, end = window - self.windows + 1, window + (sample is None)
+    def suspects(self, window: int, sample: Sample | None = None) -> dict[Suspect, Floats]:
+        """Each suspect's part of the span's `SUSPECTS`, with places among `rows`."""
+        last = self._terms_of(window) if sample is None else self._spread(sample)[0]
+        muted = self._muted_in(window) if sample is None else sample.muted
+        return self._suspects(window, sample, last[:, SIMULATED] > 0, 0, muted, range(len(self.rows)))
+
+    def _span(
+        self, window: int, sample: Sample | None, simulated: Bools, since: int, muted: frozenset[str]
+    ) -> tuple[Floats, Floats]:
+        """A mute acts at once, so what the `muted` read as suspects is left out."""
+        (sums, extremes), stale = self._spread(sample), set[int]()
+        for chunk, part in self._parts(window, sample, since):
+            more, reach = chunk.reduce(part.start, part.stop, simulated)
+            sums += more
+            np.maximum(extremes, reach, out=extremes)
+            if muted:
+                stale.update(*(chunk.suspects[name] for name in muted.intersection(chunk.suspects)))
+        if stale:
+            sums[list(stale), SUSPECTS] = 0
+            for (row, _), terms in self._suspects(window, sample, simulated, since, muted, stale).items():
+                sums[row, SUSPECTS] += terms
+        return sums, extremes
+
+    def _suspects(
+        self,
+        window: int,
+        sample: Sample | None,
+        simulated: Bools,
+        since: int,
+        muted: frozenset[str],
+        rows: Container[int],
+    ) -> dict[Suspect, Floats]:
+        found: dict[Suspect, Floats] = defaultdict(lambda: np.zeros(SUSPECTS.stop - SUSPECTS.start))
+        for chunk, part in self._parts(window, sample, since):
+            alike = chunk.terms[part, :, SIMULATED] == simulated
+            for name, by_row in chunk.suspects.items():
+                for row in (row for row in by_row if row in rows):
+                    found[row, name] += alike[:, row] @ by_row[row][part]
+        for (theirs, name), terms in sample.suspects.items() if sample else ():
+            if (row := int(self._place[theirs])) in rows:
+                found[row, name] += terms
+        return {key: found[key] for key in sorted(found) if key[1] not in muted}
+
+    def _parts(self, window: int, sample: Sample | None, since: int) -> Iterator[tuple[_Chunk, slice]]:
+        """The noted windows of a span."""
+        first, end = max(window - self.windows + 1, since), window + (sample is None)
         for index in range(first // CHUNK_WINDOWS, window // CHUNK_WINDOWS + 1):
             start = index * CHUNK_WINDOWS
             low, high = max(first - start, 0), min(end - start, CHUNK_WINDOWS)
             if low < high and (chunk := self._chunks.get(index)):
-                more, reach = chunk.reduce(low, high, simulated)
-                sums += more
-                np.maximum(extremes, reach, out=extremes)
-        return sums, extremes
+                yield chunk, slice(low, high)
+
+    def _muted_in(self, window: int) -> frozenset[str]:
+        index, slot = divmod(window, CHUNK_WINDOWS)
+        return self._chunks[index].muted.get(slot, frozenset()) if index in self._chunks else frozenset()
 
     def _terms_of(self, window: int) -> Floats:
         index, slot = divmod(window, CHUNK_WINDOWS)

@@ -9,23 +9,25 @@ Of two tellings of an hour, that with more windows stands, or else that with lat
 works hours out from its own windows: from memory as they close, and from the disk after late data.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import compress, islice
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from vicinal.alerts.history import History
-from vicinal.alerts.judging.samples import Sample, shared_places
+from vicinal.alerts.judging.samples import Sample, level, linear, shared_places
 from vicinal.alerts.judging.spans import Spans
 from vicinal.alerts.judging.streaks import Days, Streak, days_at
 from vicinal.alerts.judging.verdicts import Judge, windows_in
-from vicinal.alerts.state import HOUR, SeriesIndex, State, Terms
+from vicinal.alerts.state import HOUR, SeriesIndex, Shares, State, Terms
 from vicinal.core.arrays import Bools, Floats
+from vicinal.core.channels import is_leq
 from vicinal.core.events import whole_rooms
 from vicinal.core.kinds import DERIVED_FROM
-from vicinal.core.rules import AT
 from vicinal.core.timing import HOUR_S, SPAN
+from vicinal.results.rollup import SIDES
 
 REPEAT_WINDOWS = 16, 180
 """An hour is carried again every half hour, within these limits. A starting evaluator reads further back."""
@@ -33,7 +35,17 @@ STEP_WINDOWS = 720
 """How many are read between two live windows."""
 
 Hours = dict[int, NDArray[np.void]]
-"""By each hour's last window: its `HOUR` for each daily series."""
+"""By each hour's last window: its `_KEPT` for each daily series."""
+_STORED = list(HOUR.names or ())
+_KEPT = np.dtype([*HOUR.descr, ("suspects", object)])
+"""An `HOUR`, with the `Shares` of its `suspects_room` if those are known."""
+
+
+class Carried(NamedTuple):
+    """As `State.hours` and `State.hour_suspects`."""
+
+    hours: tuple[tuple[int, bytes], ...] = ()
+    suspects: tuple[tuple[int, int, Shares], ...] = ()
 
 
 class Ledger:
@@ -49,6 +61,9 @@ class Ledger:
         self._asked: dict[Terms, object] = {}
         self._answers: dict[Terms, Spans] = {}
         """Each rule's last, which stands until an hour closes or changes."""
+        self._muted = frozenset[str]()
+        self._heeded: dict[int, tuple[NDArray[np.void], NDArray[np.void]]] = {}
+        """Each hour as it was last used, and then without the room of those sensors."""
         self._newest = -1
         self._hours: Hours = {}
         self._carried: dict[int, int] = {}
@@ -75,9 +90,11 @@ class Ledger:
         keys = (_subject(*key) for key in state.index.keys(state.rules) if key[0].is_daily)
         place = {key: at for at, key in enumerate(keys)}
         ours, theirs = shared_places([place.get(key, -1) for key in self._keys])
+        shares = {(last, at): each for last, at, each in state.hour_suspects}
         for last, data in state.hours:
             told = self._blank()
-            told[ours] = np.frombuffer(data, HOUR)[theirs]
+            told[_STORED][ours] = np.frombuffer(data, HOUR)[theirs]
+            told["suspects"][ours] = np.fromiter((shares.get((last, at)) for at in theirs.tolist()), object)
             self._set(last, _newer(told, self._hours.get(last)))
             if not _is_newer(self._hours[last], told).any():
                 self._carried[last] = max(window, self._carried.get(last, -1))
@@ -99,18 +116,31 @@ class Ledger:
         if window in hours:
             hours[window] = _newer(hours[window], self._worked_out(self._judge, window, sample))
         oldest = min(self._wanted(newest - self._repeat))
-        for kept in (self._hours, self._carried, self._digests, self._serials):
+        for kept in (self._hours, self._carried, self._digests, self._serials, self._heeded):
             for last in [last for last in kept if last < oldest]:
                 del kept[last]
         return hours
 
-    def to_carry(self, window: int, hours: Hours) -> tuple[tuple[int, bytes], ...]:
-        """`State.hours`, from that window's `hours_for`."""
-        due = (last for last in sorted(hours) if not 0 < window - self._carried.get(last, 0) < self._repeat)
-        return tuple((last, hours[last].tobytes()) for last in due if hours[last]["version"].any())
+    def to_carry(self, window: int, hours: Hours) -> Carried:
+        """What the block carries of that window's `hours_for`."""
+        stale = (last for last in sorted(hours) if not 0 < window - self._carried.get(last, 0) < self._repeat)
+        due = [last for last in stale if hours[last]["version"].any()]
+        shares = ((last, *each) for last in due for each in enumerate(hours[last]["suspects"]) if each[1])
+        return Carried(tuple((last, _stored(hours[last]).tobytes()) for last in due), tuple(shares))
 
-    def spans(self, window: int, hours: Hours, simulated: Bools) -> Spans:
+    def spans(self, window: int, kept: Hours, simulated: Bools, muted: frozenset[str]) -> Spans:
         """The daily series' spans. Each uses real hours or made-up ones, as its present readings are."""
+
+        def counts(sensor: str) -> bool:
+            return not sensor or (sensor not in muted and sensor in self._judge.layout.city.sensor_index)
+
+        if muted != self._muted:
+            self._muted, self._heeded = muted, {}
+        leq = is_leq(self._judge.channel[self._judge.daily])
+        for last, hour in kept.items():
+            if last not in self._heeded or self._heeded[last][0] is not hour:
+                self._heeded[last] = hour, _with_room_for(counts, hour, leq)
+        hours = {last: self._heeded[last][1] for last in kept}
         found = Spans.blank(len(self._keys))
         for terms, own in self._rules.items():
             assert terms.calendar is not None
@@ -158,8 +188,12 @@ class Ledger:
 
     def _worked_out(self, judge: Judge, last: int, sample: Sample | None = None) -> NDArray[np.void]:
         spans, hour = judge.hour(last, sample), self._blank()
-        for name in HOUR.names or ():
+        for name in _STORED:
             hour[name] = getattr(spans, name)
+        if np.nan_to_num(spans.suspects_room).any():
+            hour["suspects"] = np.fromiter(judge.hour_suspects(last, sample), object)
+            # An hour serves rules on either side of their thresholds.
+            hour["offsets"][spans.outvoted] += spans.suspects_room[spans.outvoted, :, None]
         unknown = ~spans.may_be_under | np.isnan(spans.mean)
         hour["mean"][unknown], hour["offsets"][unknown], hour["suspects_room"][unknown] = np.nan, 0, 0
         return hour
@@ -173,14 +207,29 @@ class Ledger:
         self._hours[last] = hour
 
     def _blank(self) -> NDArray[np.void]:
-        hour = np.zeros(len(self._keys), HOUR)
+        hour = np.zeros(len(self._keys), _KEPT)
         hour["mean"] = np.nan
         return hour
 
 
 def _subject(terms: Terms, district: str) -> tuple[str, int, str]:
     """What a series' hours are of. They outlive a change of its rule."""
-    return district, terms.channel, terms.name.partition(AT)[2]
+    return district, terms.channel, terms.place
+
+
+def _stored(hour: NDArray[np.void]) -> NDArray[np.void]:
+    return np.asarray(hour[_STORED].astype(HOUR))
+
+
+def _with_room_for(counts: Callable[[str], bool], hour: NDArray[np.void], leq: Bools) -> NDArray[np.void]:
+    """Its `HOUR`, with room only for the suspects that still count: those neither muted nor retired."""
+    stored = _stored(hour)
+    for at, shares in enumerate(hour["suspects"]):
+        if shares and len(left := [each[1:] for each in shares if counts(each[0])]) < len(shares):
+            share, room = np.minimum(np.sum(left, axis=0), 1), stored["suspects_room"][at]
+            believed, screened = linear(SIDES * room, leq[at]), linear(0 * room, leq[at])
+            room[:] = np.abs(level(screened + share * (believed - screened), leq[at]))
+    return stored
 
 
 def _is_newer(one: NDArray[np.void], other: NDArray[np.void]) -> Bools:

@@ -20,7 +20,6 @@ from vicinal.alerts.state import SeriesIndex, State, Terms
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.layout import Layout
 from vicinal.core.timing import FOREVER
-from vicinal.results import rollup
 from vicinal.results.block import CADENCE_S_MAX, Summary
 
 DARK_AFTER_S = 60
@@ -36,14 +35,15 @@ class Seen(IntFlag):
     NOTED = 1
     SEEN = 2
     AWAITED = 4
-    """Its sensors are slow, and not overdue."""
+    """Its sensors are slow, and not overdue. Of a district: it is `Sample.current`."""
     READINGS = 8
+    """It has a sound one. Of a district: a gateway reported."""
     RAPID = 16
     """Its sensors report in every window."""
     SIMULATED = 32
     LATE = 64
     ATTENDED = 128
-    """Not too many of its sensors are overdue. A district is also `SEEN` if that holds with the unheard."""
+    """Not too many of its sensors are overdue or unsound. A district is `SEEN` if so with the unheard too."""
 
 
 @dataclass(frozen=True)
@@ -96,8 +96,8 @@ class Recent:
         self._dark_after, self._lag = windows_in(layout, DARK_AFTER_S), windows_in(layout, LAG_S)
         self._cadence = max(windows_in(layout, CADENCE_S_MAX), 3)
         names = judge.sampler.districts
-        place = {layout.city.district_index[name]: i for i, name in enumerate(names)}
-        self._row_district = np.array([place[d] for d in layout.published.district[judge.rows].tolist()], int)
+        place = {name: i for i, name in enumerate(names)}
+        self._row_district = np.array([place[row.district] for row in judge.rows], int)
         self.series_district = self._row_district[judge.series_row]
         self._since = np.array([since.get(name, 0) for name in names])
         self.oldest = FOREVER
@@ -194,38 +194,42 @@ class Recent:
         rows = np.vstack([_row_flags(sample), self._rows[slots[noted]]])
         districts = np.vstack([_district_flags(sample), self._districts[slots[noted]]])
         read = _has(rows, Seen.READINGS)
-        for sign in (Seen.READINGS, Seen.ATTENDED):
+        for sign in (Seen.READINGS, Seen.ATTENDED, Seen.SEEN):
             rows, districts = (_on_their_way(flags, self.judge.lag, sign) for flags in (rows, districts))
-        (lacking, dark, bright), sources = self._darkness(rows, districts), self.judge.sources
+        districts = _on_their_way(districts, self.judge.lag, Seen.AWAITED)
+        (lacking, dark, bright), sources = self._darkness(rows, districts, sample), self.judge.sources
         unread = np.where(read.any(0), read.argmax(0), self.length)
         return Visibility(np.logical_or(*lacking[sources]), dark, bright, unread[sources].max(0))
 
-    def _darkness(self, rows: Ints, districts: Ints) -> tuple[Bools, Bools, Bools]:
+    def _darkness(self, rows: Ints, districts: Ints, sample: Sample) -> tuple[Bools, Bools, Bools]:
         """`Visibility.lacking`, `dark` and `bright`, from flags that go back from the present window."""
         minute, lag, district_of = self._dark_after, self._lag, self._row_district
         reported, seen = _has(districts, Seen.READINGS), _has(rows, Seen.SEEN)
         rapid = _has(rows, Seen.RAPID).any(0)
         # A few slow sensors earn no patience for a row whose others are overdue.
-        hurried = rapid | (_since(rows, _has(rows, Seen.ATTENDED)) >= minute)
+        hurried = rapid | ((thin := _since(rows, _has(rows, Seen.ATTENDED))) >= minute)
         patience = np.where(hurried, minute, self._cadence)
         deserted = _since(districts, _has(districts, Seen.ATTENDED))
         overdue = ~_has(rows[0], Seen.AWAITED)
         silent, unseen = _since(districts, reported), _since(rows, seen) * overdue
         unread = _since(rows, seen & _has(rows, Seen.READINGS)) * overdue
-        lacking = (np.maximum(silent, deserted)[district_of] >= lag) | (2 * unread >= patience)
+        blind = 2 * unread >= patience
+        lacking = (np.maximum(silent, deserted)[district_of] >= lag) | (thin >= lag) | blind
 
         # Where only slow sensors have been heard so far, a district may not have had its turn yet.
-        awaited = ~reported.any(0) & (_has(rows, Seen.READINGS).any() and not rapid.any())
-        dark = (silent >= np.where(awaited, self._cadence, minute)) | (deserted >= minute)
-        own = self.judge.has_sensors  # A place that is unknown does not make its district dark.
-        dark[district_of[own & (unseen >= patience)]] = True
+        own, unreported = self.judge.is_watched, ~reported.any(0)
+        awaited = unreported & (_has(rows, Seen.READINGS).any() and not rapid.any())
+        early = np.isin(range(len(silent)), np.setdiff1d(district_of[own], district_of[own & ~sample.early]))
+        dark = (silent >= np.where(awaited, self._cadence, minute)) & ~(awaited & early) | (
+            deserted >= minute
+        )
+        dark[district_of[own & ((thin >= minute) | (unseen >= patience) & (rapid | ~sample.early))]] = True
         dark &= len(rows) > 1  # A site's first window began before its gateways did.
 
-        # The newest windows may still be on their way, so sight is judged a little before them.
-        lately = slice(lag - 1, lag - 1 + minute)
-        bright = (reported & _has(districts, Seen.SEEN))[lately].all(0) & (np.maximum(silent, deserted) < lag)
-        patchy = hurried & ~_has(rows[lately], Seen.SEEN | Seen.AWAITED).all(0)
-        bright[district_of[own & (patchy | (2 * unseen >= patience))]] = False
+        bright = (reported & _has(districts, Seen.SEEN))[:minute].all(0) & _has(districts[0], Seen.AWAITED)
+        patchy = hurried & ~_has(rows[:minute], Seen.SEEN | Seen.AWAITED).all(0)
+        unsound = blind & ~sample.unborn | ~_has(rows[:minute], Seen.ATTENDED).all(0)
+        bright[district_of[own & (patchy | unsound | (2 * unseen >= patience))]] = False
         return lacking, dark, bright
 
     def _back(self, window: int, count: int) -> tuple[Ints, Bools]:
@@ -251,12 +255,12 @@ def _on_their_way(flags: Ints, lag: int, sign: Seen) -> Ints:
 
 
 def _row_flags(sample: Sample) -> Ints:
-    terms, count = sample.terms, sample.terms[:, rollup.COUNT]
+    terms = sample.terms
     flags = (
         Seen.NOTED.value
-        + Seen.SEEN.value * terms[:, samples.SEEN] * ((count > 0) | ~sample.awaited)
+        + Seen.SEEN.value * terms[:, samples.SEEN] * (sample.sound | ~sample.awaited)
         + Seen.AWAITED.value * sample.awaited
-        + Seen.READINGS.value * (count > 0)
+        + Seen.READINGS.value * sample.sound
         + Seen.RAPID.value * sample.rapid
         + Seen.SIMULATED.value * terms[:, samples.SIMULATED]
         + Seen.LATE.value * sample.late
@@ -268,6 +272,7 @@ def _row_flags(sample: Sample) -> Ints:
 def _district_flags(sample: Sample) -> Ints:
     flags = Seen.NOTED.value + Seen.READINGS.value * sample.reported + Seen.LATE.value * sample.any_late
     flags += Seen.ATTENDED.value * sample.attended + Seen.SEEN.value * sample.answered
+    flags += Seen.AWAITED.value * sample.current
     return np.asarray(flags, np.uint8)
 
 

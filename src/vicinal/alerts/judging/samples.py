@@ -29,16 +29,21 @@ DARK_SHARE = 0.75
 # The columns after those of `rollup`.
 SEEN, GLIMPSED, SIMULATED, READ_KNOWN, READ_TOTAL = range(rollup.TERMS, rollup.TERMS + 5)
 """A window is *seen* if its value can be relied on, and *glimpsed* if it has one from too few sensors."""
-HEARD, HEARD_TOTAL, HELD, SUSPECTS_HEARD, MUTED = range(READ_TOTAL + 1, READ_TOTAL + 6)
-"""The sound sensors that gave a reading, the sum of those, the slow ones whose last reading stands in, the
-suspects that gave one, and the muted."""
-ODD, REMOTE = slice(MUTED + 1, MUTED + 3), slice(MUTED + 3, MUTED + 5)
+HEARD, HEARD_TOTAL, HELD = range(READ_TOTAL + 1, READ_TOTAL + 4)
+"""The sound sensors that gave a reading, the sum of those, and the slow ones whose last reading stands in."""
+ODD, REMOTE = slice(HELD + 1, HELD + 3), slice(HELD + 3, HELD + 5)
 PULL, FRESH_PULL = slice(REMOTE.stop, REMOTE.stop + 2), slice(REMOTE.stop + 2, REMOTE.stop + 4)
 """How far the suspects would lower and raise the sum of the row's sensors; and those that gave a reading."""
-POLL = slice(FRESH_PULL.stop, FRESH_PULL.stop + 4)
+SUSPECTS_HEARD = FRESH_PULL.stop
+SUSPECTS = slice(PULL.start, SUSPECTS_HEARD + 1)
+"""All the columns that suspects add to."""
+POLL = slice(SUSPECTS.stop, SUSPECTS.stop + 4)
 """Sums over the readings of w, w times the value, w times its square, and w squared, where w is the number
 of windows that a reading stands for."""
 TERMS = POLL.stop
+
+Suspect = tuple[int, str]
+"""A row, and the id of a sensor that bears on it."""
 
 
 @dataclass(frozen=True)
@@ -46,7 +51,7 @@ class Sample:
     """One summary, for the rows and districts that it shares with the sampler's layout."""
 
     rows: Ints
-    """Places among the sampler's rows. The next five follow it."""
+    """Places among the sampler's rows. The arrays before `districts` follow it."""
     terms: Floats
     extremes: Floats
     late: Bools
@@ -58,7 +63,16 @@ class Sample:
     slow: Floats | None
     """`Heard.slow`, with places among `rows`."""
     deserted: Bools
-    """Whether too many of its sensors are overdue, as `DARK_SHARE` has it."""
+    """Whether too many of its sensors are overdue, suspect or muted, as `DARK_SHARE` has it."""
+    sound: Bools
+    """Whether it has a reading of a sensor that is neither suspect nor muted."""
+    unborn: Bools
+    """Whether as many of its sensors have never been heard."""
+    early: Bools
+    """Whether its sensors are slow, and enough of them have yet to show their pace or to fall behind it."""
+    suspects: dict[Suspect, Floats]
+    """What each adds to the columns `SUSPECTS`, with places among the sampler's rows."""
+    muted: frozenset[str]
     districts: Ints
     """Places among the sampler's districts. The rest follow it."""
     attended: Bools
@@ -67,6 +81,8 @@ class Sample:
     """The same, if those that have never been heard are overdue too."""
     reported: Bools
     """Whether any of its gateways did."""
+    current: Bools
+    """Whether it has a sound reading, or enough slow sensors whose next is not yet due."""
     observed: Floats
     any_late: Bools
     all_simulated: Bools
@@ -109,16 +125,19 @@ class Sampler:
         served = np.bincount(match.pair_row, match.pair_size * ~silent[match.pair_gateway])
         plain = ~is_leq(layout.total_channel)
         heard = summary.heard or Heard(np.zeros(len(plain), int), np.full(len(plain), np.nan), plain & False)
-        missing = np.zeros((3, len(plain))) if heard.missing is None else heard.missing.T
-        reports, readings, sensors, revised, real, overdue, never = (
+        missing, count = np.zeros((4, len(plain))), summary.view(View.SCREENED).count
+        if heard.missing is not None:
+            missing[: heard.missing.shape[1]] = heard.missing.T
+        reports, readings, sound, sensors, revised, real, overdue, never, on_time = (
             np.bincount(layout.total_district, each * plain)[match.their_districts]
             for each in (
                 served,
                 read.count,
+                count,
                 layout.total_size,
                 read.version > 1,
                 ~heard.simulated,
-                *missing[:2],
+                *missing[:3],
             )
         )
         rows, size = match.their_rows, layout.total_size
@@ -128,21 +147,31 @@ class Sampler:
             current = np.where(attended, heard.current, current)
             mean = np.where(attended, heard.current_mean, mean)
         expected = np.maximum(current, heard.sensors + missing[2] * (served >= HEARD_SHARE_MIN * size))
-        count = summary.view(View.SCREENED).count
         rapid = count > np.where(heard.sensors > 0, heard.sensors, size)
         rapid |= count >= HEARD_SHARE_MIN * size * layout.timing.readings
+        terms, values = _terms(summary, heard, layout, rows, current[rows], mean[rows].astype(np.float64))
+        at, names, pulls = _suspects(terms, summary, heard, layout, rows, values.mean)
+        np.add.at(terms[:, SUSPECTS], at, pulls)
+        muted = summary.suspects.row[summary.suspects.cause == Cause.MUTED.value]
         return Sample(
             match.rows,
-            *_terms(summary, heard, layout, rows, current[rows], mean[rows].astype(np.float64)),
+            terms,
+            values.extremes(),
             late=read.version[rows] > 1,
             awaited=((expected > heard.sensors) & (expected >= HEARD_SHARE_MIN * size))[rows],
             rapid=rapid[rows],
             slow=None if heard.slow is None else _among(heard.slow, rows, len(size)),
             deserted=(missing[0] > DARK_SHARE * size)[rows],
+            sound=count[rows] > 0,
+            unborn=(missing[1] > DARK_SHARE * size)[rows],
+            early=((missing[3] > 0) & (heard.sensors + missing[2:].sum(0) >= HEARD_SHARE_MIN * size))[rows],
+            suspects=dict(zip(zip(match.rows[at].tolist(), names, strict=True), pulls, strict=True)),
+            muted=frozenset(layout.city.names(layout.row_sensor[muted])),
             districts=match.districts,
             attended=overdue <= DARK_SHARE * sensors,
             answered=overdue + never <= DARK_SHARE * sensors,
             reported=reports + readings > 0,
+            current=(sound > 0) | (on_time >= (1 - DARK_SHARE) * sensors),
             observed=readings / (sensors * layout.timing.readings),
             any_late=revised > 0,
             all_simulated=real == 0,
@@ -174,7 +203,7 @@ def _among(slow: Floats, rows: Ints, totals: int) -> Floats:
 
 def _terms(
     summary: Summary, heard: Heard, layout: Layout, rows: Ints, current: Ints, mean: Floats
-) -> tuple[Floats, Floats]:
+) -> tuple[Floats, rollup.Samples]:
     """`current` counts each row's sensors that can stand in for its result, and `mean` is theirs."""
     read, channel, size = summary.districts, layout.total_channel[rows], layout.total_size[rows]
     screened, sensors = summary.view(View.SCREENED), heard.sensors[rows]
@@ -201,49 +230,38 @@ def _terms(
     terms[:, READ_TOTAL] = np.nan_to_num(linear(as_read, is_leq(channel)))
     terms[:, HEARD_TOTAL] = sensors * np.nan_to_num(linear(heard.mean[rows], is_leq(channel)))
     terms[:, HELD] = current - sensors
-    _add_suspects(terms, summary, heard, layout, rows, samples.mean)
+    terms[:, SUSPECTS] = 0
     terms[:, ODD] = 0 if heard.odd is None else heard.odd[rows]
     terms[:, REMOTE] = 0 if heard.remote is None else heard.remote[rows]
     terms[:, POLL] = _poll_terms(sensors, np.nan_to_num(heard.mean[rows].astype(np.float64)), 1.0)
-    return terms, samples.extremes()
+    return terms, samples
 
 
-def _add_suspects(
+def _suspects(
     terms: Floats, summary: Summary, heard: Heard, layout: Layout, rows: Ints, mean: Floats
-) -> None:
-    """Fills the suspects' columns. Among slow sensors, one that is silent counts at its last reading."""
-    terms[:, [SUSPECTS_HEARD, MUTED]] = terms[:, PULL] = terms[:, FRESH_PULL] = 0
+) -> tuple[Ints, list[str], Floats]:
+    """Each unmuted suspect's place among the `rows`, its id, and what it adds to the columns `SUSPECTS`.
+
+    Among slow sensors, one that is silent counts at its last reading.
+    """
     suspects, place = summary.suspects, np.full(len(layout.total_size) + 1, -1)
     place[rows] = np.arange(len(rows))
-    if not len(ours := np.flatnonzero(place[layout.row_total[suspects.row]] >= 0)):
-        return
-    total, muted = layout.row_total[suspects.row[ours]], suspects.cause[ours] == Cause.MUTED.value
+    ours = np.flatnonzero(
+        (place[layout.row_total[suspects.row]] >= 0) & (suspects.cause != Cause.MUTED.value)
+    )
+    if not len(ours):
+        return ours, [], terms[:0, SUSPECTS]
+    total, sensor = layout.row_total[suspects.row[ours]], layout.row_sensor[suspects.row[ours]]
     at, read, estimate = place[total], suspects.read[ours], suspects.estimate[ours]
-    fresh, leq = np.isfinite(read) & ~muted, is_leq(layout.total_channel[total])
+    fresh, leq = np.isfinite(read), is_leq(layout.total_channel[total])
     if heard.made_up is not None:
-        fresh &= (
-            heard.made_up[layout.city.gateway[layout.row_sensor[suspects.row[ours]]]]
-            == heard.simulated[total]
-        )
-    slow = np.isnan(read) & ~muted & (4 * terms[at, HELD] >= layout.total_size[total])
+        fresh &= heard.made_up[layout.city.gateway[sensor]] == heard.simulated[total]
+    slow = np.isnan(read) & (4 * terms[at, HELD] >= layout.total_size[total])
     last_read = read if suspects.last_read is None else suspects.last_read[ours]
     read = np.select([fresh, slow], [read, last_read], np.nan)
     pull = linear(read, leq) - linear(np.where(np.isnan(estimate), mean[at], estimate), leq)
     pull = (np.nan_to_num(pull)[:, None] * rollup.SIDES).clip(0)
-    for columns, each in (
-        (SUSPECTS_HEARD, fresh),
-        (MUTED, muted),
-        (PULL, pull),
-        (FRESH_PULL, pull * fresh[:, None]),
-    ):
-        np.add.at(terms[:, columns], at, each)
-
-
-def without_muted(sums: Floats, last: Floats) -> None:
-    """A mute acts at once: in a span in which one began, only the suspects of the `last` window count."""
-    begun = np.flatnonzero(last[:, MUTED] * sums[:, rollup.WINDOWS] > sums[:, MUTED])
-    for columns in (PULL, FRESH_PULL):
-        sums[begun, columns] = last[begun, columns] * sums[begun, rollup.WINDOWS, None]
+    return at, layout.city.names(sensor), np.column_stack([pull, pull * fresh[:, None], fresh])
 
 
 def with_remote(sums: Floats, last: Floats) -> None:
@@ -251,7 +269,7 @@ def with_remote(sums: Floats, last: Floats) -> None:
     sums[:, ODD] += sums[:, REMOTE] * (last[:, ODD] > last[:, REMOTE])
 
 
-def suspects_pull(sums: Floats, size: Ints) -> Floats:
+def suspects_pull(sums: Floats, size: Floats) -> Floats:
     """(rows, 2): how much lower and higher the span's mean is if its suspects are right.
 
     The sensors that were heard may be the first to show a change, so they also count by their share of the
@@ -262,7 +280,7 @@ def suspects_pull(sums: Floats, size: Ints) -> Floats:
     return np.maximum(sums[:, PULL] / (windows * size)[:, None], sums[:, FRESH_PULL] / readings[:, None])
 
 
-def newest(sums: Floats, size: Ints, channel: Ints) -> Floats:
+def newest(sums: Floats, size: Floats, channel: Ints) -> Floats:
     """The mean of the span's readings, in the rows that mostly rest on older ones. Otherwise NaN."""
     slow = (2 * sums[:, HELD] >= size * sums[:, rollup.WINDOWS]) & (sums[:, HEARD] > 0)
     return level(sums[:, HEARD_TOTAL] / np.where(slow, sums[:, HEARD], np.nan), is_leq(channel))
@@ -274,7 +292,13 @@ def _poll_terms(sensors: Floats | Ints, mean: Floats, windows: Floats | float) -
 
 
 def polled(
-    sums: Floats, span: int, size: Ints, channel: Ints, event: Floats, rolled: Floats, rolled_offsets: Floats
+    sums: Floats,
+    span: int,
+    size: Floats,
+    channel: Ints,
+    event: Floats,
+    rolled: Floats,
+    rolled_offsets: Floats,
 ) -> tuple[Bools, Floats, Floats]:
     """The rows whose span is a poll of slow sensors, and for those the readings' mean and its offsets.
 

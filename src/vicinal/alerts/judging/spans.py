@@ -32,12 +32,14 @@ class Spans(NamedTuple):
     windows: Floats
     version: Floats
     """How many windows it has, and the sum of their versions."""
+    outvoted: Bools
+    """Whether at least half its readings are suspects'."""
 
     @classmethod
     def blank(cls, size: int) -> "Spans":
         """Spans of which nothing is known."""
         shapes = {"offsets": (2, KNOTS), "results_offsets": (2, KNOTS), "suspects_room": (2,)}
-        flags = "may_be_under", "may_be_over", "gapped", "simulated"
+        flags = "may_be_under", "may_be_over", "gapped", "simulated", "outvoted"
         blank = cls._make(
             np.zeros((size, *shapes.get(name, ())), bool if name in flags else float) for name in cls._fields
         )
@@ -85,4 +87,5 @@ def derived_spans(kinds: Kinds, channel: Ints, own: Spans, pair: Spans, whole: B
         np.logical_or(*pair.simulated),
         pair.windows.min(0),
         pair.version.sum(0),
+        np.logical_or(*pair.outvoted),
     )

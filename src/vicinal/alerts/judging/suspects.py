@@ -1,20 +1,23 @@
 """The suspect sensors behind a verdict, and what they would do to it."""
 
+from collections import defaultdict
 from functools import cached_property
 
 import numpy as np
 
 from vicinal.alerts.judging.samples import level, linear
+from vicinal.alerts.judging.watches import Watch, place_rows, place_suspects
 from vicinal.alerts.state import SUSPECTS_MAX
 from vicinal.core.arrays import Ints
 from vicinal.core.channels import is_leq
+from vicinal.core.kinds import DERIVED_FROM
 from vicinal.core.layout import Layout
 from vicinal.results.block import Cause, Summary, View
 from vicinal.results.derived import derived_value
 
 
 class SuspectSensors:
-    """One window's suspects, by district row."""
+    """One window's suspects, by what a rule watches."""
 
     def __init__(self, summary: Summary, layout: Layout) -> None:
         self._summary, self._suspects, self._layout = summary, summary.suspects, layout
@@ -26,30 +29,50 @@ class SuspectSensors:
     def _total(self) -> Ints:
         return self._layout.row_total[self._suspects.row]
 
-    def in_district(self, district: str, channel: int) -> tuple[str, ...]:
-        return self.names(self._layout.published.row_of[district, channel])
+    @cached_property
+    def _at_places(self) -> dict[tuple[str, int], list[tuple[float, str]]]:
+        """By place and channel: how far each suspect would move it, and its id."""
+        keys, found = list(place_rows(self._summary, self._layout)), defaultdict(list)
+        for row, name, shift in place_suspects(self._summary, self._layout):
+            found[keys[row]].append((shift, name))
+        return found
 
-    def names(self, row: int) -> tuple[str, ...]:
-        """The row's suspect sensors, the furthest from their estimates first, and the muted last."""
+    def _at(self, watch: Watch) -> list[tuple[float, str]]:
+        channels = DERIVED_FROM if self._layout.kinds[watch.channel].derived else [watch.channel]
+        return [each for channel in channels for each in self._at_places.get((watch.place, channel), ())]
+
+    def names(self, watch: Watch) -> tuple[str, ...]:
+        """Its suspect sensors, the furthest from their estimates first, and the muted last."""
+        if watch.place:
+            ranked = sorted(self._at(watch), key=lambda each: -abs(each[0]))
+            return tuple(name for _, name in ranked[:SUSPECTS_MAX])
         suspects, layout = self._suspects, self._layout
+        row = layout.published.row_of[watch[1:]]
         if not len(found := np.flatnonzero(np.isin(self._total, layout.published.sources_of(row)))):
             return ()
         distance = np.nan_to_num(np.abs(suspects.read[found] - suspects.estimate[found]))
         found = found[np.lexsort((-distance, suspects.cause[found] == Cause.MUTED.value))][:SUSPECTS_MAX]
         return tuple(layout.city.sensor_ids[i] for i in layout.row_sensor[suspects.row[found]].tolist())
 
-    def believing(self, row: int, value: float, after: int = -1) -> float | None:
-        """The district's value if it believed those that turned suspect after that window, and are not muted.
+    def believing(self, watch: Watch, value: float, after: int = -1) -> float | None:
+        """Its value if it believed those that turned suspect after that window, and are not muted.
 
-        One that is silent counts at its last reading. None if there is no such sensor.
+        One that is silent, or has failed to a dead sensor's value, counts at its last reading. None if there
+        is no such sensor. A place's average already has room for them all, so there none is new.
         """
+        if not watch.place:
+            return self._believing(self._layout.published.row_of[watch[1:]], value, after)
+        found = self._at(watch) if after < 0 else []
+        return value + sum(shift for shift, _ in found) if found else None
+
+    def _believing(self, row: int, value: float, after: int) -> float | None:
         if row >= len(self._layout.total_size):
             return self._believing_sources(row, value, after)
         suspects = self._suspects
         chosen = (self._total == row) & (suspects.cause != Cause.MUTED.value) & (suspects.since > after)
         read = suspects.read
         if suspects.last_read is not None:
-            read = np.where(np.isnan(read), suspects.last_read, read)
+            read = np.where(np.isnan(suspects.last_read), read, suspects.last_read)
         chosen &= np.isfinite(read)
         if not chosen.any():
             return None
@@ -62,7 +85,7 @@ class SuspectSensors:
         """`believing` for a derived row."""
         layout, sources = self._layout, self._layout.published.sources_of(row)
         means = self._summary.view(View.SCREENED).mean[sources].tolist()
-        believed = [self.believing(*each, after) for each in zip(sources.tolist(), means, strict=True)]
+        believed = [self._believing(*each, after) for each in zip(sources.tolist(), means, strict=True)]
         if believed == [None, None]:
             return None
         pairs = np.array(

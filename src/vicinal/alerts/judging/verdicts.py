@@ -10,6 +10,7 @@ sensors a poll of their readings, the newest of those, and the district's own re
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,13 +21,15 @@ from vicinal.alerts.judging.average import Average
 from vicinal.alerts.judging.samples import Sample, shared_places
 from vicinal.alerts.judging.spans import Spans, derived_spans
 from vicinal.alerts.judging.watches import Watch, WatchSampler
-from vicinal.alerts.state import JUDGED, SeriesIndex, State, Terms, Verdict
+from vicinal.alerts.state import JUDGED, SeriesIndex, Shares, State, Terms, Verdict
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq, leq_channel, limits_of
 from vicinal.core.events import whole_rooms
+from vicinal.core.kinds import DERIVED_FROM
 from vicinal.core.layout import Layout
 from vicinal.core.rules import AT, Rule
 from vicinal.core.spread import KNOT_Z, KNOTS, offsets_at
+from vicinal.core.timing import FOREVER
 from vicinal.results import rollup
 
 CLEAR_CONFIDENCE = 0.99
@@ -38,6 +41,8 @@ LAG_S = 30
 AHEAD_CHANCE = 0.75
 """But estimates of the windows that are still awaited count, if they make a hazard this likely."""
 
+SHARE_MIN = 0.002
+"""Of the suspects' pull on an hour. The hour names those that have this much, so that a mute can act."""
 _Z_STEPS = np.diff(KNOT_Z, prepend=0.0)
 
 
@@ -61,16 +66,20 @@ def terms_of(rule: Rule, layout: Layout) -> Terms:
 
 
 def index_of(layout: Layout, rules: Sequence[Terms], named: Sequence[Sequence[str]] = ()) -> SeriesIndex:
-    """Lists the series. A rule watches the districts that have its kind: all, or its entry of `named`."""
+    """Lists the series. A rule watches the districts that have its kind: all, or its entry of `named`.
+
+    A rule at a place has its series whatever the place's district has.
+    """
     keys = layout.published.keys
     place = {name: i for i, name in enumerate(dict.fromkeys(name for name, _ in keys))}
-    places = (
-        tuple(
-            place[name] for name, channel in keys if channel == terms.channel and (not only or name in only)
-        )
-        for terms, only in zip(rules, named or [()] * len(rules), strict=True)
-    )
-    return SeriesIndex(tuple(place), tuple(places))
+
+    def watched(terms: Terms, only: Sequence[str]) -> Iterable[str]:
+        if terms.place:
+            return (name for name in only if name in place)
+        return (name for name, channel in keys if channel == terms.channel and (not only or name in only))
+
+    found = map(watched, rules, named or [()] * len(rules))
+    return SeriesIndex(tuple(place), tuple(tuple(place[name] for name in names) for names in found))
 
 
 def judge_of(layout: Layout, keys: Iterable[tuple[Terms, str]]) -> "Judge":
@@ -95,13 +104,17 @@ class Judgement:
     """NaN unless the span has a suspect reading."""
     worst: Floats
     """The end of the bound that is nearest the hazard, at the confidence that an all-clear needs."""
-    pull: Floats
-    """How much nearer the hazard the suspects' readings lie. The published bound has this room too."""
     gapped: Bools
     """Whether the span lacks a window."""
     simulated: Bools
     disputed: Bools
     """Whether its suspects alone keep it from being under, or would make its value over."""
+    safe: Bools
+    """Whether it is under at the confidence that an all-clear needs, even if its suspects are right."""
+
+    def take_from(self, other: "Judgement", chosen: Bools) -> None:
+        for name, column in vars(self).items():
+            column[chosen] = vars(other)[name][chosen]
 
 
 class Judge:
@@ -112,8 +125,7 @@ class Judge:
         self.layout, self.rules, self.index = layout, rules, index
         self.keys = index.keys(rules)
         self.series_of = {(terms.name, name): series for series, (terms, name) in enumerate(self.keys)}
-        rows = np.array([layout.published.row_of[name, terms.channel] for terms, name in self.keys], np.int64)
-        self._watch(rows)
+        self._watch([Watch(terms.place, name, terms.channel) for terms, name in self.keys])
         self.daily = np.flatnonzero([terms.is_daily for terms, _ in self.keys])
         """These series' averages are only the hours from which their `Ledger` makes days."""
         self.threshold = np.array([terms.threshold for terms, _ in self.keys])
@@ -125,7 +137,7 @@ class Judge:
         holds = np.array([windows_in(layout, terms.duration_s) for terms, _ in self.keys])
         self.lag = windows_in(layout, LAG_S) if layout.timing.window_s <= LAG_S else 0
         """How many windows may be without readings because those come late."""
-        self.channel = layout.published.channel[rows]
+        self.channel = self.sampler.channel[self.series_row]
         self._limits = limits_of(layout.kinds)[self.channel].T
         self._averages: list[tuple[Average, Ints]] = []
         for span in np.unique(spans).tolist():
@@ -139,22 +151,21 @@ class Judge:
         self.reach = max((average.reach for average, _ in self._averages), default=1)
         """How many windows a verdict can depend on."""
 
-    def _watch(self, rows: Ints) -> None:
-        """Lists the rows to sample, given each series' district row."""
-        places = [terms.name.partition(AT)[2] for terms, _ in self.keys]
-        sources = self.layout.published.sources_of(rows)
-        totals = np.unique(sources)
-        listed: dict[Watch, int] = {("", row): at for at, row in enumerate(totals.tolist())}
-        found = [
-            [listed.setdefault(watch, len(listed)) for watch in zip(places, each.tolist(), strict=True)]
-            for each in (rows, *sources)
+    def _watch(self, watches: list[Watch]) -> None:
+        """Lists the rows to sample, given what each series watches."""
+        kinds = self.layout.kinds
+        sources = [
+            [each._replace(channel=channel) if kinds[each.channel].derived else each for each in watches]
+            for channel in DERIVED_FROM
         ]
-        self.rows = np.array([row for _, row in listed], np.int64)
-        """The district row of each that is sampled: first those with sensors, and then each watch's."""
-        self.has_sensors = np.arange(len(listed)) < len(totals)
-        self.series_row, self.sources = np.array(found[0], np.int64), np.array(found[1:], np.int64)
+        self.sampler = WatchSampler(self.layout, [*watches, *sources[0], *sources[1]])
+        self.rows = self.sampler.rows
+        place = {watch: at for at, watch in enumerate(self.rows)}
+        found = np.array([[place[watch] for watch in each] for each in (watches, *sources)], np.int64)
+        self.series_row, self.sources = found[0], found[1:]
         """Places in `rows`: each series' own, and the two that it is derived from, or else its own twice."""
-        self.sampler = WatchSampler(self.layout, totals, list(listed)[len(totals) :])
+        self.is_watched = np.isin(range(len(place)), self.sources) & self.sampler.has_sensors
+        """For each of `rows`, whether it is a district's own, with sensors, and some rule goes by it."""
 
     def note(self, window: int, sample: Sample) -> None:
         for average, _ in self._averages:
@@ -173,6 +184,15 @@ class Judge:
         summed = [average.ending_with(window, sample)[0] for average, _ in self._averages]
         return self._spans(summed).take(self.daily)
 
+    def hour_suspects(self, window: int, sample: Sample | None = None) -> list[Shares]:
+        """For each of that `hour`'s spans, whose its `suspects_room` is."""
+        average = next(average for average, series in self._averages if self.daily[0] in series)
+        pulls: dict[int, dict[str, Floats]] = {}
+        for (row, name), terms in average.suspects(window, sample).items():
+            pulls.setdefault(int(average.rows[row]), {})[name] = terms[:2]
+        sources = (dict.fromkeys(pair) for pair in self.sources.T[self.daily].tolist())
+        return [tuple(share for row in rows for share in _shares(pulls.get(row, {}))) for rows in sources]
+
     def off(self, window: int) -> Bools:
         """Which series' rules do not apply to this window, as it starts outside their hours."""
         start_s = self.layout.timing.start_s(window)
@@ -182,43 +202,72 @@ class Judge:
     def judge(self, window: int, sample: Sample | None = None, days: Spans | None = None) -> Judgement:
         """Judges a window by those that were noted. `sample` stands for this one, and is not kept.
 
-        The `daily` series go by `days`, and without those are undecided.
+        The `daily` series go by `days`, and without those are undecided. An average that reaches back before
+        its rule's hours counts only as far as the windows within them bear it out.
         """
-        spans, off = [average.ending_with(window, sample) for average, _ in self._averages], self.off(window)
+        found = self._judge_since(0, window, sample, days)
+        for since, series in self._lately_begun(window).items():
+            within = self._judge_since(since, window, sample, days)
+            ours, theirs = found.judged, within.judged
+            milder = ~(self.excess(theirs["mean"]) >= self.excess(ours["mean"])) & ~np.isnan(ours["mean"])
+            milder = np.where(
+                theirs["verdict"] == ours["verdict"], milder, theirs["verdict"] < ours["verdict"]
+            )
+            found.take_from(within, series & milder)
+        off = self.off(window)
+        found.judged["verdict"][off], found.judged["probability"][off] = Verdict.UNDER.value, np.nan
+        found.disputed[off] = False
+        return found
+
+    def _lately_begun(self, window: int) -> dict[int, Bools]:
+        """By the first window of their hours, the series whose averages reach back before it."""
+        timing, began = self.layout.timing, np.zeros(len(self.rules), np.int64)
+        for at, terms in enumerate(self.rules):
+            hours = None if terms.is_daily else terms.calendar
+            if hours and (began_s := hours.began_s(timing.start_s(window))):
+                first = -timing.window_at(-began_s)
+                began[at] = first * (window - first + 1 < windows_in(self.layout, terms.average_s) + self.lag)
+        if not began.any():
+            return {}
+        began = began.repeat(list(map(len, self.index.places)))
+        return {first: began == first for first in np.unique(began[began > 0]).tolist()}
+
+    def _judge_since(self, since: int, window: int, sample: Sample | None, days: Spans | None) -> Judgement:
+        spans = [average.ending_with(window, sample, since) for average, _ in self._averages]
 
         def judgement(which: int) -> Judgement:
-            whole = self._spans([each[which] for each in spans])
+            whole = self._spans([each[which] for each in spans], window + 1 - since if since else FOREVER)
             if len(self.daily):
                 whole.put(self.daily, days or Spans.blank(len(self.daily)))
-            return self._judgement(whole, off)
+            return self._judgement(whole)
 
         present, arrived = judgement(0) if any(each[1:] for each in spans) else None, judgement(-1)
         if present:
-            chance = present.judged["probability"]
-            ahead = (chance >= AHEAD_CHANCE) & (arrived.judged["verdict"] != Verdict.OVER.value)
-            for name, column in vars(arrived).items():
-                column[ahead] = vars(present)[name][ahead]
+            ahead = present.judged["probability"] >= AHEAD_CHANCE
+            arrived.take_from(present, ahead & (arrived.judged["verdict"] != Verdict.OVER.value))
         return arrived
 
-    def _spans(self, summed: list[tuple[Floats, Floats]]) -> Spans:
-        """The span of each series, from the sums and extremes of each average."""
+    def _spans(self, summed: list[tuple[Floats, Floats]], longest: int = FOREVER) -> Spans:
+        """The span of each series, from the sums and extremes of each average, cut to `longest` windows."""
         whole = Spans.blank(len(self.keys))
         for (average, series), (sums, extremes) in zip(self._averages, summed, strict=True):
-            rolled = self._roll(average, sums.copy(), extremes)
+            rolled = self._roll(average, sums.copy(), extremes, span := min(average.windows, longest))
             whole.put(series, rolled.take(average.rows.searchsorted(self.series_row[series])))
             if len(derived := series[self.sources[0, series] != self.series_row[series]]):
                 own, pair = (
                     average.rows.searchsorted(r[..., derived]) for r in (self.series_row, self.sources)
                 )
-                is_whole = sums[own, rollup.KNOWN_WINDOWS] == average.windows
+                is_whole = sums[own, rollup.KNOWN_WINDOWS] == span
                 given = self.channel[derived], rolled.take(own), rolled.take(pair), is_whole
                 whole.put(derived, derived_spans(self.layout.kinds, *given))
         return whole
 
-    def _judgement(self, whole: Spans, off: Bools) -> Judgement:
+    def _judgement(self, whole: Spans) -> Judgement:
         judged, newest = np.empty(len(self.keys), JUDGED), whole.newest
         value, offsets = self._led_by_results(whole)
-        room = whole.suspects_room * (self.side[:, None] == rollup.SIDES)
+        # Where the suspects are the majority, they may as well be right that there is no hazard.
+        toward = self.side[:, None] == rollup.SIDES
+        room = whole.suspects_room * (toward | whole.outvoted[:, None])
         down, up = ((offsets * self._weights).sum(-1) + room).T
         judged["mean"], judged["observed"] = value, whole.observed
         judged["lo"] = np.maximum(value - down, np.minimum(value, self._limits[0]))
@@ -226,8 +275,8 @@ class Judge:
         # From here on, up is toward the hazard.
         offsets = np.where(self.side[:, None, None] > 0, offsets, offsets[:, ::-1])
         down, up = (offsets * self._weights).sum(-1).T
-        excess, pull = self.excess(value), room.sum(-1)
-        sound, over = (-excess > up) & whole.may_be_under, (excess >= down) & whole.may_be_over
+        excess, pull, back = self.excess(value), room[toward], room[~toward]
+        sound, over = (-excess > up) & whole.may_be_under, (excess >= down + back) & whole.may_be_over
         under = sound & (-excess > up + pull)
         disputed = sound & ~under | (excess < 0) & (excess + pull >= 0)
         judged["verdict"] = Verdict.UNDECIDED.value + over.astype(int) - under
@@ -235,10 +284,9 @@ class Judge:
         # But they may be those of sensors that have since turned suspect, of which a notice tells.
         even = (self.excess(newest) >= 0) & ~disputed
         judged["probability"] = np.maximum(probability_over(excess, offsets), even / 2)
-        judged["verdict"][off], judged["probability"][off] = Verdict.UNDER.value, np.nan
-        disputed[off] = disputed[self.daily] = False  # A notice names the suspects of the present.
         worst = value + self.side * (offsets * self._clear_weights).sum(-1)[:, 1]
-        return Judgement(judged, whole.as_read, worst, pull, whole.gapped, whole.simulated, disputed)
+        safe = under & (self.excess(worst) + pull < 0)
+        return Judgement(judged, whole.as_read, worst, whole.gapped, whole.simulated, disputed, safe)
 
     def _led_by_results(self, rolled: Spans) -> tuple[Floats, Floats]:
         """The mean and offsets. Results that are over are not overridden by a poll that is not.
@@ -263,10 +311,11 @@ class Judge:
         theirs = {(terms.question, name): series for series, (terms, name) in enumerate(keys)}
         return shared_places([theirs.get((terms.question, name), -1) for terms, name in self.keys])
 
-    def _roll(self, average: Average, sums: Floats, extremes: Floats) -> Spans:
-        layout, span = self.layout, average.windows
-        channel = layout.published.channel[self.rows[average.rows]]
-        size, readings = layout.published.size[self.rows[average.rows]], layout.timing.readings
+    def _roll(self, average: Average, sums: Floats, extremes: Floats, span: int) -> Spans:
+        layout, channel = self.layout, self.sampler.channel[average.rows]
+        # An edit may have changed the number of sensors within the span.
+        size = np.maximum(sums[:, rollup.SENSORS], 1) / np.maximum(sums[:, rollup.WINDOWS], 1)
+        readings = layout.timing.readings
         windows = np.maximum(span, sums[:, rollup.WINDOWS])
         observed = sums[:, rollup.COUNT] / (windows * size * readings)
         event = whole_rooms(layout.kinds)[channel]
@@ -278,7 +327,7 @@ class Judge:
         may_be_under = may_be_over & (unseen <= max(allowed, LAG_S // layout.timing.window_s))
         known = np.where(sums[:, rollup.SUSPECT] > 0, sums[:, samples.READ_KNOWN], 0)
         as_read = samples.level(sums[:, samples.READ_TOTAL] / np.where(known, known, np.nan), is_leq(channel))
-        mean, offsets = rolled.mean, self._possible(rolled, sums, windows, channel)
+        mean, offsets = rolled.mean, self._possible(rolled, sums, size * windows, channel)
         if (odd := sums[:, samples.ODD]).any():
             offsets = (
                 offsets + _room(mean, odd / np.maximum(seen + glimpsed, 1)[:, None], channel)[:, :, None]
@@ -287,7 +336,7 @@ class Judge:
         newest = samples.newest(sums, size, channel)
         offsets = np.maximum(offsets, (np.nan_to_num(newest - mean)[:, None] * rollup.SIDES)[:, :, None])
         if (sums[:, samples.POLL.start] > sums[:, samples.HEARD]).any():
-            poll, *polled = samples.polled(sums, span, size, channel, event, mean, results_offsets)
+            poll, *polled = samples.polled(sums, average.windows, size, channel, event, mean, results_offsets)
             mean[poll], offsets[poll] = polled
             void[poll], may_be_under[poll], may_be_over[poll], newest[poll] = False, True, True, np.nan
         room = _room(mean, samples.suspects_pull(sums, size), channel)
@@ -307,11 +356,11 @@ class Judge:
             sums[:, samples.SIMULATED] > 0,
             sums[:, rollup.WINDOWS],
             sums[:, rollup.VERSION],
+            sums[:, samples.SUSPECTS_HEARD] >= np.maximum(sums[:, samples.HEARD], 1),
         )
 
-    def _possible(self, rolled: rollup.Rolled, sums: Floats, windows: Floats, channel: Ints) -> Floats:
+    def _possible(self, rolled: rollup.Rolled, sums: Floats, size: Floats, channel: Ints) -> Floats:
         """The offsets, given that a window which nobody saw cannot lie outside its kind's range."""
-        size = np.maximum(sums[:, rollup.SENSORS], 1) / np.maximum(sums[:, rollup.WINDOWS], 1) * windows
         gap_share = 1 - sums[:, rollup.KNOWN] / size
         if not (gapped := (gap_share > 1e-9) & ~is_leq(channel)).any():
             return rolled.offsets
@@ -323,6 +372,17 @@ class Judge:
     def _knot_weights(self, least: float) -> Floats:
         by_rule = {terms: offsets_at(np.eye(KNOTS), max(least, terms.confidence)) for terms in self.rules}
         return np.array([by_rule[terms] for terms, _ in self.keys]).reshape(-1, 1, KNOTS)
+
+
+def _shares(pulls: dict[str, Floats]) -> Shares:
+    """Those that have little part in it go together, under no name."""
+    if not pulls:
+        return ()
+    shares = np.array(list(pulls.values()))
+    shares /= np.maximum(shares.sum(0), np.finfo(float).tiny)
+    named = shares.max(1) >= SHARE_MIN
+    names, kept = [*compress(pulls, named), ""], [*shares[named], shares[~named].sum(0)]
+    return tuple((name, float(down), float(up)) for name, (down, up) in zip(names, kept, strict=True))
 
 
 def _room(mean: Floats, shift: Floats, channel: Ints) -> Floats:

@@ -219,8 +219,9 @@ class AlertmanagerSender:
                     del firing[identity]
                 continue
             replaced = snapshot.is_fresh(each.district) and snapshot.track(key).level == Level.ALERT
-            over = replaced or (snapshot.is_over(key) if each.is_alert else snapshot.is_fresh(each.district))
-            if over:
+            simulated = "simulated" in post.labels
+            over = snapshot.is_over(key, simulated) if each.is_alert else snapshot.is_fresh(each.district)
+            if replaced or over:
                 del firing[identity]
                 ends = max(post.starts_at, datetime.fromtimestamp(now_s - 1, UTC))
                 yield _resolved(post, post.starts_at, ends, going_on=snapshot.track(key).alert is not None)

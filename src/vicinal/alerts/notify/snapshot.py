@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from vicinal.alerts.notify.progress import Progress
 from vicinal.alerts.settling import HOLD_S_MAX, version_of
-from vicinal.alerts.state import Alert, Event, Key, Link, Step, Track
+from vicinal.alerts.state import Alert, Event, Key, Link, Mark, Step, Track
 from vicinal.alerts.status import STALE_AFTER_S, Head, Status
 from vicinal.alerts.views import AlertView, Verdicts, Views
 
@@ -64,17 +64,19 @@ class Snapshot:
             return self.is_quiet(key)
         if ended.terms is None:
             return ended.district in self.status.heads
-        verdicts = self.verdicts(ended.district)
-        if verdicts is None or (series := verdicts.about(ended, self.views.is_simulated(ended))) is None:
+        verdicts, simulated = self.verdicts(ended.district), self.views.is_simulated(ended)
+        if verdicts is None or (series := verdicts.about(ended, simulated)) is None:
             return False
-        return event != Event.CLEARED or verdicts.is_under(series)
+        if event == Event.CLEARED:
+            return verdicts.is_clear(series, simulated)
+        return verdicts.has(series, Mark.UNLIKELY) or not verdicts.has(series, Mark.OFF)
 
-    def is_over(self, key: Key) -> bool:
-        """Whether an alert with no record on this node can be let go: its rule is under, or has gone."""
+    def is_over(self, key: Key, simulated: bool) -> bool:
+        """Whether an alert with no record on this node can be let go: it would be cleared or withdrawn."""
         verdicts = self.verdicts(key[1])
-        if verdicts is None or (series := verdicts.series(key)) is None:
+        if verdicts is None or (series := verdicts.series(key)) is None or verdicts.has(series, Mark.OFF):
             return self.is_quiet(key)
-        return self.is_quiet(key) and verdicts.is_under(series)
+        return self.is_quiet(key) and verdicts.is_clear(series, simulated or self.views.simulated)
 
     def track(self, key: Key) -> Track:
         return self.status.tracks.get(key) or Track(*key)

@@ -6,9 +6,14 @@ from collections.abc import Sequence
 from contextlib import suppress
 from weakref import WeakKeyDictionary
 
+from msgspec.structs import replace
+
+from vicinal.alerts.judging.assessment import Assessment
 from vicinal.alerts.judging.corrections import corrected_verdicts
+from vicinal.alerts.judging.recent import Recent
 from vicinal.alerts.judging.suspects import SuspectSensors
 from vicinal.alerts.judging.verdicts import Judge, index_of
+from vicinal.alerts.judging.watches import Watch
 from vicinal.alerts.notify import cap
 from vicinal.alerts.records import RecordReader
 from vicinal.alerts.state import Alert, Key, Known, Terms, Track, Verdict, decode
@@ -28,7 +33,8 @@ FOLLOW_S = 5.0
 SETTINGS_S = 2.0
 """How long the node's copy of the settings is taken to stand."""
 
-Corrected = dict[Key, tuple[Verdict, Known]]
+Corrected = dict[Key, tuple[Verdict, Known, bool]]
+"""Each verdict, its numbers, and whether it is clear."""
 
 
 class AlertReader:
@@ -81,7 +87,7 @@ class AlertReader:
             sensors = SuspectSensors(head.summary, layout)
 
             def suspects(terms: Terms, district: str) -> tuple[str, ...]:
-                return sensors.in_district(district, terms.channel)
+                return sensors.names(Watch(terms.place, district, terms.channel))
 
             index = head.state.index or index_of(layout, head.state.rules)
             self._verdicts[head] = Verdicts(head.state, index, suspects if sensors else None)
@@ -103,21 +109,25 @@ class AlertReader:
         if state is None:
             return {}
         if state.index is None:
-            return {(change.rule, change.district): (change.now, change.known) for change in state.changes}
+            return {(each.rule, each.district): (each.now, each.known, False) for each in state.changes}
         judge = Judge(self._layout(head.cell, head.summary), state.rules, state.index)
+        recent = Recent(judge, judge.reach + 1, None)
         for cell, *windows in self._catalog.cells_over(
             max(0, state.window + 1 - judge.reach), state.window + 1
         ):
             if not set(site.cell(cell).districts).isdisjoint(state.index.districts):
-                await self._note(judge, cell, *windows)
-        return corrected_verdicts(judge, state)
+                await self._note(recent, cell, *windows)
+        if not (changed := corrected_verdicts(judge, state)):
+            return {}
+        trial = self.views().simulated
+        marks = Assessment(judge, recent, head.tracks, {}, head.summary, trial, None).marks
+        now = Verdicts(replace(state, marks=marks.tobytes()), state.index, None)
+        return {key: (*each, now.is_clear(judge.series_of[key], trial)) for key, each in changed.items()}
 
-    async def _note(self, judge: Judge, cell: str, first: int, end: int) -> None:
+    async def _note(self, recent: Recent, cell: str, first: int, end: int) -> None:
         def note(entries: Sequence[Entry]) -> None:
             for entry in entries:
-                judge.note(
-                    entry.window, judge.sampler.sample(entry.summary, self._layout(cell, entry.summary))
-                )
+                recent.note(entry.summary, self._layout(cell, entry.summary), None)
 
         for start in range(first, end, SPAN):
             await asyncio.to_thread(note, await self._reads.windows(cell, start, min(start + SPAN, end)))

@@ -77,7 +77,7 @@ export function assess(alerts, { rules, verdicts }, trial) {
  */
 export function assessPast(answer, revised, trial) {
   const verdicts = answer.verdicts.map((each) =>
-    revised && each.corrected ? { ...each.corrected, simulated: each.simulated, clear: each.corrected.verdict === "under" } : { ...each, told: each.level },
+    revised && each.corrected ? { ...each.corrected, simulated: each.simulated } : { ...each, told: each.level },
   );
   const open = (answer.open ?? []).filter(({ terms }) => !terms), notices = (answer.open ?? []).filter(({ type }) => type === "notice");
   const doubts = [answer.stale, answer.unavailable, open, notices].flat();

@@ -1,0 +1,133 @@
+"""What a summary holds of the places that rules name, since alerts read nothing else.
+
+A place's result is kriged by a variogram that the sound sensors chose. In even air that spreads its weight
+over many, so two sensors in the school yard count for little. If those are right and the others differ, the
+air is not even. So a verdict also heeds the *close view*, which is kriged by the sharpest variogram.
+"""
+
+from collections.abc import Iterable
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from vicinal.core.arrays import Floats, Ints
+from vicinal.core.configuration import CellConfiguration
+from vicinal.core.estimates import Reason
+from vicinal.core.kinds import DERIVED_FROM
+from vicinal.core.layout import Layout
+from vicinal.core.places import geocentric_m
+from vicinal.core.rules import Rule
+from vicinal.places.kriging import Neighbourhoods
+from vicinal.places.surface import Network
+from vicinal.results.block import Block, Cause, Doubt, SensorRows, View, Watched
+from vicinal.results.rollup import SIDES
+
+SHARPEST = 0
+"""Among `kriging.VARIOGRAMS`."""
+WEIGHT_MIN = 0.01
+"""A sensor with less has nearer ones between it and the place."""
+
+
+class _Around(NamedTuple):
+    """The places' surroundings, in one channel."""
+
+    spots: Neighbourhoods
+    rows: Ints
+    """The channel's sensor rows."""
+    home: Ints
+
+
+class WatchedPlaces:
+    def __init__(self, layout: Layout, rules: Iterable[Rule]) -> None:
+        self._layout, self._named = layout, sorted({name for rule in rules for name in rule.places})
+        self._xyz_m: Floats = np.zeros((0, 3))
+        self._around: list[_Around] = []
+
+    def of(self, block: Block, rows: SensorRows, configuration: CellConfiguration) -> Watched | None:
+        """`rows` are those of all the configuration's places."""
+        places = configuration.places
+        if not (ids := [name for name in self._named if name in places.index]):
+            return None
+        listed = [places.index[name] for name in ids]
+        self._move_to(places.xyz_m[listed])
+        own = rows.take(np.arange(len(rows.mean)).reshape(-1, len(places))[:, listed].ravel())
+        offsets, sensors = own.sd[:, None, None] * own.curves[own.shape], _Sensors(block, self._layout)
+        pairs, shifts = [], []
+        for first, around in zip(range(0, len(offsets), len(ids)), self._around, strict=False):
+            part, (near, weights) = slice(first, first + len(ids)), sensors.weights(around)
+            reach = np.nan_to_num((sensors.ends(near, weights) - own.mean[part, None]) * SIDES)
+            offsets[part] = np.maximum(offsets[part], reach[:, :, None])
+            shift = (weights * sensors.excess(near, own.mean[part])).T
+            place, neighbour = np.nonzero(shift)
+            pairs.append([first + place, self._layout.row_sensor[near[neighbour, place]]])
+            shifts.append(shift[place, neighbour])
+        if configuration.level < 3:
+            return Watched(ids, own.mean, offsets)
+        homes = dict(zip(self._layout.channels.tolist(), (each.home for each in self._around), strict=True))
+        home = [
+            homes[each if each in homes else DERIVED_FROM[0]] for each in self._layout.place_channels.tolist()
+        ]
+        columns = np.hstack(home).astype(np.int32), np.hstack(pairs).astype(np.int32)
+        return Watched(ids, own.mean, offsets, *columns, np.hstack(shifts).astype(np.float32))
+
+    def _move_to(self, xyz_m: Floats) -> None:
+        if np.array_equal(xyz_m, self._xyz_m):
+            return
+        layout, found = self._layout, []
+        for channel in layout.channels.tolist():
+            rows = np.flatnonzero(layout.row_channel == channel)
+            sensors, members = layout.row_sensor[rows], layout.row_is_member[rows]
+            at, home = (
+                geocentric_m(layout.city.lat[sensors], layout.city.lon[sensors]),
+                np.full(len(xyz_m), -1),
+            )
+            if members.any():
+                home = layout.row_total[rows[members][KDTree(at[members]).query(xyz_m)[1]]]
+            found.append(_Around(Network(at).around(xyz_m), rows, home))
+        self._xyz_m, self._around = xyz_m, found
+
+
+class _Sensors:
+    """A block's sensor rows, as the close view takes them."""
+
+    def __init__(self, block: Block, layout: Layout) -> None:
+        self._block, self._layout, screened = block, layout, block.view(View.SCREENED)
+        self._known = screened.reason == Reason.KNOWN.value
+        self._mean = np.where(self._known, screened.mean, np.nan)
+
+    def weights(self, around: _Around) -> tuple[Ints, Floats]:
+        """(neighbours, places): the sensor rows around each place, suspects too, and their shares."""
+        used = self._known.copy()
+        used[self._block.summary.suspects.row] = True
+        around.spots.use(used[around.rows])
+        near, weights = around.rows[around.spots.near], around.spots.solution(SHARPEST)[:-1]
+        weights = np.where((weights >= WEIGHT_MIN) & used[near], weights, 0)
+        return near, weights / weights.sum(0).clip(WEIGHT_MIN)
+
+    def ends(self, near: Ints, weights: Floats) -> Floats:
+        """(places, 2): the lowest and the highest close view, with or without the odd and doubted sensors."""
+        standing, size, sensor = self._block.standing, len(self._layout.city), self._layout.row_sensor[near]
+        (strikes, cause, _), (doubt, instead) = standing.spread(size), standing.doubts(size)
+        known, believed = self._known[near], cause[sensor] == 0
+        values, weights = np.nan_to_num(self._mean[near]), weights * known
+        weights = weights / np.where(weights.any(0), weights.sum(0), np.nan)
+        odd, doubted = (strikes[sensor] > 0) & believed, ~np.isin(doubt[sensor], (Doubt.NONE, Doubt.REMOTE))
+        plain = known & ~odd & ~doubted
+        others = (values * plain).sum(0) / np.where(plain.any(0), plain.sum(0), np.nan)
+        other = np.select([doubted & believed, odd], [instead[sensor], others], np.nan)
+        views = [(weights * each).sum(0) for each in (values, np.where(np.isnan(other), values, other))]
+        return np.sort(np.column_stack(views))
+
+    def excess(self, near: Ints, place: Floats) -> Floats:
+        """How far each unmuted suspect's reading lies above its estimate, or else the `place`'s mean."""
+        return np.nan_to_num(self._suspects_read[near] - np.where(self._known[near], self._mean[near], place))
+
+    @cached_property
+    def _suspects_read(self) -> Floats:
+        suspects, found = self._block.summary.suspects, np.full(len(self._mean), np.nan)
+        if suspects.last_read is not None:
+            read = np.where(np.isnan(suspects.last_read), suspects.read, suspects.last_read)
+            found[suspects.row] = np.where(suspects.cause == Cause.MUTED, np.nan, read)
+        return found
