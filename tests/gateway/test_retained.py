@@ -1,6 +1,7 @@
 """A retained message that comes again is no new reading, and a device that retains still counts."""
 
 import asyncio
+import time
 
 import pytest
 import uvloop
@@ -12,14 +13,14 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.retained import RetainedCopies
 
 
-def counted(messages, retains=True):
+def counted(messages, retains=True, stated_s=0):
     """The times of those that count, on a site with a period of 10 s."""
     copies, kept, times = RetainedCopies(10), None, []
     for now_s in range(max(messages) + 1):
         if copies.to_ask(now_s) and kept:
             assert copies.take_answer("t", kept)
         if (payload := messages.get(now_s)) and not copies.is_copy("t", payload, now_s):
-            copies.note("t", payload, False, now_s)
+            copies.note("t", payload, False, now_s, stated_s)
             kept = payload if retains else None
             times.append(now_s)
     return times
@@ -50,6 +51,10 @@ def test_a_device_that_is_back_with_its_old_value_counts_once_it_keeps_its_pace(
     assert counted(dict.fromkeys([0, 100, 110, 120, 130], b"8")) == [0, 120, 130]
 
 
+def test_a_steady_device_that_keeps_its_stated_period_always_counts():
+    assert counted(dict.fromkeys(range(0, 300, 30), b"8"), stated_s=30) == list(range(0, 300, 30))
+
+
 def test_a_quick_device_that_is_back_counts_too():
     assert counted(dict.fromkeys([0, 100, 101, 102, 103], b"8")) == [0, 102, 103]
 
@@ -74,12 +79,36 @@ def test_a_copy_is_known_with_no_word_from_a_bridge(tmp_path, topic):
                     publish(broker, 33)
                     await asyncio.sleep(0.5)
             await asyncio.sleep(4)
-            before = core.counters.copy()
+            before, withheld = core.counters.copy(), core.filing.quarantine.filings
             publish(broker, 33)
             await until(lambda: core.counters["undated"] > before["undated"])
             assert core.counters["readings"] == before["readings"]
+            assert core.filing.quarantine.filings == withheld + 1
             publish(broker, 34)
             await until(lambda: core.counters["readings"] > before["readings"])
+
+    with Mosquitto(tmp_path) as broker:
+        uvloop.run(story(broker))
+
+
+@needs_mosquitto
+def test_the_brokers_queue_outlasts_a_change_of_the_topic(tmp_path):
+    centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
+
+    def send(broker, topic, second):
+        broker.publish(topic, [{"n": "s000", "t": start_s + second, "v": 20}])
+
+    async def story(broker):
+        async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/old") as core:
+            await until(lambda: send(broker, "old", 0) or core.counters["readings"])
+        send(broker, "old", 1)
+        async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/new") as core:
+            await until(lambda: core.counters["readings"] == 1)
+            await until(lambda: b"old" not in (core.spool.data_dir / "session").read_bytes())
+            send(broker, "old", 2)
+            broker.publish("new", "the last")
+            await until(lambda: core.counters["bad_messages"])
+            assert core.counters["readings"] == 1
 
     with Mosquitto(tmp_path) as broker:
         uvloop.run(story(broker))

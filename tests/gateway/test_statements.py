@@ -3,6 +3,7 @@
 import json
 import random
 
+import msgspec
 import pytest
 
 from tests.gateway.pole import ROSTER, START, Pole
@@ -235,3 +236,10 @@ def test_a_fast_sensors_equal_readings_all_count_after_a_pause(tmp_path, monkeyp
             pole.post([each])
         pole.run(20)
         assert [pole.result(sensor, START + at) for at in (5, 10)] == [(5, 38), (5, 38)]
+
+
+def test_half_a_surrogate_pair_stops_no_batch(receiver):
+    taker = receiver(format="json")
+    read(taker, [{"id": "kiosk \ud83d", "pm25": 8}, {"id": "pier:dust", "pm25": 8, "\ud83d \\ud83d 😀": 1}])
+    taker.keep_names()
+    assert b"kiosk" in msgspec.msgpack.encode([taker.core.dropped(), taker.core.notices.current()])

@@ -12,6 +12,11 @@ NAMES_MAX = 64
 TEXT_MAX = 300
 
 
+def sendable(text: str) -> str:
+    """Short enough for a batch, and sure to be UTF-8, as a file's name or a sender's text may not be."""
+    return text[:TEXT_MAX].encode(errors="backslashreplace").decode()[:TEXT_MAX]
+
+
 @dataclass
 class _Loss:
     count: int = 0
@@ -29,7 +34,7 @@ class Losses:
     def add(self, cause: str, name: str, count: int = 1) -> None:
         """`cause` is a sentence that can follow a number."""
         names = self._losses.setdefault(cause, {})
-        loss = names.pop(name := name[:TEXT_MAX], None) or (
+        loss = names.pop(name := sendable(name), None) or (
             names.pop(next(iter(names))) if len(names) >= NAMES_MAX else _Loss()
         )
         loss.count, loss.told_s = loss.count + count, math.inf

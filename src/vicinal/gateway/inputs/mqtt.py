@@ -6,7 +6,6 @@ queued QoS 0 messages may have jammed the broker's window.
 
 import asyncio
 import contextlib
-import hashlib
 import math
 import socket
 import ssl
@@ -34,6 +33,7 @@ from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
 from vicinal.gateway.inputs.retained import RetainedCopies
 from vicinal.gateway.inputs.saver import Saver
 from vicinal.gateway.inputs.settings import MqttSettings, broker_of
+from vicinal.gateway.inputs.subscription import Subscription
 from vicinal.gateway.intake import Taken
 from vicinal.gateway.memo import Memo
 from vicinal.site.settings import authority
@@ -66,6 +66,8 @@ class _Connection:
     granted: bool = False
     """Whether its first subscription has been answered. The client's thread sets it."""
     subscribed: bool = False
+    leaving: int | None = None
+    """The packet that ends the session's former subscriptions."""
     open: bool = True
     stopped_s: float = -math.inf
     """For the first after a clean stop: what the broker has queued was published after this."""
@@ -109,9 +111,8 @@ class Subscriber:
         self._unacknowledged, self._wide = 0, False
         self._newest: Taken | None = None
         self._narrow, self._attempted, self._may_jam = asyncio.Event(), asyncio.Event(), True
-        # A new topic gets a new session, as the old one would keep its subscription.
-        name = hashlib.sha256(f"{receiver.own(core.site)} {core.gateway} {broker.topic}".encode()).hexdigest()
-        self._name, self._tls = f"vicinal{name[:16]}", None
+        self._subscription, self._tls = Subscription(receiver, broker), None
+        self._name = self._subscription.client_id
         self._session = f"{boot_id()} {broker.host} {broker.port} {self._name}"
         self._stop: Memo[dict[str, float]] = Memo(
             core.spool.data_dir / receiver.own("mqtt"), dict[str, float], core.notices
@@ -249,11 +250,13 @@ class Subscriber:
         if message.retain and self._copies.take_answer(topic, payload):
             return None
         copy = not message.retain and self._copies.is_copy(topic, payload, came_s)
-        retained = bool(message.retain) or copy
+        forwarded = self._may_be_forwarded(came_s)
+        # With no sign of a bridge, a copy may be a steady device's new reading, and so is withheld.
+        retained = bool(message.retain) or (copy and forwarded)
         received_s = now_s - (elapsed_s() - came_s)
         age_s = came_s - connection.freshness.published_after_s
         core = self._receiver.core
-        fresh = not self._may_be_forwarded(came_s) and (
+        fresh = not (forwarded or copy) and (
             is_datable(age_s, received_s, self._probe_gap_s + AGE_S_MAX, core.timing)
             or (
                 core.clock_check.verified
@@ -263,7 +266,7 @@ class Subscriber:
         content = Message(payload, received_s, topic, retained or bool(message.dup) or not fresh, retained)
         parsed = self._receiver.parse(content, bool(self._settings.shared))
         if parsed.lacks_time and not copy and self._settings.undated == "check":
-            self._copies.note(topic, payload, retained, came_s)
+            self._copies.note(topic, payload, retained, came_s, self._receiver.period_s(parsed))
         self._receiver.hold(content, parsed)
         found = parsed.readings or parsed.undated
         return self._receiver.take(parsed, now_s, kept=message.qos > 0) if found else None
@@ -335,6 +338,8 @@ class Subscriber:
         self._probe()
 
     def _answered(self, connection: _Connection, packet: int, came_s: float) -> None:
+        if packet == connection.leaving:
+            self._subscription.forget_former()
         self._in_doubt = not connection.freshness.answered(packet, came_s)
 
     def _pass(self, event: Callable[[], None]) -> None:
@@ -382,6 +387,8 @@ class Subscriber:
             self._tell(f"refuses the topic {self._broker.topic!r}")
         elif self._drops < DROPS_MAX:
             self._pass(partial(self._notices.withdraw, self._receiver.own("broker")))
+        if not reasons[0].is_failure and self._subscription.former:
+            self._connection.leaving = client.unsubscribe(self._subscription.former)[1]
         self._pass(partial(self._subscribed, self._connection))
 
     def _on_answer(self, _client: Client, _data: Any, packet: int, *_: Any) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import re
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -16,6 +17,8 @@ from vicinal.site.gateway_file import GatewayFile
 
 MESSAGE_BYTES_MAX = 256 << 10
 _TEXT_OR_NAN = re.compile(r'("(?:[^"\\]++|\\.)*+"?)|[-+]?\b(?:nan|inf(?:inity)?)\b', re.IGNORECASE)
+_ESCAPE = re.compile(r"(\\ud[89ab]\w\w\\ud[c-f]\w\w|\\\\)|\\ud[89a-f]\w\w", re.IGNORECASE)
+"""Half a surrogate pair, which JSON allows and no UTF-8 can hold, unless it is the first group."""
 _EUI = re.compile(r"(?<![0-9a-z])[0-9a-f]{2}(?:[:-]?[0-9a-f]{2}){5,7}(?![0-9a-z])", re.IGNORECASE)
 """An EUI-64 or a MAC address, which may be part of a name such as `urn:dev:mac:0024befffe804ff1:dust`."""
 
@@ -34,6 +37,7 @@ class Message(NamedTuple):
         if len(self.payload) > MESSAGE_BYTES_MAX:
             raise InputError(f"a message has {MESSAGE_BYTES_MAX:,} bytes at most, not {len(self.payload):,}")
         text = self.payload.decode("utf-8-sig", "replace").rstrip("\0")
+        text = _ESCAPE.sub(lambda found: found[1] or "\N{REPLACEMENT CHARACTER}", text)
         try:
             return json.loads(_TEXT_OR_NAN.sub(lambda found: found[1] or "null", text))
         except (ValueError, RecursionError) as error:
@@ -112,6 +116,12 @@ class Sensors:
             )
             if traits.reading_type is ReadingType.MEAN_START
         }
+
+    def period_s(self, sensor: str) -> int:
+        """The shortest `reading_period_s` that the newest list states for it, or zero."""
+        roster = self._terms[-1].roster
+        own = roster.traits[bisect_left(roster.sensors, sensor) : bisect_right(roster.sensors, sensor)]
+        return min((Traits.unpacked(each).period_s for each in own), default=0)
 
     def kinds_at(self, sensor: str, time_s: float) -> dict[str, KindSpec]:
         """By name. Empty if the gateway did not have the sensor then, nor at the end of a mean from then."""

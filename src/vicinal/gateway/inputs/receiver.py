@@ -124,6 +124,10 @@ class Receiver:
             if self._sensors.still_has(name) or not shared
         ]
 
+    def period_s(self, parsed: Parsed) -> int:
+        """The time between such messages, if the sensor list states it."""
+        return min((self._sensors.period_s(each.device) for each in parsed.contents), default=0)
+
     def _follow_file(self) -> None:
         if self.core.file is not self._file:
             self._file, self._sensors = self.core.file, Sensors(self.core.file)

@@ -30,6 +30,7 @@ class _Topic:
     asked: bool = False
     copied_s: float = -math.inf
     repeats: int = 0
+    stated_s: float = 0.0
 
 
 class RetainedCopies:
@@ -39,8 +40,8 @@ class RetainedCopies:
         self._period_s = period_s
         self._topics: dict[str, _Topic] = {}
 
-    def note(self, name: str, payload: bytes, retained: bool, now_s: float) -> None:
-        """Call it for each such message, unless it is an answer or a copy."""
+    def note(self, name: str, payload: bytes, retained: bool, now_s: float, stated_s: float = 0.0) -> None:
+        """Call it for each such message but answers and copies. `stated_s` is its device's period."""
         topic, digest = self._topics.get(name), hash(payload)
         if retained and topic:
             topic.copy = digest
@@ -49,6 +50,8 @@ class RetainedCopies:
         elif len(self._topics) < TOPICS_MAX:
             old = _Topic(digest, -math.inf, copy=digest, asked=True)
             self._topics[name] = old if retained else _Topic(digest, now_s)
+        if name in self._topics:
+            self._topics[name].stated_s = stated_s
 
     def to_ask(self, now_s: float) -> list[str]:
         """The topics that have fallen silent, each once. Subscribing to one brings its retained message."""
@@ -76,7 +79,7 @@ class RetainedCopies:
         return topic.repeats < REPEATS_MIN
 
     def _gap_s(self, topic: _Topic) -> float:
-        return max(self._period_s, min(topic.gaps_s))
+        return max(self._period_s, topic.stated_s, min(topic.gaps_s))
 
     def _is_late(self, topic: _Topic, now_s: float) -> bool:
         return now_s - topic.new_s > OVERDUE_GAPS * self._gap_s(topic)
