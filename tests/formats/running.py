@@ -13,7 +13,10 @@ import tarfile
 import time
 import urllib.error
 import urllib.request
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from unittest.mock import patch
+
+from vicinal.testing.minio import Minio
 
 NODES = ("n1", "n2", "n3")
 PORTS = range(4000, 10_000)
@@ -157,7 +160,18 @@ class Running:
         return [row | {name: float(row[name]) if row[name] else None for name in NUMBERS} for row in rows]
 
 
-def pack(root, path, now_s):
+@contextmanager
+def with_store(root):
+    """Serves `root/objects` as the site's archive, to the processes that are started meanwhile."""
+    with Minio(root / "store" / "minio") as store, patch.dict(os.environ, AWS_ENDPOINT_URL=store.endpoint):
+        store.write_keys(root / "site")
+        bucket = store.bucket()
+        for path in (path for path in root.glob("objects/**/*") if path.is_file()):
+            bucket.put(str(path.relative_to(root / "objects")), path.read_bytes())
+        yield store
+
+
+def pack(root, path, now_s, *more):
     """Writes a fixture."""
 
     def anonymous(entry):
@@ -165,7 +179,7 @@ def pack(root, path, now_s):
         return entry
 
     with tarfile.open(path, "w:xz", preset=8) as archive:
-        for name in ("site", "backup", "expected.json"):
+        for name in ("site", "backup", "expected.json", *more):
             archive.add(root / name, name, filter=anonymous)
 
 

@@ -16,9 +16,11 @@ from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.settings import PayloadSettings
 
 SAMPLES = Path(__file__).parent / "released"
+EARLIER = "a3f2484", "0.3.2", "c7dd648"
+"""Their files say too little to correct a drift by."""
 
 
-@pytest.fixture(params=["a3f2484", "0.3.2", "c7dd648"])
+@pytest.fixture(params=[*EARLIER, "4dece0a"])
 def pole(request, tmp_path, monkeypatch):
     pole = Pole(tmp_path / "before", monkeypatch, Timing(10, 1))
     pole.folder = tmp_path / "data"
@@ -31,6 +33,22 @@ def pole(request, tmp_path, monkeypatch):
     return pole
 
 
+@pytest.mark.parametrize("pole", ["4dece0a"], indirect=True)
+def test_a_confirmed_message_in_its_log_counts_once(pole):
+    settle(pole)
+    assert pole.result("s005", START - 7200) == (10, 47)
+
+
+@pytest.mark.parametrize("pole", ["4dece0a"], indirect=True)
+def test_the_drifted_backlog_is_dated_or_withheld(pole):
+    settle(pole)
+    assert max(map(abs, errors_s(pole, 100, 500).values())) <= 2
+    pole.core.clock_check.release({each.name: 0.0 for each in pole.core.clock_check.periods().values()})
+    settle(pole)
+    assert all(pole.result("s001", START + at_s) for at_s in range(110, 490, 10))
+
+
+@pytest.mark.parametrize("pole", EARLIER, indirect=True)
 def test_the_drifted_backlog_is_withheld(pole):
     settle(pole)
     assert set(errors_s(pole, 100, 500).values()) <= {0} and pole.core.withheld() > 30

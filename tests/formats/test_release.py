@@ -20,11 +20,12 @@ from vicinal.gateway.spool.records import UNNAMED_MAGIC
 
 pytestmark = pytest.mark.live
 FIXTURE = Path(__file__).parent / "released" / "08ca50a.tar.xz"
+RELEASES = "08ca50a", "f1a5c4b", "d22ccaa", "a3f2484", "1200057", "c7dd648", "4dece0a-level-1", "4dece0a"
 LASTING = ("type", "id", "rule", "district", "severity", "state", "opened", "closed", "terms")
 """Of an open alert. The rest moves on with each new window."""
 
 
-@pytest.fixture(params=["08ca50a", "f1a5c4b", "d22ccaa", "a3f2484", "1200057", "c7dd648"])
+@pytest.fixture(params=RELEASES)
 def expected(request, tmp_path):
     shutil.unpack_archive(FIXTURE.with_name(f"{request.param}.tar.xz"), tmp_path)
     return json.loads((tmp_path / "expected.json").read_text())
@@ -55,7 +56,7 @@ def as_now(old, new):
     start, end = (datetime.fromisoformat(old[name]) for name in ("window_start", "window_end"))
     if end - start < timedelta(hours=1):
         return old
-    old = old | {"version": old["version"] + 2**40}
+    old = old | {"version": old["version"] % 2**40 + 2**40}
     if (old["stat"], old["status"]) == ("sum", "partial") and new["mean"] < old["mean"] * 0.999:
         assert new["lo"] <= new["mean"] and new["lo"] <= old["lo"] and same(old["hi"], new["hi"]), (old, new)
         return old | {"mean": new["mean"], "lo": new["lo"]}

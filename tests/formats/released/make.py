@@ -1,6 +1,7 @@
 """Wrote each later release's fixture, with nothing but that commit's programs.
 
 From this repository's root: `CHECKOUT/.venv/bin/python -m tests.formats.released.make COMMIT`.
+A further argument is an earlier release's `vicinal`, which then makes the site, at its own level.
 It takes about four minutes. A released fixture is never written again.
 
 The archive has the parts of `08ca50a.tar.xz`. Its site has an hour of history, of which the last 150 s ran
@@ -69,10 +70,10 @@ def write_list(path, calibrated=()):
     return path
 
 
-def run_live(root):
+def run_live(root, founder):
     """Returns the time at which it stopped."""
     listed = write_list(root / "first.csv")
-    subprocess.run([sys.executable, "-m", "vicinal", "init", root / "site", "--sensors", listed], check=True)
+    subprocess.run([*founder, "init", root / "site", "--sensors", listed], check=True)
     (root / "site" / "alerts.toml").write_text(RULES)
     commands = {
         LIVE + 2: ("apply", "--sensors", write_list(root / "second.csv", ["g0-0"])),
@@ -175,12 +176,12 @@ def record(root, now_s):
     (root / "expected.json").write_text(json.dumps(expected, separators=(",", ":")))
 
 
-def main(commit):
+def main(commit, *founder):
     with tempfile.TemporaryDirectory() as folder:
         root = Path(folder)
-        record(root, now_s := run_live(root))
+        record(root, now_s := run_live(root, founder or (sys.executable, "-m", "vicinal")))
         pack(root, Path(__file__).with_name(f"{commit}.tar.xz"), now_s)
 
 
 if __name__ == "__main__":
-    main(sys.argv[1])
+    main(*sys.argv[1:])

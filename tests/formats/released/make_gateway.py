@@ -2,6 +2,7 @@
 
 Run it in the checkout of the release that is to write them, with `PYTHONPATH=.`. The gateway boots an hour
 slow and is set right. Then it drifts by 20 s in an outage, is set again, and hears two unknown sensors.
+From 4dece0a on, it then confirms a message that only its log has.
 """
 
 import asyncio
@@ -39,6 +40,7 @@ if __name__ == "__main__":
         strangers.hold(Message(pack, pole.true_s, "city/up"), None)
         asyncio.run(strangers.save())
         pole.stop()
+        pole.post([("s005", START - 7200 + second + 0.5, 47) for second in range(10)])
         Path(folder, "machine.json").write_text(json.dumps([pole.true_s, pole._booted_s, pole._boots]))
         with tarfile.open(sys.argv[1], "w:xz") as archive:
             archive.add(folder, ".")

@@ -1,0 +1,33 @@
+"""Real nodes and SQL read a release's archive as it did. `released/make_archive.py` says what that holds."""
+
+import itertools
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.formats.running import NODES, Running, to_rows, with_store
+from tests.formats.test_release import same
+
+pytestmark = [pytest.mark.live, pytest.mark.skipif(not shutil.which("minio"), reason="needs minio")]
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_its_hot_evicted_and_expired_hours_read_the_same(tmp_path, restored):
+    shutil.unpack_archive(Path(__file__).parent / "released" / "4dece0a-archive.tar.xz", tmp_path)
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    with with_store(tmp_path), Running(tmp_path, expected["now_s"]) as site:
+        assert {query: site.run("sql", query) for query in expected["sql"]} == expected["sql"]
+        if restored:
+            shutil.rmtree(site.site / "data")
+            for node in NODES:
+                site.run("restore", tmp_path / "backup", "--node", node)
+        site.start(*NODES)
+        if restored:
+            for node in NODES:
+                site.get("/healthz", node)
+            site.run("apply")
+        for (path, columns), node in zip(expected["results"].items(), itertools.cycle(NODES)):
+            assert same(to_rows(columns), site.rows(path, node)), path
+        assert {query: site.run("sql", query) for query in expected["sql"]} == expected["sql"]
