@@ -24,6 +24,21 @@ def test_a_blank_node_is_not_ready_though_its_newest_window_is_confirmed(tmp_pat
         rig.get("/readyz", "n2")
 
 
+def test_a_disk_that_may_be_old_holds_up_a_rollout_until_it_has_caught_up(tmp_path, monkeypatch):
+    async def status(protocol, original=Protocol.status):
+        own = await original(protocol)
+        return replace(own, cells=[replace(cell, caught_up=own.node != "n1") for cell in own.cells])
+
+    monkeypatch.setattr(Protocol, "status", status)
+    with Rig(tmp_path / "site") as rig:
+        rig.publish(W)
+        assert "yet to catch up" in rig.get("/readyz", expect=503)["detail"]
+        rig.cut.add("n3")
+        rig.get("/readyz")
+        rig.get("/readyz?rollout=true", expect=503)
+        rig.get("/readyz?rollout=true", "n2")
+
+
 def test_a_node_stays_ready_when_one_of_its_cells_loses_its_other_replicas(tmp_path):
     with Rig(tmp_path / "site", nodes=6, city=small_city(10), sensors_max=12) as rig:
         rig.publish(W)

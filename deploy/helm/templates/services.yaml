@@ -24,4 +24,5 @@ metadata:
   labels: {{- include "vicinal.labels" . | nindent 4 }}
 spec:
   clusterIP: None
+  publishNotReadyAddresses: true
   selector: {{- include "vicinal.labels" . | nindent 4 }}

@@ -59,7 +59,7 @@ spec:
           # Not /safe-to-stop, which fails on every peer of a node that is down.
           readinessProbe:
             httpGet:
-              path: /readyz
+              path: /readyz?rollout=true
               port: readers
               scheme: {{ ternary "HTTPS" "HTTP" (dig "reader_tls" true $settings) }}
             periodSeconds: 5

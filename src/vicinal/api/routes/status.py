@@ -9,7 +9,8 @@ from aiohttp import web
 
 from vicinal.aio import Background, first_good
 from vicinal.api.history.silence import silent_since
-from vicinal.api.http.routing import TEXT, Route, json_response
+from vicinal.api.http.params import flag_of
+from vicinal.api.http.routing import TEXT, Param, Route, json_response
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.requests import Fetch
@@ -24,6 +25,9 @@ PROBE_STAGGER_S = 0.2
 SILENCE_WAIT_S = 5.0
 CROWDED_WAIT_S = 0.5
 """Behind a queue of heavy reads, the status goes out without the silent gateways."""
+ROLLOUT = Param(
+    "rollout", "Fail until the node has caught up, even if that waits for a peer", {"type": "boolean"}
+)
 
 
 async def status(node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -75,8 +79,8 @@ async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
     try:
         async with asyncio.timeout(Fetch.deadline_s):
             own = await node.replica_status()
-            if blank := _settled(node, [cell.cell for cell in own.cells if cell.blank]):
-                raise Unavailable(f"node {node.name} has yet to catch up with cell {', '.join(blank)}")
+            if behind := _settled(node, _behind(node, own, flag_of(request, ROLLOUT.name))):
+                raise Unavailable(f"node {node.name} has yet to catch up with cell {', '.join(behind)}")
             await _confirm_reads(node, own)
     except TimeoutError:
         raise Unavailable(f"node {node.name} hears no majority") from None
@@ -88,6 +92,22 @@ async def safe_to_stop(node: ReadNode, request: web.Request) -> web.StreamRespon
     if reasons := await node.upstream.obstacles_to_stopping():
         raise Unavailable(f"node {node.name} is not safe to stop: {'; '.join(reasons)}")
     return json_response({"node": node.name})
+
+
+def _behind(node: ReadNode, own: NodeStatus, rollout: bool) -> list[str]:
+    """The cells that it has not caught up with since it started, on a disk that may be an old copy.
+
+    While that waits for a node which is down, readers may come, but no rollout may go on.
+    """
+    membership, blank = node.site.membership, {cell.cell for cell in own.cells if cell.blank}
+    done = {*own.caught_up, *(cell.cell for cell in own.cells if cell.caught_up)}
+
+    def can_finish(cell: str) -> bool:
+        donors = {*membership.replicas[cell], *membership.pool.sources(cell)} - {node.name}
+        return all(map(own.peers.get, donors))
+
+    held = (cell.id for cell in node.site.cells_of(node.name))
+    return [cell for cell in held if cell in blank or (cell not in done and (rollout or can_finish(cell)))]
 
 
 def _settled(node: ReadNode, cells: list[str]) -> list[str]:
