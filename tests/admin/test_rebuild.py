@@ -1,13 +1,19 @@
 """The edit that `vicinal rebuild` makes, and the moves that follow from it."""
 
+import asyncio
+import time
+
 import pytest
 
-from tests.admin.editing import settle
+from tests.admin.editing import decide, proposed, settle
 from tests.admin.test_zones import make, zones_of_cells
 from vicinal.admin import rebuild
+from vicinal.admin.imposing import lacks_quorum
 from vicinal.admin.nodes import chosen_nodes
 from vicinal.admin.request import Request
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.node.cluster.failure_detector import FailureDetector
+from vicinal.node.cluster.healing_status import healing_warnings
 from vicinal.node.messages.cluster import News
 from vicinal.site.auth.ca import Authority
 from vicinal.site.plan import Configuration, Contents, pack_configuration, write_packed
@@ -32,7 +38,7 @@ def lose(site, *lost, added=0):
 
 def test_spares_of_the_lost_nodes_zones_take_their_places(tmp_path):
     site = make(tmp_path, 9, zones=list("aabbccabc"), spares=3)
-    assert not rebuild._lacks_quorum(site, rebuild.Loss(("n1", "n3")))
+    assert not lacks_quorum(site, ("n1", "n3"))
     header = lose(site, "n1", "n3")
     assert {frozenset(nodes) for nodes in header.reassigned.values()} == {frozenset({"n5", "n7", "n8"})}
     assert (zones_of_cells(site), site.newest.pool.spares) == ({"abc"}, ("n9",))
@@ -65,3 +71,40 @@ def test_without_the_registrars_it_needs_every_other_node(tmp_path):
     site = make(tmp_path)
     with pytest.raises(Unavailable, match="n6 did not"):
         rebuild._check(site, rebuild.Loss(("n1", "n2")), ["n3", "n4", "n5"])
+
+
+def test_it_leaves_two_zones_only_for_a_cell_that_has_stopped_and_the_site_then_takes_changes(tmp_path):
+    async def warnings():
+        return str(healing_warnings(site.membership, FailureDetector("n1")))
+
+    site = make(tmp_path, zones=list("aabbcc"))
+    with pytest.raises(InputError, match="two zones"):
+        lose(site, "n5", "n6")
+    lose(site, "n3", "n5", "n6")
+    assert proposed(site).lines == [] and "two replicas in one zone" in asyncio.run(warnings())
+
+
+@pytest.mark.parametrize("wrong", ["operator", "survivor"])
+def test_one_slow_clock_leaves_no_published_window_without_a_floor(tmp_path, monkeypatch, wrong):
+    site, loss = make(tmp_path, 5, spares=2), rebuild.Loss(("n1", "n2"), ("a.invalid:1", "b.invalid:1"))
+    monkeypatch.setattr(time, "time", lambda: NOW_S - 3600 * (wrong == "operator"))
+    news = {"n3": News(NOW_S - 3600 * (wrong == "survivor"), None, None)}
+    nodes = chosen_nodes(site, Request(lost=loss.nodes, add_nodes=loss.added))
+    assert rebuild._header(site, loss, nodes, news).pool.rebuilds[-1].until_s > NOW_S
+
+
+def test_a_retired_registrar_that_then_dies_can_still_be_given_up(tmp_path):
+    site, added, absent = make(tmp_path, 3), ("heir.invalid:8400",), frozenset({"n1"})
+    decide(site, 100, add_nodes=added, retire_nodes=("n1",))
+    assert not rebuild._is_under_way(site, rebuild.Loss(("n1",)))
+    assert proposed(site, add_nodes=added, retire_nodes=("n1",), absent=absent).lines
+    assert decide(site, 101, lost=("n1",), absent=absent).lines
+    assert "n1" not in site.registrars and not proposed(site, lost=("n1",), absent=absent).lines
+    assert rebuild._is_under_way(site, rebuild.Loss(("n1",)))
+
+
+def test_giving_up_a_cells_second_copy_is_left_to_a_rebuild(tmp_path):
+    site = make(tmp_path, 5, spares=2)
+    decide(site, 100, lost=("n1",), absent=frozenset({"n1"}))
+    with pytest.raises(InputError, match="vicinal rebuild --lost n2"):
+        proposed(site, lost=("n2",), absent=frozenset({"n1", "n2"}))

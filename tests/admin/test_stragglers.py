@@ -1,10 +1,14 @@
 """`--hand-over` names the gateways that would lose their last way to the site."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 
 from tests.admin.editing import decide, settle
 from tests.site.cities import grid_city
-from vicinal.admin import stragglers
+from vicinal.admin import moves, stragglers
+from vicinal.admin.request import Request
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning import enrolment
 from vicinal.site.provisioning.create import create_site
@@ -49,3 +53,18 @@ def test_a_gateway_that_missed_the_move_has_a_node_left_to_call_only_on_a_new_bu
         enrolment.update_gateways(site)
     assert bool({link.name for link in GatewayFile.load(site.path, "g0").links} - site.gone) == renewed
     assert "no node that would be left: g0. Keep n1 running" in stragglers.advice_on(site, "n1")
+
+
+def test_it_names_them_as_soon_as_their_nodes_or_those_nodes_heirs_are_retired(tmp_path, monkeypatch):
+    monkeypatch.setattr(stragglers, "_silent", lambda _: {"g1"})
+    site = create_site(tmp_path / "site", grid_city(), HOSTS[:3])
+
+    async def call_all(_, names):
+        return {name: None for name in names if name in request.retire_nodes}
+
+    for at, added in enumerate([HOSTS[3:], tuple(f"later-{host}" for host in HOSTS[:3])]):
+        request, said = Request(retire_nodes=site.membership.nodes), []
+        decide(site, 180_000_010 + at, add_nodes=added, retire_nodes=request.retire_nodes)
+        asyncio.run(moves.follow(SimpleNamespace(site=site, call_all=call_all), request, said.append))
+        assert "would be left: g1." in " ".join(said)
+        settle(site)

@@ -7,6 +7,7 @@ import pytest
 from tests.node.changing import exact_throughout, now
 from tests.node.tier import until
 from tests.site.cities import vicinal
+from vicinal.core.timing import time_text
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 
 pytestmark = pytest.mark.live
@@ -54,3 +55,15 @@ def test_a_dead_node_of_three_is_retired_and_a_new_one_takes_its_history(make_ti
     until(lambda: holders(tier, "n4") == links(tier) == {"n2", "n3", "n4"})
     tier.kill("n2")
     exact_throughout(tier.client("n4"), sensor, began, now() + 2)
+
+
+def test_a_retraction_beside_a_dead_node_leaves_the_rest_of_the_history_readable(make_tier):
+    tier = make_tier(nodes=4, gateways=4, spares=1)
+    until(tier.is_whole)
+    began, sensor = now() + 1, next(iter(tier.rows))
+    exact_throughout(tier.client("n2"), sensor, began, began + 8)
+    tier.kill("n1")
+    first, end = (time_text(tier.site.timing.start_s(began + windows)) for windows in (6, 8))
+    vicinal("time", "accept", tier.site.path, "--retract-from", first, "--retract-until", end)
+    until(lambda: all((tier.data(node) / "cells/p1-c1/retracted").exists() for node in ("n2", "n3")))
+    exact_throughout(tier.client("n2"), sensor, began, began + 2)

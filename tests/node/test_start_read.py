@@ -508,7 +508,23 @@ def test_an_edit_that_a_dead_registrar_missed_is_confirmed_once_a_new_node_has_i
         site.nodes["n1"].chain._on_vote = lambda: site.cut_off.add("n3")
         with pytest.raises(Unavailable, match="has not reached n3"):
             await site.calibrate()
-        await site.apply(retire_nodes=("n3",))
+        with pytest.raises(Unavailable, match="cannot finish moving"):  # These nodes run no replicas.
+            await site.apply(retire_nodes=("n3",))
         assert not (site.site.path / paths.UNCONFIRMED).exists()
+
+    starting.play(tmp_path, story, 4)
+
+
+def test_a_dead_one_of_three_registrars_is_given_up_after_another_has_restarted(tmp_path):
+    async def story(site):
+        await site.start()
+        site.report()
+        await site.stop("n1", "n2")
+        await site.start("n2")
+        site.report()
+        with pytest.raises(Unavailable, match="--lost"):
+            await site.apply(retire_nodes=("n1",))
+        await site.apply(lost=("n1",))
+        assert "n1" not in site.nodes["n2"].node.site.registrars
 
     starting.play(tmp_path, story, 4)

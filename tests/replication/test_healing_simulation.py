@@ -200,3 +200,16 @@ def test_gateways_have_time_to_hear_of_a_planned_move_before_the_next(monkeypatc
         assert second_s - first_s >= 10 * world.timing.window_s
 
     assert outcome(story, healing.NO_SPARE) == ((), 2)
+
+
+def test_a_node_that_is_given_up_before_its_replacement_is_waited_for_by_nobody():
+    async def story(world):
+        dead, restarted, _ = replicas(world)
+        for host in dead, restarted:
+            await host.crash()
+        restarted.boot()
+        await asyncio.sleep(12)
+        await world.propose(Request(lost=(dead.name,), absent=frozenset([dead.name])), 0, via=restarted)
+        await until(world, lambda: is_replaced(world, dead), "still waiting")
+
+    assert outcome(story, Shape(4, spares=1)) == ((), 1)

@@ -27,3 +27,8 @@ def test_the_model_needs_each_rule(model, rule):
 @pytest.mark.parametrize("model", ["moves", "votes", "joint", "rebuild", "stop"])
 def test_the_model_is_not_safe_merely_because_it_gets_stuck(model):
     assert search(model, without=PROGRESS).violated
+
+
+@pytest.mark.parametrize(("data", "restarts"), [(1, 1), (2, 2), (3, 1)])
+def test_a_leaver_can_safely_stand_in_for_a_survivor(data, restarts):
+    assert not search("moves", ANNOUNCED=1, DATA=data, RESTARTS=restarts).violated

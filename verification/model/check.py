@@ -80,6 +80,10 @@ RULES = {
     235: "they catch up before they vote on older windows",
     236: "readers add the floor to a block that has not been raised",
     237: "a window that the survivor lacks is not read as unpublished",
+    241: "the leaver of an announced move starts only once it has heard two of the other three",
+    242: "an heir does without one survivor only if the leaver has its entry",
+    243: "only a leaver that has not restarted stands in for a survivor in the catch-up",
+    244: "and only for an heir that has not restarted",
 }
 PROGRESS = 999
 """In place of a rule: a violation then shows that the model does get as far as it should."""
@@ -93,7 +97,7 @@ MODELS = {
     "newest": (141, 142, 143),
     "recut": (151, 152, 161, 162),
     "boot": (171, 172, 173, 174),
-    "moves": (180, 181, 182, 183, 184, 185, 186, 187, 188, 189),
+    "moves": (180, 181, 182, 183, 184, 185, 186, 187, 188, 189, 241, 242, 243, 244),
     "votes": (191, 192, 193),
     "joint": (201, 202, 203, 204),
     "rebuild": tuple(range(231, 238)),
@@ -110,6 +114,7 @@ SIZES_OF = {
     182: {"DATA": 3, "RESTARTS": 1},
     188: {"MOVES": 2, "RESTARTS": 1},
     189: {"TOKENS": 1, "DATA": 3},
+    **{rule: {"ANNOUNCED": 1, "DATA": 3, "RESTARTS": 1} for rule in range(241, 245)},
 }
 """For the models and rules that need others."""
 

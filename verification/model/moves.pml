@@ -12,7 +12,9 @@
    that one.
 
    With TOKENS=1, node 0 may stop cleanly, as in stop.pml, and come back on a copy of that disk any number of
-   times. The window has closed at the start, and no other node restarts, unless TOKENS=2. */
+   times. The window has closed at the start, and no other node restarts, unless TOKENS=2.
+
+   With ANNOUNCED=1, the first move was announced, so its leaver can stand in for one survivor. */
 
 #include "sets.h"
 
@@ -21,6 +23,9 @@
 #define NOBODY 7
 #ifndef TOKENS
 #define TOKENS 0
+#endif
+#ifndef ANNOUNCED
+#define ANNOUNCED 0
 #endif
 
 byte replicas[LAST + 1] = 7, sources[LAST + 1], heir[LAST + 1] = NOBODY, epoch[LAST + 1];
@@ -31,6 +36,7 @@ byte unmet[NODES];           /* of an heir: the survivors that it has yet to fin
 byte trusted = 7, lost, restarts;
 bool closed = TOKENS == 1;
 byte holder = NOBODY, stopped_disk, stopped_at;
+bool leaver_intact, heir_restarted;
 bool stopped, held, token, regained;
 
 #define PEERS(n) (replicas[at[n]] & ~BIT(n))
@@ -61,6 +67,12 @@ inline open(n) {
 inline start(n) {
     restarts++; stopped = stopped && n != 0;
     at[n] = (WITHOUT == 180 -> at[n] : MAX(at[n], confirmed));
+#if ANNOUNCED
+    /* The leaver hears two of the other three. */
+    at[n] = (n == 2 && WITHOUT != 241 && (at[0] > 0) + (at[1] > 0) + (at[3] > 0) > 1 -> MAX(at[n], 1) : at[n]);
+    leaver_intact = leaver_intact && (n != 2 || WITHOUT == 243);
+    heir_restarted = heir_restarted || (n == 3 && WITHOUT != 244);
+#endif
     open(n)
 }
 
@@ -89,8 +101,15 @@ end:
 #if MOVES == 2
     FOR_PEER(4)
 #endif
+    :: d_step { ANNOUNCED && n == 3 && unmet[n] && epoch[at[n]] == 1 && (SAME_EPOCH(n, 2) || WITHOUT == 242) &&
+                (SAME_EPOCH(n, 0) || SAME_EPOCH(n, 1)) ->
+            unmet[n] = 0; PUT(trusted, n, !closed) }
+    :: d_step { n == 3 && OPEN(n) && leaver_intact && !heir_restarted && sources[at[n]] == BIT(2) &&
+                (owed[n] == BIT(0) || owed[n] == BIT(1)) ->
+            owed[n] = 0; SET(trusted, n) }
     /* A survivor keeps its ballots and its trust. A catch-up that is under way begins again. */
     :: d_step { at[n] < decided && !(n == 0 && stopped) && (n < 3 || HAS(replicas[decided] | sources[decided], n) || UP(n)) ->
+            leaver_intact = leaver_intact || (ANNOUNCED && n == 2 && CAUGHT_UP(n));
             at[n]++;
             if
             :: n == 0 && regained && !HAS(PEERS(n), holder) && WITHOUT != 189 -> regained = false; CLEAR(trusted, n)
@@ -134,7 +153,8 @@ inline append(to, from, whose) {
     :: d_step { MAY_MOVE(old) && MAY_GIVE_UP(replicas[decided] & ~BIT(old)) -> \
             append(replicas[decided] & ~BIT(old) | BIT(NEXT_HEIR), 0, NEXT_HEIR); SET(lost, heir[decided]) }
 
-#define UNFINISHED (decided < LAST && heir[decided] != NOBODY)
+/* A write quorum must have an entry to endorse the next. */
+#define UNFINISHED (decided < LAST && heir[decided] != NOBODY && (!ANNOUNCED || confirmed >= epoch[decided]))
 #define HEIR_CAUGHT_UP (CAUGHT_UP(heir[decided] % NODES) && epoch[at[heir[decided] % NODES]] == epoch[decided])
 
 init {

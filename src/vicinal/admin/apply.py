@@ -23,9 +23,9 @@ from vicinal.admin.exchange import (
     check_one_chain,
     fetch,
     peek,
-    propose,
     title,
 )
+from vicinal.admin.imposing import propose_or_impose
 from vicinal.admin.request import Request
 from vicinal.admin.stragglers import advice_on
 from vicinal.core import levels
@@ -154,7 +154,7 @@ async def _make(
         )
         return pack_configuration(header, change.contents, client.authority.sign, change.patch)
 
-    made, timing = await propose(client, dated, acceptors, say), site.settings.timing
+    made, timing = await propose_or_impose(client, dated, acceptors, request.lost, say), site.settings.timing
     if change.recut_because:
         confirmation.forget(site.path)  # Its fences showed that every holder has all the earlier changes.
     if alters_results:

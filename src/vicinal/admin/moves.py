@@ -7,11 +7,13 @@ from vicinal.admin.client import AdminClient
 from vicinal.admin.differences import some
 from vicinal.admin.exchange import Say, catch_up, fetch
 from vicinal.admin.request import Request
-from vicinal.admin.stragglers import advice_on
+from vicinal.admin.stragglers import advice_on, warning_of
 from vicinal.aio import monotonic_s
+from vicinal.core.errors import Unavailable
 from vicinal.core.quorums import Quorum
 from vicinal.replication.reconfiguration.messages import AskAcceptor
 from vicinal.site.membership import Membership
+from vicinal.site.rebuilding import command_to_give_up
 
 PATIENCE_S = 45.0
 """Enough for a small site. The nodes finish longer moves by themselves."""
@@ -30,19 +32,34 @@ async def follow(client: AdminClient, request: Request, say: Say) -> None:
     if site.newest.number > known:
         await catch_up(client, say, answering)
     if moving := site.newest.pool.moving():
-        say(f"Cells that are still moving: {some(moving)}. The nodes finish that; see `vicinal status`.")
-        if absent := awaited(site.membership, answering):
-            say(f"They wait for {', '.join(absent)} to run.")
-        sources = {node for cell in moving for node in site.newest.pool.sources(cell)}
-        for name in sorted(sources.difference(answering)):
-            say(f"{name} may have the only copy of some data. Start it, or give it up with --lost {name}.")
+        _say_what_is_left(site.membership, request, answering, say)
+    if moving and (stranded := await asyncio.to_thread(warning_of, site, set(request.leaving()) - site.gone)):
+        say(stranded)
     for name in request.leaving():
         if name not in site.gone and name in answering and moving:
-            say(f"Keep {name} running until `vicinal status` no longer lists it.")
+            say(f"Keep {name} running until `vicinal status` no longer lists it. Then run this again.")
         elif name in site.gone and name in answering:
             say(await asyncio.to_thread(advice_on, site, name))
         elif name in site.gone:
             say(f"{name} is no longer needed. Revoke its credentials, and do not start it again.")
+
+
+def _say_what_is_left(membership: Membership, request: Request, answering: list[str], say: Say) -> None:
+    """Raises if the moves wait for a node that was to leave, and is down."""
+    pool, absent = membership.pool, awaited(membership, answering)
+    copying = (cell for cell in pool.moves if pool.leaver(cell) not in answering)
+    down = {node for cell in copying for node in membership.donors(cell)}.difference(answering)
+    advice = (
+        f"{' or '.join(sorted(down))} may have the only copy of some data. Start it, or if its disk is gone "
+        f"for good, run {command_to_give_up(membership, down)}"
+    )
+    if not absent and down.intersection(request.leaving()):
+        raise Unavailable(f"cell {some(pool.moving())} cannot finish moving, as {advice}")
+    say(f"Cells that are still moving: {some(pool.moving())}. The nodes finish that; see `vicinal status`.")
+    if absent:
+        say(f"They wait for {', '.join(absent)} to run.")
+    if down:
+        say(f"{advice}.")
 
 
 def awaited(membership: Membership, answering: Collection[str]) -> list[str]:

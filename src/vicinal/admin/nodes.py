@@ -11,7 +11,7 @@ from vicinal.admin.request import Request
 from vicinal.core import levels
 from vicinal.core.errors import InputError
 from vicinal.core.quorums import Quorum
-from vicinal.site import paths, rebalancing
+from vicinal.site import paths, rebalancing, rebuilding
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.membership import Membership
 from vicinal.site.placement import REPLICAS, check_zones, is_spread, zones_for
@@ -76,10 +76,13 @@ def chosen_pool(site: Site, request: Request, nodes: list[Node]) -> Pool:
         zones=zones,
         spares=_chosen_spares(site, request, nodes, zones),
         replace_after_s=request.replace_after_s or old.replace_after_s,
+        lost=tuple(name for name in old.lost if name not in names),
     )
     if pool.spares and len(pool.without_spares(names)) < REPLICAS:
         raise InputError(f"{REPLICAS} nodes must hold cells beside the spares; add others with --add-node")
-    check_zones(pool.without_spares(names), zones)
+    holders = old.without_spares(site.membership.nodes)
+    if {zones.get(name) for name in pool.without_spares(names)} != set(map(old.zones.get, holders)):
+        check_zones(pool.without_spares(names), zones)
     return pool
 
 
@@ -129,22 +132,36 @@ def after_edit(site: Site, request: Request, nodes: list[Node], pool: Pool) -> P
         return pool
     if running := set(request.lost) - request.absent:
         raise InputError(f"{min(running)} answers, so it is not lost; use --retire-node")
+    cells = [cell for cell in rebuilding.beyond_healing(old, request.lost) if len(old.replicas[cell]) > 1]
+    if request.lost and cells:
+        raise InputError(
+            f"that would leave under two whole copies of cell {differences.some(cells)}; if no other can be "
+            f"started, run {rebuilding.command_to_give_up(old, request.lost)}"
+        )
     new = replace(old, nodes=tuple(node.name for node in nodes), pool=pool)
     added, promoted = _names_at(request.add_nodes, nodes), set(old.pool.spares) - set(pool.spares)
     dead = request.absent.intersection(request.leaving())
     # A scheduled retirement is a recut. Giving it again must not move the history that it left in place.
     leaving = dead if request.lead_s and not request.hand_over else request.leaving()
+    new = rebalancing.kept_on(new, set(added).difference(old.nodes))
     new = rebalancing.evacuated(new, leaving, {*added, *promoted} or set(new.nodes) - request.absent)
     new = rebalancing.shared_with(rebalancing.spread_over_zones(new) if request.zones else new, added)
     moves = {cell: move.without(request.lost) for cell, move in pool.moves.items()}
-    return without_dead(new.with_pool(moves=moves), dead, set(old.nodes) - request.absent).pool
+    new = without_dead(new.with_pool(moves=moves), dead, set(old.nodes) - request.absent)
+    return with_lost(new, request.lost, site.level).pool
+
+
+def with_lost(old: Membership, lost: Sequence[str], level: int) -> Membership:
+    recorded = {*old.pool.lost, *lost}.intersection(old.pool.out if level >= 3 else ())
+    return old.with_pool(lost=tuple(sorted(recorded)))
 
 
 def without_dead(old: Membership, dead: frozenset[str], running: set[str]) -> Membership:
     """On the operator's word, these nodes are gone. A quorum that cannot be met without them is lowered."""
     if not (dead := dead & old.needed()):
         return old
-    new = old.with_pool(out=tuple(sorted(dead.union(old.pool.out)))).with_registrars(old.registrars, running)
+    new = old.with_pool(out=tuple(sorted(dead.union(old.pool.out))), announced={})
+    new = new.with_registrars(old.registrars, running)
     left = ((tuple(n for n in each.nodes if n not in dead), each.writers) for each in new.pool.outgoing)
     return new.with_pool(outgoing=tuple(Quorum(nodes, min(writers, len(nodes))) for nodes, writers in left))
 
@@ -162,9 +179,24 @@ def differences_of(old: Membership, pool: Pool) -> list[str]:
         "Nodes given a zone": [f"{n} in {z}" for n, z in pool.zones.items() if before.zones.get(n) != z],
         "Replicas that move": [f"{cell} from {a} to {b}" for cell, a, b in seats if a != b],
         "Nodes that nothing waits for any more": old.needed() - new.needed(),
+        "Nodes that are given up": {
+            *set(pool.out) - set(before.out),
+            *set(pool.lost) - set(before.lost),
+            *(_deciders(old) - _deciders(new)).intersection(pool.out),
+            *(
+                node
+                for cell in before.moves
+                for node in before.sources(cell)
+                if node not in pool.sources(cell)
+            ),
+        },
     }
     delay = f"A spare replaces a node after {pool.replace_after_s:,} s of silence."
     return differences.lines_of(found) + [delay] * (pool.replace_after_s != before.replace_after_s)
+
+
+def _deciders(membership: Membership) -> set[str]:
+    return {node for quorum in membership.quorums() for node in quorum.nodes}
 
 
 def _exposed(cells: Sequence[Cell], pool: Pool) -> list[str]:

@@ -4,38 +4,35 @@ One edit retires them, and gives each cell that has a single replica left two he
 lost nodes may have published more than the survivor has. So gateways send their reports again, and all the
 cell's earlier windows get versions far above any that they can have reached. See `vicinal.results.versions`.
 
-If too few registrars are left to carry it out, the operator decides the edit alone. Every other node must
-then answer, since any of them may have learned a configuration that only the lost ones had decided.
+If too few registrars are left to carry it out, the operator decides the edit alone. See `imposing`.
 """
 
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
+from statistics import median_high
 
 import msgspec
 
-from vicinal.admin import confirmation, moves
+from vicinal.admin import moves
 from vicinal.admin.client import PATIENT_CONNECT_S, AdminClient, run_locked
 from vicinal.admin.dating import empty_edit
 from vicinal.admin.differences import some
 from vicinal.admin.exchange import Say, ask_news, catch_up, peek, propose, title
-from vicinal.admin.nodes import chosen_nodes, without_dead
+from vicinal.admin.imposing import accepted, impose, lacks_quorum, require_all_others
+from vicinal.admin.nodes import chosen_nodes, with_lost, without_dead
 from vicinal.admin.request import Request
 from vicinal.core import levels
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.quorums import Quorum
 from vicinal.node.messages.cluster import News
 from vicinal.replication.acceptance import VOID_MAX
-from vicinal.replication.reconfiguration.messages import AcceptorState, AskAcceptor
+from vicinal.replication.reconfiguration.messages import AskAcceptor
 from vicinal.site import rebuilding
-from vicinal.site.membership import Membership
+from vicinal.site.placement import check_zones
 from vicinal.site.plan import (
-    Configuration,
     Contents,
     Header,
-    checked_header,
     pack_configuration,
-    write_packed,
 )
 from vicinal.site.pool import Rebuild
 from vicinal.site.provisioning import enrolment
@@ -64,10 +61,10 @@ async def _rebuild(client: AdminClient, loss: Loss, say: Say) -> None:
     site, request = client.site, Request(lost=loss.nodes, add_nodes=loss.added)
     running = await peek(client) if loss.dry_run else list(await catch_up(client, say))
     _check(site, loss, running)
-    if _lacks_quorum(site, loss) and not loss.dry_run and (pending := await _accepted(client, running)):
-        await _impose(client, pending, running)
+    if lacks_quorum(site, loss.nodes) and not loss.dry_run and (pending := await accepted(client, running)):
+        await impose(client, pending, running)
         _check(site, loss, running)
-    if site.membership.needed().isdisjoint(loss.nodes) or _is_under_way(site.membership, loss):
+    if site.membership.needed().isdisjoint(loss.nodes) or _is_under_way(site, loss):
         say(f"Nothing to change: {' and '.join(loss.nodes)} had been given up already.")
     else:
         nodes, news = chosen_nodes(site, request), await ask_news(client, running)
@@ -90,30 +87,27 @@ def _check(site: Site, loss: Loss, running: Sequence[str]) -> None:
     levels.require(site.level, 2, "rebuilding a cell")
     if answering := [name for name in loss.nodes if site.node(name).name in running]:
         raise InputError(f"{answering[0]} answers, so it is not lost; nothing has changed")
-    absent = sorted(site.membership.needed().difference(running, loss.nodes))
-    if absent and _lacks_quorum(site, loss):
-        raise Unavailable(
-            f"too few registrars are left, so every other node must answer, and {' and '.join(absent)} "
-            "did not; start each, or name it with --lost too"
-        )
+    if lacks_quorum(site, loss.nodes):
+        require_all_others(site, loss.nodes, running)
 
 
-def _lacks_quorum(site: Site, loss: Loss) -> bool:
-    return not Quorum.of_registrars(site.registrars).is_met_by(set(site.registrars).difference(loss.nodes))
-
-
-def _is_under_way(membership: Membership, loss: Loss) -> bool:
-    """Whether the lost nodes are retired, and ordinary moves will take the seats that they still have."""
-    retired = set(membership.nodes).isdisjoint(loss.nodes)
+def _is_under_way(site: Site, loss: Loss) -> bool:
+    """Whether the lost nodes are given up, and ordinary moves will take the seats that they still have."""
+    membership = site.membership
+    counted_on = set(membership.nodes).union(*(quorum.nodes for quorum in membership.quorums()))
     targeted = any(node in membership.target(cell) for cell in membership.replicas for node in loss.nodes)
-    return retired and not targeted and rebuilding.rebuilt(membership, loss.nodes) == membership
+    wanted = with_lost(rebuilding.rebuilt(membership, loss.nodes), loss.nodes, site.level)
+    return counted_on.isdisjoint(loss.nodes) and not targeted and wanted == membership
 
 
 def _header(site: Site, loss: Loss, nodes: list[Node], news: dict[str, News]) -> Header:
     old, added = site.membership, [node.name for node in nodes if node.name not in site.membership.nodes]
     new = rebuilding.rebuilt(rebuilding.succeeded(old, loss.nodes, added, news), loss.nodes)
     new = without_dead(new.with_pool(registrars=old.registrars), frozenset(loss.nodes), set(news))
-    now_s = max((each.now_s for each in news.values() if each.now_s), default=time.time())
+    new = with_lost(new, loss.nodes, site.level)
+    if not new.changes_since(old):  # A cell that has stopped cannot wait for a third zone.
+        check_zones(new.pool.without_spares(new.nodes), new.pool.zones)
+    now_s = _present_s(news.values())
     if cells := new.changes_since(old):
         voids = (each.void for told in news.values() for each in told.timeline.retractions)
         serial = 2 * max([0, *voids, *(each.serial for each in old.pool.rebuilds)]) + SERIAL_GAP
@@ -123,6 +117,17 @@ def _header(site: Site, loss: Loss, nodes: list[Node], news: dict[str, News]) ->
     return msgspec.structs.replace(
         empty_edit(site, now_s), nodes=tuple(nodes), reassigned=cells, pool=new.pool
     )
+
+
+def _present_s(news: Collection[News]) -> float:
+    """The site's time. If no node has one, a time that no single wrong clock can make too early."""
+    if agreed := [each.now_s for each in news if each.now_s]:
+        return max(agreed)
+    last_s = max((each.timeline.end_s or 0 for each in news), default=0)
+    clocks = [time.time(), *(each.wall_s for each in news), *(e.gateways[0] for e in news if e.gateways)]
+    if not (possible := [at_s for at_s in clocks if at_s >= last_s]):
+        raise Unavailable("the clocks here and on the nodes are behind the site's last run; set them first")
+    return median_high(possible)
 
 
 def _describe(site: Site, header: Header, say: Say) -> None:
@@ -146,24 +151,7 @@ async def _decide(client: AdminClient, loss: Loss, header: Header, running: list
     async def packed() -> bytes:
         return pack_configuration(header, Contents(), client.authority.sign)
 
-    if _lacks_quorum(client.site, loss):
-        await _impose(client, await packed(), running)
-        confirmation.forget(client.site.path)  # Every node that is left now has every change.
+    if lacks_quorum(client.site, loss.nodes):
+        await impose(client, await packed(), running)
     else:
         await propose(client, packed, await client.call_all(AskAcceptor(False), running), say)
-
-
-async def _accepted(client: AdminClient, running: list[str]) -> bytes:
-    """The next configuration, if the lost registrars may have seen it chosen."""
-    states: dict[str, AcceptorState] = await client.call_all(AskAcceptor(True), running)
-    latest = max(states.values(), key=lambda each: (each.attempt, each.vote.accepted), default=None)
-    is_open = latest and latest.attempt[0] == client.site.newest.number
-    return latest.vote.value.detail if is_open and latest and latest.vote.value else b""
-
-
-async def _impose(client: AdminClient, packed: bytes, running: list[str]) -> None:
-    """Once it is in the operator's folder it is decided, and any later command passes it on."""
-    site = client.site
-    checked_header(packed, site.newest, site.path)
-    site.extend([Configuration.read(write_packed(site.path, packed), site.newest)])
-    await catch_up(client, lambda _: None, running)

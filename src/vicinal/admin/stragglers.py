@@ -1,5 +1,9 @@
 """Finds the gateways that would have no way left to the site, once a retired node is switched off."""
 
+import operator
+from collections.abc import Collection
+from itertools import accumulate
+
 from msgspec.structs import replace
 
 from vicinal.client import Client
@@ -13,34 +17,41 @@ NAMES_MAX = 10
 
 def advice_on(site: Site, node: str) -> str:
     """Says whether a node that has handed over its history can be switched off."""
-    stragglers = _once_reliant_on(site, node)
+    done = f"{node} can now be switched off, and its credentials revoked."
+    return f"{warning} But for them, {done}" if (warning := warning_of(site, {node})) else done
+
+
+def warning_of(site: Site, leaving: set[str]) -> str:
+    """Names the gateways that these nodes would leave behind, if there are any."""
+    stragglers = _once_reliant_on(site, leaving)
     if stragglers and (silent := _silent(site)) is not None:
         stragglers &= silent
-    done = f"{node} can now be switched off, and its credentials revoked."
     if not stragglers:
-        return done
+        return ""
     more = f" and {len(stragglers) - NAMES_MAX} more" if len(stragglers) > NAMES_MAX else ""
     return (
         "These gateways may be out of touch, and know of no node that would be left: "
-        f"{', '.join(sorted(stragglers)[:NAMES_MAX])}{more}. Keep {node} running until `vicinal status` "
-        f"lists none of them as silent, or renew their bundles. But for them, {done}"
+        f"{', '.join(sorted(stragglers)[:NAMES_MAX])}{more}. Keep {' and '.join(sorted(leaving))} running "
+        "until `vicinal status` lists none of them as silent, or renew their bundles."
     )
 
 
-def _once_reliant_on(site: Site, node: str) -> set[str]:
-    """The gateways that a plan first sent only to this node and to others that are gone."""
-    gone, found = site.gone | {node}, set[str]()
+def _once_reliant_on(site: Site, leaving: set[str]) -> set[str]:
+    """The gateways that were at some time sent only to these nodes, and to others that are gone."""
+    gone, found = site.gone | leaving, set[str]()
+
+    def strands(nodes: Collection[str]) -> bool:
+        return gone.issuperset(nodes) and not leaving.isdisjoint(nodes)
+
     for plan in site.plans:
+        last = site.configurations[site.last_of(plan).listed_in - 1]
         first = {cell.id: cell.replicas for cell in plan.signed_cells}
-        if any(node in replicas and gone.issuperset(replicas) for replicas in first.values()):
-            last = site.configurations[site.last_of(plan).listed_in - 1]
-            city, cells = (
-                last.sensors.whole(),
-                [replace(cell, replicas=first[cell.id]) for cell in last.cells],
-            )
-            for gateway, nodes in zip(city.gateway_ids, gateway_replicas(city, cells), strict=True):
-                if node in nodes and gone.issuperset(nodes):
-                    found.add(gateway)
+        moves = (each.reassigned for each in site.configurations[plan.number : site.last_of(plan).number])
+        for seats in accumulate(filter(None, moves), operator.or_, initial=first):
+            if any(strands(seats[cell]) for cell in first):
+                city, cells = last.sensors.whole(), [replace(c, replicas=seats[c.id]) for c in last.cells]
+                links = zip(city.gateway_ids, gateway_replicas(city, cells), strict=True)
+                found.update(gateway for gateway, nodes in links if strands(nodes))
     return found
 
 

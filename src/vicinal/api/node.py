@@ -124,7 +124,8 @@ class ReadNode:
                 degraded[await self._unreadable(cell, floor)].append(cell)
         problems = [
             f"reads are degraded in cell {', '.join(cells)}: nothing {period} can be read, "
-            "and late data waits. Bring the third replica back, so that the one that restarted can catch up"
+            "and late data waits. Bring the third replica back, so that the second can catch up, "
+            "or if its disk is gone for good, see `vicinal apply --lost`"
             for period, cells in degraded.items()
         ]
         return msgspec.structs.replace(

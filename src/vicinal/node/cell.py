@@ -55,6 +55,7 @@ def replica_config(site: Site, cell: str, node: str) -> ReplicaConfig:
         sources=site.newest.pool.sources(cell),
         heirs=site.newest.pool.heirs(cell),
         reassigned=cell in site.epochs.handed_over,
+        lost=site.newest.pool.lost,
     )
 
 
@@ -78,6 +79,7 @@ class HeldCell:
         self._archiving = archiving
         self._booted_s = None if node.site.newest.pool.is_heir(config.node, config.cell) else node.booted_s
         """For the first `Replica`. An heir answers for another node's votes, up to when it opens the cell."""
+        self._resumes = node.intact.pop(config.cell, None) == node.site.epochs.numbers[config.cell]
         self._wanted = Signal()
         self._reconfigured = asyncio.Event()
         self._wanted_s = self._woken_s = float("-inf")
@@ -107,6 +109,10 @@ class HeldCell:
     def has_caught_up(self) -> bool:
         return self._boot is not None and self._boot[1].voting.caught_up
 
+    def is_intact(self) -> bool:
+        """Whether its disk is known to have all that the replica ever stored."""
+        return self.has_caught_up() and not self._booted()[0].lost
+
     def awake(self) -> Replica:
         if self.resting:
             self.resting, self._woken_s = False, monotonic_s()
@@ -128,6 +134,7 @@ class HeldCell:
         if stays and not handed_over:
             ours.end_window, ours.lateness_windows = config.end_window, config.lateness_windows
             ours.replicas, ours.sources, ours.heirs = config.replicas, config.sources, config.heirs
+            ours.lost = config.lost
             if self._replica:
                 self._replica.change_peers()
         else:
@@ -146,6 +153,7 @@ class HeldCell:
                 if str(error) != self._trouble:
                     log.error("cell %s starts again, and will catch up: %s", self.config.cell, error)
                 self._trouble = str(error)
+            self.config.predecessor = ""
             await asyncio.sleep(REBOOT_S)
 
     async def handle(self, request: CellRequest) -> Reply | Model | Inheritance:
@@ -251,6 +259,7 @@ class HeldCell:
         return self._boot
 
     async def _run_once(self) -> None:
+        resumes, self._resumes = self._resumes, False
         store = await SqliteStore.open(self._data_dir, self.config.cell)
         try:
             worker = WorkerBuilder(self._pool, self._mesh, self._committed)
@@ -261,6 +270,8 @@ class HeldCell:
             )
             self._replica = replica
             await replica.load()
+            if resumes and not store.lost and not store.problems:
+                replica.voting.catch_up()
             self._boot = (store, replica, builder)
             await together(
                 replica.run(self._work(replica)),

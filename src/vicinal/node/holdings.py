@@ -1,7 +1,8 @@
 """Opens and closes a node's cells as the chain gives and takes them.
 
 An heir opens a cell only once it has found the move on the cell's two other replicas, and on every quorum of
-registrars. From then on no majority can form under the old replicas, even with one disk lost.
+registrars. From then on no majority can form under the old replicas, even with one disk lost. After
+an announced move, the leaver and one other replica are enough. See `Membership.handover`.
 """
 
 import asyncio
@@ -38,6 +39,8 @@ class Holdings:
         """The cells whose files are in use."""
         self._confirmed: dict[str, int] = {}
         """For each cell that it is heir to, the epoch that it has found on enough nodes."""
+        self._intact: dict[str, bool] = {}
+        """For each cell that it has just left, whether it had caught up."""
         self._changed = Signal()
         self._ended: asyncio.Queue[asyncio.Task[None]] = asyncio.Queue()
 
@@ -49,14 +52,17 @@ class Holdings:
         """Call it at the start, and as soon as the site has a new configuration."""
         site, name = self._site, self._node.name
         for key, held in list(self._cells.items()):
+            intact = held.is_intact()
             held.take_up(replica_config(site, key, name))
             if name not in held.config.replicas:
+                self._intact[key] = intact
                 del self._cells[key]
         waiting = self._unconfirmed()
         for cell in site.cells_of(name):
             if cell.id not in self._open and cell.id not in waiting:
-                self._cells[cell.id] = self._open_cell(cell.id)
-                self._keep_open(cell.id, self._cells[cell.id].run())
+                self._cells[cell.id] = held = self._open_cell(cell.id)
+                held.config.predecessor = self._predecessor(cell.id)
+                self._keep_open(cell.id, held.run())
         for key in site.newest.pool.drawing_on(name):
             if key not in self._open:
                 self._keep_open(key, self._serve_former(key))
@@ -69,6 +75,10 @@ class Holdings:
         if (holder := self._cells.get(cell) or self._former.get(cell)) is None:
             raise Unavailable(f"{self._node.name} does not hold cell {cell}")
         return await holder.handle(request)
+
+    def _predecessor(self, cell: str) -> str:
+        pool, unopened = self._site.newest.pool, self._chain.news_from <= self._site.epochs.numbers[cell]
+        return pool.leaver(cell) if unopened and pool.is_heir(self._node.name, cell) else ""
 
     def _keep_open(self, cell: str, work: Coroutine[Any, Any, None]) -> None:
         def ended(task: asyncio.Task[None]) -> None:
@@ -88,7 +98,7 @@ class Holdings:
             while cell in self._site.newest.pool.drawing_on(self._node.name):
                 await self._changed.wait(IDLE_S)
 
-        self._former[cell] = FormerReplica(self._node, cell)
+        self._former[cell] = FormerReplica(self._node, cell, self._intact.pop(cell, False))
         try:
             await together(self._former[cell].run(), while_needed())
         finally:
@@ -109,8 +119,11 @@ class Holdings:
     async def _confirm(self, epochs: dict[str, int]) -> None:
         membership = self._site.membership
         survivors = {cell: membership.full_replicas(cell) for cell in epochs}
-        holders = await self._chain.confirm_newest(set[str]().union(*survivors.values()))
-        for cell in (cell for cell in epochs if holders.issuperset(survivors[cell])):
-            log.info("taking over a replica of cell %s", cell)
-            self._confirmed[cell] = epochs[cell]
+        leavers = {cell: leaver for cell in epochs if (leaver := membership.pool.leaver(cell))}
+        holders, confirmed = await self._chain.confirm_newest({*leavers.values()}.union(*survivors.values()))
+        for cell in epochs:
+            handed_over = leavers.get(cell) in holders and not holders.isdisjoint(survivors[cell])
+            if handed_over or (confirmed and holders.issuperset(survivors[cell])):
+                log.info("taking over a replica of cell %s", cell)
+                self._confirmed[cell] = epochs[cell]
         self.take_up()

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import json
 import logging
 import math
 import os
@@ -67,6 +68,8 @@ RETURN_S = 1.5
 """After its port has opened, a reader that found this node down may take this long to try another."""
 SWITCH_INTERVAL_S = 0.0005
 """The store's thread waits this long for the interpreter while the event loop is busy."""
+_INTACT = f"VICINAL_INTACT_{os.getpid()}"
+"""Carries `NodeContext.intact` over an `exec`, in which the disk never leaves the process's sight."""
 
 
 class Node:
@@ -82,7 +85,8 @@ class Node:
         self._clock = self._timekeeper.clock
         access = Access(site.path, data_dir, site.is_alone(name), self._now_s)
         self._mesh = mesh = Mesh(site, name, access, background, self._edit_in_use)
-        self._context = NodeContext(site, name, data_dir, mesh, self._clock, background)
+        intact = json.loads(os.environ.pop(_INTACT, "{}"))
+        self._context = NodeContext(site, name, data_dir, mesh, self._clock, background, intact=intact)
         self._cells: dict[str, HeldCell] = {}
         self._pool = Pool(
             [str(site.path), name, str(data_dir)],
@@ -162,7 +166,7 @@ class Node:
                 self._notifier.run(),
                 self._member.run(),
                 self._mender.run(),
-                self._timekeeper.run(),
+                self._keep_time(),
                 self._member.resends.run(),
                 self._losses.run(),
                 self._holdings.run(),
@@ -179,6 +183,14 @@ class Node:
 
     def _edit_in_use(self) -> int:
         return self._member.epochs.edit_in_use
+
+    async def _keep_time(self) -> None:
+        try:
+            await self._timekeeper.run()
+        except Restart as restart:
+            epochs = self._site.epochs.numbers
+            restart.intact = {name: epochs[name] for name, cell in self._cells.items() if cell.is_intact()}
+            raise
 
     def _take_up(self, configuration: Configuration) -> None:
         self._timekeeper.take_up()
@@ -346,4 +358,5 @@ def run(site_path: Path, name: str, data_dir: Path | None = None, bind: str | No
     except Restart as reason:
         log.warning("starting again, %s", reason)
         command = ["-Pm", "vicinal", "central", str(site_path), "--node", name, "--data", str(data_dir)]
+        os.environ[_INTACT] = json.dumps(reason.intact)
         os.execv(sys.executable, [sys.executable, *command, *(["--bind", bind] if bind else [])])

@@ -35,6 +35,9 @@ _MAGIC = b"VICITIME"
 class Restart(VicinalError):
     """The node must start again, since all that it has in memory may be of a wrong time."""
 
+    intact: dict[str, int]
+    """See `NodeContext.intact`."""
+
 
 class _Saved(msgspec.Struct, frozen=True):
     site: str

@@ -88,10 +88,19 @@ class ReplicaConfig:
     """Whether its replicas were changed without a move, so that former ones may still vote."""
     resigned: bool = False
     """The node is stopping, so the replica takes the last turn."""
+    lost: tuple[str, ...] = ()
+    """Nodes whose disks are gone, by the operator's word."""
+    predecessor: str = ""
+    """The source whose seat it took, if this is surely the first time that the node runs in that seat."""
 
     @property
     def peers(self) -> tuple[str, ...]:
         return tuple(name for name in self.replicas if name != self.node)
+
+    @property
+    def donors(self) -> tuple[tuple[str, ...], tuple[str, ...]]:
+        """The sources and the peers from which it must catch up."""
+        return self.sources, tuple(peer for peer in self.peers if peer not in self.lost)
 
 
 class StopToken(msgspec.Struct, frozen=True):

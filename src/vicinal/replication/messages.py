@@ -257,6 +257,14 @@ class Values(Message, frozen=True, tag="Values"):
     values: list[Value]
 
 
+class AskIntact(Message, frozen=True, tag="AskIntact"):
+    """Is a former replica sure that it has forgotten nothing? Answered by `Intact`, from level 3 on."""
+
+
+class Intact(Message, frozen=True, tag="Intact"):
+    sure: bool
+
+
 Request = (
     Hello
     | AskToken
@@ -276,6 +284,7 @@ Request = (
     | AskChecksums
     | AskStubs
     | AskPointer
+    | AskIntact
 )
 Reply = (
     Done
@@ -294,7 +303,9 @@ Reply = (
     | Values
     | Stubs
     | PointerAnswer
+    | Intact
 )
 CatchUpRequest = (
     AskOpen | AskWindows | AskSpans | AskSerials | AskValues | AskChecksums | AskStubs | AskPointer
 )
+SourceRequest = CatchUpRequest | AskIntact

@@ -8,7 +8,7 @@ from typing import TypeVar
 from vicinal.aio import Background, first_good, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.interfaces import Network, ReplicaConfig
-from vicinal.replication.messages import CatchUpRequest, Heartbeat, Hello, Reply, Request
+from vicinal.replication.messages import Heartbeat, Hello, Reply, Request, SourceRequest
 from vicinal.replication.timeline import Timeline
 from vicinal.replication.trust import Windows
 
@@ -77,7 +77,7 @@ class Peers:
                 del known[peer]
 
     async def _call(self, peer: str, request: Request, timeout_s: float) -> Reply:
-        was_source = peer in self._config.sources and isinstance(request, CatchUpRequest)
+        was_source = peer in self._config.sources and isinstance(request, SourceRequest)
         reply = await self._network.call(peer, self._config.cell, request, timeout_s)
         if peer not in self._seated and not was_source:
             raise Unavailable(f"{self._config.node} and {peer} no longer share cell {self._config.cell}")

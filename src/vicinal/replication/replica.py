@@ -15,6 +15,7 @@ from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import Builder, Network, NodeServices, ReplicaConfig
 from vicinal.replication.messages import (
     Accept,
+    AskIntact,
     AskLate,
     AskMissing,
     AskOpen,
@@ -25,6 +26,7 @@ from vicinal.replication.messages import (
     Done,
     Heartbeat,
     Hello,
+    Intact,
     Numbers,
     Prepare,
     Redeem,
@@ -254,6 +256,8 @@ class Replica:
                 return Done()
             case Check(claims):
                 return await self._check(claims)
+            case AskIntact():
+                return Intact(False)
             case _:
                 if isinstance(request, AskOpen):
                     self.tokens.spend(request.node)

@@ -7,6 +7,7 @@ of them each arrive at the same one. See `vicinal.node.cluster.controller`.
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, replace
 
+from vicinal.core import levels
 from vicinal.site.membership import Membership
 from vicinal.site.placement import REPLICAS
 from vicinal.site.pool import Move
@@ -28,6 +29,8 @@ class Observation:
     """Whether every quorum of registrars is known to hold the newest configuration."""
     just_moved: Collection[str] = ()
     """The cells whose gateways may have yet to hear of the last move."""
+    level: int = levels.NEWEST
+    """The site's."""
 
     def have_caught_up(self, nodes: Collection[str], cell: str) -> bool:
         return all(cell in self.running.get(node, ()) for node in nodes)
@@ -36,7 +39,7 @@ class Observation:
 def next_step(old: Membership, seen: Observation) -> Membership:
     """The membership after one more step, which equals `old` if there is nothing to do."""
     new = old.with_pool(outgoing=()) if seen.confirmed else old
-    new = _replace_dead(_finish_moves(new, seen), seen)
+    new = _call_off(_replace_dead(_finish_moves(new, seen), seen), seen)
     for cell in list(new.pool.targets):
         new = _start_move(new, cell, seen)
     return _with_registrars(new, old.registrars, seen)
@@ -67,7 +70,8 @@ def _replace_dead(old: Membership, seen: Observation) -> Membership:
     """A dead node is marked out, and changes places with a spare of its zone. On its return it is a spare."""
     dead = [node for node in sorted(seen.dead) if node in old.needed()] if old.pool.spares else []
     out = {node for node in old.pool.out if node not in seen.running and node in old.needed()}
-    new, zones = old.with_pool(out=tuple(sorted(out.union(dead)))), old.pool.zones
+    lost = tuple(node for node in old.pool.lost if node in out)
+    new, zones = old.with_pool(out=tuple(sorted(out.union(dead))), lost=lost), old.pool.zones
     for node in dead:
         cells = [cell for cell in new.replicas if node in new.target(cell) and len(new.target(cell)) > 1]
         busy = set[str]().union(*map(new.target, cells), *(new.replicas[cell] for cell in cells))
@@ -79,8 +83,24 @@ def _replace_dead(old: Membership, seen: Observation) -> Membership:
     return new
 
 
+def _call_off(old: Membership, seen: Observation, moved: Collection[str] = ()) -> Membership:
+    """Ends the announcements of moves that have begun, or cannot now."""
+    standing = {
+        cell: seat
+        for cell, seat in old.pool.announced.items()
+        if cell not in moved
+        and seat in zip(old.replicas[cell], old.target(cell), strict=True)
+        and set(seen.silent).isdisjoint(old.handover(cell).nodes)
+    }
+    return old.with_pool(announced=standing)
+
+
 def _start_move(old: Membership, cell: str, seen: Observation) -> Membership:
-    """Gives one seat to its target, a dead node's first. A cell has one unfinished move at most."""
+    """Gives one seat to its target, a dead node's first. A cell has one unfinished move at most.
+
+    A running node's move is announced one step ahead. Those that then endorse it have the announcement, so
+    the leaver finds that on any disk. See `Membership.handover`.
+    """
     replicas, unfinished = old.replicas[cell], old.pool.moves.get(cell)
     seats = [seat for seat in zip(replicas, old.target(cell), strict=True) if seat[0] != seat[1]]
     for leaver, heir in sorted(seats, key=lambda seat: seat[0] in seen.running):
@@ -91,10 +111,14 @@ def _start_move(old: Membership, cell: str, seen: Observation) -> Membership:
         if leaver not in seen.silent and (not complete or cell in seen.just_moved):
             continue
         second = next((node for node in survivors if old.pool.is_heir(node, cell)), "")
-        move = Move(heir, (*old.pool.sources(cell), leaver), second).without([heir])
+        move = Move(heir, (*old.pool.sources(cell), leaver), second).without([heir, *old.pool.lost])
+        if seen.level >= 3 and not unfinished and leaver in move.sources and leaver not in seen.silent:
+            if old.pool.announced.get(cell) != (leaver, heir) or old.pool.outgoing:
+                return old.with_pool(announced=old.pool.announced | {cell: (leaver, heir)})
+            move = Move(heir, move.sources, leaver=leaver)
         new = replace(old, replicas={**old.replicas, cell: substituted(replicas, leaver, heir)})
         moves = old.pool.moves | {cell: move.without(seen.silent) if complete else move}
-        return new.with_pool(moves=moves).with_targets({})
+        return _call_off(new.with_pool(moves=moves).with_targets({}), seen, [cell])
     return old
 
 

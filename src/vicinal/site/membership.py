@@ -50,6 +50,20 @@ class Membership:
         """The cell's replicas, but for an heir whose move is unfinished."""
         return tuple(node for node in self.replicas[cell] if not self.pool.is_heir(node, cell))
 
+    def handover(self, cell: str) -> Quorum:
+        """The four nodes of an announced move.
+
+        The heir may open the cell once it has found the move on the leaver and one other replica. So a leaver
+        that starts must hear two of the others before it goes on in its seat.
+        """
+        return Quorum((*self.replicas[cell], self.pool.announced[cell][1]), REPLICAS)
+
+    def donors(self, cell: str) -> list[str]:
+        """The nodes from which the heir of an unfinished move must catch up."""
+        return [
+            node for node in self.pool.sources(cell) + self.full_replicas(cell) if node not in self.pool.lost
+        ]
+
     def changes_since(self, old: "Membership") -> dict[str, tuple[str, ...]]:
         return {cell: nodes for cell, nodes in self.replicas.items() if nodes != old.replicas[cell]}
 

@@ -34,7 +34,7 @@ from vicinal.site.sensor_file import Patch, SensorFile, Sensors, encode_sensors
 from vicinal.site.settings import Node
 
 log = logging.getLogger(__name__)
-FORMAT = 6
+FORMAT = 7
 """Format 5 lacks `pool` and what follows, 4 also `time` and `level`, 3 `founding`, and 2 `made_s`.
 
 Format 1 ends at `proof`, and lists sensors.
@@ -468,6 +468,12 @@ def _is_format_1(header: Header) -> bool:
     )
 
 
+def _format_of(header: Header) -> int:
+    if header.level >= 3:
+        return FORMAT
+    return 1 if _is_format_1(header) else 6 if header.pool or header.patched else 5
+
+
 def _own_parts(header: Header) -> list[str]:
     return ["city"] if _is_format_1(header) else [part for part in PARTS if part in header.parts]
 
@@ -504,8 +510,7 @@ def _encode(
     if sign:
         digest = _digest(msgspec.msgpack.encode(header), list(parts.values()))
         header = msgspec.structs.replace(header, proof=make_proof(header.number, digest, sign))
-    format_ = 1 if _is_format_1(header) else FORMAT if header.pool or header.patched else 5
-    return [wrap(_PLAN_MAGIC, format_, msgspec.msgpack.encode(header)), *parts.values()]
+    return [wrap(_PLAN_MAGIC, _format_of(header), msgspec.msgpack.encode(header)), *parts.values()]
 
 
 def _encode_part(value: Any, level: int) -> bytes:

@@ -20,13 +20,16 @@ class Move(msgspec.Struct, frozen=True, omit_defaults=True):
     """Former replicas that may hold the only copy of something. Every catch-up in the cell needs them."""
     second: str = ""
     """Another heir, in a cell that is being rebuilt from one survivor."""
+    leaver: str = ""
+    """Its only source, if the move was announced. That node can stand in for either of the other replicas."""
 
     @property
     def heirs(self) -> tuple[str, ...]:
         return (self.heir, self.second) if self.second else (self.heir,)
 
     def without(self, nodes: Collection[str]) -> "Move":
-        return Move(self.heir, tuple(node for node in self.sources if node not in nodes), self.second)
+        sources = tuple(node for node in self.sources if node not in nodes)
+        return Move(self.heir, sources, self.second, self.leaver if self.leaver in sources else "")
 
 
 class Rebuild(msgspec.Struct, frozen=True):
@@ -58,6 +61,10 @@ class Pool(msgspec.Struct, frozen=True, omit_defaults=True):
     moves: dict[str, Move] = {}
     """By cell."""
     rebuilds: tuple[Rebuild, ...] = ()
+    announced: dict[str, tuple[str, str]] = {}
+    """From level 3 on: for each cell whose planned move the next step may begin, its leaver and its heir."""
+    lost: tuple[str, ...] = ()
+    """From level 3 on: those of `out` whose disks are gone, by the operator's word. Catch-ups skip them."""
 
     def has_zones(self) -> bool:
         return is_spread(list(self.zones), self.zones)
@@ -70,6 +77,9 @@ class Pool(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def sources(self, cell: str) -> tuple[str, ...]:
         return self.moves[cell].sources if cell in self.moves else ()
+
+    def leaver(self, cell: str) -> str:
+        return self.moves[cell].leaver if cell in self.moves else ""
 
     def drawing_on(self, node: str) -> list[str]:
         """The cells of which the node is a source."""

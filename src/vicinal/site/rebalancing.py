@@ -17,6 +17,14 @@ def evacuated(old: Membership, leaving: Collection[str], preferred: Collection[s
     return old
 
 
+def kept_on(old: Membership, returning: Collection[str]) -> Membership:
+    """Retired nodes that are added again keep the seats that they have yet to leave."""
+    seats = {cell: zip(old.replicas[cell], target, strict=True) for cell, target in old.pool.targets.items()}
+    return old.with_targets(
+        {cell: tuple(a if a in returning else b for a, b in seats[cell]) for cell in seats}
+    )
+
+
 def spread_over_zones(old: Membership) -> Membership:
     """Moves each replica that shares its zone with an earlier one of its cell."""
     zones = old.pool.zones

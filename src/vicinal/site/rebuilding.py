@@ -35,13 +35,29 @@ def succeeded(
     return new
 
 
+def beyond_healing(membership: Membership, lost: Collection[str]) -> list[str]:
+    """The cells that, without these nodes too, lack the two whole copies which a move needs."""
+    gone = {*lost, *membership.pool.lost}
+
+    def is_short(cell: str) -> bool:
+        seats = len(gone.intersection(membership.replicas[cell]))
+        copies = {*membership.full_replicas(cell), membership.pool.leaver(cell)} - {"", *gone}
+        return seats > 1 or (seats == 1 and len(copies) < 2)
+
+    return list(filter(is_short, membership.replicas))
+
+
+def command_to_give_up(membership: Membership, nodes: Collection[str]) -> str:
+    command = "rebuild" if beyond_healing(membership, nodes) else "apply"
+    return f"`vicinal {command} {' '.join(f'--lost {node}' for node in sorted(nodes))}`"
+
+
 def rebuilt(old: Membership, lost: Collection[str]) -> Membership:
-    """Moves all the lost seats at once, in each cell that lacks the two survivors which a move needs."""
+    """Moves all the lost seats at once, in each cell that is beyond healing."""
+    lost = {*lost, *old.pool.lost}
     replicas, moves = dict(old.replicas), {cell: move.without(lost) for cell, move in old.pool.moves.items()}
-    for cell, nodes in old.replicas.items():
-        survivors = [node for node in old.full_replicas(cell) if node not in lost]
-        if set(nodes).isdisjoint(lost) or len(survivors) > 1:
-            continue
+    for cell in beyond_healing(old, lost):
+        nodes, survivors = old.replicas[cell], [node for node in old.full_replicas(cell) if node not in lost]
         if not (survivors := survivors or [node for node in nodes if node not in lost]):
             raise InputError(
                 f"no replica of cell {cell} is left to rebuild it from; restore {nodes[0]} from a backup, "

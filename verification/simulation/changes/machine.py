@@ -24,6 +24,7 @@ from vicinal.node.rpc.peers import SITE, ToCell
 from vicinal.node.workers import inheritance
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import DiskMarks, NodeServices
+from vicinal.replication.messages import Check
 from vicinal.site import files
 from vicinal.site.site import Site
 from vicinal.storage import datadir
@@ -177,7 +178,7 @@ class Machine:
                 if routed.cell == SITE:
                     answer(await member.handle(routed.request))
                 else:
-                    asked = partial(self._ask, self.name, routed.cell, routed.request, 0)
+                    asked = partial(self._about_a_cell, routed)
                     answer(await member.epochs.guard(routed.holds, routed.uses, asked))
             except Unavailable as error:
                 answer(error)
@@ -186,6 +187,11 @@ class Machine:
             self.tasks.spawn(handle(self.member))
         else:
             answer(Unavailable("connection refused"))
+
+    async def _about_a_cell(self, routed):
+        if isinstance(routed.request, Check):
+            self.member.check_read(routed.plan)
+        return await self.holdings.handle(routed.cell, routed.request)
 
     async def _ask(self, node, cell, request, timeout_s):
         if node != self.name:

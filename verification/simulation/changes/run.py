@@ -136,15 +136,18 @@ class ChangingWorld(World):
 
     async def propose(self, request, lead_windows, leap_s=0, via=None):
         """With a `leap_s`, it is dated as by clocks that were so far ahead, and have been corrected."""
+        site, packed = self.operator, self.packed(request, lead_windows, leap_s)
+        host = via or self.hosts[self.random.choice(site.registrars)]
+        if host.tasks and (attempt := host.member.chain.protocol.state.attempt)[0] == site.newest.number:
+            await asyncio.wait([host.tasks.spawn(host.member.handle(Propose(attempt, packed)))], timeout=5)
+
+    def packed(self, request, lead_windows=0, leap_s=0):
         self.learn_the_chain()
         site, now_s = self.operator, true_s() + leap_s
         change = work_out(site, request, site.shared, site.shared, now_s)
         earliest = site.earliest_change(now_s, bool(change.recut_because))
         header = change.header(site, max(TIMING.window_at(now_s) + lead_windows, earliest), now_s)
-        packed = pack_configuration(header, change.contents, Authority.load(site.path).sign)
-        host = via or self.hosts[self.random.choice(site.registrars)]
-        if host.tasks and (attempt := host.member.chain.protocol.state.attempt)[0] == site.newest.number:
-            await asyncio.wait([host.tasks.spawn(host.member.handle(Propose(attempt, packed)))], timeout=5)
+        return pack_configuration(header, change.contents, Authority.load(site.path).sign)
 
     async def confirm(self):
         """Confirms the newest configuration as `apply` does, if it is an edit. Returns whether it could."""

@@ -52,6 +52,8 @@ class ChainKeeper:
         """The newest window that a cell has stored or voted on since the boot."""
         self._installed_s = -math.inf
         self._refusal = ""
+        self.news_from = math.inf
+        """The first configuration that came after its start read, so that no earlier boot acted on it."""
         self.superseded: tuple[float, float] | None = None
         """When it published alone, having lost the plan that ended its cell. Those reports must return."""
 
@@ -87,12 +89,12 @@ class ChainKeeper:
         await asyncio.gather(*(ask(peer) for peer in sorted(nodes) if peer != self._name))
         return answers
 
-    async def confirm_newest(self, others: Collection[str] = ()) -> set[str]:
-        """The registrars and `others` that hold the newest configuration, if every quorum does."""
+    async def confirm_newest(self, others: Collection[str] = ()) -> tuple[set[str], bool]:
+        """The registrars and `others` that hold the newest configuration, and whether every quorum does."""
         quorums = self._site.membership.quorums()
         asked = list(set(others).union(*(quorum.nodes for quorum in quorums)))
         holders = {self._name} | await holders_of(self.newest_configuration(), asked, self.ask_peers)
-        return holders if all(quorum.is_met_by(holders) for quorum in quorums) else set()
+        return holders, all(quorum.is_met_by(holders) for quorum in quorums)
 
     def problems(self) -> list[str]:
         found = [self._refusal] if self._refusal else []
@@ -186,6 +188,8 @@ class ChainKeeper:
         self._refusal = ""
         path = await on_disk(self._name, write_packed, self._node.data_dir / paths.LEARNED, packed)
         plan = await on_disk(self._name, Configuration.read, path, self._site.newest)
+        if self._start_read.is_done():
+            self.news_from = min(self.news_from, plan.number)
         self._site.extend([plan])
         self._installed_s = monotonic_s()
         states = (state for cell in self._cells.values() for state in cell.states)

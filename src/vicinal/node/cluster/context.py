@@ -18,6 +18,8 @@ class NodeContext:
     clock: AgreedClock
     background: Background
     booted_s: float = field(default_factory=monotonic_s)
+    intact: dict[str, int] = field(default_factory=dict)
+    """The cells that this process had caught up with before it ran itself again, and their epochs."""
 
     def now_s(self) -> float:
         """The site's time, or this machine's until the nodes agree on one."""

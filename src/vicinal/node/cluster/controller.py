@@ -73,7 +73,7 @@ class Controller:
             return None
         running = self._detector.running(site.newest.number) | {name: self._caught_up()}
         confirmed = self._confirmed == site.newest.number
-        new = next_step(old, Observation(running, *silence, confirmed, self._just_moved(now_s)))
+        new = next_step(old, Observation(running, *silence, confirmed, self._just_moved(now_s), site.level))
         if new == old or not self._chain.may_take_steps():
             return None
         first_window = max(site.settings.timing.window_at(now_s) + 1, site.earliest_change(now_s))
@@ -93,7 +93,7 @@ class Controller:
     async def _confirm(self) -> None:
         membership, number = self._site.membership, self._site.newest.number
         due = membership.pool.outgoing and self._node.name in membership.registrars
-        if due and self._confirmed < number and await self._chain.confirm_newest():
+        if due and self._confirmed < number and (await self._chain.confirm_newest())[1]:
             self._confirmed = number
 
     async def _propose(self, step: Step) -> None:

@@ -132,7 +132,7 @@ class Member:
         )
 
     def problems(self) -> list[str]:
-        stalled = healing_problems(self.node.name, self.node.site.membership, self.detector)
+        stalled = healing_problems(self.node.name, self.node.site.membership, self.detector, self._cells)
         damage = self.credentials.access.damage.values()
         return [
             *self.gossip.problems(),
@@ -143,7 +143,11 @@ class Member:
         ]
 
     def warnings(self) -> list[str]:
-        return [*self._files.warnings, *self.chain.warnings(), *healing_warnings(self.node.site.membership)]
+        return [
+            *self._files.warnings,
+            *self.chain.warnings(),
+            *healing_warnings(self.node.site.membership, self.detector),
+        ]
 
     def _news(self, revision: int, for_operator: bool) -> News:
         site, clock, access, at_s = self.node.site, self.node.clock, self.credentials.access, monotonic_s()

@@ -113,7 +113,7 @@ class StartRead:
         if self._has_read(self._registrars()) or self._has_read_cells(window):
             if alone and self._awaits_gateway:
                 return f"{self._name} is alone, and {stopped} a gateway confirms its plan"
-            return None
+            return self._unread_handover()
         registrars = self._registrars()
         if len(heard := self._heard(registrars)) >= registrars.readers and not self._agreeing(registrars):
             return (
@@ -222,6 +222,16 @@ class StartRead:
 
     def _registrars(self) -> Quorum:
         return Quorum.of_registrars(self._site.registrars)
+
+    def _unread_handover(self) -> str | None:
+        membership = self._site.membership
+        for cell, (leaver, _) in membership.pool.announced.items():
+            if leaver == self._name and not self._has_read(quorum := membership.handover(cell)):
+                return (
+                    f"{leaver} may have handed over cell {cell}, and publishes and serves nothing until it "
+                    f"has heard {quorum.readers} of {', '.join(quorum.nodes)}"
+                )
+        return None
 
     def _has_read_cells(self, window: int) -> bool:
         """Whether its own cells' replicas have answered, which lets them start without the registrars."""

@@ -14,6 +14,7 @@ from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.messages import (
     AskChecksums,
+    AskIntact,
     AskOpen,
     AskPointer,
     AskSerials,
@@ -23,6 +24,7 @@ from vicinal.replication.messages import (
     AskWindows,
     CatchUpRequest,
     Heartbeat,
+    Intact,
     Numbers,
     OpenWindows,
     PointerAnswer,
@@ -150,7 +152,7 @@ class AntiEntropy:
 
     async def _catch_up_from_all(self) -> None:
         self._booted_spans = list(await self._state.read(self._state.store.spans()))
-        while not await self._catch_up_from(self._config.sources, self._config.peers):
+        while not await self._catch_up_from(*self._config.donors):
             pass
 
     async def _catch_up_from(self, sources: tuple[str, ...], peers: tuple[str, ...]) -> bool:
@@ -159,7 +161,7 @@ class AntiEntropy:
         Sources come first. One that has lost its disk may have passed something on to a peer before that.
         """
         owed, self._awaits_source = [*sources, *peers], False
-        while (sources, peers) == (self._config.sources, self._config.peers):
+        while (sources, peers) == self._config.donors:
             if not owed:
                 return True
             for peer in self._peers.heard():
@@ -172,8 +174,24 @@ class AntiEntropy:
                     if owed == [node]:
                         await self._compare_newest()
                     owed.remove(node)
+            if len(owed) == 1 and not due and await self._continues_predecessor():
+                owed = []
             self._awaits_source = any(node in sources for node in owed)
             await asyncio.sleep(RETRY_S if owed else 0)
+        return False
+
+    async def _continues_predecessor(self) -> bool:
+        """Whether its seat has forgotten nothing in the move, so that it can do without a peer that is down.
+
+        Ask it after the copy, since the source may have restarted on an old disk in the middle.
+        """
+        config = self._config
+        if config.sources != (config.predecessor,):
+            return False
+        with suppress(Unavailable):
+            if (await self._peers.ask(config.predecessor, AskIntact(), Intact)).sure:
+                return True
+            config.predecessor = ""
         return False
 
     async def _give_up_lost(self) -> None:

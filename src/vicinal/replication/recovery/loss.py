@@ -44,6 +44,8 @@ class LossFinder:
         self._told = False
         self._backed: set[str] = set()
         """Heirs that have lost nothing, since a source has what their seat had."""
+        self._given_up: set[str] = set()
+        """Peers whose disks were given up before this replica had caught up."""
         self._follow_move()
 
     @property
@@ -87,6 +89,8 @@ class LossFinder:
     def _follow_move(self) -> None:
         """If the sources are given up before a survivor has caught up, that one reports the loss."""
         config = self._config
+        if not self._voting.caught_up:
+            self._given_up.update(set(config.lost).intersection(config.peers))
         if config.sources:
             self._backed.update(config.heirs)
         elif config.heirs and config.node not in config.heirs and not self._voting.caught_up:
@@ -142,6 +146,8 @@ class LossFinder:
             for node, since_s in self._since_s().items()
             if published_s < since_s and node not in self._backed
         )
+        if self._config.node in blank:
+            blank = sorted(self._given_up.union(blank))
         if 2 * len(blank) > len(replicas):
             self._blanks.clear()
             self._found = blank

@@ -6,6 +6,7 @@ that it cannot have voted on: those that close well after it booted. In a cell t
 are none, since an heir answers for the votes of the node whose place it took.
 
 After a clean stop, it may also regain the windows that had closed by then. See `tokens`.
+An heir that has copied all that its predecessor ever held needs only one peer. See `anti_entropy`.
 """
 
 import math

@@ -1,0 +1,14 @@
+# One death as a planned move began stopped the cell
+
+- **Found by:** A model tester, on 0.4.0.dev1.
+- **How it showed:** Four of five nodes ran, two with the whole cell, and it published nothing until a rebuild.
+- **Cause:** The leaver dropped its seat at once, but the heir waited for both survivors, and for a write quorum of
+  registrars.
+- **Fix:** A planned move is announced one step ahead. The heir opens the cell once the leaver and one survivor have the
+  move. A leaver that starts under an announcement first hears two of the other three, so its lost disk cannot hide the move.
+  Counting the leaver with no announcement was argued and dropped: with three registrars the write quorum is all, and doing
+  without it forks the cell in Spin (rule 241).
+- **Cost:** One more entry in the chain, and two or three seconds, for each planned move. Plans of level 3 have format 7.
+  Level 2 keeps the fault. A move from an heir that is itself still copying is not announced.
+- **Test:** `tests/replication/test_death_in_a_move.py`, and rules 241 and 242 of `moves.pml`
+- **Script:** `one-death-as-a-move-begins-stops-the-cell.py`
