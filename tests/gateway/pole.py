@@ -15,8 +15,9 @@ from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.settings import UdpSettings
 from vicinal.gateway.intake import Intake
 from vicinal.gateway.notices import Notices
+from vicinal.gateway.spool.disk import sync
 from vicinal.gateway.spool.message_log import Readings
-from vicinal.gateway.spool.spool import Spool, sync
+from vicinal.gateway.spool.spool import Spool
 from vicinal.gateway.stamper import BY_SETTING
 
 START = 1_800_000_000
@@ -104,11 +105,7 @@ class Pole:
         self.intake.hear(datagram.encode([sensor], time_s, np.array([values]), step_s), time.time())
 
     def tidy(self):
-        async def sync_spool():
-            sync(self.core.spool.take_unsynced())
-            return True
-
-        asyncio.run(self.intake.tidy(sync_spool))
+        asyncio.run(self.intake.tidy(self.core.spool.sync))
 
     def run(self, seconds, online=True):
         until_s = self.true_s + seconds

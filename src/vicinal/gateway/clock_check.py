@@ -20,7 +20,7 @@ class ClockCheck:
         self._unjudged: Clock | None = None
         """One that a node has answered too slowly to judge."""
         self._orders: dict[int, float | None] = {}
-        """By origin, how far to move what a clock withholds, or None to discard it. `recovery` takes them."""
+        """By origin, how far to move what a clock withholds, or None to discard it. `recovery` obeys them."""
 
     @property
     def clock(self) -> Clock:
@@ -129,15 +129,18 @@ class ClockCheck:
                 self._orders[origin] = shifts_s[period.name]
         self.changes += 1
 
-    def take_orders(self) -> dict[int, float | None]:
+    def orders(self) -> dict[int, float | None]:
         self._filing.quarantine.flush(time.time())
-        orders, self._orders = self._orders, {}
-        return orders
+        return dict(self._orders)
 
-    def vouch_for(self, origin: int) -> None:
-        """An ended clock was right. The rest of its reports are sent, and its stamps from now on."""
-        self._spool.trust(origin)
-        self._history.save(time.time())
+    def finish(self, orders: dict[int, float | None]) -> None:
+        """Ends orders. One of no shift vouches for a clock, whose other reports and stamps are then sent."""
+        for origin, shift_s in orders.items():
+            if self._orders[origin] == shift_s:
+                del self._orders[origin]
+            if shift_s == 0:
+                self._spool.trust(origin)
+                self._history.save(time.time())
 
     def _judge_unverified(self, ahead_s: float, with_others: bool, now_s: float) -> bool:
         """An error that ends quicker than a crystal drifts, while the clock is left alone, was the nodes'."""

@@ -256,7 +256,8 @@ class ClockHistory:
         ]
 
     def keep_saved(self, now_s: float) -> None:
-        gap_s = PROVED_SAVE_S if self._spool.trusts(self.present.origin) else UNPROVED_SAVE_S
+        settled = self._spool.trusts(self.present.origin) and not self._memo.is_behind
+        gap_s = PROVED_SAVE_S if settled else UNPROVED_SAVE_S
         if time.monotonic() - self._saved_s >= gap_s:
             self.save(now_s)
 

@@ -17,6 +17,8 @@ from vicinal.gateway.spool.spool import Entry, Spool
 from vicinal.gateway.windowing.fair_queue import Job
 from vicinal.site.gateway_file import GatewayFile
 
+UNREADABLE = "files of the spool cannot be read, so their readings wait; check the disk"
+
 
 class GatewayCore:
     def __init__(self, file: GatewayFile, spool: Spool, notices: Notices, now_s: float) -> None:
@@ -73,6 +75,9 @@ class GatewayCore:
     def tell_troubles(self, now_s: float) -> None:
         """Brings the notices up to date."""
         self.tally.tell(self.notices)
+        self.tally.losses.retract(UNREADABLE)
+        for name in self.spool.unreadable():
+            self.tally.losses.add(UNREADABLE, name)
         buffer = self.filing.present.buffer
         if len(rows := buffer.arrivals.offset(now_s).nonzero()[0]):
             lag_s = max(buffer.arrivals.lag_s[rows].tolist(), key=abs)

@@ -4,6 +4,7 @@ import math
 import sys
 import time
 from collections.abc import Hashable
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from itertools import groupby
@@ -47,6 +48,9 @@ class Filing:
         """One for each run of terms with the same sensors and ranges, oldest first."""
         self._queue = FairQueue(self._file_piece)
         self._made: list[Entry] = []
+        self._unmerged: dict[int, list[Entry]] = {}
+        """The `shared_windows` that could not be read."""
+        self._losses = spool.losses
         self._next = self.timing.window_at(now_s)
         self._allowed_s = -math.inf
         self._allowed = range(0)
@@ -97,14 +101,26 @@ class Filing:
     def take(self, job: Job, now_s: float) -> bool:
         """Files a message or queues it. Returns whether `step` is now due sooner than it last said."""
         idle = not self._queue
-        if job.prompt:
-            self._file_piece(next(job.pieces), job)
-            job.done = True
-            return self._is_behind(now_s)
+        if self._losses != self.spool.losses:
+            self._losses = self.spool.losses
+            self._forget_reported()
         job.sender = job.sender if self.knows(job.sender) else ""
-        if (greedy := self._queue.add(job, not self._is_crowded())) is not None:
+        if (greedy := self._queue.add(job, job.prompt or not self._is_crowded())) is not None:
             self.tally.add("flood", greedy)
-        return idle if self._queue else self._is_behind(now_s)
+        return idle if self._queue and not job.prompt else self._is_behind(now_s)
+
+    def retry(self, now_s: float) -> list[Job]:
+        """Does again what the disk has held up, and returns the stalled jobs, which must be taken anew."""
+        self.merge(self._unmerged, now_s)
+        for each in self.lists:
+            each.reconsider_unread(now_s)
+        return self._queue.take_stalled()
+
+    def _forget_reported(self) -> None:
+        """A sheet whose report may be lost would take the log's copies of its readings for repeats."""
+        for buffer in (each.buffer for each in self.lists):
+            for window in buffer.sheets.keys() - buffer.changed.keys():
+                del buffer.sheets[window]
 
     def knows(self, name: str) -> bool:
         """Whether any of its lists has the sensor."""
@@ -150,7 +166,7 @@ class Filing:
     def unreported(self, now_s: float) -> set[Hashable]:
         """Names the changes to windows that no report holds yet. A name is gone once one does."""
         self.quarantine.flush(now_s)
-        return {change for each in self.lists for change in each.buffer.changed.items()}
+        return {*self._unmerged, *(change for each in self.lists for change in each.buffer.changed.items())}
 
     def step(self, now_s: float) -> tuple[list[Entry], float]:
         """Closes what is due. Returns the reports that were spooled, and when to step again."""
@@ -245,26 +261,41 @@ class Filing:
 
     def shared_windows(self, now_s: float) -> dict[int, list[Entry]]:
         """The present clock's reports of windows that a trusted clock has begun too."""
-        origin, spool = self.clock.origin, self.spool
         for each in self.lists:
             for window in list(each.buffer.sheets):
-                if window in each.buffer.changed and spool.newest(window, origin, own=False):
+                if window in each.buffer.changed and self._may_be_shared(window):
                     each.report(window, now_s)
-        return spool.shared(origin)
+        return self.spool.shared(self.clock.origin)
+
+    def _may_be_shared(self, window: int) -> bool:
+        with suppress(OSError):
+            return self.spool.newest(window, self.clock.origin, own=False) is not None
+        return True
 
     def merge(self, shared: dict[int, list[Entry]], now_s: float) -> None:
         """Joins the two parts of the `shared_windows`, once the present clock is trusted."""
+        self._unmerged = {}
         for window, entries in sorted(shared.items()):
-            windows = self.windows_at(window)
-            if (ours := windows.rejoin(window)) is not None:
-                self.refile(windows, window, ours, dict.fromkeys(range(windows.shape[0]), 0.0), now_s)
-                windows.buffer.sheets[window].doubtful |= ours.doubtful
-                if window in windows.buffer.changed:
-                    windows.report(window, now_s)
-                if not self.spool.unsaved_bytes():
-                    self.spool.drop_refiled(entries)
-                    self._made[:] = [one for one in self._made if one.key not in {e.key for e in entries}]
-                windows.buffer.forget(self._next - 2, now_s)
+            try:
+                self._merge(self.windows_at(window), window, entries, now_s)
+            except OSError:
+                self._unmerged[window] = entries
+
+    def _merge(self, windows: OpenWindows, window: int, entries: list[Entry], now_s: float) -> None:
+        if (ours := windows.rejoin(window)) is None:
+            return
+        try:
+            self.refile(windows, window, ours, dict.fromkeys(range(windows.shape[0]), 0.0), now_s)
+        except OSError:
+            windows.buffer.sheets[window] = ours
+            raise
+        windows.buffer.sheets[window].doubtful |= ours.doubtful
+        if window in windows.buffer.changed:
+            windows.report(window, now_s)
+        if not self.spool.unsaved_bytes():
+            self.spool.drop_refiled(entries)
+            self._made[:] = [one for one in self._made if one.key not in {e.key for e in entries}]
+        windows.buffer.forget(self._next - 2, now_s)
 
     def _lists_under(self, clock: Clock) -> list[OpenWindows]:
         lists: list[OpenWindows] = []

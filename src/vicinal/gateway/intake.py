@@ -22,14 +22,16 @@ from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.settings import UdpSettings
 from vicinal.gateway.inputs.strangers import Strangers
+from vicinal.gateway.spool.disk import sync
 from vicinal.gateway.spool.message_log import LogFile, Logged, MessageLog, RawDatagram, Readings
-from vicinal.gateway.spool.spool import sync
 from vicinal.gateway.stamper import BY_SETTING, Stamper
 from vicinal.gateway.windowing.fair_queue import BYTES_MAX, MESSAGE_BYTES, Job
 from vicinal.site.gateway_file import GatewayFile
 
 TIDY_S = 10.0
 """A crash loses no more than this of what was not confirmed."""
+RETRY_S = 2.0
+"""How often what a failing disk holds up is tried again."""
 OPEN_BYTES_MAX = 8 << 20
 """When the log has this much of open windows, they are spooled as they stand, to keep a replay short."""
 
@@ -74,6 +76,9 @@ class Intake:
         self._unlogged: list[Taken] = []
         self._unlogged_bytes = 0
         self._losses, self._spares_wanted = core.spool.losses, False
+        self._retried_s = time.monotonic()
+        self._cramped = False
+        """Whether the disk has refused the log since it last made room."""
         self._syncing = asyncio.Lock()
         self._written = self._synced = self._failed = 0
         """Writes are numbered. These are the last, the last that a sync covered, and the last in doubt."""
@@ -120,7 +125,8 @@ class Intake:
         try:
             await self.confirm([taken])
         except BaseException:
-            job.pieces, job.done = iter(()), job.done or not file_first
+            job.abandon()
+            job.done |= not file_first
             raise
         if not (file_first or self._resume(job, taken.basis, time.time())):
             self._parked.append((job, taken.basis))
@@ -176,6 +182,7 @@ class Intake:
         """From now on some of the disk is set aside for the log, for a sender that cannot wait long."""
         self._spares_wanted = True
         with contextlib.suppress(OSError):  # It is tried again with each `tidy`.
+            self.core.spool.forgotten.reserve()
             self._log.keep_spares()
 
     def _write(self, messages: Sequence[Taken]) -> None:
@@ -192,10 +199,11 @@ class Intake:
         try:
             file = spool.making_room(lambda: self._log.append(basis, proved, ended, logged))
         except OSError as error:
+            self._cramped = True
             if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not self._log.open_spare():
                 raise
             file = self._log.append(basis, proved, ended, logged)
-        progress = self._files.setdefault(file, _Progress())
+        progress, spool.forgotten.is_wanted = self._files.setdefault(file, _Progress()), True
         progress.jobs += [each.job for each in messages if not each.job.done]
         if not proved:
             progress.unproved.add(basis)
@@ -209,9 +217,8 @@ class Intake:
                     if paths:
                         await asyncio.to_thread(sync, paths)
                 except BaseException:
-                    # A second sync would report success for pages that the first one lost.
                     self._failed = self._written
-                    self._log.seal()
+                    self._log.abandon()
                     raise
                 self._synced = covered
             if number <= self._failed:
@@ -250,16 +257,23 @@ class Intake:
         self._resume_parked(now_s)
 
     def follow_proof(self, now_s: float) -> None:
-        """Once the clock is proved, the log must say so, and what was waiting for that can be filed."""
+        """Once the clock is proved, the log must say so, and what was waiting for that can be filed.
+
+        So can what was waiting for the disk, if that has recovered.
+        """
+        if time.monotonic() - self._retried_s >= RETRY_S:
+            self._retried_s, basis = time.monotonic(), self.core.clock.basis
+            self._parked += [(job, job.timed_by or basis) for job in self.core.filing.retry(now_s)]
+            self._resume_parked(now_s)
         if not self.core.clock_check.verified:
             return
         self._resume_parked(now_s)
         for file, progress in self._files.items():
             for basis in list(filter(self._is_proved, progress.unproved)):
-                with contextlib.suppress(OSError):  # Its messages would be withheld, and not lost.
+                with contextlib.suppress(OSError):  # Meanwhile a crash would leave its messages withheld.
                     self._log.note_proof(file, basis)
                     self._written += 1
-                progress.unproved.remove(basis)
+                    progress.unproved.remove(basis)
 
     def _is_proved(self, basis: TimeBase) -> bool:
         return basis in self._proved or self.core.spool.trusts(basis.name)
@@ -287,6 +301,8 @@ class Intake:
         if core.spool.losses != self._losses:  # Their reports may be among the lost.
             self._log.seal()
             self._losses, self._unread, self._files = core.spool.losses, [*self._unread, *self._files], {}
+        if self._cramped:
+            self._may_let_go()  # MQTT's messages may have been acknowledged with no copy.
         if core.spool.unsaved_bytes():
             return
         if self._spares_wanted:
@@ -310,19 +326,36 @@ class Intake:
                 unreported if progress.unreported is None else progress.unreported & unreported
             )
         needless = [file for file, progress in filed.items() if not progress.unreported]
+        if needless and self._may_let_go() and await sync_spool() and core.spool.losses == self._losses:
+            self._delete(needless)
+
+    def _delete(self, files: list[LogFile]) -> None:
+        self._cramped = False
+        for file in files:
+            try:
+                self._log.delete(file)
+            except OSError as error:
+                self.core.notices.tell("log", f"cannot delete {file.path}: {error.strerror}")
+            else:
+                del self._files[file]
+
+    def _may_let_go(self) -> bool:
+        """Whether the spool, once synced, would show a restarted gateway all that has been reported.
+
+        While the disk takes no reports, the log stays, unless its room is needed.
+        """
+        spool = self.core.spool
+        if spool.is_saved:
+            return True
         if (
-            needless
-            and not core.spool.unsaved_bytes()
-            and core.spool.losses == self._losses
-            and await sync_spool()
+            self._cramped
+            or any(f.spare for f in self._files)
+            or sum(f.size for f in self._files) > OPEN_BYTES_MAX
         ):
-            for file in needless:
-                try:
-                    self._log.delete(file)
-                except OSError as error:
-                    core.notices.tell("log", f"cannot delete {file.path}: {error.strerror}")
-                else:
-                    del self._files[file]
+            with contextlib.suppress(OSError):
+                spool.note_unsaved()
+                return not spool.unsaved_bytes()
+        return False
 
     async def save(self) -> None:
         """Logs the unconfirmed messages that only memory holds, as far as the disk allows."""

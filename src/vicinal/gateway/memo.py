@@ -28,6 +28,8 @@ class Memo(Generic[T]):
         self._syncing = threading.Lock()
         self.lost = False
         """Whether `read` found only damaged files."""
+        self.is_behind = False
+        """Whether the last `write` failed."""
         self._decode, self._notices = msgspec.json.Decoder(value_type).decode, notices
 
     def read(self) -> T | None:
@@ -49,12 +51,14 @@ class Memo(Generic[T]):
 
     def write(self, value: T) -> None:
         self._data = data = wrap(_MAGIC, FORMAT, msgspec.json.encode(value))
+        self.is_behind = True
         with suppress(OSError):  # A full disk is reported by the spool.
             for path in self._copies:
                 draft = path.with_suffix(".new")
                 draft.write_bytes(data)
                 draft.replace(path)
                 self._plain.unlink(missing_ok=True)
+            self.is_behind = False
 
     def sync(self) -> None:
         """Blocks on the disk, so it runs in a thread."""

@@ -29,20 +29,20 @@ def place_withheld(core: GatewayCore) -> Iterator[list[Entry]]:
     """Files withheld readings again under the verified clock.
 
     It takes one window at each step, and yields the reports whose readings are now all in others.
+    If the disk cuts it short, it raises `OSError`, and the operator's orders stand.
     """
-    clock, orders = core.clock, core.clock_check.take_orders()
+    clock, orders = core.clock, core.clock_check.orders()
     for entries, record in core.spool.withheld():
         if core.clock is not clock:
             return
         origin = entries[-1].origin
-        if origin in orders and orders[origin] is None:
-            yield entries
-        else:
-            yield entries if _place(core, origin, record, orders.get(origin)) else []
+        discarded = origin in orders and orders[origin] is None
+        needless = entries if discarded or _place(core, origin, record, orders.get(origin)) else []
+        core.spool.drop_refiled([each for each in needless if each.offset < 0])
+        yield [each for each in needless if each.offset >= 0]
     yield []  # Those of the last step are dropped before their clock is trusted.
-    for origin, shift_s in orders.items():
-        if shift_s == 0 and core.clock is clock:
-            core.clock_check.vouch_for(origin)
+    if core.clock is clock:
+        core.clock_check.finish(orders)
 
 
 def _place(core: GatewayCore, origin: int, record: ReportRecord, ordered_s: float | None) -> bool:

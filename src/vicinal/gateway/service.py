@@ -25,7 +25,7 @@ from vicinal.gateway.inputs.settings import Inputs, MqttSettings, PostSettings, 
 from vicinal.gateway.intake import TIDY_S, Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.patience import KeptPatience
-from vicinal.gateway.spool.spool import Entry, Spool, sync
+from vicinal.gateway.spool.spool import Entry, Spool
 from vicinal.gateway.spool.trial import set_trial_aside
 from vicinal.gateway.uplink.http import Link, tls_context
 from vicinal.gateway.uplink.sender import Uplink
@@ -79,7 +79,7 @@ class Gateway(asyncio.DatagramProtocol):
         self._nudge = asyncio.Event()
         self._placeable = asyncio.Event()
         self._tidied_s = -STATUS_S
-        self._stopping = False
+        self._stopping = self._was_held = False
         self.ready = asyncio.Event()
         """Set once it hears datagrams."""
 
@@ -103,6 +103,7 @@ class Gateway(asyncio.DatagramProtocol):
     async def run(self) -> None:
         async with contextlib.AsyncExitStack() as stack:
             stack.enter_context(_locked(self._data_dir))
+            self._was_held = control.is_held(self._data_dir)
             set_trial_aside(self._data_dir, self._file, self._notices)
             spool = Spool(self._data_dir, self._notices, site=self._file.site)
             core = GatewayCore(self._file, spool, self._notices, time.time())
@@ -133,7 +134,7 @@ class Gateway(asyncio.DatagramProtocol):
         core.spool_open_windows(time.time())
         core.filing.flush(time.time(), DRAIN_S)
         try:
-            core.spool.save_unsaved()
+            core.spool.recover()
         except OSError as error:
             count = core.spool.unsaved_bytes()
             core.notices.tell("stop", f"stopping with {count:,} bytes of reports unsaved: {error.strerror}")
@@ -163,7 +164,9 @@ class Gateway(asyncio.DatagramProtocol):
             await stack.enter_async_context(serving(inputs.http, inputs.all_of(PostSettings), intake))
 
     def _held(self) -> bool:
-        return control.is_held(self._data_dir)
+        with contextlib.suppress(OSError):  # A failing disk changes no order.
+            self._was_held = control.is_held(self._data_dir)
+        return self._was_held
 
     async def _close_windows(self, core: GatewayCore) -> None:
         loop, changes = asyncio.get_running_loop(), core.clock_check.changes
@@ -190,18 +193,8 @@ class Gateway(asyncio.DatagramProtocol):
     def _start_sync(self, core: GatewayCore) -> asyncio.Task[bool]:
         """The task ends when all that has been written is synced, and says whether that worked."""
         if self._syncing is None or self._syncing.done():
-            self._syncing = self._tasks.spawn(self._sync(core))
+            self._syncing = self._tasks.spawn(core.spool.sync())
         return self._syncing
-
-    async def _sync(self, core: GatewayCore) -> bool:
-        while files := core.spool.take_unsynced():
-            try:
-                await asyncio.to_thread(sync, files)
-            except OSError as error:
-                core.notices.tell("disk", f"cannot sync the spool: {error.strerror}")
-                core.spool.sync_again(files)
-                return False
-        return True
 
     async def _tidy_log(self, intake: Intake) -> None:
         while True:
@@ -222,7 +215,9 @@ class Gateway(asyncio.DatagramProtocol):
                 news := (core.clock_check.changes, core.filing.quarantine.filings)
             ):
                 began_s = time.monotonic()
-                seen = news if await self._place_withheld(core) else None
+                seen = None
+                with contextlib.suppress(OSError):  # The spool reports it.
+                    seen = news if await self._place_withheld(core) else None
                 self._uplink.wake()
                 pause_s = PLACING_PAUSES * (time.monotonic() - began_s)
             else:
@@ -261,6 +256,12 @@ class Gateway(asyncio.DatagramProtocol):
         core.tell_troubles(time.time())
         self._patience.keep(self._uplink.router.patience_s)
         try:
+            if core.spool.unreadable():
+                self._uplink.wake()
+            core.spool.recover()
+        except OSError as error:
+            core.notices.tell("disk", f"cannot write the spool: {error.strerror}")
+        try:
             if core.clock_check.can_release and control.take_trust_clock(self._data_dir):
                 core.clock_check.release()
                 self._nudge.set()
@@ -268,7 +269,6 @@ class Gateway(asyncio.DatagramProtocol):
                 self._tidied_s = time.monotonic()
                 self._write_status(core)
                 core.spool.tidy()
-                core.spool.save_unsaved()
         except OSError as error:
             core.notices.tell("disk", f"cannot write the spool: {error.strerror}")
 
@@ -276,9 +276,9 @@ class Gateway(asyncio.DatagramProtocol):
         self._take_assignment(core)
         self._follow_file(core)
         if self._kept != self._saved:
-            self._saved = self._kept
-            with contextlib.suppress(OSError):  # after a restart the centre sends it again
+            with contextlib.suppress(OSError):  # It is tried again with the next chores.
                 await asyncio.to_thread(self._kept.save, self._data_dir)
+                self._saved = self._kept
 
     def _take_assignment(self, core: GatewayCore) -> None:
         kept, file = self._kept, self._file

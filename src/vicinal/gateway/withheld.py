@@ -56,13 +56,18 @@ class Retractions:
         self._spool, self._history, self._timing = spool, history, timing
         self._memo: Memo[list[Retraction]] = Memo(spool.data_dir / "retractions", list[Retraction], notices)
         self._followed = self._memo.read() or []
+        self._begun: list[Retraction] = []
+        """Those that have been followed but for the `_unreadable` files."""
+        self._unreadable: set[str] = set()
 
     def follow(self, retractions: tuple[Retraction, ...], now_s: float) -> bool:
         """The nodes must agree with the present clock. Returns whether any was new.
 
         What a clock with the present time filed in those windows is sent again. The rest is withheld.
         """
-        if not (new := [each for each in retractions if each not in self._followed]):
+        if not self._unreadable.issubset(self._spool.unreadable()):
+            self._begun = []
+        if not (new := [each for each in retractions if each not in self._followed + self._begun]):
             return False
         present = self._history.present.basis
         for _, first, end in new:
@@ -72,8 +77,12 @@ class Retractions:
                 if not present.keeps_time_with(origin):
                     self._withhold(origin, range(earliest, latest + 1))
         self._history.save(now_s)
-        self._followed = [*self._followed, *new][-RETRACTIONS_MAX:]
-        self._memo.write(self._followed)
+        self._unreadable = set(self._spool.unreadable())
+        if self._unreadable:
+            self._begun += new
+        else:
+            self._followed = [*self._followed, *new][-RETRACTIONS_MAX:]
+            self._memo.write(self._followed)
         return True
 
     def _withhold(self, origin: int, windows: range) -> None:

@@ -51,9 +51,15 @@ class Frames:
         self.unsaved: dict[int, float] = {}
         self._unsynced: set[Path] = set()
         self._sweep_at = _SWEEP_MIN
-        with contextlib.suppress(OSError):
-            for _, _, frames in _FRAMING.unpack(self._path.read_bytes()):
-                self._first_s |= frames or {}
+        self._is_read = False
+        self._read()
+
+    def _read(self) -> None:
+        with contextlib.suppress(OSError):  # It is tried again with the next frame.
+            data, saved = self._path.read_bytes() if self._path.exists() else b"", dict[int, float]()
+            for _, _, frames in _FRAMING.unpack(data):
+                saved |= frames or {}
+            self._first_s, self._is_read = saved | self._first_s, True
 
     def date(self, frame: Frame, time_s: float, now_s: float, gap_s: float) -> tuple[float, Doubt]:
         """The time of its readings. Two frames of a device are taken to be at least `gap_s` apart.
@@ -61,6 +67,8 @@ class Frames:
         A device whose counter restarts sends equal frames whenever its values are equal. It shows itself by
         using a counter again for other bytes. Until then, such a frame cannot be told from one that returns.
         """
+        if not self._is_read:
+            self._read()
         restarts, doubted = (*frame.session, "restarts"), (*frame.session, "doubted")
         whole = frame.session[0], frame.data, frame.counter, *frame.session[1:]
         counter = frame.counter if isinstance(frame.counter, int) else 0

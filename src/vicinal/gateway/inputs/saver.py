@@ -84,9 +84,14 @@ class Saver:
                     return
                 if all(each.job.done for each in messages):
                     unreported = self._still_unreported(unreported)
-                    if not (unreported or self._any_lost(messages)) and core.outbox.is_delivered():
+                    if not unreported and await self._is_kept() and not self._any_lost(messages):
                         return
             await asyncio.sleep(RETRY_S)
+
+    async def _is_kept(self) -> bool:
+        """Whether all that has been reported is at the nodes, or else synced."""
+        core = self._intake.core
+        return core.outbox.is_delivered() and (not core.spool.awaits_sync or await core.spool.sync())
 
     def _any_lost(self, messages: Sequence[Taken]) -> bool:
         """Whether a report of theirs may have been dropped from memory."""

@@ -10,8 +10,8 @@ from typing import Generic, NamedTuple, TypeVar
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.readings import Message
+from vicinal.gateway.spool.disk import sync
 from vicinal.gateway.spool.records import Framing
-from vicinal.gateway.spool.spool import sync
 
 BYTES_MAX = 8 << 20
 """In memory, where the oldest give way, and again on the disk, where the oldest stay."""

@@ -15,6 +15,7 @@ from vicinal.gateway import datagram
 from vicinal.gateway.clock import TimeBase
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Notices
+from vicinal.gateway.spool.disk import numbered
 from vicinal.gateway.spool.records import Framing
 from vicinal.gateway.stamper import Stamper
 from vicinal.site.files import safe_name, write_atomic
@@ -143,9 +144,7 @@ class MessageLog:
 
     def __init__(self, data_dir: Path, site: str, notices: Notices) -> None:
         self._folder, self._site, self._notices = data_dir / FOLDER, site, notices
-        paths = sorted(
-            (p for p in self._folder.glob("*.log") if p.stem.isdecimal()), key=lambda p: int(p.stem)
-        )
+        paths = list(numbered(self._folder, ".log").values())
         self.found = [LogFile(path) for path in paths]
         """What earlier runs left, oldest first."""
         self._number = int(paths[-1].stem) if paths else 0
@@ -221,6 +220,11 @@ class MessageLog:
 
     def seal(self) -> None:
         self._open = None
+
+    def abandon(self) -> None:
+        """Begins anew after a failed sync. A second would report success for pages that the first lost."""
+        self.seal()
+        self._unsynced |= {self._folder.parent, self._folder.parent.parent}
 
     def roll(self) -> LogFile | None:
         """Seals the open file, unless it is a spare one with much room left. Then it returns that."""

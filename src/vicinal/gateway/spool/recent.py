@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from vicinal.gateway.spool.disk import numbered
 from vicinal.gateway.spool.records import Framing
 
 KEEP_S = 6 * 3600
@@ -40,7 +41,9 @@ class RecentReadings:
 
     def __init__(self, folder: Path, unsynced: Callable[[set[Path]], None]) -> None:
         self._folder, self._unsynced, now_s = folder, unsynced, time.monotonic()
-        self._files = {path: _File(path.stat().st_size, now_s) for path in sorted(folder.glob("*.sheets"))}
+        self._files = {
+            path: _File(path.stat().st_size, now_s) for path in numbered(folder, ".sheets").values()
+        }
         """The one that was written last comes last."""
         self._places: dict[Path, dict[tuple[int, int], tuple[int, int]]] = {}
         """The offset and size of each sheet, in the files that were read lately."""
@@ -64,11 +67,11 @@ class RecentReadings:
         self.tidy()
 
     def find(self, window: int, periods: int, report: bytes) -> bytes:
-        """The sheet that this report was made of, or nothing if it has left the disk."""
+        """The sheet that this report was made of, or nothing if it has left the disk. Raises `OSError`."""
         if (path := self._path(window, periods)) not in self._files:
             return b""
         key = window, zlib.crc32(report)
-        with suppress(OSError, KeyError), path.open("rb") as file:
+        with suppress(FileNotFoundError, KeyError), path.open("rb") as file:
             if path not in self._places:
                 self._places = dict([*self._places.items()][1 - FILES_LISTED_MAX :])
                 records = _FRAMING.unpack(file.read())
@@ -79,6 +82,9 @@ class RecentReadings:
                 if kept and (kept.window, kept.report) == key:
                     return kept.sheet
         return b""
+
+    def forget_places(self) -> None:
+        self._places = {}
 
     def tidy(self) -> None:
         while (size := sum(file.size for file in self._files.values())) > BYTES_MIN:

@@ -26,7 +26,7 @@ class ReportRecord(msgspec.Struct, array_like=True, frozen=True, tag=0):
     basis: TimeBase | None = None
     """If the clock had not been verified."""
     endings: tuple[int, ...] = ()
-    """For a complete window, what `Sheet.endings` must be once its readings have left the disk."""
+    """What `Sheet.endings` must be once its readings have left the disk."""
 
 
 class OutcomeRecord(msgspec.Struct, array_like=True, frozen=True, tag=1):

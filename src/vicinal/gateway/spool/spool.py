@@ -1,11 +1,12 @@
 """A gateway's reports on disk, from before they are sent until well after they are acknowledged."""
 
 import errno
-import os
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -14,7 +15,10 @@ from msgspec.structs import replace
 from vicinal.core.report import REPORT_BYTES_MAX, Outcome, decode_report
 from vicinal.gateway.clock import TimeBase
 from vicinal.gateway.notices import Notices
+from vicinal.gateway.spool import forgotten
 from vicinal.gateway.spool.departed import Departed
+from vicinal.gateway.spool.disk import Unsynced, numbered
+from vicinal.gateway.spool.forgotten import Forgotten
 from vicinal.gateway.spool.old_segments import OldSegments
 from vicinal.gateway.spool.recent import RecentReadings
 from vicinal.gateway.spool.records import (
@@ -24,10 +28,10 @@ from vicinal.gateway.spool.records import (
     ReportRecord,
     VerifiedRecord,
 )
-from vicinal.gateway.spool.segment import Item, Segment
+from vicinal.gateway.spool.segment import SEGMENT_WINDOWS, Item, Segment
+from vicinal.gateway.spool.uncounted import Uncounted
 from vicinal.site.files import safe_name
 
-SEGMENT_WINDOWS = 360
 SEGMENTS_LOADED_MAX = 3
 BYTES_MAX = 1 << 30
 KEEP_S = 6 * 3600
@@ -54,7 +58,7 @@ class Entry:
 
 def read_spool(data_dir: Path) -> list[Entry]:
     """Every intact report, oldest file first. Safe while the gateway runs."""
-    segments = (segment for _, segment in _segments_in(data_dir / "spool"))
+    segments = (Segment(path, path) for path in numbered(data_dir / "spool", ".spool").values())
     return [entry for segment in segments for entry in _entries(segment, segment.items.values())]
 
 
@@ -64,14 +68,12 @@ def _entries(segment: Segment, items: Iterable[Item]) -> Iterator[Entry]:
             yield Entry(item.window, record.report, item.outcome, item.settled_s, item.origin, item.offset)
 
 
-def _segments_in(folder: Path) -> Iterator[tuple[int, Segment]]:
-    paths = [path for path in folder.glob("*.spool") if path.stem.isdecimal()]
-    for path in sorted(paths, key=lambda path: int(path.stem)):
-        yield int(path.stem), Segment(path)
-
-
 class Spool:
-    """A gateway's reports on disk. Each is offered for sending once the clock that filed it is verified."""
+    """A gateway's reports on disk. Each is offered for sending once the clock that filed it is verified.
+
+    A file that cannot be read is never taken for an empty one. A question that only it can answer raises
+    `OSError`, and a change to it is made when it can be read again, before anything of it is sent.
+    """
 
     def __init__(self, data_dir: Path, notices: Notices, bytes_max: int = BYTES_MAX, site: str = "") -> None:
         self.data_dir, self._folder = data_dir, data_dir / "spool"
@@ -83,63 +85,54 @@ class Spool:
         self._unsaved: dict[int, ReportRecord] = {}
         self._answered: dict[int, tuple[Outcome, float]] = {}
         """The unsaved reports that have been settled. They stay, so that late readings can join them."""
+        self._foreseen: set[int] = set()
+        """Those that `Forgotten` has on the disk."""
         self._rescued: dict[int, ReportRecord] = {}
         """By window: the latest record, from a file that was deleted to make room."""
         self.is_full = False
         """Whether what is undelivered has passed the limit, so that no more may be confirmed."""
         self.losses = 0
-        """Undelivered reports that a failing disk has cost."""
+        """Rises whenever a failing disk may have cost a report."""
         self._unsaved_serial = self._lost = 0
-        self._unsynced = {data_dir, data_dir.parent}
+        self._unsynced = Unsynced(self._doubt)
+        self._unsynced.add({data_dir, data_dir.parent})
         self._trusted: set[int] = set()
         self._unnamed: set[int] = set()
-        self.recent = RecentReadings(self._folder / "recent", self.sync_again)
-        self._departed = Departed(self._folder, self.sync_again)
+        self.recent = RecentReadings(self._folder / "recent", self._unsynced.add)
+        self.forgotten = Forgotten(self._folder, self._unsynced.add)
+        self._departed = Departed(self._folder, self._unsynced.add)
+        self._uncounted = Uncounted(data_dir, partial(self._unsynced.add, only_copy=True))
         self._site, self._old_segments = site, OldSegments(self._folder / "old", self._departed)
-        for number, segment in _segments_in(self._folder):
-            self._admit(number, segment)
+        for number, path in numbered(self._folder, ".spool").items():
+            self._admit(number, path)
         self.acknowledged = self._newest_stored()
-        """The newest window that a node has stored, and that node's time."""
+        """The newest window that a node is known to have stored, and that node's time."""
 
     def _newest_stored(self) -> tuple[int, float] | None:
         for number in sorted(self._segments, reverse=True):
-            items = self._segment(number).items.values()
-            if stored := [(i.window, i.settled_s) for i in items if i.outcome is Outcome.STORED]:
-                return max(stored)
+            with suppress(OSError):
+                items = self._segment(number).items.values()
+                if stored := [(i.window, i.settled_s) for i in items if i.outcome is Outcome.STORED]:
+                    return max(stored)
         return None
 
-    def _admit(self, number: int, segment: Segment) -> None:
-        segment.load()
-        if self._site and (others := segment.sites - {self._site, ""}):
-            self._set_aside(segment, min(others))
-        else:
-            self._segments[number] = segment
-            self._unsynced |= {self._folder, segment.path}  # A crash may have come before its sync.
-            self._open(segment)
-
-    def _unshelve(self, number: int) -> None:
-        if number in self._old_segments.sizes and number not in self._segments:
-            path = self._folder / f"{number}.spool"
-            try:
-                self._old_segments.take(number, path)
-                self._admit(number, Segment(path))
-            except OSError as error:
-                self._notices.tell("unreadable", f"cannot read spool file old/{path.name}: {error.strerror}")
-
-    def _set_aside(self, segment: Segment, site: str) -> None:
-        folder = self._folder.with_name(f"spool-of-{safe_name(site)}")
-        folder.mkdir(exist_ok=True)
-        segment.path.rename(folder / f"{segment.path.stem}-{time.time_ns()}.spool")
-        self._notices.tell(
-            "foreign", f"the spool held reports of another site; they are set aside in {folder}"
-        )
+    def _admit(self, number: int, found_at: Path) -> None:
+        segment = self._segments[number] = Segment(self._folder / f"{number}.spool", found_at)
+        segment.once_readable(self._open)
+        segment.unload()
+        self._tell_damage(segment)
 
     def _open(self, segment: Segment) -> None:
-        self._tell_damage(segment)
+        if self._site and (others := segment.sites - {self._site, ""}):
+            folder = self._folder.with_name(f"spool-of-{safe_name(min(others))}")
+            folder.mkdir(exist_ok=True)
+            segment.move_away(folder / f"{segment.path.stem}-{time.time_ns()}.spool")
+            text = f"the spool held reports of another site; they are set aside in {folder}"
+            self._notices.tell("foreign", text)
+        self._unsynced.add({self._folder, segment.path})  # A crash may have come before its sync.
         _offer_refused(segment)  # Whatever the operator fixed, a restart is the moment to ask again.
         self._trusted |= segment.trusted
         self._unnamed |= segment.unnamed
-        segment.unload()
 
     def add(
         self,
@@ -150,7 +143,7 @@ class Spool:
         basis: TimeBase | None = None,
         endings: tuple[int, ...] = (),
     ) -> Entry:
-        """Appends a report. To make it durable, call `sync` on `take_unsynced()`."""
+        """Appends a report. To make it durable, call `sync`."""
         record = ReportRecord(window, origin, self.trusts(origin), report, sheet, basis, endings)
         try:
             self.save_unsaved()
@@ -162,9 +155,12 @@ class Spool:
         self._unsaved_serial -= 1
         self._unsaved[self._unsaved_serial] = record
         while sum(len(held.report) + len(held.sheet) for held in self._unsaved.values()) > UNSAVED_BYTES_MAX:
-            offset = max(self._answered or self._unsaved)
-            del self._unsaved[offset]
-            if not self._answered.pop(offset, None):
+            offset = max(self._stored() or self._unsaved)
+            dropped, (outcome, _) = self._unsaved.pop(offset), self._answered.pop(offset, (Outcome.RETRY, 0))
+            if outcome is Outcome.STORED:
+                if all(each.window != dropped.window or at > offset for at, each in self._unsaved.items()):
+                    self.forgotten.add(dropped)
+            else:
                 self.losses += 1
                 text = "reports were dropped from memory; confirmed readings are filed again from the log"
                 self._notices.tell("dropped", f"the disk is full: {text}")
@@ -172,7 +168,35 @@ class Spool:
 
     def unsaved_bytes(self) -> int:
         """The size of the undelivered reports that are only in memory."""
-        return sum(len(record.report) + len(record.sheet) for _, record in self._unanswered())
+        records = (self._unsaved[offset] for offset in self._unsaved.keys() - self._stored())
+        return sum(len(record.report) + len(record.sheet) for record in records)
+
+    @property
+    def is_saved(self) -> bool:
+        """Whether the disk has taken every report, even those that the nodes have."""
+        return not self._unsaved
+
+    @property
+    def awaits_sync(self) -> bool:
+        """Whether a power cut would lose readings that are withheld, or kept by name."""
+        return self._unsynced.has_only_copy
+
+    def note_unsaved(self) -> None:
+        """Writes which sensors the delivered reports in memory have heard, in room that is kept for it."""
+        stored = self._stored()
+        self.forgotten.foresee(self._unsaved[each] for each in sorted(stored - self._foreseen, reverse=True))
+        self._foreseen = stored
+
+    def keep_uncounted(self, name: str, time_s: float, value: float) -> None:
+        """Raises `OSError` if the disk does not take the reading."""
+        if self.making_room(partial(self._uncounted.keep, name, time_s, value)):
+            self._notices.withdraw("uncounted")
+        else:
+            text = f"it does not keep further readings, such as those of {name!r}"
+            self._notices.tell("uncounted", f"uncounted.csv is full; until you move it away, {text}")
+
+    def _stored(self) -> set[int]:
+        return {offset for offset, (outcome, _) in self._answered.items() if outcome is Outcome.STORED}
 
     def _unanswered(self) -> list[tuple[int, ReportRecord]]:
         return [pair for pair in self._unsaved.items() if pair[0] not in self._answered]
@@ -188,9 +212,7 @@ class Spool:
                 ]
                 if error.errno not in (errno.ENOSPC, errno.EDQUOT):
                     raise
-                if self._old_segments.sizes:
-                    self._old_segments.drop_oldest()
-                elif not self.recent.drop_oldest():
+                if not (self._old_segments.drop_oldest() or self.recent.drop_oldest()):
                     if not spare:
                         raise
                     self._rescue(self._segment(min(spare)))
@@ -204,17 +226,42 @@ class Spool:
         while sum(len(each.report) + len(each.sheet) for each in self._rescued.values()) > RESCUED_BYTES_MAX:
             del self._rescued[min(self._rescued)]
 
-    def take_unsynced(self) -> set[Path]:
-        paths, self._unsynced = self._unsynced, set()
-        return paths
+    async def sync(self) -> bool:
+        """Makes all that has been written durable, and says whether that worked."""
+        try:
+            await self._unsynced.sync()
+        except OSError as error:
+            self._notices.tell("disk", f"cannot sync the spool: {error.strerror}")
+            return False
+        if self.is_saved:
+            with suppress(OSError):  # It is tried again with each sync.
+                self.forgotten.tidy()
+        return True
 
-    def sync_again(self, paths: set[Path]) -> None:
-        self._unsynced |= paths
+    def take_unsynced(self) -> set[Path]:
+        """For a caller that syncs them itself."""
+        return self._unsynced.take()
+
+    def _doubt(self, paths: set[Path]) -> None:
+        self.losses += 1
+        self.recent.forget_places()
+        for segment in self._loaded:
+            if segment.path in paths:
+                segment.unload()
 
     def newest(
-        self, window: int, origin: int, own: bool = True, others: bool = True, barred: Collection[int] = ()
+        self,
+        window: int,
+        origin: int,
+        own: bool = True,
+        others: bool = True,
+        barred: Collection[int] = (),
+        fresh: bool = False,
     ) -> ReportRecord | None:
-        """The window's latest record among this clock's `own`, and trusted `others` that are not `barred`."""
+        """The window's latest record among this clock's `own`, and trusted `others` that are not `barred`.
+
+        Raises `OSError` if one with readings may be unreadable. Only this process has filed a `fresh` window.
+        """
 
         def suits(filed_origin: int) -> bool:
             if abs(filed_origin - origin) <= 1:
@@ -224,21 +271,25 @@ class Spool:
         for record in reversed(self._unsaved.values()):
             if record.window == window and suits(record.origin):
                 return record
-        self._unshelve(window // SEGMENT_WINDOWS)
-        if window // SEGMENT_WINDOWS in self._segments:
-            segment = self._segment(window // SEGMENT_WINDOWS)
-            for item in reversed(segment.items.values()):
-                if item.window == window and suits(item.origin):
-                    return segment.read(item)
+        if (number := window // SEGMENT_WINDOWS) in self._segments or number in self._old_segments.sizes:
+            segment = self._segment(number)
+            try:
+                for item in reversed(segment.items.values()):
+                    if item.window == window and suits(item.origin):
+                        return segment.read(item)
+            except OSError:
+                self._tell_damage(segment)
+                if segment.has_filed(window) or not (segment.is_known or fresh):
+                    raise
         rescued = self._rescued.get(window)
         return rescued if rescued and suits(rescued.origin) else None
 
-    def heard_in_deleted(self, window: int) -> dict[int, bytes] | None:
+    def heard_in_deleted(self, window: int, fresh: bool) -> dict[int, bytes] | None:
         """See `Departed.heard`."""
-        return self._departed.heard(window // SEGMENT_WINDOWS, window)
+        return self._departed.heard(window // SEGMENT_WINDOWS, window, fresh)
 
     def unsent(self, window: int) -> Entry | None:
-        """The window's latest report that waits to be delivered."""
+        """The window's latest report that waits to be delivered. Raises `OSError`."""
         if window // SEGMENT_WINDOWS in self._segments:
             segment = self._segment(window // SEGMENT_WINDOWS)
             for item in reversed(segment.items.values()):
@@ -262,7 +313,7 @@ class Spool:
         return entries
 
     def settle(self, outcomes: list[tuple[Entry, Outcome]], now_s: float) -> None:
-        marks = defaultdict(list)
+        by_file = defaultdict(list)
         for entry, outcome in outcomes:
             number = entry.window // SEGMENT_WINDOWS
             if outcome is Outcome.STORED and entry.window >= (self.acknowledged or (0,))[0]:
@@ -271,11 +322,9 @@ class Spool:
                 if entry.offset in self._unsaved:
                     self._answered[entry.offset] = outcome, now_s
             elif number in self._segments:
-                item = self._segment(number).items.get(entry.offset)
-                if item and item.window == entry.window and item.outcome is not Outcome.STORED:
-                    marks[number].append(OutcomeRecord(entry.offset, outcome, now_s))
-        for number, group in marks.items():
-            self._segment(number).mark(group)
+                by_file[number].append((entry, outcome))
+        for number, group in by_file.items():
+            self._segment(number).once_readable(partial(_settle, group, now_s))
 
     def resend(self, after_s: float, before_s: float) -> None:
         """Takes back the acknowledgements that were given between these times, by the central clock."""
@@ -292,67 +341,99 @@ class Spool:
         self.acknowledged = self._newest_stored()
 
     def _take_back(self, numbers: list[int], chosen: Callable[[Item], bool]) -> None:
-        for segment in map(self._segment, numbers):
+        def take_back(segment: Segment) -> None:
             if items := [i for i in segment.items.values() if i.outcome is Outcome.STORED and chosen(i)]:
                 segment.mark([OutcomeRecord(item.offset, Outcome.RETRY, item.settled_s) for item in items])
+
+        for segment in map(self._segment, numbers):
+            segment.once_readable(take_back)
 
     def supersede(self, report: bytes, entry: Entry) -> None:
         """Drops an undelivered `report` whose readings are all in `entry`, unless that would wait longer."""
         if entry.offset < 0:
             return
         segment = self._segment(entry.window // SEGMENT_WINDOWS)
-        if marks := [
-            RefiledRecord(item.offset)
-            for item in segment.items.values()
-            if (item.window, item.outcome, item.settled_s) == (entry.window, Outcome.RETRY, 0.0)
-            and item.offset < entry.offset
-            and (item.origin == entry.origin or self.trusts(entry.origin))
-            and (record := segment.read(item))
-            and record.report == report
-        ]:
-            segment.mark(marks)
+        with suppress(OSError):  # Both are then sent, and the nodes keep the fuller.
+            if marks := [
+                RefiledRecord(item.offset)
+                for item in segment.items.values()
+                if (item.window, item.outcome, item.settled_s) == (entry.window, Outcome.RETRY, 0.0)
+                and item.offset < entry.offset
+                and (item.origin == entry.origin or self.trusts(entry.origin))
+                and (record := segment.read(item))
+                and record.report == report
+            ]:
+                segment.mark(marks)
 
     def offer_refused(self) -> None:
         """Makes the refused reports due again."""
+        self._answered = {offset: self._answered[offset] for offset in self._stored()}
         for number in [number for number, segment in self._segments.items() if segment.refused]:
-            _offer_refused(self._segment(number))
+            self._segment(number).once_readable(_offer_refused)
 
     def withheld(self) -> Iterator[tuple[list[Entry], ReportRecord]]:
         """For each window, unverified clock and roster: its undelivered reports, and the record of the last.
 
-        That one has the readings of them all. Others may write meanwhile.
+        That one has the readings of them all. Others may write meanwhile. If any cannot be read, it raises
+        `OSError` after the rest.
         """
-        for number in sorted(self._segments):
-            if number not in self._segments or all(map(self.trusts, +self._segments[number].pending)):
-                continue
-            items = self._segment(number).items.values()
-            for key in sorted({(i.window, i.origin) for i in items if not self.trusts(i.origin)}):
-                yield from self._withheld_of(self._segment(number), *key)
+        failure, unsaved = None, {(record.window, record.origin) for _, record in self._unanswered()}
+        for number in sorted({*self._segments, *(window // SEGMENT_WINDOWS for window, _ in unsaved)}):
+            keys = {key for key in unsaved if key[0] // SEGMENT_WINDOWS == number}
+            try:
+                segment = self._segments.get(number)
+                if segment and not (segment.is_known and all(map(self.trusts, +segment.pending))):
+                    keys |= {(item.window, item.origin) for item in self._segment(number).items.values()}
+                for window, origin in sorted(keys):
+                    yield from () if self.trusts(origin) else self._withheld_of(window, origin)
+            except OSError as error:
+                failure = error
+        if failure:
+            raise failure
 
-    def _withheld_of(
-        self, segment: Segment, window: int, origin: int
-    ) -> list[tuple[list[Entry], ReportRecord]]:
+    def _withheld_of(self, window: int, origin: int) -> list[tuple[list[Entry], ReportRecord]]:
+        segment, key = self._segment(window // SEGMENT_WINDOWS), (window, origin)
+        saved = [
+            (item.offset, record)
+            for item in (segment.items.values() if segment.pending[origin] else ())
+            if (item.window, item.origin) == key and item.outcome is Outcome.RETRY
+            if (record := segment.read(item))
+        ]
         by_roster: dict[int, tuple[list[Entry], ReportRecord]] = {}
-        for item in segment.items.values():
-            ours = (item.window, item.origin, item.outcome) == (window, origin, Outcome.RETRY)
-            if ours and not self.trusts(origin) and (record := segment.read(item)):
+        for offset, record in [*saved, *self._unanswered()]:
+            if (record.window, record.origin) == key:
                 roster = decode_report(record.report).roster
-                entry = Entry(window, record.report, origin=origin, offset=item.offset)
+                entry = Entry(window, record.report, origin=origin, offset=offset)
                 by_roster[roster] = [*by_roster.get(roster, ([],))[0], entry], record
         return list(by_roster.values())
 
     def waiting_windows(self, origin: int) -> list[int]:
-        """The windows of this clock's undelivered reports, oldest first."""
-        return [item.window for _, item in self._waiting_under(origin)]
+        """The windows of this clock's undelivered reports, in order. An unreadable file gives its ends."""
+        windows: list[int] = []
+        for number, segment in list(self._segments.items()):
+            if ours := [each for each in +segment.pending if abs(each - origin) <= 1]:
+                try:
+                    items = self._segment(number).items.values()
+                    windows += [i.window for i in items if i.outcome is Outcome.RETRY and i.origin in ours]
+                except OSError:
+                    windows += [window for each in ours for window in segment.extents[each]]
+        windows += [record.window for _, record in self._unanswered() if abs(record.origin - origin) <= 1]
+        return sorted(windows)
 
     def trusted_in(self, windows: range) -> dict[int, tuple[int, int]]:
-        """By trusted origin, the first and the last of these windows that it filed."""
-        found: dict[int, tuple[int, int]] = {}
+        """By trusted origin, the first and the last of these windows that it filed, or may have."""
+        filed = {(record.origin, record.window) for record in self._unsaved.values()}
         for segment in map(self._segment, _numbers_of(windows, {*self._segments, *self._old_segments.sizes})):
-            for item in segment.items.values():
-                if item.window in windows and self.trusts(item.origin):
-                    first, last = found.get(item.origin, (item.window, item.window))
-                    found[item.origin] = min(first, item.window), max(last, item.window)
+            try:
+                filed |= {(item.origin, item.window) for item in segment.items.values()}
+            except OSError:
+                filed |= {
+                    (o, w) for o, (first, last) in segment.extents.items() for w in range(first, last + 1)
+                }
+        found: dict[int, tuple[int, int]] = {}
+        for origin, window in sorted(filed, key=lambda pair: pair[::-1]):
+            if window in windows and self.trusts(origin):
+                found[origin] = found.get(origin, (window,))[0], window
         return found
 
     def withhold(
@@ -361,10 +442,14 @@ class Spool:
         """Moves a clock's undelivered reports of these windows, or with `delivered` all, to another."""
 
         def moved(record: ReportRecord) -> ReportRecord:
-            sheet = record.sheet or self.recent.find(record.window, periods, record.report)
-            return replace(record, origin=aside.name, trusted=False, sheet=sheet, basis=aside)
+            return replace(record, origin=aside.name, trusted=False, basis=aside)
 
-        for segment in map(self._segment, _numbers_of(windows, list(self._segments))):
+        def with_sheet(record: ReportRecord) -> ReportRecord:
+            return replace(
+                record, sheet=record.sheet or self.recent.find(record.window, periods, record.report)
+            )
+
+        def move(segment: Segment) -> None:
             for item in list(segment.items.values()):
                 chosen = item.window in windows and abs(item.origin - origin) <= 1
                 if (
@@ -372,45 +457,53 @@ class Spool:
                     and (delivered or item.outcome is not Outcome.STORED)
                     and (record := segment.read(item))
                 ):
+                    record = moved(with_sheet(record))
                     try:
-                        self._write(moved(record))
+                        self._write(record)
                         segment.mark([RefiledRecord(item.offset)])
                     except OSError:  # It takes less room, and holds in memory even if the disk has none.
                         segment.mark([MisdatedRecord(item.offset)])
+
+        for segment in map(self._segment, _numbers_of(windows, list(self._segments))):
+            segment.once_readable(move)
         for offset, record in list(self._unsaved.items()):
             chosen = record.window in windows and abs(record.origin - origin) <= 1
             if chosen and (delivered or offset not in self._answered):
                 self._unsaved[offset] = moved(record)
                 self._answered.pop(offset, None)
+                with suppress(OSError):  # It is withheld even so, but can then only be sent as it stands.
+                    self._unsaved[offset] = moved(with_sheet(record))
         if delivered:
             self.acknowledged = self._newest_stored()
 
-    def _waiting_under(self, origin: int) -> Iterator[tuple[Segment, Item]]:
-        for number in sorted(self._segments):
-            if number in self._segments and any(
-                abs(o - origin) <= 1 for o in +self._segments[number].pending
-            ):
-                segment = self._segment(number)
-                for item in sorted(segment.items.values(), key=lambda item: item.window):
-                    if item.outcome is Outcome.RETRY and abs(item.origin - origin) <= 1:
-                        yield segment, item
-
     def drop_refiled(self, entries: list[Entry]) -> None:
-        """Marks reports as replaced. Call it once those that replace them are synced."""
+        """Marks reports as replaced. For those on the disk, those that replace them must be synced."""
         for entry in entries:
-            self._segment(entry.window // SEGMENT_WINDOWS).mark([RefiledRecord(entry.offset)])
+            if entry.offset < 0:
+                self._unsaved.pop(entry.offset, None)
+                self._answered.pop(entry.offset, None)
+            else:
+                self._segment(entry.window // SEGMENT_WINDOWS).mark([RefiledRecord(entry.offset)])
 
     def shared(self, origin: int) -> dict[int, list[Entry]]:
-        """This clock's reports, without their bodies, of the windows that a trusted other has filed too."""
-        found = defaultdict(list)
-        for number, segment in list(self._segments.items()):
-            if any(abs(each - origin) <= 1 for each in +segment.pending):
-                items = self._segment(number).items.values()
-                others = {i.window for i in items if abs(i.origin - origin) > 1 and self._was_right(i.origin)}
-                for item in items:
-                    if item.window in others and abs(item.origin - origin) <= 1:
-                        found[item.window].append(Entry(item.window, b"", origin=origin, offset=item.offset))
-        return found
+        """This clock's reports, without their bodies, of the windows that a trusted other may have filed."""
+        ours = defaultdict(list)
+        for offset, record in self._unanswered():
+            if abs(record.origin - origin) <= 1:
+                ours[record.window].append(Entry(record.window, b"", origin=origin, offset=offset))
+        filed = {(record.window, record.origin) for record in self._unsaved.values()}
+        waiting, unreadable = self.waiting_windows(origin), set()
+        for number in sorted({window // SEGMENT_WINDOWS for window in waiting}):
+            try:
+                for item in self._segment(number).items.values():
+                    if abs(item.origin - origin) <= 1:
+                        ours[item.window].append(Entry(item.window, b"", origin=origin, offset=item.offset))
+                    else:
+                        filed.add((item.window, item.origin))
+            except OSError:
+                unreadable.add(number)
+        others = {window for window, each in filed if abs(each - origin) > 1 and self._was_right(each)}
+        return {w: ours[w] for w in waiting if w in others or w // SEGMENT_WINDOWS in unreadable}
 
     def trusts(self, origin: int) -> bool:
         """Origins are rounded, so those of one clock can differ by one."""
@@ -426,7 +519,12 @@ class Spool:
             waiting = [o for o in +segment.pending if self.trusts(o) and o not in segment.trusted]
             if waiting:
                 self._segment(number).mark([VerifiedRecord(o) for o in waiting])
-                self._unsynced.add(segment.path)
+                self._unsynced.add({segment.path})
+
+    def unreadable(self) -> list[str]:
+        """The names of the files that could not be read at the last try."""
+        names = [segment.path.name for segment in self._segments.values() if segment.error]
+        return names if self.forgotten.is_read else [*names, forgotten.NAME]
 
     def waiting(self) -> dict[int, int]:
         """How many reports are undelivered, for each clock origin."""
@@ -471,7 +569,7 @@ class Spool:
             if _is_done(segment) and (self.size() > self._bytes_max or (expired and not segment.size)):
                 self._delete(number)
             elif _is_done(segment) and expired:
-                self._old_segments.put(number, segment.path)
+                self._old_segments.put(number, segment.path, segment.size)
                 del self._segments[number]
         self.is_full = self.size() > self._bytes_max
         if self.is_full:
@@ -481,6 +579,16 @@ class Spool:
             )
         else:
             self._notices.withdraw("full")
+
+    def recover(self) -> None:
+        """Does again whatever the disk has refused. Raises `OSError` if it still takes no report."""
+        for number, segment in list(self._segments.items()):
+            if segment.is_behind:
+                with suppress(OSError):
+                    self._segment(number).recover()
+                self._tell_damage(segment)
+        self._departed.save()
+        self.save_unsaved()
 
     def save_unsaved(self) -> None:
         """Writes the reports that a failing disk had left in memory. Raises `OSError` if it still fails."""
@@ -497,21 +605,27 @@ class Spool:
             segment = self._segment(number)
             segment.check_length()
             self._tell_loss(segment)
-            items = [
-                i for i in segment.items.values() if self._is_due(i) and (i.window, i.offset) not in busy
-            ]
+            with suppress(OSError):
+                items = [
+                    i for i in segment.items.values() if self._is_due(i) and (i.window, i.offset) not in busy
+                ]
+                for item in sorted(items, key=lambda item: item.window):
+                    if record := self._read_due(segment, item):
+                        yield Entry(item.window, record.report, origin=item.origin, offset=item.offset)
             if segment.error:
                 self._tell_damage(segment)
-            for item in sorted(items, key=lambda item: item.window):
-                if record := segment.read(item):
-                    yield Entry(item.window, record.report, origin=item.origin, offset=item.offset)
-                else:
-                    if not segment.error:
-                        segment.discard(item)
-                    self._tell_damage(segment)
         for offset, record in self._unanswered():
             if self.trusts(record.origin) and (record.window, offset) not in busy:
                 yield Entry(record.window, record.report, origin=record.origin, offset=offset)
+
+    def _read_due(self, segment: Segment, item: Item) -> ReportRecord | None:
+        """A report that is damaged is given up. One that cannot be read stays due."""
+        with suppress(OSError):
+            if record := segment.read(item):
+                return record
+            segment.discard(item)
+        self._tell_damage(segment)
+        return None
 
     def _write(self, record: ReportRecord) -> int:
         return self.making_room(lambda: self._append(record))
@@ -520,19 +634,20 @@ class Spool:
         segment = self._segment(record.window // SEGMENT_WINDOWS)
         if not segment.size:
             self._folder.mkdir(parents=True, exist_ok=True)
-            self._unsynced.add(self._folder)
-        self._unsynced.add(segment.path)
+            self._unsynced.add({self._folder})
         offset = segment.append([record])
+        self._unsynced.add({segment.path}, only_copy=not self.trusts(record.origin))
         self._rescued.pop(record.window, None)
         self._tell_loss(segment)
         return offset
 
     def _segment(self, number: int) -> Segment:
-        self._unshelve(number)
-        if number not in self._segments:
+        if number not in self._segments and number in self._old_segments.sizes:
+            self._admit(number, self._old_segments.take(number))
+        elif number not in self._segments:
             self._segments[number] = Segment(self._folder / f"{number}.spool")
         segment = self._segments[number]
-        self._loaded = [other for other in self._loaded if other is not segment] + [segment]
+        self._loaded = [each for each in self._loaded if each is not segment and each.is_loaded] + [segment]
         if len(self._loaded) > SEGMENTS_LOADED_MAX:
             self._loaded.pop(0).unload()
         return segment
@@ -568,14 +683,11 @@ def _offer_refused(segment: Segment) -> None:
         segment.mark([OutcomeRecord(item.offset, Outcome.RETRY, 0.0) for item in refused])
 
 
-def sync(paths: Collection[Path]) -> None:
-    """Blocks on the disk, so it runs in a thread."""
-    for path in paths:
-        try:
-            descriptor = os.open(path, os.O_RDONLY)
-        except FileNotFoundError:
-            continue
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+def _settle(outcomes: list[tuple[Entry, Outcome]], now_s: float, segment: Segment) -> None:
+    if marks := [
+        OutcomeRecord(entry.offset, outcome, now_s)
+        for entry, outcome in outcomes
+        if (item := segment.items.get(entry.offset))
+        if item.window == entry.window and item.outcome is not Outcome.STORED
+    ]:
+        segment.mark(marks)

@@ -3,6 +3,7 @@
 from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from itertools import chain
 
 from vicinal.gateway.clock import TimeBase
 from vicinal.gateway.datagram import Datagram
@@ -18,6 +19,9 @@ WORK_PER_S = 4000
 """What each sender may have done as its messages come. A unit is about what filing one reading takes."""
 WORK_PER_TURN = 1500
 TURN_GAP_S = 0.01
+FAILURE_WORK = 50
+STUCK_PIECES_MAX = 4000
+"""Past this, the rest of a message waits behind a piece that the disk holds up, as pieces take memory."""
 
 
 @dataclass(slots=True, eq=False)
@@ -43,14 +47,29 @@ class Job:
     """It was dropped."""
     drops: dict[tuple[str, str], float] = field(default_factory=dict)
     """By sensor and cause: the time of the first of its readings that did not count."""
+    stuck: list[Datagram] = field(default_factory=list)
+    """The pieces that could not be filed for want of the disk."""
+    again: list[Datagram] = field(default_factory=list)
+    """Those that are to be tried again, last first."""
+    timed_by: TimeBase | None = None
+    """For one that has stalled: the clock of its arrival, if that has ended since."""
+
+    def abandon(self) -> None:
+        """Nothing more of it is filed."""
+        self.pieces, self.stuck, self.again = iter(()), [], []
 
 
 class FairQueue:
-    """`file` takes a piece and its job, and returns the work that it took."""
+    """`file` takes a piece and its job, and returns the work that it took.
+
+    If that raises `OSError`, the job *stalls* once its other pieces are filed, until `take_stalled`.
+    """
 
     def __init__(self, file: Callable[[Datagram, Job], int]) -> None:
         self._file = file
         self._waiting: dict[str, deque[Job]] = {}
+        self._stalled: dict[str, deque[Job]] = {}
+        self._stuck = 0
         self._sheddable: Counter[str] = Counter()
         self._kept = 0
         """Both are bytes."""
@@ -62,27 +81,21 @@ class FairQueue:
 
     def has_room(self, sender: str) -> bool:
         """Whether to take another of its messages that would have to be kept."""
-        return self._kept < KEPT_BYTES_MAX + KEPT_BYTES_SPARE * (sender not in self._waiting)
+        idle = sender not in self._waiting and sender not in self._stalled
+        return self._kept < KEPT_BYTES_MAX + KEPT_BYTES_SPARE * idle
 
     def add(self, job: Job, at_once: bool) -> str | None:
         """Files what the sender's allowance covers, and keeps the rest. Names a sender who lost a message."""
         if int(job.came_s) != self._second:
             self._second, self._spent = int(job.came_s), Counter()
-        while at_once and self._spent[job.sender] < WORK_PER_S:
-            if (piece := next(job.pieces, None)) is None:
-                job.done = True
-                return None
-            self._spent[job.sender] += self._file(piece, job)
-        self._waiting.setdefault(job.sender, deque()).append(job)
-        self._charge(job, 1)
-        greediest = None
-        while self._sheddable and self._sheddable.total() > max(BYTES_MAX - self._kept, KEPT_BYTES_SPARE):
-            greediest = max(self._sheddable, key=self._sheddable.__getitem__)
-            jobs = self._waiting[greediest]
-            place = -1 - next(back for back, each in enumerate(reversed(jobs)) if not each.kept)
-            jobs[place].shed = True
-            self._remove(greediest, place)
-        return greediest
+        while at_once and (job.prompt or self._spent[job.sender] < WORK_PER_S):
+            if (piece := self._next_piece(job)) is None:
+                job.done = not job.stuck
+                return None if job.done else self._hold(self._stalled, job)
+            work = self._try(piece, job)
+            if not job.prompt:
+                self._spent[job.sender] += work
+        return self._hold(self._waiting, job)
 
     def work(self) -> None:
         """One turn, in which the senders take a piece each."""
@@ -90,25 +103,67 @@ class FairQueue:
         while self._waiting and done < WORK_PER_TURN:
             sender = next(iter(self._waiting))
             jobs = self._waiting[sender] = self._waiting.pop(sender)
-            if (piece := next(jobs[0].pieces, None)) is None:
-                self._remove(sender, 0)
+            if (piece := self._next_piece(job := jobs[0])) is not None:
+                done += self._try(piece, job)
+                continue
+            self._remove(self._waiting, job)
+            if job.stuck:
+                self._hold(self._stalled, job)
             else:
-                done += self._file(piece, jobs[0])
+                job.done, job.pieces = True, iter(())
+
+    def take_stalled(self) -> list[Job]:
+        """Gives up the stalled jobs, ready to be added again."""
+        jobs = [job for jobs in self._stalled.values() for job in jobs]
+        for job in jobs:
+            self._remove(self._stalled, job)
+            job.again, job.stuck, job.prompt = [*job.again, *reversed(job.stuck)], [], False
+        self._stuck = 0
+        return jobs
 
     def leave_under(self, basis: TimeBase) -> None:
         """The clock that timed the waiting messages has ended."""
-        for jobs in self._waiting.values():
-            for job in jobs:
-                job.basis = job.basis or basis
+        for job in chain.from_iterable(self._waiting.values()):
+            job.basis = job.basis or basis
+        for job in chain.from_iterable(self._stalled.values()):
+            job.timed_by = job.timed_by or basis
 
-    def _remove(self, sender: str, place: int) -> None:
-        jobs = self._waiting[sender]
-        job = jobs[place]
-        job.done, job.pieces = True, iter(())
+    def _next_piece(self, job: Job) -> Datagram | None:
+        if job.stuck and self._stuck >= STUCK_PIECES_MAX:
+            return None
+        return job.again.pop() if job.again else next(job.pieces, None)
+
+    def _try(self, piece: Datagram, job: Job) -> int:
+        try:
+            return self._file(piece, job)
+        except OSError:
+            job.stuck.append(piece)
+            self._stuck += 1
+            return FAILURE_WORK
+
+    def _hold(self, among: dict[str, deque[Job]], job: Job) -> str | None:
+        among.setdefault(job.sender, deque()).append(job)
+        self._charge(job, 1)
+        greediest = None
+        while self._sheddable and self._sheddable.total() > max(BYTES_MAX - self._kept, KEPT_BYTES_SPARE):
+            greediest = max(self._sheddable, key=self._sheddable.__getitem__)
+            among, job = next(
+                (group, each)
+                for group in (self._stalled, self._waiting)
+                for each in reversed(group.get(greediest, ()))
+                if not each.kept
+            )
+            self._remove(among, job)
+            job.done = job.shed = True
+            job.abandon()
+        return greediest
+
+    def _remove(self, among: dict[str, deque[Job]], job: Job) -> None:
+        jobs = among[job.sender]
+        del jobs[-1 if jobs[-1] is job else jobs.index(job)]
         self._charge(job, -1)
-        del jobs[place]
         if not jobs:
-            del self._waiting[sender]
+            del among[job.sender]
 
     def _charge(self, job: Job, sign: int) -> None:
         size = sign * (job.size + MESSAGE_BYTES)

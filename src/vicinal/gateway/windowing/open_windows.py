@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
-from functools import cached_property, partial
+from functools import cached_property
 
 import numpy as np
 
@@ -14,7 +14,6 @@ from vicinal.gateway.clock import TOLERANCE_S, Clock
 from vicinal.gateway.notices import Tally
 from vicinal.gateway.spool.records import ReportRecord
 from vicinal.gateway.spool.spool import Entry, Spool
-from vicinal.gateway.spool.uncounted import keep_uncounted
 from vicinal.gateway.stamper import Stamper
 from vicinal.gateway.windowing.aggregate import Aggregator, Tallied
 from vicinal.gateway.windowing.buffer import ReadingBuffer
@@ -56,9 +55,8 @@ class OpenWindows:
             term.roster.digest(),
             file,
         )
-        withhold = partial(keep_uncounted, spool.data_dir, spool.sync_again)
         self.buffer = ReadingBuffer(
-            term.roster, file.timing, term.kinds, self._recall, self._elsewhere, tally, withhold
+            term.roster, file.timing, term.kinds, self._recall, self._elsewhere, tally, spool.keep_uncounted
         )
         self.shape = len(term.roster.sensors), file.timing.readings
         self._timing, self._spool, self._clock, self._tally, self._made = (
@@ -69,6 +67,8 @@ class OpenWindows:
             made,
         )
         self._simulated, self._list_at = False, list_at
+        self._unconsidered: set[int] = set()
+        """The windows that `_reconsider` could not read."""
 
     @cached_property
     def _aggregator(self) -> Aggregator:
@@ -92,11 +92,16 @@ class OpenWindows:
         arrivals.close(window, sheet.values if sheet else None, now_s)
         if window in self.buffer.changed:
             self.report(window, now_s)
-        elif self._record(window) and (early := self._spool.unsent(window)):
+        else:
+            with suppress(OSError):  # It may have a report, which is sent once the disk can be read.
+                self._close_unchanged(window)
+
+    def _close_unchanged(self, window: int) -> None:
+        if self._record(window) and (early := self._spool.unsent(window)):
             self._made.append(early)  # It was spooled before it ended, as at a restart.
         elif (
             window >= self._gateway_file.added_window
-            and arrivals.any_in_touch(window)
+            and self.buffer.arrivals.any_in_touch(window)
             and not self._record(window)
         ):
             # It spares the centre its wait, and shows that the sensors are only slow or late.
@@ -155,7 +160,15 @@ class OpenWindows:
 
     def _lacking(self, window: int, covered: Bools, now_s: float) -> dict[int, int]:
         """How many readings these rows lack, though they have one in each period."""
-        around = self.buffer.around(window)
+
+        def recall(neighbour: int) -> Sheet:
+            try:
+                return self._recall(neighbour)
+            except OSError:
+                self._unconsidered.add(window)
+                return Sheet.blank(self.shape)
+
+        around = self.buffer.around(window)._replace(recall=recall)
         lacking = self.buffer.cadences.lacking(around, covered, now_s < self._timing.close_s(window + 2))
         return {row: 1 for row in around.sheet.doubtful if covered[row]} | lacking
 
@@ -163,13 +176,21 @@ class OpenWindows:
         """The readings of a neighbour can show that a window lacks none after all."""
         sheets = self.buffer.sheets
         past = window in self.buffer.windows and now_s >= self._timing.close_s(window)
-        record = past and window not in sheets and self._record(window)
-        if record and record.sheet and (recalled := self._recall(window)).short:
-            sheets[window] = recalled
+        try:
+            record = past and window not in sheets and self._record(window)
+            if record and record.sheet and (recalled := self._recall(window)).short:
+                sheets[window] = recalled
+        except OSError:
+            self._unconsidered.add(window)
         if (sheet := sheets.get(window)) and sheet.short and sheet.closed:
             covered = np.isin(np.arange(self.shape[0]), list(sheet.short))
             if len(self._lacking(window, covered, now_s)) < len(sheet.short):
                 self.buffer.changed.setdefault(window, now_s)
+
+    def reconsider_unread(self, now_s: float) -> None:
+        windows, self._unconsidered = self._unconsidered, set()
+        for window in sorted(windows):
+            self._reconsider(window, now_s)
 
     def flush(self, now_s: float) -> None:
         while self.buffer.changed:
@@ -178,7 +199,7 @@ class OpenWindows:
     def _file(self, window: int, report: bytes, sheet: bytes) -> None:
         clock = self._clock
         basis = None if self._spool.trusts(clock.origin) else clock.basis
-        held = None if sheet else self.buffer.sheets.get(window)
+        held = self.buffer.sheets.get(window)
         endings = held.rows_that_end(1000 * self._timing.window_s) if held else ()
         self._made.append(self._spool.add(window, clock.origin, report, sheet, basis, endings))
         self._tally.counts["reports"] += 1
@@ -197,7 +218,7 @@ class OpenWindows:
         began_s = clock.began_s + 2 * TOLERANCE_S
         others = self._spool.trusts(clock.origin) and not clock.error_s and timing.start_s(window) < began_s
         barred = [each.name for each in clock.overtaken if each.since_s < timing.close_s(window)]
-        record = self._spool.newest(window, clock.origin, own, others, barred)
+        record = self._spool.newest(window, clock.origin, own, others, barred, self._is_fresh(window))
         if record and abs(record.origin - clock.origin) > 1:
             report = decode_report(record.report)
             sheet = Sheet.from_bytes(record.sheet, (len(report.counts) // 2, self.shape[1]))
@@ -205,8 +226,19 @@ class OpenWindows:
                 return self._spool.newest(window, clock.origin, own, others=False)
         return record
 
+    def _is_fresh(self, window: int) -> bool:
+        """Whether it lies past all that an earlier process can have filed."""
+        return self._timing.start_s(window - 1) > self._clock.began_s
+
     def _recall(self, window: int, own: bool = True) -> Sheet:
-        """Reopens a window from its spooled readings."""
+        """Reopens a window from its spooled readings. Raises `OSError` if it may have unreadable ones."""
+        sheet = self._spooled(window, own)
+        if not self._clock.error_s and (run := self._spool.forgotten.find(window, self._is_fresh(window))):
+            sheet.gone |= self._rows_in(run.heard)
+            sheet.endings |= set(np.flatnonzero(self._rows_in(run.ending)).tolist())
+        return sheet
+
+    def _spooled(self, window: int, own: bool) -> Sheet:
         origin, record = self._clock.origin, self._record(window, own)
         verified = self._spool.trusts(origin)
         report = record and decode_report(record.report)
@@ -214,8 +246,9 @@ class OpenWindows:
         if not (record and report and roster and (record.sheet or any(report.counts))):
             sheet = Sheet.blank(self.shape)
             sheet.lags_s = None if verified else np.full((self.shape[0], 2), np.nan)
-            sheet.gone |= self._departed(window)
-            sheet.endings = set(np.flatnonzero(sheet.gone).tolist())
+            if not self._clock.error_s:  # A wrong clock's readings belong to other windows.
+                sheet.gone |= self._rows_in(self._spool.heard_in_deleted(window, self._is_fresh(window)))
+                sheet.endings = set(np.flatnonzero(sheet.gone).tolist())
             return sheet
         shape = len(roster.sensors), self.shape[1]
         kept = record.sheet or self._spool.recent.find(window, shape[1], record.report)
@@ -241,16 +274,12 @@ class OpenWindows:
         rosters = (self.roster, *(term.roster for term in self._gateway_file.terms))
         return next((each for each in rosters if each.digest() == digest), None)
 
-    def _departed(self, window: int) -> Bools:
-        """The rows that had readings in a spool file which has been deleted.
-
-        There are none under a wrong clock, whose readings belong to other windows.
-        """
-        heard = {} if self._clock.error_s else self._spool.heard_in_deleted(window)
-        gone = np.full(self.shape[0], heard is None)
-        for digest, bits in (heard or {}).items():
+    def _rows_in(self, bits_by_roster: dict[int, bytes] | None) -> Bools:
+        """None stands for all rows."""
+        rows = np.full(self.shape[0], bits_by_roster is None)
+        for digest, bits in (bits_by_roster or {}).items():
             if roster := self._roster_of(digest):
                 sheet = Sheet.blank((len(roster.sensors), 1))
                 sheet.gone[:] = np.unpackbits(np.frombuffer(bits, np.uint8), count=len(roster.sensors))
-                gone |= sheet.moved(roster, self.roster).gone
-        return gone
+                rows |= sheet.moved(roster, self.roster).gone
+        return rows
