@@ -3,10 +3,14 @@
 import asyncio
 import errno
 import time
+from pathlib import Path
 
+import pytest
 import uvloop
 
 from tests.gateway.centre import Centre
+from tests.gateway.pole import KINDS, START, Pole
+from tests.gateway.test_revision import uncounted
 from vicinal.core.report import Outcome
 from vicinal.core.timing import Timing
 from vicinal.gateway.notices import Notices
@@ -68,3 +72,78 @@ def test_a_stop_writes_the_reports_that_a_full_disk_left_in_memory(tmp_path, mon
 
     uvloop.run(story())
     assert [entry.report for entry in read_spool(centre.data)] == [b"report"]
+
+
+@pytest.fixture
+def pole(tmp_path, monkeypatch):
+    pole = Pole(tmp_path, monkeypatch, Timing(10, 5))
+    pole.prove()
+    pole.intake.keep_spares()
+    return pole
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_trace_that_could_not_be_written_refuses_no_later_window(pole, monkeypatch, restart):
+    def no_room(path, mode="r", *rest, plain=Path.open, **options):
+        if path.suffix == ".gone" and mode != "rb":
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return plain(path, mode, *rest, **options)
+
+    pole.post([("s000", START + 1, 20)])
+    pole.run(15)
+    pole.tidy()
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "open", no_room)
+        patch.setattr(pole, "disk_full", True)
+        pole.run(50)
+    assert list(pole.folder.glob("spool/*.gone"))
+    if restart:
+        pole.start()
+        pole.prove()
+    pole.run(20)
+    pole.post([("s000", START + 6, 30), ("s000", START + 81, 21)])
+    pole.run(20)
+    assert pole.result("s000", START + 81)[0] == 1
+    assert uncounted(pole) == [("s000", START + 6, 30)] if restart else pole.result("s000", START) == (2, 25)
+
+
+def test_a_reading_that_cannot_count_stays_in_the_log_until_it_is_kept_by_name(pole):
+    pole.post([(sensor, START + second, 20) for sensor in KINDS for second in (1, 6)])
+    pole.run(60)
+    pole.tidy()
+    pole.disk_full = True
+    pole.post([("s000", START + 3, 60)])
+    pole.run(30)
+    pole.tidy()
+    pole.disk_full = False
+    for _ in range(2):
+        pole.start()
+        pole.prove()
+        pole.run(10)
+    assert uncounted(pole) == [("s000", START + 3, 60)]
+
+
+@pytest.mark.parametrize("forgets_by", ["restart", "want of memory"])
+def test_the_rest_of_a_window_whose_report_never_reached_the_disk_is_refused(pole, monkeypatch, forgets_by):
+    monkeypatch.setattr("vicinal.gateway.spool.message_log.SPARE_BYTES", 40)
+    if forgets_by == "want of memory":
+        monkeypatch.setattr("vicinal.gateway.spool.spool.UNSAVED_BYTES_MAX", 600)
+    pole.disk_full = True
+    pole.post([("s000", START + 1, 20)])
+    pole.run(100)
+    pole.tidy()
+    assert not list(pole.folder.glob("messages/*.log"))
+    pole.disk_full = False
+    if forgets_by == "restart":
+        pole.start()
+        pole.prove()
+    pole.post([("s000", START + 6, 30), ("s001", START + 6, 31)])
+    pole.run(10)
+    assert uncounted(pole) == [("s000", START + 6, 30)] and pole.result("s001", START)[0] == 1
+
+
+def test_a_notice_says_when_a_reading_is_not_even_kept_by_name(pole, monkeypatch):
+    monkeypatch.setattr("vicinal.gateway.spool.uncounted.BYTES_MAX", 10)
+    for value in (1, 2):
+        pole.core.spool.keep_uncounted("s000/temperature", START, value)
+    assert "is full" in pole.core.notices.current()["uncounted"] and len(uncounted(pole)) == 1

@@ -114,6 +114,7 @@ class Filing:
         self.merge(self._unmerged, now_s)
         for each in self.lists:
             each.reconsider_unread(now_s)
+            each.buffer.forget(self._next - 2, now_s)  # With short windows, a `step` may never get to that.
         return self._queue.take_stalled()
 
     def _forget_reported(self) -> None:

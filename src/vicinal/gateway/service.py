@@ -17,6 +17,7 @@ import uvloop
 
 from vicinal.aio import Background, together
 from vicinal.core.errors import Damaged, InputError, VicinalError
+from vicinal.core.process import raise_file_limit
 from vicinal.gateway import control, datagram, recovery
 from vicinal.gateway.config import FORMAT, Kept, current_file, read_kept
 from vicinal.gateway.core import GatewayCore
@@ -359,6 +360,7 @@ def run(
     reload = partial(current_file, Path(site_path), gateway_id)
     file, inputs = reload(), read_inputs(Path(site_path), mqtt, listen)
     make_secrets(Path(site_path), gateway_id)
+    raise_file_limit()
 
     async def main() -> None:
         folder = data_dir or paths.gateway_data(site_path, gateway_id)

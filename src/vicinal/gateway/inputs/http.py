@@ -14,6 +14,7 @@ from aiohttp import web
 from vicinal.aio import Background
 from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.certificates import RenewingContext
+from vicinal.gateway.inputs.connections import Connections, listeners
 from vicinal.gateway.inputs.readings import MESSAGE_BYTES_MAX, Message, Parsed
 from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
 from vicinal.gateway.inputs.settings import HttpSettings, PostSettings, read_secret
@@ -29,7 +30,8 @@ BEAT_S = 0.5
 
 
 class _Endpoint:
-    def __init__(self, settings: PostSettings, receiver: Receiver) -> None:
+    def __init__(self, settings: PostSettings, receiver: Receiver, connections: Connections) -> None:
+        self._connections = connections
         token = read_secret(settings.token_file) if settings.token_file else settings.token
         self._expected, self._shared = token_proof(token.strip()), bool(settings.shared)
         self._receiver, self._withholds = receiver, settings.undated == "withhold"
@@ -42,9 +44,8 @@ class _Endpoint:
             self._beats_s = [*self._beats_s[1:], elapsed_s()]
 
     async def take(self, request: web.Request) -> web.Response:
-        receiver, intake = self._receiver, self._receiver.intake
         if not hmac.compare_digest(bearer_proof(request.headers.get("Authorization")), self._expected):
-            intake.core.tally.add("unauthorized", request.remote or "")
+            self._receiver.core.tally.add("unauthorized", request.remote or "")
             problem = "send the token of inputs.toml as `Authorization: Bearer TOKEN`"
             return _refusal(401, problem, {"WWW-Authenticate": "Bearer"})
         began_s = elapsed_s()
@@ -56,6 +57,11 @@ class _Endpoint:
         except web.HTTPRequestEntityTooLarge:
             return self._unreadable(413, f"a message has {MESSAGE_BYTES_MAX:,} bytes at most; split it")
         message = Message(body, time.time() - (elapsed_s() - began_s), replayed=waited)
+        with self._connections.serving(request.transport):
+            return await self._answer(message)
+
+    async def _answer(self, message: Message) -> web.Response:
+        receiver, intake = self._receiver, self._receiver.intake
         parsed = receiver.parse(message, self._shared)
         problems = parsed.problems + receiver.unlisted(parsed, self._shared)
         if parsed.undated:
@@ -123,7 +129,8 @@ async def serving(
         intake.core,
         {name: Receiver(intake, each, "http", name) for name, each in sources.items()},
     )
-    endpoints = {name: _Endpoint(each, receivers[name]) for name, each in sources.items()}
+    connections = Connections()
+    endpoints = {name: _Endpoint(each, receivers[name], connections) for name, each in sources.items()}
     port, tls = settings.port or core.file.udp_port, None
     if settings.cert_file:
         files, complain = [settings.cert_file, settings.key_file], partial(core.notices.tell, "certificate")
@@ -134,17 +141,22 @@ async def serving(
     # Otherwise even a refused body is inflated, whatever its size.
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0, auto_decompress=False)
     await runner.setup()
+    assert runner.server
+    stack = contextlib.ExitStack()
     try:
         try:
-            await web.TCPSite(runner, settings.host, port, ssl_context=tls).start()
+            sockets = listeners(settings.host, port, stack)
         except OSError as error:
             raise InputError(f"cannot serve HTTP on {authority(settings.host, port)}: {error}") from None
         async with Background() as background:
+            for listener in sockets:
+                background.spawn(connections.accept(listener, runner.server, tls))
             for name, endpoint in endpoints.items():
                 background.spawn(endpoint.beat())
                 background.spawn(receivers[name].keep_taking_held())
             yield
     finally:
+        stack.close()
         await runner.cleanup()
 
 

@@ -32,6 +32,7 @@ class ReadingBuffer:
     `recall` gives what was already reported of one that is not: a blank sheet if nothing was.
     `elsewhere` gives a window of another roster, in this one's rows, to look for copies in.
     `withhold` is given the name, time and value of a reading that may be right, and cannot be counted.
+    All three may raise `OSError`. The reading that needed them must then be filed again.
     """
 
     def __init__(
@@ -223,6 +224,7 @@ class ReadingBuffer:
             or self._may_be_early(window, stamp)
         ):
             if self._is_copy(sheet, row, window, stamp, value, now_s):
+                self._count_copies(sheet, row, window, now_s)  # The disk may have cut that short.
                 return
             if emptied := self._emptied_neighbour(sheet, row, window, stamp):
                 self._refuse(emptied, row, window, stamp, value)
@@ -233,6 +235,7 @@ class ReadingBuffer:
             if not self._has_room(sheet, row, window, now_s):
                 return
             if 0 <= stamp < self._first_tick_ms and self._may_hand_back(sheet, row, window):
+                self.sheets[window - 1] = self.sheet(window - 1)  # So no failing read can drop them.
                 early = sheet.hand_back(row)  # They were no early ticks, as the period has its own.
                 taken = math.isfinite(sheet.values.item(row, column))
         if taken:
@@ -250,9 +253,14 @@ class ReadingBuffer:
         """Files what was taken for copies, once the sensor has proved to be fast."""
         if row in sheet.copies and (self._is_fast(sheet, row) or sheet.has_burst(row, self._period_ms)):
             sheet.bursting.add(row)
-            for stamp, value in sheet.copies.pop(row).items():
-                self._tally.counts["repeats"] -= 1
-                self.file(row, window, stamp, value, now_s, sheet.simulated)
+            copies = sheet.copies.pop(row)
+            try:
+                for stamp, value in copies.items():
+                    self.file(row, window, stamp, value, now_s, sheet.simulated)
+                    self._tally.counts["repeats"] -= 1
+            except OSError:
+                sheet.copies[row] = copies
+                raise
 
     def _refuse(self, emptied: Sheet, row: int, window: int, stamp: int, value: float) -> None:
         """The readings that it may repeat have left the disk.
