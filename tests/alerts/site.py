@@ -53,7 +53,9 @@ def make_site(
     """The site, and a publisher for each of its cells by id."""
     site = create_site(path / "site", town(districts).city, **options)
     start = start or site.settings.timing.window_at(now_s) - windows_ago
-    return site, {cell.id: Cell(rules, site.layout(cell.id, None), start) for cell in site.plans[0].cells}
+    return site, {
+        cell.id: Cell(rules, site.layout(cell.id, None), start, cell.id) for cell in site.plans[0].cells
+    }
 
 
 def add_plan(site, districts, first_window, **options):
@@ -68,7 +70,7 @@ def replan(site, cells, districts, *predecessors):
     old = list(cells.values())[-1]
     site = add_plan(site, districts, old.window)
     [cell] = site.plans[-1].cells
-    cells[cell.id] = Cell(old.rules, site.layout(cell.id, None), old.window)
+    cells[cell.id] = Cell(old.rules, site.layout(cell.id, None), old.window, cell.id)
     cells[cell.id].evaluator = heir(site, cells, cell.id, predecessors)
     return site, cells[cell.id]
 

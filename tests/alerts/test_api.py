@@ -382,3 +382,31 @@ def test_a_corrected_verdict_is_clear_by_the_same_test_as_any_other(tmp_path, sd
         assert (corrected["verdict"], corrected["clear"]) == ("under", clear)
 
     ask((site, cells, None), story)
+
+
+def test_a_node_whose_clock_is_far_behind_its_newest_window_gives_no_all_clear(tmp_path):
+    site, cells = make_site(tmp_path)
+    [cell] = cells.values()
+    cell.run(5)
+
+    async def story(get):
+        answer = await get("/v1/alerts")
+        assert (answer["clear"], answer["stale"]) == (False, ["north", "south"])
+
+    ask((site, cells, None), story, now_s=lambda: just_after(cell) - 86_400)
+
+
+def test_the_feed_cancels_an_ended_alert_whose_rule_has_since_been_eased(tmp_path):
+    site, cells = make_site(tmp_path)
+    [cell] = cells.values()
+    cell.run(5, mean=36)
+    cell.run(6)
+    cell.evaluator = cell.replica(rules=[edit(HEAT, threshold=40)])
+    cell.run(2)
+
+    async def story(get):
+        feed = ElementTree.fromstring(await get("/v1/alerts/cap"))
+        assert [each.text for each in feed.iterfind(".//{*}msgType")] == ["Cancel"]
+        assert b"Cancel" in await get(feed.find(".//{*}link").get("href"))
+
+    ask((site, cells, None), story, now_s=lambda: just_after(cell))

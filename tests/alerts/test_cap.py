@@ -6,13 +6,16 @@ import pytest
 from msgspec.structs import replace as edit
 
 from tests.alerts.site import make_site
-from tests.alerts.town import NORTH, UNKNOWN, WARY, open_alerts
+from tests.alerts.town import NORTH, UNKNOWN, WARY, Cell, open_alerts, town
 from vicinal.alerts.notify import cap
 from vicinal.alerts.notify.areas import outline, shapes_of
 from vicinal.alerts.state import Level
 from vicinal.alerts.views import Views
 from vicinal.core.configuration import District
+from vicinal.core.places import Places
 from vicinal.core.timing import Timing
+from vicinal.site.plan import Contents
+from vicinal.site.provisioning.create import create_site
 
 ALERT = """identifier sender sent status msgType source scope restriction addresses code note references
     incidents info"""
@@ -173,3 +176,22 @@ def test_a_message_gives_the_districts_name_and_the_span_that_was_averaged(
     text = Views(site.settings.timing, "http://map", site).alert(alert).summary
     assert text == f"Air temperature in district Ballymun is over 35 °C ({span} average)."
     assert parse(site, cap.link_of(alert))["headline"] == "High air temperature in district Ballymun"
+
+
+def test_a_places_alert_has_that_place_as_its_area_and_valid_references_under_each_sender(tmp_path):
+    places = Places(("St Anne, <A&B>",), (50.02,), (4.0,), (0,), ("north",))
+    site, cell = create_site(tmp_path / "site", Contents(town().city, places=places)), Cell()
+    cell.run(3, mean=36)
+    cell.run(4)
+    [link], name = cell.records(), "heat@St Anne, <A&B>"
+    alert = edit(link.record, id=f"{name}-1", rule=name, terms=edit(link.record.terms, name=name))
+    opening = parse(site, cap.link_of(edit(alert, steps=alert.steps[:1])))
+    assert not set(opening["identifier"] + opening["incidents"]) & set(" ,<&")
+    assert opening["circle"] == "50.02000,4.00000 0.10" and "polygon" not in opening
+    writer = cap.Writer(
+        site, "new", Views(site.timing, ""), {"old": site.timing.close_s(link.window), "older": 1}
+    )
+    references = ElementTree.fromstring(writer.message(cap.link_of(alert))).findtext("{*}references")
+    assert references.split() == [
+        f"{each},{opening['identifier']},{opening['sent']}" for each in ("old", "new")
+    ]

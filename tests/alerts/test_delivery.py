@@ -24,7 +24,7 @@ from tests.storage.contract import BASE, value_of
 from tests.storage.test_disk import use
 from vicinal.aio import monotonic_s
 from vicinal.alerts.notify import dispatcher
-from vicinal.alerts.notify.alertmanager import post_of
+from vicinal.alerts.notify.alertmanager import post_of, post_to
 from vicinal.alerts.notify.context import Intervals
 from vicinal.alerts.notify.dispatcher import Dispatcher, Host
 from vicinal.alerts.notify.progress import SILENCE
@@ -212,7 +212,7 @@ async def test_a_withdrawal_releases_no_all_clear_that_was_held_back(hook, nodes
     nodes.cell.run(2, mean=36)
     nodes.start(0)
     await until(lambda: "withdrawn" in hook.events())
-    assert hook.events() == ["warned", "opened", "warned", "opened", "withdrawn"]
+    assert hook.events() == ["warned", "opened", "withdrawn"] * 2
 
 
 @with_webhook
@@ -582,6 +582,18 @@ def test_a_notice_reaches_alertmanager_as_a_warning(tmp_path):
             await nodes.stop()
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("behind_s", [0, 400])
+def test_an_ending_is_dated_by_the_clock_of_an_alertmanager_that_is_behind(behind_s):
+    async def post(session, body):
+        held.update({each.labels["id"]: each.ends_at.timestamp() for each in body})
+
+    held, now_s = {}, 1_800_000_000
+    ends = {"open": now_s + 86_400, "cleared": now_s - 1}
+    posts = [post_of({"id": state}, {"state": state}, now_s - 60, at_s, "") for state, at_s in ends.items()]
+    asyncio.run(post_to(SimpleNamespace(post=post, clock_s=now_s - behind_s), None, posts))
+    assert held == ends | {"cleared": now_s - max(behind_s, 1)}
 
 
 def test_no_post_to_alertmanager_ends_before_it_starts():

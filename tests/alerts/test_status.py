@@ -4,10 +4,12 @@ from dataclasses import replace
 
 import pytest
 
+from tests.admin.editing import decide
 from tests.alerts.site import Reader, heir, just_after, make_site, replan
-from tests.alerts.town import NORTH, START, events, open_alerts
+from tests.alerts.town import NORTH, START, Cell, events, open_alerts, town
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS, SETTLE_S
 from vicinal.alerts.state import Correction
+from vicinal.alerts.tenure import since_by_district, tenures_by_cell
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import Timing
 from vicinal.replay.alert_levels import level_table
@@ -321,3 +323,19 @@ def test_the_old_plan_is_not_served_while_the_next_cannot_be_confirmed(tmp_path)
     reader.reads.down = {site.plans[1].cells[0].id}
     with pytest.raises(Unavailable):
         reader.read(just_after(old) - 180)
+
+
+def test_an_alert_stays_withdrawn_when_an_edit_brings_back_the_district_that_a_recut_removed(tmp_path):
+    site, cells = make_site(tmp_path)
+    [old] = cells.values()
+    old.run(5, mean=36)
+    decide(site, old.window, town(("south",)).city, recut=True)
+    [cell] = site.plans[-1].cells
+    cells[cell.id] = new = Cell(old.rules, site.layout(cell.id, None), old.window)
+    new.evaluator = heir(site, cells, cell.id, [old])
+    new.run(5)
+    [withdrawn] = Reader(site, cells).read(just_after(new)).recent
+    decide(site, new.window, old.layout.city)
+    assert since_by_district(tenures_by_cell(site)[cell.id]) == {"north": old.window, "south": 0}
+    seen = Reader(site, cells).read(just_after(new))
+    assert (seen.open, seen.recent) == ([], [withdrawn])

@@ -1,8 +1,10 @@
 """Six nodes on a virtual clock. n1 to n3 are the registrars, and n4 to n6 hold the cell of `south`."""
 
 import asyncio
+import dataclasses
 import math
 from collections import Counter
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -16,6 +18,7 @@ from vicinal.alerts.stoppages import FILE, Stoppage, read_stoppages
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import Timing
 from vicinal.node.alerting.stoppages import StoppageWatch
+from vicinal.site import alerts_file
 from vicinal.site.alerts_file import AlertSettings
 from vicinal.site.provisioning.create import create_site
 
@@ -35,6 +38,7 @@ class Nodes:
         self.cell = self.site.newest.cells[1]
         assert self.cell.replicas == ("n4", "n5", "n6")
         self._path, self._runner, self._watches, self._tasks, self._newest = path, runner, {}, {}, {}
+        self.behind_s, self.settings = {}, SETTINGS
         self.apart, self.refusing, self.hook, self.manager = set(), False, [], []
         self.start(*(node.name for node in self.site.settings.nodes))
         self.wait(30)
@@ -46,9 +50,9 @@ class Nodes:
                 self.site,
                 name,
                 self._path / name,
-                self.now_s,
+                lambda name=name: self.now_s() - self.behind_s.get(name, 0),
                 *self._wiring(name),
-                lambda: SETTINGS,
+                lambda: self.settings,
                 Background(),
             )
             self._tasks[name] = self._runner.get_loop().create_task(watch.run())
@@ -192,6 +196,40 @@ def test_a_node_that_has_yet_to_survey_shows_what_its_peers_have_shown(nodes):
     nodes.wait(10)
     nodes.start("n5")
     assert nodes.read("n5") == nodes.read("n1") == [(nodes.cell.id, True)]
+
+
+@pytest.mark.parametrize("after_s", [0, 120])
+def test_a_node_whose_clock_is_behind_neither_prevents_nor_ends_a_stoppage(nodes, after_s):
+    nodes.kill("n4", "n5", "n6")
+    nodes.wait(after_s)
+    nodes.behind_s["n6"] = 3600
+    nodes.start("n6")
+    nodes.wait(150)
+    assert nodes.told() == steps(nodes, "opened")
+
+
+def test_a_district_that_was_renamed_is_not_dark_under_its_old_name(nodes):
+    city = nodes.site.newest.city
+    names = [f"new-{name}" if name in nodes.cell.districts else name for name in city.district_ids]
+    decide(nodes.site, 100, dataclasses.replace(city, district_ids=names))
+    nodes.kill("n4", "n5")
+    nodes.wait(90)
+    assert nodes.told() == [("opened", "dark", f"new-{nodes.cell.districts[0]}")]
+
+
+def test_nothing_is_left_firing_under_an_earlier_sender(nodes, tmp_path, monkeypatch):
+    monkeypatch.setattr(alerts_file, "time", SimpleNamespace(time=lambda: START_S + 120))
+    nodes.kill("n4", "n5")
+    for sender in ("vicinal", "town"):
+        (tmp_path / "alerts.toml").write_text(f'sender = "{sender}"')
+        for node in nodes.site.settings.nodes:
+            alerts_file.keep(tmp_path, tmp_path / node.name)
+        nodes.settings = msgspec.structs.replace(SETTINGS, sender=sender)
+        nodes.wait(90)
+    nodes.start("n4")
+    nodes.wait(20)
+    last = {each["labels"]["sender"]: each["annotations"]["state"] for body in nodes.manager for each in body}
+    assert last == {"vicinal": "replaced", "town": "cleared"}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="blocks know nothing of stoppages")

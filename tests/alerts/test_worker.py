@@ -154,9 +154,9 @@ def test_a_disk_keeps_which_spans_were_reviewed(tmp_path):
     site = create_site(tmp_path / "site", town().city)
     [cell] = site.plans[0].cells
     CellFiles(tmp_path, cell.id).folder.mkdir(parents=True)
-    assert LocalHistory(site, cell.id, tmp_path).reviewed() is None
-    LocalHistory(site, cell.id, tmp_path).keep_reviewed({7: 1 << 63})
-    assert LocalHistory(site, cell.id, tmp_path).reviewed() == {7: 1 << 63}
+    assert LocalHistory(site, cell.id, tmp_path).reviewed() == {}
+    LocalHistory(site, cell.id, tmp_path).keep_reviewed({("cell", 7): 1 << 62})
+    assert LocalHistory(site, cell.id, tmp_path).reviewed() == {("cell", 7): 1 << 62}
 
 
 @pytest.mark.parametrize("age", [8, 38])
@@ -197,7 +197,7 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_predecessor_decides
             peers=SimpleNamespace(heard=dict),
         )
         link = SimpleNamespace(do=do, history_windows=SPAN, run=lambda _, beside: beside())
-        running = asyncio.create_task(InheritingBuilder(link, site, tmp_path, ask, bool).run(replica))
+        running = asyncio.create_task(InheritingBuilder(link, site, ask, bool).run(replica))
         assert not await whole()
         decided.add(late)
         async with asyncio.timeout(60):
@@ -234,8 +234,9 @@ class Newcomer:
 
     async def do(self, job, *_):
         if isinstance(job, jobs.Keep):
-            self.history.keep(job.spans)
-            return jobs.Owed(list(self.new.evaluator.unreviewed))
+            self.history.keep(job.spans, job.elsewhere)
+            alerts = self.new.evaluator
+            return jobs.Owed(list(alerts.unreviewed), alerts.still_to_review(job.present, job.done))
         for summary in [self.history.hand_over(self.name, data) for data in job.summaries]:
             if not job.context:
                 self.new.evaluator.note(summary, self.old.layout)
@@ -251,7 +252,7 @@ class Newcomer:
         replica = SimpleNamespace(config=config, state=self.state, peers=SimpleNamespace(heard=dict))
         link = SimpleNamespace(do=self.do, history_windows=SPAN, run=lambda _, beside: beside())
         async with Background() as background:
-            background.spawn(InheritingBuilder(link, self.site, self.path, self.ask, bool).run(replica))
+            background.spawn(InheritingBuilder(link, self.site, self.ask, bool).run(replica))
             yield
 
     async def publish(self, *runs):
@@ -342,11 +343,42 @@ def test_an_earlier_cell_is_followed_to_the_nodes_that_it_is_handed_over_to(tmp_
 
     async def story():
         async with node.running():
-            await node.publish(1)
+            await node.publish(1, 1, 1, 1)  # By then its start has nothing more to ask of the old nodes.
             moved, cell_of = edit(node.site.cell(node.name), replicas=("n9",)), node.site.cell
             monkeypatch.setattr(node.site, "cell", lambda name: moved if name == node.name else cell_of(name))
             node.old.revise(late, mean=40)
             await node.publish(8)
+
+    asyncio.run(story())
+    assert node.corrected() == [(late, "over")]
+
+
+def test_an_earlier_cell_is_followed_once_it_has_moved_off_this_node(tmp_path, monkeypatch):
+    site, cells, [late] = doubtful_windows(tmp_path, 800)
+    node = Newcomer(tmp_path / "data", monkeypatch, site, cells)
+    cell_of = node.site.cell
+    here = edit(cell_of(node.name), replicas=("newcomer",))
+    monkeypatch.setattr(node.site, "cell", lambda name: here if name == node.name else cell_of(name))
+
+    async def story():
+        async with node.running():
+            await asyncio.sleep(0.1)
+            monkeypatch.setattr(node.site, "cell", cell_of)
+            node.old.revise(late, mean=40)
+            await node.publish(1, 12)
+
+    asyncio.run(story())
+    assert node.corrected() == [(late, "over")]
+
+
+def test_late_data_that_a_cell_on_other_nodes_ended_too_soon_to_see_is_corrected(tmp_path, monkeypatch):
+    site, cells, [late] = doubtful_windows(tmp_path, 4000)
+    node = Newcomer(tmp_path / "data", monkeypatch, site, cells)
+    node.old.revise(late, mean=40)
+
+    async def story():
+        async with node.running():
+            await node.publish(1, 8)
 
     asyncio.run(story())
     assert node.corrected() == [(late, "over")]

@@ -100,7 +100,7 @@ class Disk:
         return self.cells[-1].waiting.get(window, [])
 
     def reviewed(self):
-        return getattr(self.cells[-1], "reviewed", None)
+        return getattr(self.cells[-1], "reviewed", {})
 
     def keep_reviewed(self, digests):
         self.cells[-1].reviewed = digests
@@ -116,6 +116,17 @@ class Disk:
         serials = [cell.serials for cell in self.cells]
         return {w: sum(each.get(w, 0) for each in serials) for w in held}
 
+    def districts_of(self, cell):
+        return next((each.layout.city.district_ids for each in self.cells if each.name == cell), ())
+
+    def editions(self):
+        found = {}
+        for cell in self.cells:
+            for window in (each for each in cell.summaries if each not in self.hidden):
+                part = cell.name, window // SPAN
+                found[part] = found.get(part, 0) + cell.serials.get(window, 0)
+        return found
+
     def digests(self):
         found = {}
         for window, serial in self.serials(0, 1 << 48).items():
@@ -126,10 +137,10 @@ class Disk:
 class Cell:
     """Publishes windows in which north takes the given values, and south is calm."""
 
-    def __init__(self, rules=(HEAT,), layout=None, window=START):
+    def __init__(self, rules=(HEAT,), layout=None, window=START, name=None):
         self.layout, self.rules, self.window = layout or town(), rules, window
         self.summaries, self.serials, self.on_commit = {}, {}, lambda: None
-        self.waiting = {}
+        self.name, self.waiting = name or f"{window} {self.layout.city.district_ids}", {}
         """For missed windows, a list with the values that their reports give."""
         self.evaluator = self.replica()
 

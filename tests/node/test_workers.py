@@ -151,7 +151,7 @@ def test_a_first_window_takes_the_model_but_does_not_wait_for_a_late_older_cell(
         return Inheritance([], b"model" if request.model else None, 997, True)
 
     async def story():
-        heir, background = inheritance.InheritingBuilder(Worker(), site, tmp_path, ask, bool), Background()
+        heir, background = inheritance.InheritingBuilder(Worker(), site, ask, bool), Background()
         heard = {"n2": Heartbeat(0.0, promised, 0, able=False, busy=False, attending={})}
         state, peers = SimpleNamespace(newest_window=-1), SimpleNamespace(heard=lambda: heard)
         background.spawn(

@@ -5,7 +5,7 @@ for a window that it lacks: `merge` joins what the blocks tell.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +26,7 @@ from vicinal.alerts.merge import LOOK_BACK_WINDOWS, SETTLE_S
 from vicinal.alerts.state import (
     LOADED,
     Alert,
+    Edition,
     Event,
     Gap,
     Key,
@@ -43,7 +44,7 @@ from vicinal.core import levels
 from vicinal.core.arrays import Ints
 from vicinal.core.layout import Layout
 from vicinal.core.rules import DEFAULT_RULES, Rule
-from vicinal.core.timing import DAY_S, FOREVER
+from vicinal.core.timing import DAY_S, FOREVER, SPAN
 from vicinal.results.block import Summary
 
 MEMORY_S = 1800
@@ -109,6 +110,15 @@ class Evaluator:
         hours = self._ledger.unread if self._ledger else ()
         return (*self._reviews.unreviewed, *hours) if self._reviews else ()
 
+    def still_to_review(self, editions: Iterable[Edition], done: Iterable[Edition]) -> list[Edition]:
+        """Which of these, of earlier cells on other nodes, may owe a correction. The `done` owe none."""
+        if not (self._reviews and self._history):
+            return []
+        reviewed, oldest = self._reviews.reviewed, (self._newest - self._history.lateness_windows) // SPAN
+        for each in done:
+            reviewed.add(*each)
+        return [each for each in editions if each[0][1] >= oldest and not reviewed.has(*each)]
+
     def note(self, summary: Summary, layout: Layout | None = None) -> None:
         """Takes committed summaries in any order. Pass the `layout` of one that has another."""
         if summary.alerts != LOADED:
@@ -164,7 +174,10 @@ class Evaluator:
             self._pull(self._newest + 1)
             for state in self._gaps.search(self._merger.gaps, self._newest):
                 self._merger.add(state, self._inherited(state, self._layout))
-            self._reviews.work(self._newest, self._loader.followed_from(self._newest + 1), for_s)
+            # A span that is about to be left behind may be revised before the next look.
+            followed_from = self._loader.followed_from(self._newest + 1 + self._settle)
+            hours_are_read = not (self._ledger and self._ledger.is_behind)
+            self._reviews.work(self._newest, followed_from, for_s, hours_are_read)
             if self._ledger:
                 self._ledger.read_on()
 
@@ -223,9 +236,8 @@ class Evaluator:
         if self._reviews:
             records += () if missed or self._is_reading else self._corrections(self._reviews, window, tracks)
             announced = {(r.first, r.last) for link in records if not isinstance(r := link.record, Alert)}
-            state = replace(
-                state, unreviewed=tuple(s for s in self._reviews.unreviewed if s not in announced)
-            )
+            unreviewed = tuple(run for run in self._reviews.unreviewed if run not in announced)
+            state = replace(state, unreviewed=unreviewed, reviewed=self._reviews.reviewed.to_carry(window))
         kept = [
             each for _, each in sorted(tracks.items()) if each.phase != Phase.QUIET or merge.is_lasting(each)
         ]
@@ -361,6 +373,8 @@ class Evaluator:
                 if summary.window == newest and self._reviews and (state := decode(summary.alerts)):
                     for first, last in state.unreviewed:
                         self._reviews.touch(first, last, newest)
+            if self._reviews and (revised := loader.passed_over(newest + 1)):
+                self._reviews.touch(min(revised), max(revised), newest)
             while loader.unread and self._merger.checkpoint < 0:
                 self._read_on()
         self._is_warm = True

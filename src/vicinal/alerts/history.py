@@ -1,9 +1,9 @@
 """Where the evaluator finds a cell's stored results."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Protocol, TypeVar
 
-from vicinal.alerts.state import Alert, Correction, Key, Link, decode
+from vicinal.alerts.state import Alert, Correction, Key, Link, Part, decode
 from vicinal.core.errors import Unavailable
 from vicinal.core.layout import Layout
 from vicinal.results.block import Summary
@@ -49,11 +49,17 @@ class History(Protocol):
     def reports(self, window: int) -> list[bytes]:
         """The reports that wait on this disk for a window that has no block."""
 
-    def reviewed(self) -> Mapping[int, int] | None:
-        """What `keep_reviewed` was last given, if that is known."""
+    def editions(self) -> Mapping[Part, int]:
+        """As `digests`, for each cell apart. They are the same on every replica that has the same blocks."""
 
-    def keep_reviewed(self, digests: Mapping[int, int]) -> None:
-        """Keeps, through a restart, the digests of the spans that owe no correction."""
+    def districts_of(self, cell: str) -> Collection[str]:
+        """Nothing for a cell that is not among these."""
+
+    def reviewed(self) -> Mapping[Part, int]:
+        """What `keep_reviewed` was last given, as far as that is known."""
+
+    def keep_reviewed(self, editions: Mapping[Part, int]) -> None:
+        """Keeps, through a restart, the editions that owe no correction."""
 
 
 def records_in(history: History, window: int, patient: bool) -> list[Link]:

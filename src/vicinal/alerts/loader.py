@@ -55,6 +55,11 @@ class Loader:
         self.unread = range(end - self._reach, end - min(self._reach, STEP_WINDOWS))
         return self.changed(end, since=self.unread.stop)
 
+    def passed_over(self, end: int) -> list[int]:
+        """The revised windows that `first_read` takes for read, though they lie beyond the reach."""
+        serials = self._history.serials(self.followed_from(end), max(0, end - self._reach))
+        return [window for window, serial in serials.items() if serial > 1]
+
     def read_on(self) -> Iterator[tuple[Summary, Layout]]:
         """The newest of those that are `unread`, so that no live window waits for a day's history."""
         while self.unread:

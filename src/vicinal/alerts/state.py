@@ -35,6 +35,10 @@ Key = tuple[str, str]
 """A rule's name and a district's id."""
 Gap = tuple[int, int]
 """The windows [first, end)."""
+Part = tuple[str, int]
+"""A cell's id, and the number of one of its spans."""
+Edition = tuple[Part, int]
+"""With the digest of its blocks' serials."""
 Shares = tuple[tuple[str, float, float], ...]
 """Suspect sensors' ids, each with its share of how far they would lower an average, and raise it."""
 LOADED = b"loaded"
@@ -419,6 +423,8 @@ class State(msgspec.Struct, frozen=True, array_like=True):
     """Some that daily rules go by: each one's last window, and its `HOUR` for each series of those rules."""
     hour_suspects: tuple[tuple[int, int, Shares], ...] = ()
     """Whose the `suspects_room` of those is: an hour's last window, a place in its `HOUR`, and the shares."""
+    reviewed: tuple[Edition, ...] = ()
+    """Some old spans, of this cell or earlier ones, that owe this cell's districts no correction."""
 
     @property
     def is_checkpoint(self) -> bool:

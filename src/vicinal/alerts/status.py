@@ -257,8 +257,12 @@ class StatusReader:
         if all(status.unavailable.issuperset(cell.districts) for cell in current):
             errors = [each.error for each in found.values() if each.error]
             raise errors[0] if errors else Unavailable("the districts' alerts are being handed over")
-        close_s = site.settings.timing.close_s
-        status.stale.update(*(names for names, at in windows if close_s(at + 1) + STALE_AFTER_S < now_s))
+        timing = site.settings.timing
+        for names, at in windows:
+            # A clock that is behind a published window cannot tell how old that is.
+            behind = now_s + STALE_AFTER_S < timing.close_s(at) and names <= status.heads.keys()
+            if behind or timing.close_s(at + 1) + STALE_AFTER_S < now_s:
+                status.stale |= names
         as_of = min((at for names, at in windows if not names <= status.unavailable), default=-1)
         status.as_of = as_of if as_of >= 0 else None
         return status

@@ -89,6 +89,8 @@ class Detector:
         self._site, self._node = site, node
         self._stoppages = {each.key: each for each in stoppages}
         self._silent_s: dict[str, float] = {}
+        self._still_s: dict[str, float] = {}
+        """How long each cell's newest window has stayed the same."""
 
     @property
     def stoppages(self) -> list[Stoppage]:
@@ -104,13 +106,17 @@ class Detector:
         """Takes the newest windows on the nodes that answered, this one included, and the others' findings.
 
         Silence counts only while a majority is heard, so a node that was cut off or paused accuses nobody.
+        A clock that is behind makes an old window look new, so a cell must also have moved on.
         """
         site, timing = self._site, self._site.settings.timing
         plan = site.plan_at(window := timing.window_at(now_s) - 1)
         cells = {cell.id for cell in plan.cells}
         known = {cell: last for cell, last in (self.findings.newest | dict(newest)).items() if cell in cells}
         due_s = {cell: timing.close_s(max(newest.get(cell, -1) + 1, plan.first_window)) for cell in cells}
-        publishing = frozenset(cell for cell in cells if now_s < due_s[cell] + OVERDUE_S)
+        same = (cell for cell in cells if known.get(cell) == self.findings.newest.get(cell))
+        self._still_s = {cell: self._still_s.get(cell, 0.0) + elapsed_s for cell in same}
+        moving = (cell for cell in cells if self._still_s.get(cell, 0.0) < timing.window_s + OVERDUE_S)
+        publishing = frozenset(cell for cell in moving if now_s < due_s[cell] + OVERDUE_S)
         alive = publishing.union(*(each.publishing for each in peers.values()))
 
         self.has_majority = self._is_majority({self._node, *peers})
@@ -134,14 +140,16 @@ class Detector:
 
     def _raise(self, cell: str, last: int, window: int) -> None:
         last = max([last, *(max(each.ended, each.last + 1) for each in self.stoppages if each.cell == cell)])
-        self.merge([Stoppage(cell, last, self._site.cell(cell).districts, window)])
+        districts = set(self._site.cell(cell).districts) & set(self._site.due(window).sensors.district_ids)
+        self.merge([Stoppage(cell, last, tuple(sorted(districts)), max(window, last))])
 
     def _end(self, window: int, alive: Collection[str]) -> None:
         """Ends the stoppages that are over, and forgets those that ended long ago."""
         site = self._site
         past = {cell.id for plan in site.plans for cell in plan.cells if site.span(cell.id)[1] <= window}
         for each in self.stoppages:
-            if not each.ended and (each.cell in alive or each.cell in past):
+            back = each.cell in alive and self.findings.newest.get(each.cell, -1) > each.last
+            if not each.ended and ((back and window >= each.raised) or each.cell in past):
                 self.merge([replace(each, ended=max(window, each.raised + 1), withdrawn=each.cell in past)])
             elif each.ended and (window - each.ended) * site.settings.timing.window_s > KEPT_S:
                 del self._stoppages[each.key]

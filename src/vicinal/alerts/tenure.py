@@ -10,7 +10,7 @@ from vicinal.site.site import Site
 class Tenure:
     """Districts that are in the site for the windows [first, end), and always in the same cell as each other.
 
-    A district that returns starts afresh.
+    A district that a recut has left out starts afresh if it returns, even by an edit of that plan.
     """
 
     districts: frozenset[str]
@@ -22,10 +22,12 @@ def tenures_by_cell(site: Site) -> dict[str, list[Tenure]]:
     """The cells of one tenure share it."""
     paths: dict[str, list[list[str]]] = defaultdict(list)
     cells = [site.cell(cell.id) for plan in site.plans for cell in plan.cells]
+    as_cut = {cell.id: frozenset(cell.districts) for plan in site.plans for cell in plan.cells}
     for cell in cells:
         begins = site.span(cell.id)[0]
         for district in cell.districts:
-            if not paths[district] or site.span(paths[district][-1][-1])[1] != begins:
+            goes_on = paths[district] and site.span(paths[district][-1][-1])[1] == begins
+            if not goes_on or district not in as_cut[cell.id]:
                 paths[district].append([])
             paths[district][-1].append(cell.id)
     shared: dict[tuple[str, ...], set[str]] = defaultdict(set)

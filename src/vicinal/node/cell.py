@@ -263,7 +263,7 @@ class HeldCell:
         store = await SqliteStore.open(self._data_dir, self.config.cell)
         try:
             worker = WorkerBuilder(self._pool, self._mesh, self._committed)
-            builder = InheritingBuilder(worker, self._site, self._data_dir, self._ask, self._ended)
+            builder = InheritingBuilder(worker, self._site, self._ask, self._ended)
             booted_s, self._booted_s = self._booted_s, None
             replica = Replica(
                 self.config, self.services, store, self._mesh, builder, self._clock, SystemRandom(), booted_s

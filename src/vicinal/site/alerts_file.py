@@ -2,6 +2,7 @@
 
 import logging
 import re
+import time
 from pathlib import Path
 from typing import Annotated, Literal
 from urllib.parse import parse_qsl, urlsplit
@@ -21,6 +22,7 @@ from vicinal.site.settings import is_loopback
 log = logging.getLogger(__name__)
 RULES_MAX = 32
 RECEIVERS = ("alertmanagers", "webhooks", "outage_alertmanagers", "outage_webhooks")
+SENDERS = "senders.json"
 KEPT = "alerts"
 """The folder in a node's data with the last sound copy of the file, and the log of deliveries."""
 _SECRET = re.compile("token|key|secret|pass|pwd|auth|credential|^sig|^code$", re.IGNORECASE)
@@ -124,10 +126,36 @@ def keep(site_path: Path, data_dir: Path) -> AlertSettings:
     settings, source = load(site_path), site_path / paths.ALERTS
     try:
         make_folder(data_dir / KEPT)
+        _keep_sender(data_dir, settings.sender)
         write_atomic(data_dir / KEPT / paths.ALERTS, source.read_bytes() if source.exists() else b"", SECRET)
     except OSError as error:
         log.warning("cannot keep a copy of %s: %s", source, error)
     return settings
+
+
+class _Senders(msgspec.Struct):
+    present: str = ""
+    former: dict[str, float] = {}
+    format: Literal[1] = 1
+
+
+def former_senders(data_dir: Path) -> dict[str, float]:
+    """When this node gave up each earlier `sender`. Receivers may hold alerts under those names."""
+    return _senders(data_dir).former
+
+
+def _senders(data_dir: Path) -> _Senders:
+    try:
+        return msgspec.json.decode((data_dir / KEPT / SENDERS).read_bytes(), type=_Senders)
+    except (OSError, msgspec.DecodeError):
+        return _Senders()
+
+
+def _keep_sender(data_dir: Path, sender: str) -> None:
+    if (kept := _senders(data_dir)).present != sender:
+        former = kept.former | {kept.present: time.time()}
+        former = {name: until_s for name, until_s in former.items() if name not in ("", sender)}
+        write_atomic(data_dir / KEPT / SENDERS, msgspec.json.encode(_Senders(sender, former)))
 
 
 def _exposes_secret(url: str) -> bool:

@@ -74,11 +74,14 @@ class Ledger:
         self._serials: dict[int, int] = {}
         """For each hour: the digests of its spans, and the sum of its serials, when it was last read."""
         self._reading: Iterator[None] | None = None
+        self.is_behind = history is not None
+        """Whether the last look at the disk found hours to read, so that there may be more."""
 
     @property
     def unread(self) -> list[tuple[int, int]]:
-        """The first and last window of each hour that was revised, and has yet to be read again."""
-        return [(last + 1 - self._span, last) for last in self._serials.keys() - self._digests.keys()]
+        """The first and last window of each hour that may have changed, and has yet to be read again."""
+        lasts = self._wanted(self._newest) if self.is_behind and self._newest >= 0 else self._serials.keys()
+        return [(last + 1 - self._span, last) for last in lasts - self._digests.keys()]
 
     def note(self, window: int, state: State | None) -> None:
         """Takes every committed block and revision, once the judge has."""
@@ -161,7 +164,9 @@ class Ledger:
         """Between windows: reads a bounded share of the hours that have changed on the disk."""
         if self._history and self._newest >= 0:
             reading, self._reading = self._reading or self._read(self._history), None
-            if len(list(islice(reading, STEP_WINDOWS))) == STEP_WINDOWS:
+            count = len(list(islice(reading, STEP_WINDOWS)))
+            self.is_behind = count > 0
+            if count == STEP_WINDOWS:
                 self._reading = reading
 
     def _read(self, history: History) -> Iterator[None]:

@@ -6,13 +6,17 @@ from collections.abc import Mapping
 from vicinal.alerts.history import History
 from vicinal.alerts.judging.corrections import SETTLE_S, Finding, Reviewer
 from vicinal.alerts.judging.recent import Recent
+from vicinal.alerts.judging.reviewed import Reviewed
 from vicinal.alerts.judging.verdicts import windows_in
-from vicinal.alerts.state import Key, State, Track
+from vicinal.alerts.state import Key, Part, State, Track
 from vicinal.core.rules import SPAN_S_MAX
 from vicinal.core.timing import SPAN
 
 LONG_WINDOWS = 90
 """Longer averages have a reviewer of their own, so that no other rule waits while their history is read."""
+UNKNOWN_MAX = 8
+"""Spans of which nothing is known wait while so many are under review. A block may yet tell of them."""
+REPEAT_WINDOWS_MAX = 180
 
 
 class Reviews:
@@ -23,9 +27,11 @@ class Reviews:
         shares = (every[:long_s], every[long_s:]) if has_long else (every,)
         self._reviewers = [Reviewer(recent, history, tracks, share) for share in shares]
         self._settle, self._polled = windows_in(judge.layout, SETTLE_S), -1
-        self._kept = history.reviewed()
-        self._digests = (history.digests() or None) if self._kept is None else self._kept
-        """At the last look. `_kept` are those of when the disk was last told that old spans owed nothing."""
+        self.reviewed = Reviewed(
+            history, judge.sampler.districts, min(recent.length // 2, REPEAT_WINDOWS_MAX)
+        )
+        self._seen: dict[Part, int] = {}
+        """The editions whose every revision has been given to the reviewers."""
 
     @property
     def findings(self) -> list[Finding]:
@@ -36,6 +42,7 @@ class Reviews:
         return tuple(sorted({run for each in self._reviewers for run in each.unreviewed}))
 
     def note(self, state: State) -> None:
+        self.reviewed.note(state)
         for each in self._reviewers:
             each.note(state)
 
@@ -47,23 +54,35 @@ class Reviews:
         for each in self._reviewers:
             each.review_urgent(newest)
 
-    def work(self, newest: int, followed_from: int, for_s: float) -> None:
-        """Does a bounded share. It finds the revisions before `followed_from`, which begins a span."""
+    def work(self, newest: int, followed_from: int, for_s: float, hours_are_read: bool) -> None:
+        """Does a bounded share. It finds the revisions before `followed_from`, which begins a span.
+
+        No span is done with until the daily rules' `hours_are_read` too.
+        """
         if newest - self._polled >= self._settle:
             self._polled = newest
-            self._poll(newest, followed_from)
+            self._poll(newest, followed_from // SPAN, hours_are_read)
         for each in self._reviewers:
             each.split_settled(newest)
             each.work(newest, time.monotonic() + for_s / len(self._reviewers))
 
-    def _poll(self, newest: int, followed_from: int) -> None:
-        known, self._digests = self._digests, self._history.digests()
-        revisable = range((newest - self._history.lateness_windows) // SPAN, followed_from // SPAN)
-        old = {span: digest for span, digest in self._digests.items() if span in revisable}
-        for span, digest in old.items():
-            if known is not None and known.get(span) != digest:
-                self.touch(span * SPAN, (span + 1) * SPAN - 1, newest)
+    def _poll(self, newest: int, followed: int, hours_are_read: bool) -> None:
+        oldest, reviewed = (newest - self._history.lateness_windows) // SPAN, self.reviewed
+        present = {part: digest for part, digest in self._history.editions().items() if part[1] >= oldest}
         owing = {span for first, last in self.unreviewed for span in range(first // SPAN, last // SPAN + 1)}
-        if (done := {span: digest for span, digest in old.items() if span not in owing}) != self._kept:
-            self._history.keep_reviewed(done)
-            self._kept = done
+        room, before = UNKNOWN_MAX - sum(span < followed for span in owing), self._seen
+        self._seen = {}
+        for part, digest in sorted(present.items(), key=lambda each: -each[0][1]):
+            if (span := part[1]) >= followed:
+                pass
+            elif reviewed.has(part, digest) or (
+                before.get(part) == digest and span not in owing and hours_are_read
+            ):
+                reviewed.add(part, digest)
+            elif before.get(part) != digest:
+                if room <= 0 and not (part in before or reviewed.has_any(part)):
+                    continue
+                self.touch(span * SPAN, (span + 1) * SPAN - 1, newest)
+                room -= 1
+            self._seen[part] = digest
+        reviewed.keep_from(oldest)

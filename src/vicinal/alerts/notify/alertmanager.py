@@ -8,11 +8,12 @@ watchdog is left to expire.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from datetime import UTC, datetime
 from typing import Any
 
+import aiohttp
 import msgspec
 from cachetools import LRUCache
 
@@ -29,6 +30,7 @@ CORRECTION_SHOWN_S = 3600
 FORGET_S = 30 * RECENT_S
 """What was posted for a district that has moved to other nodes is dropped after this long."""
 LOGGED_MAX = 8 * RECENT_MAX
+_REPLACED = "This has been replaced by another. It is not an all-clear."
 
 Due = dict[str | None, Head | None]
 """The districts to post now. None stands for the watchdog, and for the head of a retired district."""
@@ -76,6 +78,30 @@ def alert_post(view: AlertView, ends_s: float, sender: str) -> Post:
         labels["kind"] = view.terms.kind
         notes |= {name: getattr(view.terms, name) for name in ("unit", "threshold", "confidence")}
     return post_of(labels, notes, view.opened.timestamp(), ends_s, view.link)
+
+
+def under_former_senders(posts: Iterable[Post], former: Mapping[str, float]) -> Iterator[Post]:
+    """Resolves each alert under the names that the site has given up since it began."""
+    for post in posts:
+        for sender, until_s in former.items():
+            if post.starts_at < (until := datetime.fromtimestamp(int(until_s), UTC)):
+                notes = post.annotations | {"summary": _REPLACED, "state": "replaced"}
+                labels = post.labels | {"sender": sender}
+                yield Post(labels, notes, post.starts_at, min(until, post.ends_at), post.generator_url)
+
+
+async def post_to(receiver: Receiver, session: aiohttp.ClientSession, posts: list[Post]) -> str | None:
+    """Alertmanager ignores an end that is ahead of its own clock, so that goes again, dated back."""
+    if error := await receiver.post(session, posts):
+        return error
+    ended = (each for each in posts if each.annotations.get("state", "open") != "open")
+    if not (early := [each for each in ended if each.ends_at.timestamp() > receiver.clock_s]):
+        return None
+    then = datetime.fromtimestamp(receiver.clock_s, UTC)
+    dated = [
+        msgspec.structs.replace(each, starts_at=min(each.starts_at, then), ends_at=then) for each in early
+    ]
+    return await receiver.post(session, dated)
 
 
 def _labels(sender: str, simulated: bool, **labels: str) -> dict[str, str]:
@@ -135,7 +161,7 @@ class AlertmanagerSender:
             until_s, link = snapshot.publishing_until_s, snapshot.views.link()
             body.append(post_of(labels, {"summary": summary}, snapshot.now_s - 60, until_s, link))
         self._firing |= firing  # The post may arrive, even if it fails or the node stops.
-        error = await self.receiver.post(self._context.session, body) if body else None
+        error = await post_to(self.receiver, self._context.session, body) if body else None
         for post, about in posts.values():
             if about[0] not in self._logged or (self._logged[about[0]] and not error):
                 self._context.log.add(self.receiver, about, post.annotations["summary"], error)
@@ -258,7 +284,7 @@ def _number(head: Head | None) -> int:
 
 def _resolved(post: Post, starts: datetime, ends: datetime, going_on: bool) -> tuple[Post, About]:
     state = "replaced" if going_on else "ended"
-    summary = "This has been replaced by another. It is not an all-clear." if going_on else "This has ended."
+    summary = _REPLACED if going_on else "This has ended."
     notes, labels = post.annotations | {"summary": summary, "state": state}, post.labels
     about = (f"{notes['id']}.{state}", state, labels["alertname"], labels["district"])
     return Post(labels, notes, min(starts, ends), ends, post.generator_url), about

@@ -4,12 +4,15 @@ A message depends only on the state of the window that issued it, so it is the s
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import datetime
+from urllib.parse import quote
 from xml.etree.ElementTree import Element, SubElement, tostring
 
+import numpy as np
+
 from vicinal.alerts import wording
-from vicinal.alerts.notify.areas import Shape, shapes_of
+from vicinal.alerts.notify.areas import Shape, outline, shapes_of
 from vicinal.alerts.state import Alert, Event, Known, Link, Terms
 from vicinal.alerts.views import AlertView, Views, WarningView
 from vicinal.core.kinds import DERIVED
@@ -19,11 +22,17 @@ CAP = "urn:oasis:names:tc:emergency:cap:1.2"
 ATOM = "http://www.w3.org/2005/Atom"
 UNAVAILABLE = "urn:vicinal:unavailable"
 WEATHER = ("temperature", "humidity", *DERIVED)
+_NOT_IN_IDS = re.compile(r"[\s\x00-\x1f,<&%]")
 _NOT_XML = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")
 
 
 def identifier(link: Link) -> str:
-    return f"{link.record.id}.{link.window}"
+    return f"{_escaped(link.record.id)}.{link.window}"
+
+
+def _escaped(name: str) -> str:
+    """An id may hold a place's, which is any text."""
+    return _NOT_IN_IDS.sub(lambda found: quote(found[0]), name)
 
 
 def link_of(alert: Alert) -> Link:
@@ -37,8 +46,11 @@ def is_public(link: Link) -> bool:
 
 
 class Writer:
-    def __init__(self, site: Site, sender: str, views: Views) -> None:
-        self._site, self._sender, self._views = site, sender, views
+    def __init__(
+        self, site: Site, sender: str, views: Views, former: Mapping[str, float] | None = None
+    ) -> None:
+        """`former` has the time until which each earlier sender was in use."""
+        self._site, self._sender, self._views, self._former = site, sender, views, former or {}
 
     def message(self, link: Link) -> bytes:
         return _document(self._message(link))
@@ -53,7 +65,8 @@ class Writer:
             _add(entry, id=f"urn:vicinal:{self._sender}:{identifier(link)}")
             _add(entry, title=self._views.record(link).text)
             _add(entry, updated=self._views.time(link.window).isoformat())
-            SubElement(entry, "link", href=f"/v1/alerts/cap/{identifier(link)}", type="application/cap+xml")
+            href = f"/v1/alerts/cap/{quote(identifier(link), '@:')}"
+            SubElement(entry, "link", href=href, type="application/cap+xml")
             SubElement(entry, "content", type="application/cap+xml").append(self._message(link))
         if unavailable:
             self._name_unavailable(SubElement(feed, "entry"), unavailable, updated)
@@ -84,12 +97,21 @@ class Writer:
             scope="Public",
         )
         if earlier:
-            references = (f"{self._sender},{record.id}.{window},{self._stamp(window)}" for window in earlier)
+            references = (
+                f"{sender},{identifier(Link(window, None, record))},{self._stamp(window)}"
+                for window in earlier
+                for sender in self._senders_since(window)
+            )
             _add(message, references=" ".join(references))
         twin = record.replaced_by if isinstance(record, Alert) and not record.is_open else None
-        _add(message, incidents=" ".join(filter(None, (record.id, twin))))
+        _add(message, incidents=" ".join(map(_escaped, filter(None, (record.id, twin)))))
         self._info(SubElement(message, "info"), link, event)
         return message
+
+    def _senders_since(self, window: int) -> list[str]:
+        """A reader may hold that window's message under any of these."""
+        sent_s = self._views.timing.close_s(window)
+        return [*(name for name, until_s in self._former.items() if until_s > sent_s), self._sender]
 
     def _info(self, info: Element, link: Link, event: Event | None) -> None:
         record, view, terms = link.record, self._views.record(link), link.record.terms
@@ -128,14 +150,28 @@ class Writer:
             if value is not None:
                 _add(SubElement(info, "parameter"), valueName=name, value=str(value))
         area = SubElement(info, "area")
-        description, shapes = self._area(record.district, link.window)
+        place = terms.place if terms else ""
+        description, shapes = (
+            self._spot(place, link.window) if place else self._area(record.district, link.window)
+        )
         _add(area, areaDesc=description)
         for tag, text in shapes:
             _add(area, **{tag: text})
-        _add(SubElement(area, "geocode"), valueName="district", value=record.district)
+        _add(
+            SubElement(area, "geocode"),
+            valueName="place" if place else "district",
+            value=place or record.district,
+        )
 
     def _stamp(self, window: int) -> str:
         return f"{self._views.time(window):%Y-%m-%dT%H:%M:%S}-00:00"
+
+    def _spot(self, place: str, window: int) -> tuple[str, list[Shape]]:
+        """A circle around the place, where it was last listed."""
+        for each in reversed(self._site.configurations[: self._site.due(window).number]):
+            if (at := each.places.index.get(place)) is not None:
+                return place, outline(*np.array([[each.places.lat[at]], [each.places.lon[at]]]))
+        return place, []
 
     def _area(self, district: str, window: int) -> tuple[str, list[Shape]]:
         """A district that has just lost its sensors has the area of the window before."""

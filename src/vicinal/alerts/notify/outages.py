@@ -14,12 +14,20 @@ import msgspec
 from cachetools import LRUCache
 
 from vicinal.aio import monotonic_s
-from vicinal.alerts.notify.alertmanager import LOGGED_MAX, RESOLVED_RESEND_S, Post, post_of
+from vicinal.alerts.notify.alertmanager import (
+    LOGGED_MAX,
+    RESOLVED_RESEND_S,
+    Post,
+    post_of,
+    post_to,
+    under_former_senders,
+)
 from vicinal.alerts.notify.context import OutageNews, SenderContext
 from vicinal.alerts.notify.receiver import About, Receiver, recall, remember
 from vicinal.alerts.notify.snapshot import RECENT_S
 from vicinal.alerts.notify.webhook import BACKLOG_S, FINISH_S, OLD_CONNECTIONS_MAX, Message, Receipts
 from vicinal.site import paths
+from vicinal.site.alerts_file import former_senders
 
 OUTAGE = "outage"
 STARTED, ENDED = "outage_started", "outage_ended"
@@ -159,6 +167,7 @@ class OutageAlertmanagerSender:
 
     def __init__(self, receiver: Receiver, context: SenderContext) -> None:
         self.receiver, self._context = receiver, context
+        self._former = former_senders(context.data_dir)
         self._ranked: dict[tuple[str, str], OutageNews] = {}
         """By id and unranked summary. So the order of repair is made again only when gateways come or go."""
         self._logged: LRUCache[str, str | None] = LRUCache(LOGGED_MAX)
@@ -175,7 +184,9 @@ class OutageAlertmanagerSender:
             self._ranked |= {key: fresh[key[0]] for key in keys if key[0] in changed and key[0] in fresh}
         self._ranked = {key: self._ranked[key] for key in keys if key in self._ranked}
         outages = list(self._ranked.values())
-        error = await self.receiver.post(context.session, list(map(self._post, outages))) if outages else None
+        posts = list(map(self._post, outages))
+        posts += list(under_former_senders(posts, self._former))
+        error = await post_to(self.receiver, context.session, posts) if posts else None
         for each in outages:
             about = _about(each, ENDED if each.end else STARTED)
             if about[0] not in self._logged or (self._logged[about[0]] and not error):

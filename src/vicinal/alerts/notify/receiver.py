@@ -2,14 +2,17 @@
 
 import hashlib
 import logging
+import math
+import string
 import time
 from base64 import b64encode
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime
+from email.utils import parsedate_to_datetime
 from pathlib import Path
 from typing import TypeVar
-from urllib.parse import unquote_to_bytes, urlsplit
+from urllib.parse import quote, unquote_to_bytes, urlsplit
 from urllib.request import getproxies, proxy_bypass
 
 import aiohttp
@@ -38,6 +41,8 @@ class Receiver:
         self.accepted_s: float | None = None
         self.error: str | None = None
         self.pending = 0
+        self.clock_s = math.inf
+        """The `Date` of its last answer, if that had one."""
         self._headers = {"Content-Type": "application/json"}
         if parts.username is not None:
             # As curl does. aiohttp would refuse a password that is not Latin-1.
@@ -50,13 +55,15 @@ class Receiver:
 
     async def post(self, session: aiohttp.ClientSession, body: object, key: str | None = None) -> str | None:
         """Returns what went wrong, if anything did."""
-        headers = self._headers | ({"Idempotency-Key": key} if key else {})
+        headers = self._headers | ({"Idempotency-Key": quote(key, string.punctuation + " ")} if key else {})
         data = msgspec.json.encode(body)
         try:
             async with session.post(
                 self._url, data=data, headers=headers, proxy=self._proxy, allow_redirects=False
             ) as answer:
                 error = None if 200 <= answer.status < 300 else f"it answered {answer.status}"
+                with suppress(KeyError, ValueError):
+                    self.clock_s = parsedate_to_datetime(answer.headers["Date"]).timestamp()
         except (aiohttp.ClientError, TimeoutError, ValueError) as failure:
             error = f"it cannot be reached: {type(failure).__name__}"
         if error is None:

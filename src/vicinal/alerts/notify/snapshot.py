@@ -8,9 +8,11 @@ this node may have been cut off since, so what it may say depends on the block's
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from vicinal.alerts.notify.progress import Progress
 from vicinal.alerts.settling import HOLD_S_MAX, version_of
-from vicinal.alerts.state import Alert, Event, Key, Link, Mark, Step, Track
+from vicinal.alerts.state import Alert, Event, Key, Known, Link, Mark, Step, Track
 from vicinal.alerts.status import STALE_AFTER_S, Head, Status
 from vicinal.alerts.views import AlertView, Verdicts, Views
 
@@ -71,6 +73,16 @@ class Snapshot:
             return verdicts.is_clear(series, simulated)
         return verdicts.has(series, Mark.UNLIKELY) or not verdicts.has(series, Mark.OFF)
 
+    def has_lapsed(self, ended: Alert) -> bool:
+        """Whether no verdict can speak for it any more, so that its ending is told as a withdrawal."""
+        if ended.steps[-1].event not in (Event.CLEARED, Event.WARNING_ENDED):
+            return False
+        if not self.is_quiet((ended.rule, ended.district)):
+            return False
+        if (verdicts := self.verdicts(ended.district)) is None or ended.terms is None:
+            return ended.district not in self.status.heads
+        return verdicts.about(ended, simulated=True) is None
+
     def is_over(self, key: Key, simulated: bool) -> bool:
         """Whether an alert with no record on this node can be let go: it would be cleared or withdrawn."""
         verdicts = self.verdicts(key[1])
@@ -114,6 +126,13 @@ class Snapshot:
             retired = any(track.district == district for track in self.status.ended)
             return 0.0 if retired else float("inf")
         return self.now_s - self.views.timing.close_s(head.summary.window + 1)
+
+
+def as_withdrawn(ended: Alert) -> Alert:
+    """It ends a window later, so that no CAP identifier names two messages."""
+    last = ended.steps[-1]
+    step = replace(last, event=Event.WITHDRAWN, known=Known(last.window + 1))
+    return replace(ended, steps=(*ended.steps[:-1], step))
 
 
 def is_behind(head: Head, answers: Iterable[Progress]) -> bool:

@@ -5,13 +5,13 @@ The other senders speak for a district by its cell's blocks, which a stopped cel
 
 import asyncio
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import aiohttp
 from msgspec.structs import replace
 
 from vicinal.aio import monotonic_s
-from vicinal.alerts.notify.alertmanager import RESOLVED_RESEND_S, alert_post
+from vicinal.alerts.notify.alertmanager import RESOLVED_RESEND_S, alert_post, post_to, under_former_senders
 from vicinal.alerts.notify.context import Intervals
 from vicinal.alerts.notify.receiver import DeliveryLog, Receiver
 from vicinal.alerts.notify.snapshot import RECENT_S
@@ -30,6 +30,7 @@ class StoppageSender:
         self,
         receiver: Receiver,
         sender: str,
+        former: Mapping[str, float],
         site_id: str,
         views: Views,
         log: DeliveryLog,
@@ -37,7 +38,7 @@ class StoppageSender:
     ) -> None:
         self.receiver = receiver
         self._sender, self._site_id, self._views, self._log = sender, site_id, views, log
-        self._note_told = note_told
+        self._note_told, self._former = note_told, former
         self._owed_since_s: dict[tuple[tuple[str, int], str], float] = {}
         self._outcomes: dict[str, str | None] = {}
         """For the key of each message that this node has tried, what went wrong."""
@@ -111,7 +112,7 @@ class StoppageSender:
             for view in self._views_of(each):
                 posts.append(alert_post(view, ends_s, self._sender))
                 posts[-1].labels["cell"] = each.cell
-        return await self.receiver.post(session, posts)
+        return await post_to(self.receiver, session, [*posts, *under_former_senders(posts, self._former)])
 
     def _views_of(self, stoppage: Stoppage) -> list[AlertView]:
         return [self._views.alert(alert) for alert in stoppage.alerts(self._site_id)]

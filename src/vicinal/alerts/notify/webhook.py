@@ -24,7 +24,7 @@ from vicinal.aio import monotonic_s
 from vicinal.alerts.notify.context import SenderContext
 from vicinal.alerts.notify.progress import SILENCE
 from vicinal.alerts.notify.receiver import Receiver, recall, remember
-from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, is_behind
+from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, as_withdrawn, is_behind
 from vicinal.alerts.state import ENDINGS, Alert, Correction, Event, Key, Link, public_rule
 from vicinal.alerts.views import AlertView, CorrectionView
 from vicinal.core.rules import CORRECTION, WATCHDOG
@@ -132,7 +132,7 @@ class _Item(NamedTuple):
     def may_be_sent(self, snapshot: Snapshot) -> bool:
         """Whether it may go now. An ending waits while it would mislead, and holds up no other message."""
         if isinstance(self.record, Alert) and self.event in (Event.CLEARED, Event.WARNING_ENDED):
-            return snapshot.is_true(self.record)
+            return snapshot.is_true(self.record) or snapshot.has_lapsed(self.record)
         if self.event == RESTORED:
             return snapshot.is_fresh(self.track[1])
         return self.record is None or snapshot.is_current(self.track[1])
@@ -455,6 +455,8 @@ def _message(item: _Item, snapshot: Snapshot, context: SenderContext) -> Message
         return Message(*head, told.simulated, at, f"{told.text} {told.link}", told.link, correction=told)
     then = replace(record, steps=record.steps[: item.step + 1])
     view = snapshot.view(then)
+    if snapshot.has_lapsed(then):
+        head, view.summary = (item.key, Event.WITHDRAWN, head[2]), views.alert(as_withdrawn(then)).summary
     if then.is_open and not record.is_open:
         view.summary = f"Delayed, and since ended: {views.alert(then).text}"
     text = " ".join(filter(None, (view.text, view.advice or "", view.link)))

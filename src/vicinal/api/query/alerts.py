@@ -137,7 +137,8 @@ class AlertReader:
         return Views(site.settings.timing, map_url(site, self._current_settings()), site)
 
     def cap_writer(self) -> cap.Writer:
-        return cap.Writer(self._catalog.site, self._current_settings().sender, self.views())
+        sender, former = self._current_settings().sender, alerts_file.former_senders(self._data_dir)
+        return cap.Writer(self._catalog.site, sender, self.views(), former)
 
     def _layout(self, cell: str, summary: Summary) -> Layout:
         return self._catalog.site.layout(cell, summary.configuration)

@@ -12,7 +12,7 @@ from msgspec.json import encode
 
 from vicinal.alerts.notify import cap
 from vicinal.alerts.notify.receiver import Delivery, DeliveryLog
-from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot
+from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, as_withdrawn
 from vicinal.alerts.records import Page
 from vicinal.alerts.state import Alert, Event, Key, Level, Link, Track, public_rule
 from vicinal.alerts.status import Head, Status
@@ -191,11 +191,9 @@ async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
     page = await reader.past.page(
         status, lambda rule, _: rule is None or public_rule(rule) == rule, first, None, LIMIT_MAX
     )
-    # A confirmed block is the newest there is, whatever this machine's clock says.
-    judged_s = 0 if status.as_of is None else views.timing.close_s(status.as_of)
-    snapshot = Snapshot(judged_s, status, page.links, views, 0.0)
+    snapshot = _snapshot(reader, status)
     past, stopped = (
-        Page([link for link in page.links if not _misleads(link, snapshot)]),
+        Page([told for link in page.links if (told := _as_told(link, snapshot))]),
         await reader.stoppages.alerts(status),
     )
     _add_ended(
@@ -207,7 +205,7 @@ async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
     )
     present = [*(alert for _, alert in status.listed), *(alert for alert in stopped if alert.is_open)]
     links = [*map(cap.link_of, present), *past.links[:LIMIT_DEFAULT]]
-    public, updated = list(filter(cap.is_public, links)), datetime.fromtimestamp(judged_s, UTC)
+    public, updated = list(filter(cap.is_public, links)), datetime.fromtimestamp(snapshot.now_s, UTC)
     key = ("cap", status.edition, reader.stoppages.edition, frozenset(page.unread))
     return _shared(
         node, key, ATOM, lambda: reader.cap_writer().feed(public, updated, sorted(status.unavailable))
@@ -223,6 +221,10 @@ async def cap_message(node: ReadNode, request: web.Request) -> web.Response:
     if window.isascii() and window.isdigit() and len(window) <= 12:
         for state in (await reader.past.states_at(int(window), status.unavailable)).values():
             links += [*state.records, *(cap.link_of(track.alert) for track in state.tracks if track.alert)]
+        if int(window) and wanted not in map(cap.identifier, links):
+            before = (await reader.past.states_at(int(window) - 1, status.unavailable)).values()
+            snapshot = _snapshot(reader, status)
+            links += filter(None, (_as_told(link, snapshot) for state in before for link in state.records))
     for link in filter(cap.is_public, links):
         held = (
             link.record.id in status.unsettled and isinstance(link.record, Alert) and not link.record.is_open
@@ -317,12 +319,22 @@ def _shared(node: ReadNode, key: Hashable, media: str, make: Callable[[], bytes]
     return web.Response(body=body, content_type=media, charset=None if media == JSON else "utf-8")
 
 
-def _misleads(link: Link, snapshot: Snapshot) -> bool:
-    """Whether it is an all-clear for a district that is not clear now, which the feed leaves out."""
+def _snapshot(reader: AlertReader, status: Status) -> Snapshot:
+    """A confirmed block is the newest there is, whatever this machine's clock says."""
+    views = reader.views()
+    return Snapshot(0 if status.as_of is None else views.timing.close_s(status.as_of), status, [], views, 0.0)
+
+
+def _as_told(link: Link, snapshot: Snapshot) -> Link | None:
+    """The feed leaves out an all-clear that is not true now, and withdraws one that nothing can bear out."""
     record = link.record
     if not isinstance(record, Alert) or record.steps[-1].event != Event.CLEARED:
-        return False
-    return record.district in snapshot.status.stale or not snapshot.is_true(record)
+        return link
+    if record.district in snapshot.status.stale:
+        return None
+    if snapshot.has_lapsed(record):
+        return cap.link_of(as_withdrawn(record))
+    return link if snapshot.is_true(record) else None
 
 
 def limit_of(request: web.Request) -> int:

@@ -18,7 +18,8 @@ SLACK_S = 3.0
 """A reading is on time from this long before its stamp until this long after its period's length."""
 STEADY_S = 5.0
 CADENCE_S_MAX = 900.0
-"""The gap that is allowed to a sensor which has been heard only once."""
+FIRST_GAP_S = 4500.0
+"""The gap that is allowed to a sensor which has been heard only once, and so may be hourly."""
 OVERDUE_GAPS = 2.5
 """So that one lost message does not make a slow sensor silent."""
 
@@ -96,7 +97,7 @@ class Arrivals:
         """The first window in which every sensor is overdue, unless one is heard again."""
         gaps = np.where(self._stated > 0, self._stated, np.sort(self._gaps, axis=1)[:, 1])
         allowed = np.where(gaps == 1, 1, OVERDUE_GAPS * gaps)
-        allowed[np.isnan(gaps)] = max(CADENCE_S_MAX / self._timing.window_s, 1)
+        allowed[np.isnan(gaps)] = max(FIRST_GAP_S / self._timing.window_s, 1)
         return int(max((self._heard + allowed).max() + 1, self.inherited_end))
 
     def caught_up(self, now_s: float) -> Bools:

@@ -4,10 +4,11 @@ from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal, TypeVar
 
 import msgspec
 
-from vicinal.alerts.state import LOADED, decode
+from vicinal.alerts.state import LOADED, Edition, Part, decode
 from vicinal.alerts.tenure import since_by_district, tenures_by_cell
 from vicinal.core.errors import VicinalError
 from vicinal.core.layout import Layout
@@ -18,6 +19,14 @@ from vicinal.site.files import write_atomic
 from vicinal.site.site import Site
 from vicinal.storage.files import CellFiles
 from vicinal.storage.reader import BlockReader
+
+REVIEWED = "reviewed-spans.json"
+T = TypeVar("T")
+
+
+class _Reviewed(msgspec.Struct):
+    editions: list[Edition]
+    format: Literal[1] = 1
 
 
 def _readable(reader: BlockReader, first: int, end: int, loaded: bool = False) -> Iterator[Summary]:
@@ -38,10 +47,11 @@ class LocalHistory:
         self.site_id, self.first_window = site.id, site.span(cell)[0]
         self._since: tuple[int, dict[str, int]] = (0, {})
         self._site, self._cell = site, cell
-        self._reviewed = CellFiles(data_dir, cell).folder / "reviewed.json"
+        self._folder = CellFiles(data_dir, cell).folder
         self._handed: dict[int, dict[str, tuple[int, bytes]]] = {}
         """By window and cell: the sum of a summary's versions, and the summary."""
         self._kept: Collection[int] | None = None
+        self._elsewhere: Collection[str] = ()
         self._issuing: set[int] = set()
         """The windows of those in which a record was issued."""
         self._readers = {
@@ -67,7 +77,8 @@ class LocalHistory:
         summary = decode_summary(data)
         window, edition = summary.window, (int(summary.districts.version.sum()), data)
         with suppress(VicinalError):
-            if cell in self._readers and not self._readers[cell].serials(window, window + 1):
+            reader = self._readers.get(cell)
+            if reader and (cell in self._elsewhere or not reader.serials(window, window + 1)):
                 if (state := decode(summary.alerts)) and state.records:
                     self._issuing.add(window)
                 if self._keeps(window):
@@ -75,9 +86,12 @@ class LocalHistory:
                     held[cell] = max(held.get(cell, edition), edition)
         return summary
 
-    def keep(self, spans: Collection[int]) -> None:
-        """From now on it keeps only what is handed over of these spans, or has records."""
-        self._kept = set(spans)
+    def keep(self, spans: Collection[int], elsewhere: Collection[str] = ()) -> None:
+        """From now on it keeps only what is handed over of these spans, or has records.
+
+        Of the cells that are `elsewhere`, this disk may have a copy that is no longer revised.
+        """
+        self._kept, self._elsewhere = set(spans), elsewhere
         self._handed = {window: held for window, held in self._handed.items() if self._keeps(window)}
 
     def _keeps(self, window: int) -> bool:
@@ -98,36 +112,58 @@ class LocalHistory:
                     yield summary, self._site.layout(cell, summary.configuration)
 
     def serials(self, first: int, end: int) -> dict[int, int]:
-        serials = self._summed(first, end, lambda reader: reader.serials(first, end))
+        serials: dict[int, int] = {}
+        for _, reader in self._over(first, end):
+            with suppress(VicinalError):
+                serials |= {at: serials.get(at, 0) + each for at, each in reader.serials(first, end).items()}
         for window, held in self._handed_over(first, end).items():
             serials[window] = serials.get(window, 0) + sum(versions for versions, _ in held.values())
         return serials
 
     def digests(self) -> dict[int, int]:
-        """The spans' digests. Earlier cells are left out once no late data can reach them."""
-        newest = 0
+        found: dict[int, int] = {}
+        for (_, span), digest in self.editions().items():
+            found[span] = found.get(span, 0) + digest
+        return found
+
+    def editions(self) -> dict[Part, int]:
+        """Earlier cells are left out once no late data can reach them."""
+        newest, found = 0, dict[Part, int]()
         with suppress(VicinalError):
             newest = (self._readers[self._cell].extent() or (0, 0))[1]
         first = max(newest, self.first_window) - self.lateness_windows
-        return self._summed(
-            first,
-            self.first_window + 1,
-            lambda reader: {span: d for span, (_, d) in reader.spans().items()},
-        )
+        for cell, reader in self._over(first, self.first_window + 1):
+            with suppress(VicinalError):
+                found |= {(cell, span): digest for span, (_, digest) in reader.spans().items()}
+        return found
+
+    def districts_of(self, cell: str) -> Collection[str]:
+        return self._site.cell(cell).districts if cell in self._readers else ()
 
     def reports(self, window: int) -> list[bytes]:
         with suppress(VicinalError):
             return self._readers[self._cell].reports(window)
         return []
 
-    def reviewed(self) -> dict[int, int] | None:
-        with suppress(OSError, msgspec.DecodeError):
-            return msgspec.json.decode(self._reviewed.read_bytes(), type=dict[int, int])
-        return None
+    def reviewed(self) -> dict[Part, int]:
+        if kept := self._read(REVIEWED, _Reviewed):
+            return dict(kept.editions)
+        # Releases up to 0.4.0.dev1 kept the sums of this disk's digests, and those of other nodes' apart.
+        sums, present = self._read("reviewed.json", dict[int, int]) or {}, self.digests()
+        others = self._read("forebears.json", dict[str, dict[int, tuple[int, int]]]) or {}
+        found = {(cell, span): each[1] for cell, spans in others.items() for span, each in spans.items()}
+        same = {span for span, _ in sums.items() & present.items()}
+        return found | {part: digest for part, digest in self.editions().items() if part[1] in same}
 
-    def keep_reviewed(self, digests: Mapping[int, int]) -> None:
+    def keep_reviewed(self, editions: Mapping[Part, int]) -> None:
         with suppress(OSError):
-            write_atomic(self._reviewed, msgspec.json.encode(digests))
+            write_atomic(self._folder / REVIEWED, msgspec.json.encode(_Reviewed(list(editions.items()))))
+
+    def _read(self, name: str, kind: type[T]) -> T | None:
+        """What cannot be read is reviewed again."""
+        with suppress(OSError, msgspec.DecodeError):
+            return msgspec.json.decode((self._folder / name).read_bytes(), type=kind)
+        return None
 
     def close(self) -> None:
         for reader in self._readers.values():
@@ -145,17 +181,8 @@ class LocalHistory:
         return [
             (cell, each)
             for cell, each in self._readers.items()
-            if spans[cell][0] < end and first < spans[cell][1]
+            if spans[cell][0] < end and first < spans[cell][1] and cell not in self._elsewhere
         ]
-
-    def _summed(
-        self, first: int, end: int, read: Callable[[BlockReader], Mapping[int, int]]
-    ) -> dict[int, int]:
-        total: dict[int, int] = {}
-        for _, reader in self._over(first, end):
-            with suppress(VicinalError):
-                total |= {key: total.get(key, 0) + value for key, value in read(reader).items()}
-        return total
 
 
 @dataclass(frozen=True)

@@ -15,7 +15,7 @@ from vicinal.alerts.stoppages import Detector, Stoppage, read_stoppages, write_s
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages.alerts import AskFindings, Found
 from vicinal.node.rpc.peers import SITE
-from vicinal.site.alerts_file import AlertSettings
+from vicinal.site.alerts_file import AlertSettings, former_senders
 from vicinal.site.site import Site
 
 if TYPE_CHECKING:
@@ -123,7 +123,8 @@ class StoppageWatch:
 
             site, deliveries = self._site, DeliveryLog(self._data_dir, self._now_s)
             views = Views(site.settings.timing, map_url(site, settings, self._name), site)
-            shared = settings.sender, site.id, views, deliveries, self._detector.merge
+            names = settings.sender, former_senders(self._data_dir)
+            shared = *names, site.id, views, deliveries, self._detector.merge
             receivers = (each for each in receivers_of(settings) if not each.for_outages)
             self._senders = settings, [StoppageSender(each, *shared) for each in receivers]
         return self._senders[1]

@@ -74,15 +74,28 @@ class Inherit(Message, frozen=True, tag="Inherit"):
     """Whether the summaries are only kept, for the review of others."""
 
 
+Edition = tuple[tuple[str, int], int]
+"""As in `alerts.state`."""
+
+
 class Keep(Message, frozen=True, tag="Keep"):
     """Keep only those inherited summaries that are in these spans or have records. Answered by `Owed`."""
 
     spans: list[int]
+    elsewhere: tuple[str, ...] = ()
+    """The earlier cells that only other nodes hold."""
+    present: tuple[Edition, ...] = ()
+    done: tuple[Edition, ...] = ()
+    """How their spans stand, and those that were handed over and owe nothing more."""
 
 
 class Owed(Message, frozen=True, tag="Owed"):
     runs: list[tuple[int, int]]
     """The first and last of each run of windows whose corrections are still owed."""
+    due: tuple[Edition, ...] = ()
+    """Those of `Keep.present` that are not known to have been reviewed."""
+    reviewer: int = 0
+    """Changes when an edit starts the alerts anew, which then know nothing of what was handed over."""
 
 
 class Learn(Message, frozen=True, tag="Learn"):

@@ -9,7 +9,6 @@ import itertools
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 from vicinal.aio import Background, Signal, first_good, monotonic_s, together
@@ -26,7 +25,6 @@ from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Value
 from vicinal.site.plan import Cell
 from vicinal.site.site import Site
-from vicinal.storage.files import CellFiles
 
 IDLE_WINDOWS = 6
 """An ended cell lets go of its worker, and then rests, when nothing has needed them for this long."""
@@ -45,11 +43,9 @@ Ask = Callable[[str, str, AskInheritance | AskSpans, float], Awaitable[Any]]
 class InheritingBuilder:
     """The replica's `Builder`. It starts and stops the worker, which does the building."""
 
-    def __init__(
-        self, worker: WorkerBuilder, site: Site, data_dir: Path, ask: Ask, ended: Callable[[], bool]
-    ) -> None:
+    def __init__(self, worker: WorkerBuilder, site: Site, ask: Ask, ended: Callable[[], bool]) -> None:
         self.worker = worker
-        self._site, self._data_dir, self._ask, self._ended = site, data_dir, ask, ended
+        self._site, self._ask, self._ended = site, ask, ended
         self._window_s = site.settings.timing.window_s
         self._inherited = asyncio.Event()
         self._background = Background()
@@ -148,10 +144,10 @@ class InheritingBuilder:
         recent = range(config.first_window - self.worker.history_windows, config.first_window)
         districts = set(site.cell(config.cell).districts)
         lateness = site.longest_lateness_days * DAY_S // self._window_s + SPAN
-        remote = [
+        earlier = [
             cell.id
             for cell in self._cells_before(recent.stop)
-            if config.node not in cell.replicas and not districts.isdisjoint(cell.districts)
+            if not districts.isdisjoint(cell.districts)
             if site.span(cell.id)[1] + lateness > recent.stop
         ]
 
@@ -161,12 +157,14 @@ class InheritingBuilder:
                 await self._recall(site.cell(cell), first, replica, end, not revised, Urgency.BACKLOG) >= end
             )
 
-        if remote:
-            file = CellFiles(self._data_dir, config.cell).folder / "forebears.json"
-            revisions = PredecessorRevisions(remote, recent, file, self._spans, self.worker.do, recall)
-            while replica.state.newest_window < recent.stop + lateness:
+        revisions: PredecessorRevisions | None = None
+        while earlier and replica.state.newest_window < recent.stop + lateness:
+            remote = [cell for cell in earlier if config.node not in site.cell(cell).replicas]
+            if remote != (revisions.cells if revisions else []):
+                revisions = PredecessorRevisions(remote, recent, self._spans, self.worker.do, recall)
+            if revisions:
                 await revisions.poll(begun=replica.state.newest_window >= 0)
-                await asyncio.sleep(LATE_POLL_S)
+            await asyncio.sleep(LATE_POLL_S)
         await asyncio.Event().wait()
 
     async def _spans(self, cell: str) -> Digests:

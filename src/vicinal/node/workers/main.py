@@ -110,9 +110,11 @@ class CellState:
                 )
             case jobs.Inherit():
                 self._inherit(job)
-            case jobs.Keep(spans):
-                self._history.keep(spans)
-                return jobs.Owed(list(publisher.alerts.unreviewed))
+            case jobs.Keep(spans, elsewhere, present, done):
+                self._history.keep(spans, elsewhere)
+                alerts = publisher.alerts
+                due = tuple(alerts.still_to_review(present, done))
+                return jobs.Owed(list(alerts.unreviewed), due, self._publishers.successions)
             case _:
                 return self._tend_model(job)
         return Done()

@@ -1,20 +1,15 @@
 """Follows the late data of ended cells on other nodes, since only their heir can announce its corrections.
 
-The worker holds a few changed spans at a time, with those around them. A span's digest is saved once the
-worker owes nothing for it, so a restart loses no correction.
+The worker holds a few changed spans at a time, with those around them. It counts a span as reviewed once it
+owes nothing for it. Any other is handed over, so no restart or move loses a correction.
 """
 
 import asyncio
 import itertools
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import suppress
-from pathlib import Path
-
-import msgspec
 
 from vicinal.node.messages import worker as jobs
 from vicinal.replication.store import SPAN
-from vicinal.site.files import write_atomic
 
 SPANS_MAX = 24
 """How many are under review at a time."""
@@ -30,19 +25,16 @@ class PredecessorRevisions:
         self,
         cells: list[str],
         recent: range,
-        file: Path,
         spans: Callable[[str], Awaitable[Digests]],
         do: Callable[[jobs.Keep], Awaitable[jobs.Owed]],
         recall: Recall,
     ) -> None:
         """`recent` are the windows that the heir reads before its first."""
-        self._cells, self._recent, self._file = cells, recent, file
+        self.cells, self._recent = cells, recent
         self._spans, self._do, self._recall = spans, do, recall
-        self._reviewed: dict[str, Digests] = {}
-        with suppress(OSError, msgspec.DecodeError):
-            self._reviewed = msgspec.json.decode(file.read_bytes(), type=dict[str, Digests])
-        self._saved = msgspec.json.encode(self._reviewed)
-        self._handed: dict[int, dict[str, tuple[int, int]]] = {}
+        self._reviewer = 0
+        """As in `jobs.Owed`."""
+        self._handed: dict[int, set[jobs.Edition]] = {}
         """The spans that are under review, with each cell's digest."""
         self._whole: set[int] = set()
         """The spans of which the worker has every window."""
@@ -50,34 +42,23 @@ class PredecessorRevisions:
         """From this span on, it has every window in which a record was issued."""
 
     async def poll(self, begun: bool) -> None:
-        """Hands over spans that have changed. Until the heir has `begun`, it only learns how they stand."""
-        present: dict[int, dict[str, tuple[int, int]]] = {}
-        answers = await asyncio.gather(*map(self._spans, self._cells))
-        for cell, spans in zip(self._cells, answers, strict=True):
-            if spans and cell not in self._reviewed:
-                older = self._recent.start // SPAN
-                self._reviewed[cell] = {span: each for span, each in spans.items() if span < older}
-            for span, digest in spans.items():
-                present.setdefault(span, {})[cell] = digest
-        owed = await self._keep(self._around(self._handed)) if begun else set()
-        for span in self._handed.keys() - owed:
-            for name, digest in self._handed.pop(span).items():
-                self._reviewed[name][span] = digest
-        await self._save()
-        due = [span for span in sorted(present, reverse=True) if self._is_due(span, present[span], owed)]
-        room = SPANS_MAX - len(self._handed)
-        chosen = {*self._handed.keys() & due, *[span for span in due if span not in self._handed][:room]}
-        if begun and chosen:
+        """Hands over spans that are not known to have been reviewed, once the heir has `begun`."""
+        answers = zip(self.cells, await asyncio.gather(*map(self._spans, self.cells)), strict=True)
+        present = [((cell, span), digest) for cell, spans in answers for span, (_, digest) in spans.items()]
+        if not begun:
+            return
+        owed = self._owed(await self._keep(self._around(self._handed)))
+        done = [each for span in self._handed.keys() - owed for each in self._handed.pop(span)]
+        unknown = set((await self._keep(self._around(self._handed), present, done)).due)
+        # The worker may also owe what the ended cell left unreviewed.
+        due = {each[0][1] for each in unknown.difference(*self._handed.values())}
+        due |= owed.intersection(span for (_, span), _ in present) - self._handed.keys()
+        fresh = sorted(due - self._handed.keys(), reverse=True)[: SPANS_MAX - len(self._handed)]
+        if chosen := {*self._handed.keys() & due, *fresh}:
             await self._hold(self._around(chosen | self._handed.keys()))
             for span in sorted(chosen):
                 if self._around([span]) <= self._whole and await self._recall_span(span, revised=True):
-                    self._handed[span] = present[span]
-
-    def _is_due(self, span: int, digests: dict[str, tuple[int, int]], owed: set[int]) -> bool:
-        """The worker may also owe what the ended cell left unreviewed."""
-        if span in self._handed:
-            return not digests.items() <= self._handed[span].items()
-        return span in owed or any(self._reviewed[name].get(span) != each for name, each in digests.items())
+                    self._handed[span] = {each for each in present if each[0][1] == span}
 
     def _around(self, spans: Iterable[int]) -> set[int]:
         """A review needs the windows that its averages and holds span. The recent ones are always kept."""
@@ -85,16 +66,20 @@ class PredecessorRevisions:
         near = (range(span - reach, min(span + reach, last) + 1) for span in (*spans, last))
         return set(itertools.chain(*near))
 
-    async def _keep(self, spans: set[int]) -> set[int]:
-        """Has the worker drop the others. Returns the spans for which it owes a review or a correction."""
+    async def _keep(
+        self, spans: set[int], present: Iterable[jobs.Edition] = (), done: Iterable[jobs.Edition] = ()
+    ) -> jobs.Owed:
+        """Has the worker drop the other spans."""
         self._whole &= spans
-        runs = (await self._do(jobs.Keep(sorted(spans)))).runs
-        return {
-            span
-            for first, last in runs
-            if first < self._recent.stop
-            for span in range(first // SPAN, last // SPAN + 1)
-        }
+        answer = await self._do(jobs.Keep(sorted(spans), tuple(self.cells), tuple(present), tuple(done)))
+        if answer.reviewer != self._reviewer:
+            self._reviewer, self._handed = answer.reviewer, {}
+        return answer
+
+    def _owed(self, answer: jobs.Owed) -> set[int]:
+        """The spans for which the worker owes a review or a correction."""
+        runs = (run for run in answer.runs if run[0] < self._recent.stop)
+        return {span for first, last in runs for span in range(first // SPAN, last // SPAN + 1)}
 
     async def _hold(self, spans: set[int]) -> None:
         """Gives the worker these spans whole, and every record between them, as far back as it can."""
@@ -107,10 +92,4 @@ class PredecessorRevisions:
 
     async def _recall_span(self, span: int, revised: bool) -> bool:
         windows = range(span * SPAN, (span + 1) * SPAN)
-        return all([await self._recall(cell, windows, revised) for cell in self._cells])
-
-    async def _save(self) -> None:
-        if (data := msgspec.json.encode(self._reviewed)) != self._saved:
-            with suppress(OSError):
-                await asyncio.to_thread(write_atomic, self._file, data)
-                self._saved = data
+        return all([await self._recall(cell, windows, revised) for cell in self.cells])

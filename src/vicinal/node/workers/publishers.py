@@ -20,6 +20,8 @@ class Publishers:
         self._site, self._cell, self._make = site, cell, make
         self._configuration = self._due(window)
         self._current = make(self._configuration)
+        self.successions = 0
+        """How often `current` has been replaced."""
         self._earlier: Publisher | None = None
         self._earlier_has_model = False
         self._idle_windows = 0
@@ -75,7 +77,7 @@ class Publishers:
             successor = self._make(configuration)
             self._carry(self._current, successor)
             self._earlier, self._earlier_has_model, self._idle_windows = self._current, True, 0
-            self._current = successor
+            self._current, self.successions = successor, self.successions + 1
         self._configuration = configuration
 
     def _under(self, configuration: CellConfiguration) -> Publisher:
