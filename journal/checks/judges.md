@@ -49,3 +49,9 @@ The excuse for one microphone [now needs 11.6 dB](../bugs/chaos-seed-12705.md).
 `test_a_site_that_published_the_future…` had four races, all found by reading. A node that was killed in mid-answer could end the thread
 that sends every report. `status` had to exit 1 at the first try. Three reads could meet a refusal. And three changes had to succeed at once, though
 nodes serve reads before they can decide one. It now waits for each, and passed ten times of ten.
+
+## The default for stamps again
+
+`chaos` runs the gateways with no `stamped_by` again, and `clocks-jump` no longer excuses them from being heard. With only
+`gateway-clocks` and `clocks-jump`, a live run (24 gateways, seed 43, 8 faults) and a simulated one (seed 2, 11 faults) passed.
+The judges go by the reports that were sent, so they see a misdated reading, but not one that is withheld.

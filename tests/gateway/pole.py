@@ -130,11 +130,11 @@ class Pole:
             self.prove()  # Its proof has lapsed only because this rig asks no node.
         while self.core.clock_check.verified and (entries := self.core.outbox.due(64, time.time(), set())):
             for report in (decode_report(entry.report) for entry in entries):
-                [roster] = {t.roster for t in self.file.terms if t.roster.digest() == report.roster}
+                [sensors] = {t.roster.sensors for t in self.file.terms if t.roster.digest() == report.roster}
                 counts, means = np.frombuffer(report.counts, "<u2"), np.frombuffer(report.means, "<f4")
                 whole = ~part_filled([report], counts, self.file.timing.readings)
                 ranks = zip(received_counts([report]).tolist(), counts.tolist(), whole.tolist(), strict=True)
-                for sensor, rank, mean in zip(roster.sensors, ranks, means.tolist(), strict=True):
+                for sensor, rank, mean in zip(sensors, ranks, means.tolist(), strict=True):
                     key = sensor, report.window
                     if rank > (self.ranks[key] if key in self.published else (0, 0, True)):
                         self.ranks[key], self.published[key] = rank, (rank[1], mean)

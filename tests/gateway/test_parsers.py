@@ -105,7 +105,7 @@ def floats(*values):
 @pytest.mark.parametrize(
     ("change", "message"),
     [
-        ({"format": 6}, "format 6"),
+        ({"format": 7}, "format 7"),
         ({"periods_s": b"\x07"}, "means must be"),
         ({"extra": b"\0\0\0\0"}, "extra readings"),
         ({"short": b"\xff\0"}, "short sensors"),

@@ -222,7 +222,7 @@ def test_a_unit_beside_a_value_is_converted_unless_the_settings_do_that(receiver
 )
 def test_a_loss_lasts_until_an_hour_after_a_node_has_heard_of_it(receiver, monkeypatch, payload, words):
     taker, now_s = receiver(), 0.0
-    monkeypatch.setattr(losses, "time", SimpleNamespace(monotonic=lambda: now_s))
+    monkeypatch.setattr(losses, "time", SimpleNamespace(monotonic=lambda: now_s, time=lambda: NOW + now_s))
     if payload.startswith(b"["):
         taker.receive(Message(payload, NOW))
     else:

@@ -266,7 +266,7 @@ def test_the_rest_of_a_window_whose_first_part_has_left_the_shelf_is_refused(pol
 def test_the_readings_of_complete_windows_take_a_bounded_share_of_the_disk(tmp_path, monkeypatch):
     monkeypatch.setattr(recent, "BYTES_MIN", 2500)
     monkeypatch.setattr(recent, "BYTES_MAX", 5500)
-    kept = recent.RecentReadings(tmp_path, lambda paths: None)
+    kept = recent.RecentReadings(tmp_path, lambda paths: None, lambda: False)
 
     def found():
         return [hour for hour in range(8) if kept.find(360 * hour, 10, b"report") == bytes([hour]) * 1000]

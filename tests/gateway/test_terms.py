@@ -33,7 +33,7 @@ from vicinal.gateway.inputs.strangers import Strangers
 from vicinal.gateway.intake import Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.service import Gateway
-from vicinal.gateway.spool.spool import Spool, read_spool
+from vicinal.gateway.spool.spool import Entry, Spool, read_spool
 from vicinal.node.ingest.routing_table import ListRoutes, Routes
 from vicinal.site import paths
 from vicinal.site.auth.tokens import Role
@@ -110,6 +110,10 @@ class Pole:
                 if rank > found.get(key := (name, report.window - WINDOW), [0, 0]):
                     found[key] = rank
         return {key: count for key, (_, count) in found.items()}
+
+
+def store_a_report(core):
+    core.outbox.settle([Entry(0, b"")], Receipt(START, [Outcome.STORED]))
 
 
 @pytest.fixture
@@ -228,6 +232,14 @@ def test_a_schedule_is_sent_once_and_leaves_out_what_is_past_lateness(pole):
     assert pole.schedule(START, has=schedule.number) is pole.schedule(START, has=None) is None
 
 
+def test_nodes_take_no_report_of_a_window_whose_terms_its_gateway_lacks(pole):
+    pole.change(5, add=["new"])
+    number = pole.schedule(START, 0).number
+    cases = [(FORMAT, 1, 5), (FORMAT, 1, 4), (FORMAT, number, 5), (5, 1, 5), (FORMAT, None, 5)]
+    batches = [(Batch("g0", START, [], format=format_, schedule=has), at) for format_, has, at in cases]
+    assert [pole.routes.is_stale(batch, WINDOW + at) for batch, at in batches] == [True] + [False] * 4
+
+
 def test_refused_reports_are_offered_again_after_a_change(pole):
     core = pole.core
     pole.send("s0", 0, START + 10)
@@ -294,7 +306,8 @@ def test_an_added_sensors_messages_wait_until_the_nodes_have_been_heard(pole, mo
     elif meanwhile == "a new clock":
         pole.core.clock_check._follow_slip(START + 50, None)
         pole.core.spool.trust(pole.core.clock.origin)
-    pole.core.counters["stored"] += meanwhile == "an answer"
+    if meanwhile == "an answer":
+        store_a_report(pole.core)
     take_held(START + 99)
     pole.change(1, add=["new"])
     pole.ask(START + 100)
@@ -303,7 +316,7 @@ def test_an_added_sensors_messages_wait_until_the_nodes_have_been_heard(pole, mo
         {} if meanwhile == "an answer" else {("new", 2): 10}
     )
     assert meanwhile == "a crash" or not pole.core.counters["repeats"]
-    pole.core.counters["stored"] += 1
+    store_a_report(pole.core)
     take_held(START + 110)
     assert not list(pole.data.glob("strangers*"))
 
@@ -315,12 +328,12 @@ def test_a_strangers_message_that_the_disk_refused_is_saved_once_there_is_room(p
     assert not asyncio.run(strangers.save())
     blocked.rmdir()
     assert asyncio.run(strangers.save())
-    assert Strangers(pole.core, "mqtt").take("known", START)[0].payload == b"[]"
+    assert Strangers(pole.core, "mqtt").take("known")[0].payload == b"[]"
 
 
 def test_a_gateway_that_hears_the_nodes_writes_no_strangers_message(pole):
     intake = Intake(pole.core, lambda: None)
-    pole.core.counters["stored"] += 1
+    store_a_report(pole.core)
     intake.hear(datagram.encode(["new"], START, [20.0]), START)
     asyncio.run(intake.save())
     assert not list(pole.data.glob("strangers*"))

@@ -10,6 +10,7 @@ from vicinal.admin.changes import Change, work_out
 from vicinal.admin.request import Request
 from vicinal.core.configuration import Mute, SharedSettings
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.schedule import LIST_LEAD_WINDOWS
 from vicinal.core.timing import time_text
 from vicinal.site.plan import (
     LEAP_S,
@@ -19,8 +20,6 @@ from vicinal.site.plan import (
 from vicinal.site.site import Site
 
 RECUT_LEAD_S = 60
-LIST_LEAD_WINDOWS = 2
-"""How far ahead a new list applies. Gateways get their rosters with a receipt, once a window."""
 
 
 def _asked_window(site: Site, change: Change, lead_s: int | None, now_s: float) -> int:

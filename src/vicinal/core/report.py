@@ -13,10 +13,14 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
-from vicinal.core.roster import SENSORS_MAX, Roster
+from vicinal.core.roster import MEANS_FORMAT, SENSORS_MAX, Roster
 from vicinal.core.schedule import Schedule
 
-FORMAT = 5
+FORMAT = 6
+MENDING_FORMAT = 6
+"""From it on, a gateway names a schedule only once it has mended its undelivered reports by that."""
+PARTS_LEVEL = 3
+"""Nodes below it take no report with `parts`, and so none of a later format than `MEANS_FORMAT`."""
 SAMPLES_FORMAT = 4
 """The format of a report with no `periods_s`, which nodes at level 1 read too."""
 PLAIN_FORMAT = 2
@@ -77,6 +81,18 @@ class Report(msgspec.Struct, array_like=True, frozen=True):
     periods_s: bytes = b""
     """uint32 a sensor. Unless zero, its figures are not the window's, but those of a longer period of so
     many seconds, which ends with the window. Empty if all are zero."""
+    parts: bytes = b""
+    """A `part_type` for each sensor whose count is neither zero nor full. It may be left empty."""
+
+
+@lru_cache(maxsize=8)
+def part_type(readings: int) -> np.dtype[np.void]:
+    """The mean and any Leq of the readings alone, and a bit for each period that one is stamped in."""
+    return np.dtype([("mean", "<f4"), ("leq", "<f4"), ("periods", "u1", (-(-readings // 8),))])
+
+
+def has_part(counts: Ints, readings: int) -> Bools:
+    return np.asarray((counts > 0) & (counts < readings))
 
 
 _decode = msgspec.msgpack.Decoder(Report).decode
@@ -96,9 +112,23 @@ def decode_report(body: bytes) -> Report:
     return report
 
 
+def format_at(level: int) -> int:
+    """The newest that every node of a site at this level reads."""
+    return FORMAT if level >= PARTS_LEVEL else MEANS_FORMAT
+
+
+def without_parts(body: bytes) -> bytes:
+    """The report, for nodes below `PARTS_LEVEL`."""
+    if (report := decode_report(body)).format <= MEANS_FORMAT:
+        return body
+    plain = not (report.short or report.extra)
+    number = MEANS_FORMAT if report.periods_s else PLAIN_FORMAT if plain else SAMPLES_FORMAT
+    return msgspec.msgpack.encode((number, *msgspec.structs.astuple(report)[1:-1]))
+
+
 def part_filled(reports: Sequence[Report], counts: Ints, readings: int) -> Bools:
     """Which sensors of these reports, whose `counts` are given end to end, have a mean with an error."""
-    found, start = (counts > 0) & (counts < readings), 0
+    found, start = has_part(counts, readings), 0
     for report in reports:
         if report.short:
             found[start:][np.frombuffer(report.short, "<u2")] = True
@@ -281,6 +311,10 @@ class Receipt(msgspec.Struct, frozen=True):
     """
     held_s: float = 0.0
     """How long before `now_s` the request was read. As in NTP, that is no part of the round trip."""
+    format: int = MEANS_FORMAT
+    """The newest format of report that the nodes take."""
+    schedule_number: int = 0
+    """That of the newest `Schedule`, even if the node cannot give it yet. Format 5 does not say."""
 
 
 def content_type(answer: bytes) -> str:

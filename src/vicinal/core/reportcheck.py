@@ -6,6 +6,7 @@ Every gateway's report arrives in the same instant, so the arrays of many report
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import compress
 
 import numpy as np
 from scipy.linalg.lapack import dpptrf
@@ -14,8 +15,8 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import has_leq, limits_of
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import CODES, Kinds
-from vicinal.core.report import Report, part_filled
-from vicinal.core.roster import Roster
+from vicinal.core.report import Report, has_part, part_filled, part_type
+from vicinal.core.roster import MEANS_FORMAT, Roster
 from vicinal.core.timing import HOUR_S, TIME_S_MAX, Timing
 
 _MISFIT = "the report's covariance does not fit its part-filled sensors"
@@ -89,6 +90,8 @@ def _check_form(report: Report, kinds: bytes, plain_kinds: bytes, timing: Timing
         raise InputError("the report's counts of rejected readings do not fit its sensors")
     if report.extra and len(report.extra) != 4 * size:
         raise InputError("the report's counts of extra readings do not fit its sensors")
+    if report.parts and report.format <= MEANS_FORMAT:
+        raise InputError("the report holds more than its format's fields")
     if report.suspects and not _are_heard(report.suspects, report):
         raise InputError("the report's suspects must be rising places of sensors that were heard")
     if report.short and not _are_heard(report.short, report):
@@ -138,6 +141,21 @@ class _Arrays:
         part = part_filled(reports, counts, readings).nonzero()[0]
         self._check_covariances(part)
         self._check_leq_sds(part[self._has_leq[part]])
+        if any(given := [bool(report.parts) for report in reports]):
+            self._check_parts((has_part(counts, readings) & np.array(given)[owners]).nonzero()[0], readings)
+
+    def _check_parts(self, sensors: Ints, readings: int) -> None:
+        kind, fields = part_type(readings), [report.parts for report in self._reports]
+        fits = kind.itemsize * np.bincount(self._owners[sensors], minlength=len(fields)) == list(
+            map(len, fields)
+        )
+        self._blame((~fits).nonzero()[0], "the report's parts do not fit its counts")
+        sensors, parts = (
+            sensors[fits[self._owners[sensors]]],
+            np.frombuffer(b"".join(compress(fields, fits)), kind),
+        )
+        wrong = ~np.isfinite(parts["mean"]) | _impossible(parts["leq"], self._has_leq[sensors])
+        self._blame(self._owners[sensors[wrong | ~parts["periods"].any(axis=1)]], _IMPOSSIBLE)
 
     def out_of_range(self, readings: int) -> dict[int, Ints]:
         reports, owners = self._reports, self._owners
@@ -147,6 +165,11 @@ class _Arrays:
         outside, at = (means < low) | (means > high), self._has_leq.nonzero()[0]
         outside[at] |= (leqs < low[at]) | (leqs > high[at])
         counts = np.frombuffer(b"".join([report.counts for report in reports]), "<u2")
+        if any(given := [bool(each.parts) for each in reports]):
+            at = (has_part(counts, readings) & np.array(given)[owners]).nonzero()[0]
+            parts = np.frombuffer(b"".join([each.parts for each in reports]), part_type(readings))
+            outside[at] |= np.fmin(parts["mean"], parts["leq"]) < low[at]
+            outside[at] |= np.fmax(parts["mean"], parts["leq"]) > high[at]
         part = part_filled(reports, counts, readings).nonzero()[0]
         at = part[self._has_leq[part]]
         outside[at] |= _floats([each.leq_sds for each in reports]) > sd_max[at]

@@ -8,6 +8,9 @@ import msgspec
 from vicinal.core.kinds import Kinds
 from vicinal.core.roster import Roster
 
+LIST_LEAD_WINDOWS = 2
+"""How far ahead a new list applies. Gateways get their rosters with a receipt, once a window."""
+
 
 class Term(msgspec.Struct, frozen=True):
     """What holds from `first_window` until the next term. The first term also covers all before it."""

@@ -67,6 +67,11 @@ class TimeBase(NamedTuple):
         """The same clock under a name that its proof does not cover."""
         return self._replace(epoch=-1 - abs(self.epoch))
 
+    @property
+    def beside(self) -> "TimeBase":
+        """The same clock under a second name, whose windows are kept apart from its own."""
+        return self._replace(epoch=self.epoch + _ORIGINS)
+
     def ahead_of(self, other: "TimeBase") -> float | None:
         """By how much, if the monotonic clock can say."""
         return self.offset_s - other.offset_s if (self.boot, self.line) == (other.boot, other.line) else None

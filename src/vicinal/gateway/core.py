@@ -11,6 +11,8 @@ from vicinal.gateway.clock_check import ClockCheck
 from vicinal.gateway.clock_history import ClockHistory
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.filing import Filing
+from vicinal.gateway.losses import Saved
+from vicinal.gateway.memo import Memo
 from vicinal.gateway.notices import DROPS, Notices, Tally, listed
 from vicinal.gateway.outbox import Outbox
 from vicinal.gateway.spool.spool import Entry, Spool
@@ -26,6 +28,9 @@ class GatewayCore:
         self.spool, self.notices = spool, notices
         self.tally = Tally()
         self.counters = self.tally.counts
+        self._losses_memo: Memo[Saved] = Memo(spool.data_dir / "losses", Saved, notices)
+        self._saved_losses = self._losses_memo.read() or []
+        self.tally.losses.restore(self._saved_losses)
         history = ClockHistory(spool, notices, self.timing, now_s)
         self.filing = Filing(file, spool, self.tally, history, now_s)
         self.clock_check = ClockCheck(self.filing, history, notices)
@@ -99,7 +104,14 @@ class GatewayCore:
         self.tally.losses.retract(
             DROPS["unknown_sensor"], lambda name: any(name in each.buffer.rows for each in self.filing.lists)
         )
+        self.keep_losses()
         return self.tally.losses.current()
+
+    def keep_losses(self) -> None:
+        """Saves what it has lately refused, so that a restart does not hide that."""
+        if self._saved_losses != (losses := self.tally.losses.saved()):
+            self._saved_losses = losses
+            self._losses_memo.write(losses)
 
     def withheld(self) -> int:
         return sum(self.spool.releasable().values())

@@ -47,6 +47,10 @@ class Datagram:
     stamper: Stamper = Stamper.EITHER
     delay_s: float = 0.0
     """How long its input allows a message to take."""
+    distinct: bool = False
+    """Whether its one reading has waited for its stamp, so that an equal one just beside it is no copy."""
+    mean: tuple[float, int] | None = None
+    """If its one reading is a mean, which `time_s` says where to file: its own stamp, and its period."""
 
     @property
     def last_s(self) -> float:

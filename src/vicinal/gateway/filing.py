@@ -3,22 +3,26 @@
 import math
 import sys
 import time
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from itertools import groupby
 
+import numpy as np
+
 from vicinal.gateway.clock import Clock, TimeBase
 from vicinal.gateway.clock_history import ClockHistory
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Tally
-from vicinal.gateway.spool.message_log import NAME_BYTES
+from vicinal.gateway.spool.message_log import NAME_BYTES, Readings
 from vicinal.gateway.spool.records import ReportRecord
 from vicinal.gateway.spool.spool import UNSAVED_BYTES_MAX, Entry, Spool
 from vicinal.gateway.stamper import Stamper
 from vicinal.gateway.windowing.arrivals import SLACK_S
+from vicinal.gateway.windowing.buffer import ReadingBuffer
 from vicinal.gateway.windowing.fair_queue import TURN_GAP_S, FairQueue, Job
+from vicinal.gateway.windowing.mean_dating import MeanDating, Place
 from vicinal.gateway.windowing.means import singled_out
 from vicinal.gateway.windowing.open_windows import OpenWindows, filed_by
 from vicinal.gateway.windowing.quarantine import Quarantine
@@ -56,6 +60,8 @@ class Filing:
         self._allowed = range(0)
         """The windows that readings could be stamped in at `_allowed_s`."""
         self._rhythms = Rhythms(spool.data_dir, self.timing, self._next)
+        self.on_refusal: Callable[[Readings, TimeBase], None] = lambda *_: None
+        """Is given the readings that other terms might have let in, and the clock that timed them."""
         self.follow(file, now_s)
 
     def follow(self, file: GatewayFile, now_s: float) -> None:
@@ -73,10 +79,7 @@ class Filing:
             windows.confine(range(first, end), file, now_s)
             self._rhythms.teach(windows.buffer)
             self.lists.append(windows)
-        buffers = (each.buffer for each in self.lists if each.buffer.means)
-        self._mean_names = {
-            name for own in buffers for name, row in own.rows.items() if own.means.period_s[row]
-        }
+        self.dating = MeanDating(file.terms, self.timing)
         for each in old:
             each.flush(now_s)
 
@@ -138,31 +141,32 @@ class Filing:
 
     def objection(self, sensor: str, kind: str, time_s: float, value: float, came_s: float) -> str:
         """Which of `DROPS` a reading that waits is sure to meet, if any."""
-        if (filed_s := self._mean_filed_at_s(f"{sensor}/{kind}", True, time_s)) is not None:
-            if cause := self._objection_to_mean(filed_s, came_s):
-                return cause
-            time_s = filed_s
+        if sensor in self.dating.names:
+            places, cause = self._places(f"{sensor}/{kind}", time_s, came_s)
+            if len(places) != 1:
+                return cause * (not places)
+            time_s = places[0].filed_s
         window, allowed = self.timing.window_at(time_s), self._allowed_at(came_s)
         if window not in allowed and not self._may_yet_be(time_s):
             return "too_old" if window < allowed.start else "too_early"
-        spec = self.file.term_at(window).kinds.named(kind)
-        return "" if spec.low <= value <= spec.high else "impossible"
+        spec = self.file.term_at(window).kinds.by_name.get(kind)
+        return "" if not spec or spec.low <= value <= spec.high else "impossible"
 
-    def _mean_filed_at_s(self, name: str, qualified: bool, stamp_s: float) -> float | None:
-        """When a mean is filed, by the list at its period's end or else at its stamp. None for a sample."""
-        for buffer in (each.buffer for each in reversed(self.lists)):
-            row = (buffer.full_rows if qualified else buffer.rows).get(name)
-            if row is not None and buffer.means.period_s[row]:
-                filed_s = buffer.means.filed_at_s(row, stamp_s)
-                times_s = [stamp_s] if math.isnan(filed_s) else [stamp_s, filed_s]
-                if any(self.timing.window_at(each) in buffer.windows for each in times_s):
-                    return filed_s
-        return None
+    def _places(self, name: str, stamp_s: float, came_s: float) -> tuple[list[Place], str]:
+        """Where a reading with this stamp may belong, and any reason to think that it belongs nowhere."""
+        whole, cut, at_edge = self.dating.meanings(name, stamp_s)
+        ended = [each for each in whole + cut if each.filed_s <= came_s + SLACK_S or not each.period_s]
+        possible = ended or [each for each in whole + cut if self._may_yet_be(each.filed_s)]
+        if not possible:
+            return [], "unfinished" if whole or cut else "across" if at_edge else "off_edge"
+        return [each for each in possible if each in whole], "across" * any(each in cut for each in possible)
 
-    def _objection_to_mean(self, filed_at_s: float, came_s: float) -> str:
-        if math.isnan(filed_at_s):
-            return "off_edge"
-        return "unfinished" * (filed_at_s > came_s + SLACK_S and not self._may_yet_be(filed_at_s))
+    def _full_name(self, name: str, qualified: bool, time_s: float) -> str:
+        """As `ID/KIND`, by the list of that time or else by the newest that has it. Empty if none has."""
+        for each in (self.windows_at(self.timing.window_at(time_s)), *reversed(self.lists)):
+            if (row := (each.buffer.full_rows if qualified else each.buffer.rows).get(name)) is not None:
+                return each.buffer.full_names[row]
+        return ""
 
     def unreported(self, now_s: float) -> set[Hashable]:
         """Names the changes to windows that no report holds yet. A name is gone once one does."""
@@ -229,6 +233,9 @@ class Filing:
                 else:
                     buffer.stamper = sheet.stampers.item(row)
                     buffer.file(place, to, moved, value, now_s, sheet.simulated)
+                    buffer.note_mean(place, to, moved, (sheet.means or {}).get(row, {}).get(stamp))
+                    if sheet.means is None and to in buffer.sheets:
+                        buffer.sheets[to].means = None
                     if row in sheet.doubtful and to in buffer.sheets:
                         buffer.sheets[to].doubtful.add(place)
                     windows.add(to)
@@ -333,20 +340,64 @@ class Filing:
 
     def _file_piece(self, piece: Datagram, job: Job) -> int:
         """Files one piece of a message, and returns the work that this took."""
-        if not self._mean_names or self._mean_names.isdisjoint(piece.sensors):
-            return self._file_readings(piece, job, piece.time_s)
-        work = 0
-        for part in singled_out(piece, self._mean_names):
-            name, stamp_s = part.sensors[0], part.time_s
-            if (filed_s := self._mean_filed_at_s(name, part.qualified, stamp_s)) is None:
-                work += self._file_readings(part, job, stamp_s)
-            elif cause := self._objection_to_mean(filed_s, math.inf if job.basis else job.came_s):
-                self.tally.add(cause, name)
-                job.drops.setdefault((name, cause), stamp_s)
-                work += PIECE_WORK
-            else:
-                work += self._file_readings(replace(part, time_s=filed_s), job, stamp_s)
+        drops, names = self.tally.drops, self.dating.names
+        if not names or names.isdisjoint(piece.sensors):
+            work = self._file_readings(piece, job, piece.time_s)
+        else:
+            work = sum(
+                self._file_mean(part, job)
+                if part.sensors[0] in names
+                else self._file_readings(part, job, part.time_s)
+                for part in singled_out(piece, names)
+            )
+        if self.tally.drops > drops:
+            self._hand_over_refused(piece, job)
         return work
+
+    def _hand_over_refused(self, piece: Datagram, job: Job) -> None:
+        refused = []
+        for at, step in np.argwhere(~np.isnan(piece.values)).tolist():
+            time_s, value = piece.time_s + step * piece.step_s, piece.values.item(at, step)
+            sensor, _, kind = self._full_name(piece.sensors[at], piece.qualified, time_s).rpartition("/")
+            if sensor and (
+                sensor in self.dating.names or self.objection(sensor, kind, time_s, value, job.came_s)
+            ):
+                refused.append((sensor, kind, time_s, value))
+        if refused:
+            stampers = [piece.stamper] * len(refused)
+            message = Readings.of(job.came_s, refused, piece.simulated, stampers, piece.delay_s)
+            self.on_refusal(message, job.basis or self.clock.basis)
+
+    def _file_mean(self, piece: Datagram, job: Job) -> int:
+        """Files one reading of a sensor that has given means. A stamp that may stand for two is refused."""
+        name, stamp_s = self._full_name(piece.sensors[0], piece.qualified, piece.time_s), piece.time_s
+        places, cause = self._places(name, stamp_s, math.inf if job.basis else job.came_s)
+        if places and (cause or len(places) > 1):
+            held = {each: self._buffer_at(each.filed_s).held_at(name, each.filed_s) for each in places}
+            if repeated := [each for each in places if held[each] == piece.values.item()]:
+                places, cause = repeated, ""
+            elif len(places := [each for each in places if held[each] is None]) != 1:
+                cause = "across"
+        if cause:
+            if cause == "across":
+                self.spool.keep_uncounted(name, stamp_s, piece.values.item())
+            self.tally.add(cause, piece.sensors[0])
+            job.drops.setdefault((piece.sensors[0], cause), stamp_s)
+            return PIECE_WORK
+        mean = (stamp_s, places[0].period_s) if places[0].period_s else None
+        return self._file_readings(replace(piece, time_s=places[0].filed_s, mean=mean), job, stamp_s)
+
+    def _buffer_at(self, time_s: float) -> ReadingBuffer:
+        return self.windows_at(self.timing.window_at(time_s)).buffer
+
+    def _listed_then(self, piece: Datagram, buffer: ReadingBuffer, came_s: float) -> Iterator[Datagram]:
+        """An unproved clock may only seem to show a time when a sensor was not listed. Those wait apart."""
+        absent = {name for name in piece.sensors if name not in buffer.rows and self.knows(name)}
+        for part in singled_out(piece, absent) if absent else [piece]:
+            if part.sensors[0] in absent:
+                self.quarantine.file_under(self.clock.basis.beside, part, came_s)
+            else:
+                yield part
 
     def _file_readings(self, piece: Datagram, job: Job, stamp_s: float) -> int:
         """`stamp_s` is the time that its sender gave it."""
@@ -366,6 +417,8 @@ class Filing:
                 self.quarantine.file_under(self.clock.basis.aside, part, job.came_s)
             return work + piece.values.size
         buffer = self.windows_at(window).buffer
+        if len(self.lists) > 1 and not self.spool.trusts(self.clock.origin):
+            parts = [each for part in parts for each in self._listed_then(part, buffer, job.came_s)]
         sheets, filings = len(buffer.sheets), buffer.filings
         for part in parts:
             buffer.hear(part, job.came_s, self._allowed_at(job.came_s))

@@ -11,7 +11,10 @@ import errno
 import time
 from collections.abc import Awaitable, Callable, Hashable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, NamedTuple
+
+import msgspec
 
 from vicinal.core.errors import VicinalError
 from vicinal.gateway import datagram, draft
@@ -21,7 +24,7 @@ from vicinal.gateway.inputs.datagram_names import DatagramNames
 from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.settings import UdpSettings
-from vicinal.gateway.inputs.strangers import Strangers
+from vicinal.gateway.inputs.strangers import Held, Strangers
 from vicinal.gateway.spool.disk import sync
 from vicinal.gateway.spool.message_log import LogFile, Logged, MessageLog, RawDatagram, Readings
 from vicinal.gateway.stamper import BY_SETTING, Stamper
@@ -65,7 +68,10 @@ class Intake:
         self.frames = Frames(core.spool.data_dir)
         self._strangers: Strangers[GatewayFile] = Strangers(core, "udp")
         self._names = DatagramNames(core)
-        self.held: list[Strangers[Any]] = [self._strangers]
+        self._refused: Strangers[GatewayFile] = Strangers(core, "refused", lead_windows=0)
+        """Readings that the terms have refused, which an edit that is still to be heard of may let in."""
+        core.filing.on_refusal, self._kept = self._hold_refused, list[Taken]()
+        self.held: list[Strangers[Any]] = [self._strangers, self._refused]
         """Those that `save` saves."""
         self._log = MessageLog(core.spool.data_dir, core.site, core.notices)
         self._unread = list(self._log.found)
@@ -96,15 +102,45 @@ class Intake:
             if unlisted := self.core.filing.unlisted(readings):
                 self._strangers.hold(Message(unlisted, now_s), self.core.file)
 
+    def _hold_refused(self, readings: Readings, basis: TimeBase) -> None:
+        self._refused.hold(Message(msgspec.msgpack.encode(readings), readings.came_s), self.core.file, basis)
+
     def take_held(self, now_s: float) -> bool:
-        """Files what a change of sensors has made known of a held datagram. False if none waits."""
-        if held := self._strangers.take(self.core.file, now_s):
-            message = held[0]
-            if data := datagram.decode(message.payload).part(self.core.filing.knows):
-                known = RawDatagram(message.received_s, data, *self._udp)
-                self._take(self._job(known, kept=False), known, now_s)
-                self.core.tally.retract("unknown_sensor", self.core.notices)
-        return held is not None
+        """Files what new terms let in of a held datagram, and of refused readings. False if none waits."""
+        core = self.core
+        stranger, refused = self._strangers.take(core.file), self._refused.take(core.file)
+        if stranger and (data := datagram.decode(stranger.message.payload).part(core.filing.knows)):
+            self.take_late(RawDatagram(stranger.message.received_s, data, *self._udp), stranger, now_s)
+            core.tally.retract("unknown_sensor", core.notices)
+        if refused:
+            message = msgspec.msgpack.decode(refused.message.payload, type=Readings)
+            if wanted := message.only(partial(self._is_let_in, message.came_s)):
+                self.take_late(wanted, refused, now_s)
+        return bool(stranger or refused)
+
+    def _is_let_in(self, came_s: float, sensor: str, kind: str, time_s: float, value: float) -> bool:
+        return not self.core.filing.objection(sensor, kind, time_s, value, came_s)
+
+    def take_late(self, message: Logged, held: Held[Any], now_s: float) -> None:
+        """Files what has been made of a held message, under the clock that timed it."""
+        if held.proved:
+            self._proved.add(held.basis)
+        self._log_later(self.take_again(Taken(self._job(message, kept=True), message, held.basis, 0), now_s))
+
+    def keep_now(self, messages: list[Readings]) -> None:
+        """Logs them before it returns, as far as the disk allows. They wait for `file_kept`."""
+        basis, losses = self.core.clock.basis, self.core.spool.losses
+        taken = [Taken(self._job(each, kept=True), each, basis, losses) for each in messages]
+        self._kept += taken
+        with contextlib.suppress(OSError):  # The spool reports it.
+            if taken:
+                self._write(taken)
+                sync(self._log.take_unsynced())
+
+    def file_kept(self, now_s: float) -> None:
+        self._parked += [(each.job, each.basis) for each in self._kept]
+        self._kept = []
+        self._resume_parked(now_s)
 
     def take(self, message: Readings, now_s: float, kept: bool) -> Taken:
         """Begins to file it. One that is `kept` must then be given to `confirm`."""
@@ -136,10 +172,10 @@ class Intake:
         if self.core.spool.is_full:
             raise OSError(errno.ENOSPC, "its spool is full of undelivered reports")
 
-    def take_again(self, taken: Taken) -> Taken:
+    def take_again(self, taken: Taken, now_s: float | None = None) -> Taken:
         """Begins anew to file a message that is still to be confirmed."""
         job = self._job(taken.message, kept=True)
-        if not self._resume(job, taken.basis, time.time()):
+        if not self._resume(job, taken.basis, now_s or time.time()):
             self._parked.append((job, taken.basis))
         return taken._replace(job=job, losses=self.core.spool.losses)
 
@@ -326,7 +362,13 @@ class Intake:
                 unreported if progress.unreported is None else progress.unreported & unreported
             )
         needless = [file for file, progress in filed.items() if not progress.unreported]
-        if needless and self._may_let_go() and await sync_spool() and core.spool.losses == self._losses:
+        if (
+            needless
+            and await self._refused.save()
+            and self._may_let_go()
+            and await sync_spool()
+            and core.spool.losses == self._losses
+        ):
             self._delete(needless)
 
     def _delete(self, files: list[LogFile]) -> None:
@@ -357,7 +399,7 @@ class Intake:
                 return not spool.unsaved_bytes()
         return False
 
-    async def save(self) -> None:
+    async def save(self, stopping: bool = False) -> None:
         """Logs the unconfirmed messages that only memory holds, as far as the disk allows."""
         long_windows = self.core.timing.window_s > TIDY_S
         unlogged, self._unlogged, self._unlogged_bytes = self._unlogged, [], 0
@@ -366,4 +408,4 @@ class Intake:
             with contextlib.suppress(OSError):
                 await self.confirm(unlogged)
         for strangers in self.held:
-            await strangers.save()
+            await strangers.save(stopping)

@@ -10,6 +10,7 @@ from vicinal.core.report import DROPPED_S
 NAMES_MAX = 64
 """For each cause."""
 TEXT_MAX = 300
+Saved = list[tuple[str, str, int, int | None]]
 
 
 def sendable(text: str) -> str:
@@ -55,6 +56,21 @@ class Losses:
                 count, latest = sum(loss.count for loss in names.values()), list(names)[:-4:-1]
                 texts.append(f"{count:,} {cause}: {'; '.join(latest)}"[:TEXT_MAX])
         return texts
+
+    def saved(self) -> Saved:
+        """Each with the Unix second in which a node heard of it, if one has."""
+        origin_s = time.time() - time.monotonic()
+        return [
+            (cause, name, loss.count, round(origin_s + loss.told_s) if loss.told_s < math.inf else None)
+            for cause, names in self._losses.items()
+            for name, loss in names.items()
+        ]
+
+    def restore(self, saved: Saved) -> None:
+        for cause, name, count, told_s in saved:
+            self.add(cause, name, count)
+            if told_s is not None:
+                self._losses[cause][name].told_s = time.monotonic() - max(time.time() - told_s, 0)
 
     def heard(self) -> None:
         """Notes that a node has answered a batch that carried `current()`."""

@@ -4,10 +4,9 @@ import logging
 import time
 from collections import Counter
 
-from vicinal.gateway.losses import Losses
+from vicinal.gateway.losses import Losses, sendable
 
 LIFE_S = 600.0
-LENGTH_MAX = 300
 NAMES_MAX = 3
 NAME_CHARACTERS_MAX = 48
 
@@ -17,6 +16,7 @@ _TROUBLES = {
     "too_old": "readings were dropped because they are stamped too long ago",
     "off_edge": "means were dropped because their stamps are not at a whole reading_period_s of UTC",
     "unfinished": "means were dropped because their periods have not ended, so check their reading_type",
+    "across": "readings are only in uncounted.csv, as they may be means across a change of period or type",
     "impossible": "readings were outside their kind's range, and count as missing",
     "conflicts": "readings were dropped because another value has the same stamp",
     "gone": "readings were withheld in uncounted.csv, as their window's earlier ones have left the disk",
@@ -49,7 +49,7 @@ class Notices:
     def tell(self, topic: str, text: str) -> None:
         if topic not in self._texts:
             log.warning("gateway %r: %s", self._gateway, text)
-        self._texts[topic] = text[:LENGTH_MAX]
+        self._texts[topic] = sendable(text)
         self._heard_s.pop(topic, None)
 
     def withdraw(self, topic: str) -> None:
@@ -75,6 +75,8 @@ class Tally:
         self.losses = Losses()
         self.drop = ""
         """The latest of `DROPS`, until its reader clears it."""
+        self.drops = 0
+        """How often any of them has been added."""
         self._sensors: dict[str, list[str]] = {}
 
     def add(self, event: str, sensor: str = "", count: int = 1, lost: bool = True) -> None:
@@ -83,6 +85,7 @@ class Tally:
         if lost and event in DROPS:
             self.losses.add(DROPS[event], sensor, count)
         self.drop = event if event in DROPS else self.drop
+        self.drops += event in DROPS
         named = self._sensors.setdefault(event, [])
         if len(named) < NAMES_MAX and sensor not in named:
             named.append(sensor)

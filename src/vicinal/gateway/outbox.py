@@ -1,5 +1,8 @@
 """Which spooled reports are due, and what the nodes' receipts say of them and ask of the gateway."""
 
+import math
+import time
+
 from vicinal.core.report import Assignment, Outcome, Receipt
 from vicinal.core.schedule import Schedule
 from vicinal.gateway.clock_check import ClockCheck
@@ -20,11 +23,15 @@ class Outbox:
         """Both are from a receipt, until the service takes them up."""
         self.schedule_number = file.schedule.number if file.schedule and file.schedule.number > 1 else 0
         """The first is asked for at each start, since it has the settings that the nodes started with."""
+        self.confirmed_s = -math.inf
+        """When, by the monotonic clock, a node last stored a report and knew of no later terms."""
+        self.withdrawn: set[tuple[int, int]] = set()
+        """The keys of reports that were made by outdated terms, and must not be sent."""
         self._nodes_plan = 0
         self._resent: set[tuple[float, float]] = set()
 
     def due(self, count: int, now_s: float, busy: set[tuple[int, int]]) -> list[Entry]:
-        return self._spool.due(count, self._timing.window_at(now_s), busy)
+        return self._spool.due(count, self._timing.window_at(now_s), busy | self.withdrawn)
 
     def settle(self, entries: list[Entry], receipt: Receipt) -> list[Entry]:
         """Records the outcomes, and returns the entries that were stored."""
@@ -32,6 +39,9 @@ class Outbox:
         self.assignment = receipt.assignment or self.assignment
         if receipt.schedule and receipt.schedule.terms and receipt.schedule.number > self.schedule_number:
             self.schedule, self.schedule_number = receipt.schedule, receipt.schedule.number
+        is_current = not self.schedule and receipt.schedule_number <= max(self.schedule_number, 1)
+        if is_current and Outcome.STORED in receipt.outcomes:
+            self.confirmed_s = time.monotonic()
         if self.is_new_plan(receipt):
             self._nodes_plan = receipt.plan
             self._spool.offer_refused()

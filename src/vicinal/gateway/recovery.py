@@ -105,6 +105,8 @@ def _shift_s(
     too_soon = math.isfinite(least_s) and least_s < -EARLY_S
     shown = first_s >= basis.since_s - EARLY_S and not too_soon
     never_shown = most_s < -EARLY_S or last_s < basis.since_s - EARLY_S
+    if stamper == Stamper.ARRIVAL:  # A time that counts from the arrival need never have been shown.
+        stamper, shown, never_shown = Stamper.GATEWAY, True, False
     if error is None:
         return 0.0 if never_shown else None
     if never_shown and least_s - error.ahead_s >= -OWN_EARLY_S - error.doubt_s:

@@ -26,6 +26,7 @@ from vicinal.gateway.inputs.settings import Inputs, MqttSettings, PostSettings, 
 from vicinal.gateway.intake import TIDY_S, Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.patience import KeptPatience
+from vicinal.gateway.rework import changed_since, rework
 from vicinal.gateway.spool.spool import Entry, Spool
 from vicinal.gateway.spool.trial import set_trial_aside
 from vicinal.gateway.uplink.http import Link, tls_context
@@ -79,7 +80,10 @@ class Gateway(asyncio.DatagramProtocol):
         self._syncing: asyncio.Task[bool] | None = None
         self._nudge = asyncio.Event()
         self._placeable = asyncio.Event()
-        self._tidied_s = -STATUS_S
+        self._tidied_s, self._linked = -STATUS_S, _LINKED_BY(self._file)
+        self._unmended_for: int | None = None
+        """The number of an earlier schedule, by which reports in the spool may still be made."""
+        self._withdrawn: list[Entry] = []
         self._stopping = self._was_held = False
         self.ready = asyncio.Event()
         """Set once it hears datagrams."""
@@ -114,7 +118,14 @@ class Gateway(asyncio.DatagramProtocol):
             intake.replay(time.time())
             stack.callback(lambda: self._uplink.link.close())
             self._tasks = tasks = await stack.enter_async_context(Background())
-            self._uplink = Uplink(core, Link(self._file, self._data_dir), tasks, self._held, self._on_stored)
+            self._uplink = Uplink(
+                core,
+                Link(self._file, self._data_dir),
+                tasks,
+                self._held,
+                self._on_stored,
+                partial(self._follow_receipt, core),
+            )
             self._patience = KeptPatience(self._data_dir, self._file.patience_s, self._notices)
             self._uplink.router.patience_s = self._patience.seconds
             stack.callback(setattr, self, "_core", None)
@@ -131,7 +142,7 @@ class Gateway(asyncio.DatagramProtocol):
     async def _save_all(self, core: GatewayCore, intake: Intake) -> None:
         """What takes least time comes first, in case the process is killed meanwhile."""
         intake.follow_proof(time.time())
-        await intake.save()
+        await intake.save(stopping=True)
         core.spool_open_windows(time.time())
         core.filing.flush(time.time(), DRAIN_S)
         try:
@@ -141,6 +152,8 @@ class Gateway(asyncio.DatagramProtocol):
             core.notices.tell("stop", f"stopping with {count:,} bytes of reports unsaved: {error.strerror}")
         await intake.tidy(partial(self._start_sync, core))
         await self._start_sync(core)
+        await self._save_terms(core)
+        core.keep_losses()
         self._write_status(core)
 
     async def _open_inputs(self, intake: Intake, stack: contextlib.AsyncExitStack) -> None:
@@ -255,6 +268,7 @@ class Gateway(asyncio.DatagramProtocol):
 
     async def _keep_house(self, core: GatewayCore) -> None:
         core.tell_troubles(time.time())
+        core.keep_losses()
         self._patience.keep(self._uplink.router.patience_s)
         try:
             if core.spool.unreadable():
@@ -276,10 +290,40 @@ class Gateway(asyncio.DatagramProtocol):
     async def _follow_changes(self, core: GatewayCore) -> None:
         self._take_assignment(core)
         self._follow_file(core)
-        if self._kept != self._saved:
+        self._follow_receipt(core)
+        await self._save_terms(core)
+
+    def _follow_receipt(self, core: GatewayCore) -> None:
+        """Nodes take reports of changed windows once it names the schedule, so it mends them first."""
+        if core.outbox.schedule or core.outbox.assignment:
+            self._take_assignment(core)
+            self._take_terms(core)
+        if self._unmended_for is not None and core.clock_check.verified:
+            try:
+                self._withdrawn += (withdrawn := rework(core.filing, self._intake.keep_now, time.time()))
+            except OSError as error:
+                core.notices.tell("disk", f"cannot read the spool: {error.strerror}")
+                core.outbox.schedule_number = self._unmended_for
+            else:
+                core.outbox.withdrawn.update(entry.key for entry in withdrawn)
+                self._unmended_for = None
+                self._intake.file_kept(time.time())
+            self._nudge.set()
+
+    async def _save_terms(self, core: GatewayCore) -> None:
+        """They are saved only once no report of the old ones is left, so that a restart would mend again."""
+        if (count := len(self._withdrawn)) and await asyncio.shield(self._start_sync(core)):
+            if core.spool.unsaved_bytes():
+                return
+            core.spool.drop_refiled(self._withdrawn[:count])
+            if await asyncio.shield(self._start_sync(core)):
+                del self._withdrawn[:count]
+        if self._withdrawn or self._unmended_for is not None:
+            return
+        if (kept := self._kept) != self._saved:
             with contextlib.suppress(OSError):  # It is tried again with the next chores.
-                await asyncio.to_thread(self._kept.save, self._data_dir)
-                self._saved = self._kept
+                await asyncio.to_thread(kept.save, self._data_dir)
+                self._saved = kept
 
     def _take_assignment(self, core: GatewayCore) -> None:
         kept, file = self._kept, self._file
@@ -304,14 +348,20 @@ class Gateway(asyncio.DatagramProtocol):
             core.notices.withdraw("file")
         except (VicinalError, OSError) as error:
             core.notices.tell("file", f"carrying on with the old settings: {error}")
+        self._take_terms(core)
+        if (linked := _LINKED_BY(self._file)) != self._linked:
+            self._linked = linked
+            self._uplink.relink(Link(self._file, self._data_dir))
+
+    def _take_terms(self, core: GatewayCore) -> None:
         self._kept = self._kept.remembering(self._given)
         file = self._kept.over(self._given)
         old, self._file = self._file, file
         if file != old:
             core.filing.follow(file, time.time())
             self._nudge.set()
-        if _LINKED_BY(file) != _LINKED_BY(old):
-            self._uplink.relink(Link(file, self._data_dir))
+        if file.schedule != old.schedule and self._unmended_for is None and changed_since(core.filing):
+            self._unmended_for = old.schedule.number if old.schedule else 0
 
     def _write_status(self, core: GatewayCore) -> None:
         status = control.Status(

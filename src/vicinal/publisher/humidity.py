@@ -17,7 +17,9 @@ from vicinal.core.report import (
     Report,
     decode_report,
     error_sds,
+    has_part,
     lower_triangle,
+    part_type,
     received_counts,
 )
 
@@ -56,8 +58,14 @@ def _corrected(report: Report, kinds: Ints, hygrometer: Ints, terms: Floats, rea
     over = np.where(heard, (gain * means + offset)[hygrometer] - HUMIDITY_ASSUMED, 0)
     # More of its humidity makes a report the later one for this sensor too.
     extra = (received := received_counts([report])) - counts + received[hygrometer] * (heard & (slope != 0))
+    parts = np.frombuffer(report.parts, part_type(readings)).copy()
+    if len(parts):
+        # The humidity may be of other seconds than the part's, so no sum of parts is to pass for exact.
+        parts["mean"] += (slope * over)[partial := has_part(counts, readings)]
+        extra = np.maximum(extra, partial & (slope != 0))
     report = msgspec.structs.replace(
         report,
+        parts=parts.tobytes(),
         format=max(report.format, SAMPLES_FORMAT),
         means=(means + slope * over).astype("<f4").tobytes(),
         extra=extra.astype("<u4").tobytes(),

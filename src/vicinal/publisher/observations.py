@@ -8,10 +8,10 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.estimates import Observations
-from vicinal.core.report import Report, part_filled, received_counts
+from vicinal.core.report import Report, has_part, part_filled, part_type, received_counts
 from vicinal.core.report_list import ReportList
 from vicinal.publisher.indices import Indices
-from vicinal.results.block import Block
+from vicinal.results.block import Block, Parts
 from vicinal.results.columns import rounded_up
 from vicinal.results.fullness import fullness
 
@@ -44,6 +44,8 @@ class Received:
     """For each gateway: whether a reading was taken from a report of its that was marked so."""
     with_means: list[tuple[int, Report]] = field(default_factory=list)
     """The added reports that have means of longer periods, which the above leave out, by gateway."""
+    parts: list[Parts] = field(default_factory=list)
+    """Those of the added reports, whether or not their sensors were taken from them."""
 
     @classmethod
     def nothing(cls, indices: Indices) -> "Received":
@@ -205,13 +207,45 @@ class Received:
         if not halo:
             part = np.flatnonzero(inexact)
             if len(part) or self.sd.any() or self.leq_sd.any():
-                self._merge_errors(reports, sizes, sensors, fuller, part, gain)
+                sd = np.zeros(len(sensors), np.float32)
+                sd[part] = self._merge_errors(reports, sizes, sensors, fuller, part, gain)
+                self._note_parts(reports, sensors, (count, received, sd), calibration)
         self.count[taken], self.mean[taken] = count[kept], mean[kept]
         self.extra[taken], self.suspect[taken] = (received - count)[kept], False
         self.leq[sensors[with_leq[kept_leq]]] = leq[kept_leq]
         if marked := [at for at, report in enumerate(reports) if report.suspects or report.rejected]:
             flagged, rejected = _marks(reports, marked, sizes)
             self.suspect[sensors[flagged & fuller]] = self.rejected[sensors[rejected]] = True
+
+    def _note_parts(
+        self,
+        reports: Sequence[Report],
+        sensors: Ints,
+        figures: tuple[Ints, Ints, Floats],
+        calibration: GainsAndOffsets | None,
+    ) -> None:
+        """`figures` are each sensor's count, what its gateway has received, and its error."""
+        if not any(given := [bool(report.parts) for report in reports]):
+            return
+        (count, received, sd), sizes = figures, np.array([len(report.counts) // 2 for report in reports])
+        at = np.flatnonzero(has_part(count, self.indices.readings) & np.repeat(given, sizes))
+        parts = np.frombuffer(
+            b"".join([report.parts for report in reports]), part_type(self.indices.readings)
+        )
+        gain, offset = (each[sensors[at]] for each in calibration) if calibration else (1, 0)
+        flagged, _ = _marks(reports, [place for place, each in enumerate(reports) if each.suspects], sizes)
+        self.parts.append(
+            Parts(
+                sensor=sensors[at].astype(np.int32),
+                periods=parts["periods"],
+                count=count[at],
+                received=received[at].astype(np.uint32),
+                mean=(gain * parts["mean"] + offset).astype(np.float32),
+                leq=(parts["leq"] + offset).astype(np.float32),
+                sd=rounded_up(sd[at]),
+                suspect=flagged[at],
+            )
+        )
 
     def _merge_errors(
         self,
@@ -221,8 +255,11 @@ class Received:
         fuller: Bools,
         part: Ints,
         gain: Floats | None,
-    ) -> None:
-        """`part` gives the places in `sensors` of the part-filled ones. Those that are `fuller` are taken."""
+    ) -> Floats:
+        """`part` gives the places in `sensors` of the part-filled ones. Those that are `fuller` are taken.
+
+        Returns the sds of them all, raised to where `overrule` would keep their Leqs' too.
+        """
         indices, filled = self.indices, sensors[part]
         sd, leq_sd = np.zeros((2, len(part)), np.float32)
         variance: Floats = np.zeros(indices.pairs)
@@ -237,6 +274,7 @@ class Received:
         self._replace_errors(sensors[fuller], variance)
         new = fuller[part]
         self.sd[filled[new]], self.leq_sd[filled[new]] = rounded_up(sd[new]), rounded_up(leq_sd[new])
+        return np.asarray(np.maximum(sd, leq_sd / LEQ_OVER_PLAIN))
 
     def _replace_errors(self, taken: Ints, new_variance: Floats) -> None:
         """Updates the variances for replaced sensors. Two reports share no covariance, so deviations add."""

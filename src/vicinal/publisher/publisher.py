@@ -18,6 +18,7 @@ from vicinal.core.channels import limits_of
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
 from vicinal.core.layout import Layout
+from vicinal.core.report import PARTS_LEVEL
 from vicinal.core.rules import Rule
 from vicinal.core.timing import SPAN
 from vicinal.estimator.engine import Estimator
@@ -34,6 +35,7 @@ from vicinal.publisher.limits import with_calibrated_limits
 from vicinal.publisher.means import with_means
 from vicinal.publisher.observations import Received
 from vicinal.publisher.paces import undecidable
+from vicinal.publisher.parts import add_up
 from vicinal.publisher.sensors import (
     estimated_rows,
     silent_rows,
@@ -41,7 +43,7 @@ from vicinal.publisher.sensors import (
 )
 from vicinal.publisher.steps import allow_for_steps, steps_in
 from vicinal.results import codec
-from vicinal.results.block import NO_STANDING, Block, Cause, SensorRows, Standing, Summary, View
+from vicinal.results.block import NO_STANDING, Block, Cause, Parts, SensorRows, Standing, Summary, View
 from vicinal.results.columns import Column
 from vicinal.results.derived import measured, with_derived
 from vicinal.screening.memory import NEVER, Memory
@@ -86,6 +88,8 @@ class Publisher:
         self.outages = Tracker(layout)
         self.errors = Counter(estimator=0, screen=0, alerts=0, outages=0)
         self.skipped_reports = 0
+        self.unjoined: list[str] = []
+        """Sensors with readings that could not be added to their window's others. Its reader clears it."""
         self.configuration = CellConfiguration(layout)
         """Set it to any that has this layout. A revision needs the one that its block names."""
         self.screen = Screen(layout)
@@ -150,12 +154,13 @@ class Publisher:
         self.skipped_reports += received.add(
             window, corrected(reports, self.configuration, window), calibration
         )
+        parts = self._added_up(received, None)
         outside = received.outside()
         received.add(window, corrected(halo, self.configuration, window), calibration, halo=True)
         standing = self._screened(window, received, received.count > 0, None)
         estimated, holes, evidence = self._estimate(window, received, standing, overloaded)
         block = first_block(window, received, standing, estimated, holes, evidence, outside)
-        block = with_calibrated_limits(self.layout, block, calibration)
+        block = with_calibrated_limits(self.layout, replace(block, parts=parts), calibration)
         block = with_means(block, received.with_means, self.configuration)
         if (received.count[: self.layout.owned] < self._indices.readings).any():
             with self._guard("screen", window):
@@ -206,6 +211,7 @@ class Publisher:
         held = received.rank()
         late = corrected(reports, self.configuration, window)
         self.skipped_reports += received.add(window, late, self.configuration.calibration(window))
+        block = replace(block, parts=self._added_up(received, block.parts))
         fresh = received.rank() > held
         standing = self._screened(window, received, fresh, block.standing, block.steps)
         holes = block.holes
@@ -308,6 +314,13 @@ class Publisher:
             for name, column in vars(Memory.load(self.layout, saved.screen)).items():
                 getattr(memory, name)[unheard] = column[unheard]
             self.estimator.add(saved.estimator)
+
+    def _added_up(self, received: Received, before: Parts | None) -> Parts | None:
+        if self.configuration.level < PARTS_LEVEL:
+            return None
+        parts, lost = add_up(received, before)
+        self.unjoined += [self.layout.city.sensor_ids[each] for each in lost if each < self.layout.owned]
+        return parts
 
     def _with_heard(self, block: Block, received: Received) -> Block:
         trial, level = self.configuration.settings.simulated, self.configuration.level

@@ -78,7 +78,9 @@ class RecordedFiling:
         buffer = self._buffer
         sent = buffer.sheets[window].by_period(self._timing)
         complete = complete_rows(buffer.means.spread(window, sent)[0])
-        tallied = buffer.tallied(window, complete, buffer.lacking(window, complete, recent=False))
+        tallied = buffer.tallied(
+            window, complete, buffer.lacking(buffer.around(window), complete, recent=False)
+        )
         buffer.changed.pop(window, None)
         for sheets in (buffer.sheets, self._blank):
             sheets.pop(window - 4, None)
@@ -88,7 +90,11 @@ class RecordedFiling:
     def _reconsidered(self, frame: Frame) -> Frame:
         tallied, short = dict(frame.tallied or {}), np.zeros(self._shape[0], bool)
         short[[row for row, (_, lacking) in tallied.items() if lacking]] = True
-        still = self._buffer.lacking(frame.window, short, recent=False) if short.any() else {}
+        still = (
+            self._buffer.lacking(self._buffer.around(frame.window), short, recent=False)
+            if short.any()
+            else {}
+        )
         tallied |= {row: (tallied[row][0], still.get(row, 0)) for row in np.flatnonzero(short).tolist()}
         return frame._replace(tallied=tallied)
 

@@ -325,6 +325,23 @@ class PeriodMeans:
 
 
 @dataclass(frozen=True)
+class Parts:
+    """What reports have held of the sensors that are not complete. No two of one sensor share a period."""
+
+    sensor: Ints
+    periods: Ints
+    """(parts, bytes): a bit for each period in which a reading is stamped."""
+    count: Ints
+    received: Ints
+    mean: Floats
+    leq: Floats
+    """Both are of the readings alone, calibrated."""
+    sd: Floats
+    """Of the estimate that its report made of the whole window."""
+    suspect: Bools
+
+
+@dataclass(frozen=True)
 class Block:
     summary: Summary
     sensors: SensorRows
@@ -350,6 +367,7 @@ class Block:
     first_holes: list[DistrictError] = field(default_factory=list)
     """In a revision of an outage's window, the holes as first published, which rank its repairs."""
     means: PeriodMeans | None = None
+    parts: Parts | None = None
 
     def view(self, view: View) -> SensorRows:
         return self.overlays[view].over(self.sensors) if view in self.overlays else self.sensors

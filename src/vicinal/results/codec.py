@@ -25,6 +25,7 @@ from vicinal.results.block import (
     DistrictRows,
     Heard,
     Overlay,
+    Parts,
     PeriodMeans,
     SensorRows,
     Standing,
@@ -37,7 +38,7 @@ from vicinal.results.columns import Column, pack, unpack, unpack_at, unpack_many
 
 FORMAT, LEVEL_2_FORMAT = 6, 5
 """A part is written in the first only if it holds something of level 3: the homes and suspects of watched
-places, or the last column of `Heard.missing`.
+places, `Parts`, or the last column of `Heard.missing`.
 
 Format 4 also lacks likely ranges, places, outages and periods' means. Format 3 also lacks `extra`, and
 format 2 some columns of `Heard` and `Suspects`. Format 1 also lacks the fields that have defaults here, and
@@ -107,10 +108,12 @@ class _Detail(msgspec.Struct, array_like=True):
     places: Columns | None = None
     first_holes: list[_Hole] = []
     means: Columns | None = None
+    parts: Columns | None = None
 
 
 _PLAIN_FIELDS: dict[type, int] = {_Summary: 9, _Detail: 11}
 """How many of a part's fields `PLAIN_FORMAT` has."""
+_LEVEL_2_FIELDS = 14
 
 
 def encode_summary(head: Summary) -> bytes:
@@ -163,8 +166,11 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         _pack_fields(block.places) if block.places else None,
         stored_holes[present:],
         _pack_fields(block.means) if block.means else None,
+        _pack_fields(block.parts) if block.parts else None,
     )
-    return encode_summary(block.summary), _wrap(detail, likely=block.sensors.likely_curves is not None)
+    return encode_summary(block.summary), _wrap(
+        detail, block.sensors.likely_curves is not None, bool(block.parts)
+    )
 
 
 def decode_summary(summary: bytes) -> Summary:
@@ -241,6 +247,7 @@ def decode(summary: bytes, detail: bytes) -> Block:
         SensorRows(**_unpack_fields(stored.places)) if stored.places else None,
         holes[present:],
         _unpack_means(stored),
+        Parts(**_unpack_fields(stored.parts)) if stored.parts else None,
     )
 
 
@@ -355,7 +362,7 @@ def _lower(size: int) -> Bools:
 def _wrap(part: msgspec.Struct, likely: bool, newest: bool = False) -> bytes:
     fields, old = msgspec.structs.astuple(part), _PLAIN_FIELDS[type(part)]
     number = FORMAT if newest else LEVEL_2_FORMAT if likely or any(fields[old:]) else PLAIN_FORMAT
-    fields = fields[:old] if number == PLAIN_FORMAT else fields
+    fields = fields[: {PLAIN_FORMAT: old, LEVEL_2_FORMAT: _LEVEL_2_FIELDS}.get(number)]
     compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
     return bytes([number]) + compressor.compress(msgspec.msgpack.encode(fields))
 

@@ -85,7 +85,7 @@ class _Endpoint:
             problems += receiver.drops(parsed, taken)
         elif self._shared:
             receiver.hold(message, parsed)
-        if self._shared and not await receiver.strangers.save():
+        if not await receiver.save_held():
             return _refusal(503, "the gateway's disk fails; send this again", later)
         answer = {"readings": counted, "problems": problems[:PROBLEMS_SHOWN]}
         return web.json_response(answer, status=422 if problems else 202)

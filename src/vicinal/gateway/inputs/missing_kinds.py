@@ -25,6 +25,14 @@ class Contents(NamedTuple):
     unread: tuple[str, ...]
     """The names of its other numbers."""
 
+    def doubt_of(self, kind: str) -> str:
+        return (
+            f"{self.device!r} sent no {kind}{f' in {self.part!r}' * bool(self.part)}, and nothing reads its"
+        )
+
+    def ends_doubt(self, text: str) -> bool:
+        return text.startswith(tuple(map(self.doubt_of, self.found)))
+
 
 Harmless = list[tuple[str, str, str, list[str]]]
 """A device, a part and a kind, with the names that are known not to be that kind."""
@@ -70,8 +78,7 @@ class MissingKinds:
                 for name in contents.unread
                 if name in names and name not in cleared and _may_be(kind, name)
             ]:
-                where = f" in {contents.part!r}" if contents.part else ""
-                text = f"{contents.device!r} sent no {kind}{where}, and nothing reads its {new!r:.80}"
+                text = f"{contents.doubt_of(kind)} {new!r:.80}"
                 texts.append(self.doubts.setdefault(key, text))
         return texts
 

@@ -263,7 +263,9 @@ class Subscriber:
                 and 0 <= came_s - connection.stopped_s <= received_s % core.timing.window_s
             )
         )
-        content = Message(payload, received_s, topic, retained or bool(message.dup) or not fresh, retained)
+        again = retained or bool(message.dup)
+        waited = not again and (forwarded or age_s > core.timing.period_s + self._probe_gap_s)
+        content = Message(payload, received_s, topic, again or not fresh, retained, waited)
         parsed = self._receiver.parse(content, bool(self._settings.shared))
         if parsed.lacks_time and not copy and self._settings.undated == "check":
             self._copies.note(topic, payload, retained, came_s, self._receiver.period_s(parsed))
@@ -279,7 +281,7 @@ class Subscriber:
     async def _acknowledge(self) -> None:
         saver = Saver(
             self._receiver.intake,
-            self._receiver.strangers.save,
+            self._receiver.save_held,
             lambda: self._unacknowledged,
             self._fall_behind,
         )

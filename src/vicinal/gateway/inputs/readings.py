@@ -5,7 +5,9 @@ import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from copy import copy
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Any, NamedTuple, TypeGuard
 
 from vicinal.core.errors import InputError
@@ -31,6 +33,8 @@ class Message(NamedTuple):
     """It was retained, delivered again, or may have waited, so `received_s` says nothing of its age."""
     retained: bool = False
     """It is the broker's copy of an earlier message, which every subscription is sent."""
+    waited: bool = False
+    """It may have queued for over a period, so one that comes with it and is equal need be no copy."""
 
     def json(self) -> Any:
         """Reads it as firmware writes it: a failed probe's bare NaN is null, and a C string's end is cut."""
@@ -70,6 +74,7 @@ class Parsed:
     undated: list[Reading] = field(default_factory=list)
     """Readings of unknown age, with the time of their arrival."""
     received_s: float = 0.0
+    waited: bool = False
     by_arrival: set[int] = field(default_factory=set)
     """The places of the readings that are dated by their arrival, and would count again if sent again."""
 
@@ -105,6 +110,7 @@ class Sensors:
         for term, kinds in zip(self._terms, self._kinds, strict=True):
             for sensor, code in zip(term.roster.sensors, term.roster.kinds, strict=True):
                 kinds.setdefault(sensor, {})[term.kinds[code].name] = term.kinds[code]
+        self._own_kinds = self._kinds
         self._ids = set[str]().union(*self._kinds)
         self._lowered, self._folded = _spellings(self._ids, str.lower), _spellings(self._ids, _fold)
         self._added_window, self._newcomers = file.added_window, frozenset(file.newcomers)
@@ -116,6 +122,17 @@ class Sensors:
             )
             if traits.reading_type is ReadingType.MEAN_START
         }
+
+    @cached_property
+    def at_any_time(self) -> "Sensors":
+        """For a clock that may be wrong: the newest list's sensors are known whatever the time."""
+        sensors = copy(self)
+        sensors._newcomers = frozenset()
+        sensors._kinds = [
+            each | {sensor: each.get(sensor, {}) | kinds for sensor, kinds in self._kinds[-1].items()}
+            for each in self._kinds
+        ]
+        return sensors
 
     def period_s(self, sensor: str) -> int:
         """The shortest `reading_period_s` that the newest list states for it, or zero."""
@@ -153,6 +170,7 @@ class Sensors:
     def named(self, name: str, time_s: float) -> tuple[str, KindSpec] | None:
         """The sensor that `ID` or `ID/KIND` names."""
         if kinds := self.kinds_at(sensor := self.device(name) or name, time_s):
+            kinds = self._own_kinds[self._place(time_s)].get(sensor, kinds)
             if len(kinds) > 1:
                 raise InputError(f"{name!r} has several kinds, so name it as in '{name}/{min(kinds)}'")
             return sensor, next(iter(kinds.values()))

@@ -4,6 +4,8 @@ import asyncio
 import re
 import time
 
+from msgspec.structs import replace
+
 from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.mapping import MappedParser
 from vicinal.gateway.inputs.missing_kinds import Harmless, MissingKinds
@@ -25,6 +27,7 @@ REFUSED = "messages had readings that were refused"
 UNLISTED = "times a message named a sensor that is not on this gateway's list"
 UNREADABLE = "messages could not be read"
 MISSING_KIND = "times a listed kind was not found"
+_TIMELESS = Stamper.ARRIVAL, Stamper.UNDATED
 _DIGIT = re.compile(rb"\d")
 
 
@@ -51,6 +54,7 @@ class Receiver:
         self._unread: Strangers[Sensors] = Strangers(self.core, self.own(f"{protocol}-fields"))
         """Messages with other fields. Most only have a battery's voltage, and must not crowd out the rest."""
         intake.held += [self.strangers, self._unread]
+        self.core.tally.losses.retract(UNLISTED, lambda name: bool(self._sensors.owner(name)))
 
     def own(self, name: str) -> str:
         """The name of a file or of a notice's topic, made distinct from other sources'."""
@@ -66,11 +70,12 @@ class Receiver:
         """
         core = self.core
         self._follow_file()
+        is_sure = core.clock_check.verified and not core.clock.look()
         try:
-            parsed = self._parse(message, self._sensors)
+            parsed = self._parse(message, self._sensors if is_sure else self._sensors.at_any_time)
         except InputError as error:
             (parsed := Parsed()).cannot_read(str(error))
-        parsed.received_s = message.received_s
+        parsed.received_s, parsed.waited = message.received_s, message.waited
         core.counters["messages"] += 1
         if parsed.contents and not self._heard_own:
             self._heard_own = True
@@ -93,14 +98,12 @@ class Receiver:
         return parsed
 
     def _check_kinds(self, parsed: Parsed) -> None:
-        losses, doubts = self.core.tally.losses, self._missing.doubts
+        losses = self.core.tally.losses
         for contents in parsed.contents:
-            before = {doubts.get((contents.device, contents.part, kind)) for kind in contents.found}
             for text in self._missing.check(contents):
                 parsed.problems.append(f"{text}: check `fields` in inputs.toml, and the sensor list")
                 losses.add(MISSING_KIND, text)
-            if any(before):
-                losses.retract(MISSING_KIND, before.__contains__)
+            losses.retract(MISSING_KIND, contents.ends_doubt)
 
     def count_problems(self, message: Message, parsed: Parsed, shared: bool = False) -> None:
         if not parsed.problems:
@@ -138,10 +141,16 @@ class Receiver:
 
         A sender that is `told` of unknown sensors may send their readings again, so those are left out.
         """
+        taken = (_name(each) for each, stamper in self._all_stamped(parsed) if stamper in _TIMELESS)
         if not told and (parsed.unknown or parsed.unlisted_kinds):
-            self.strangers.hold(message, self._sensors)
+            self.strangers.hold(message, self._sensors, taken=taken)
         elif parsed.unlisted_kinds or parsed.other_field:
-            self._unread.hold(message, self._sensors)
+            self._unread.hold(message, self._sensors, taken=taken)
+
+    async def save_held(self) -> bool:
+        """Call it before a message is confirmed. Returns False if the disk takes no unknown sensor's."""
+        await self._unread.save()
+        return await self.strangers.save()
 
     async def keep_taking_held(self) -> None:
         try:
@@ -160,22 +169,25 @@ class Receiver:
     def take_held(self, now_s: float) -> bool:
         """Files what a change of sensors has made known of one held message. False if none waits for that."""
         self._follow_file()
-        stranger = self.strangers.take(self._sensors, now_s)
-        if (held := stranger or self._unread.take(self._sensors, now_s)) is None:
+        stranger = self.strangers.take(self._sensors)
+        if (held := stranger or self._unread.take(self._sensors)) is None:
             return False
-        message, known = held
+        message, known = held.message, held.known
         try:
             parsed = self._parse(message, self._sensors)
         except InputError:  # A saved message may be in a format that `inputs.toml` no longer names.
             return True
         pairs = [
             (r, stamper)
-            for r, stamper in self._stamped(parsed)
+            for r, stamper in (self._stamped if message.retained else self._all_stamped)(parsed)
             if (stranger or self._sensors.has_gained(r.sensor, r.kind))
             and not (known and r.kind in known.kinds_at(r.sensor, r.time_s))
+            and not (stamper in _TIMELESS and _name(r) in held.taken)
         ]
         if pairs:
-            self.intake.take(self._logged(message.received_s, pairs), now_s, kept=False)
+            held.taken.update(_name(each) for each, _ in pairs)
+            pairs = self._kept_apart(pairs, round(1000 * message.received_s))
+            self.intake.take_late(self._logged(message.received_s, pairs, message.waited), held, now_s)
             self.core.tally.retract("unknown_sensor", self.core.notices)
         return True
 
@@ -184,23 +196,23 @@ class Receiver:
 
         Those of unknown age are withheld, as their sender cannot be told that they did not count.
         """
-        pairs = self._stamped(parsed) + [(each, Stamper.UNDATED) for each in parsed.undated]
+        pairs = self._all_stamped(parsed)
         if parsed.lacks_time:
             pairs = self._kept_apart(pairs, round(1000 * parsed.received_s))
-        return self.intake.take(self._logged(parsed.received_s, pairs), now_s, kept)
+        return self.intake.take(self._logged(parsed.received_s, pairs, parsed.waited), now_s, kept)
 
     def _kept_apart(
         self, pairs: list[tuple[Reading, Stamper]], came_ms: int
     ) -> list[tuple[Reading, Stamper]]:
         """Messages that waited come together. Under one stamp, all but a sensor's first would be refused."""
-        timeless, nudges_s = (Stamper.ARRIVAL, Stamper.UNDATED), {}
-        for sensor in {each.sensor for each, stamper in pairs if stamper in timeless}:
+        nudges_s = {}
+        for sensor in {each.sensor for each, stamper in pairs if stamper in _TIMELESS}:
             nudge_ms = self._came_ms.get(sensor, 0) + 1 - came_ms
             nudge_ms *= 0 < nudge_ms <= NUDGE_MS_MAX
             self._came_ms[sensor], nudges_s[sensor] = came_ms + nudge_ms, nudge_ms / 1000
         return [
             (
-                each._replace(time_s=each.time_s + nudges_s[each.sensor]) if stamper in timeless else each,
+                each._replace(time_s=each.time_s + nudges_s[each.sensor]) if stamper in _TIMELESS else each,
                 stamper,
             )
             for each, stamper in pairs
@@ -216,9 +228,12 @@ class Receiver:
             for place, each in enumerate(parsed.readings)
         ]
 
-    def _logged(self, came_s: float, pairs: list[tuple[Reading, Stamper]]) -> Readings:
+    def _all_stamped(self, parsed: Parsed) -> list[tuple[Reading, Stamper]]:
+        return self._stamped(parsed) + [(each, Stamper.UNDATED) for each in parsed.undated]
+
+    def _logged(self, came_s: float, pairs: list[tuple[Reading, Stamper]], waited: bool = False) -> Readings:
         readings, stampers = zip(*pairs, strict=True)
-        return Readings.of(came_s, readings, stampers=stampers, delay_s=self._delay_s)
+        return replace(Readings.of(came_s, readings, stampers=stampers, delay_s=self._delay_s), waited=waited)
 
     def drops(self, parsed: Parsed, taken: Taken) -> list[str]:
         """Says which of its readings did not count, and which of those that wait are sure not to."""
@@ -228,6 +243,10 @@ class Receiver:
                 if cause := self.core.filing.objection(sensor, kind, time_s, value, parsed.received_s):
                     drops.setdefault((f"{sensor}/{kind}", cause), time_s)
         return [f"{name!r}, first at {time_s:.3f}: {DROPS[cause]}" for (name, cause), time_s in drops.items()]
+
+
+def _name(reading: Reading) -> str:
+    return f"{reading.sensor}/{reading.kind}"
 
 
 def elapsed_s() -> float:

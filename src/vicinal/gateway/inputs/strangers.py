@@ -1,13 +1,16 @@
-"""Holds messages that name unknown sensors, since the nodes may be about to tell the gateway of those."""
+"""Holds what a gateway's terms have no place for, until the nodes have confirmed the terms of its time."""
 
 import asyncio
 import contextlib
-import math
 import time
 from collections import deque
+from collections.abc import Iterable
 from typing import Generic, NamedTuple, TypeVar
 
-from vicinal.gateway.clock import Clock
+import msgspec
+
+from vicinal.core.schedule import LIST_LEAD_WINDOWS
+from vicinal.gateway.clock import TimeBase
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.spool.disk import sync
@@ -17,106 +20,159 @@ BYTES_MAX = 8 << 20
 """In memory, where the oldest give way, and again on the disk, where the oldest stay."""
 MESSAGE_BYTES = 300
 SETTLED_S = 30.0
-"""This long after a node has stored a report, the gateway has taken up any change that the node knew of."""
-_FRAMING: Framing[tuple[str, str, bytes]] = Framing((b"\xc1VU1",), tuple[str, str, bytes])
-"""The site, the topic and the payload."""
+"""They are held this much longer, since an edit may be decided late, and their readings need a report."""
+OVERFLOWED = "held messages had been let go for want of room, when the gateway heard of an edit"
 Known = TypeVar("Known")
 
 
-class _Held(NamedTuple, Generic[Known]):
+class _Record(msgspec.Struct, array_like=True, frozen=True):
+    """Version 1 ends with the payload."""
+
+    site: str
+    topic: str
+    payload: bytes
+    received_s: float = 0.0
+    replayed: bool = True
+    basis: TimeBase | None = None
+    proved: bool = False
+    taken: frozenset[str] = frozenset()
+
+
+_FRAMING: Framing[_Record] = Framing((b"\xc1VU1", b"\xc1VU2"), _Record)
+
+
+class Held(NamedTuple, Generic[Known]):
     message: Message
-    clock: Clock | None
-    """The one that timed its arrival."""
+    basis: TimeBase
+    proved: bool
+    """Both are of the clock that timed its arrival."""
     known: Known | None
+    """The terms of its last try. None after a restart."""
+    taken: set[str]
+    """Each `ID/KIND` whose readings with no time have been taken, and would count again."""
     since_s: float
+    """When it came or was last tried, by the monotonic clock."""
 
 
 class Strangers(Generic[Known]):
-    """One input's messages from unknown sensors, each with the sensors that were known at its last try."""
+    """One input's held messages. An edit that would let them in applies `lead_windows` after the next."""
 
-    def __init__(self, core: GatewayCore, source: str) -> None:
+    def __init__(self, core: GatewayCore, source: str, lead_windows: int = LIST_LEAD_WINDOWS) -> None:
         self._core, self._path = core, core.spool.data_dir / f"strangers-{source}"
-        self._held: deque[_Held[Known]] = deque()
-        self._bytes = self._saved_bytes = self._stored = 0
-        self._stored_s = self._saved_s = -math.inf
-        self._answered_s, self._saving = math.inf, asyncio.Lock()
-        self._unsaved: deque[Message] = deque()
-        """The newest of those that are held."""
-        with contextlib.suppress(OSError):
-            data = self._path.read_bytes()
-            self._saved_bytes = len(data)
-            for _, _, record in _FRAMING.unpack(data):
-                if record and record[0] == core.site:
-                    self._append(Message(record[2], 0.0, record[1]), None, None)
+        self._held: deque[Held[Known]] = deque()
+        self._unsaved: deque[Held[Known]] = deque()
+        self._lead_windows, self._saving = lead_windows, asyncio.Lock()
+        self._bytes = self._saved_bytes = self._overflowed = 0
+        self._saved_s = self._overflowed_s = time.monotonic()
+        self._is_read = False
+        with contextlib.suppress(OSError):  # It is tried again before the file is changed.
+            self._read()
 
-    def hold(self, message: Message, known: Known) -> None:
-        self._unsaved.append(message)
-        self._append(message, self._core.clock, known)
-
-    def take(self, known: Known, now_s: float) -> tuple[Message, Known | None] | None:
-        """The oldest that came under other sensors than these. It stays held, until its readings are safe."""
-        if not self._held or self._held[0].known is known:
-            self._expire()
-            return None
-        message, clock, before, _ = self._held.popleft()
-        self._bytes -= _size(message)
-        self._append(message, clock, known)
-        self._saved_s = time.monotonic()
-        if clock is not self._core.clock:
-            message = message._replace(received_s=now_s, replayed=True)
-        return message, before
-
-    async def save(self) -> bool:
-        """Puts the new ones on the disk, unless a node's answer shows that they are not ours.
-
-        A change of sensors takes two windows to apply. Returns False if the disk fails.
-        """
-        self._hear_nodes()
-        if time.monotonic() - self._stored_s > 2 * self._core.timing.window_s:
-            async with self._saving:
-                unsaved, self._unsaved = self._unsaved, deque()
-                try:
-                    await self._write(unsaved)
-                except OSError:  # The spool reports it.
-                    self._unsaved = deque(
-                        [*unsaved, *self._unsaved][-len(self._held) :] if self._held else ()
+    def _read(self) -> None:
+        if self._is_read:
+            return
+        data, core = self._path.read_bytes() if self._path.exists() else b"", self._core
+        self._saved_bytes, self._is_read = len(data), True
+        for _, _, each in reversed(list(_FRAMING.unpack(data))):
+            if each and each.site == core.site:
+                message = Message(each.payload, each.received_s or time.time(), each.topic, each.replayed)
+                self._held.appendleft(
+                    Held(
+                        message,
+                        each.basis or core.clock.basis,
+                        each.proved,
+                        None,
+                        set(each.taken),
+                        time.monotonic(),
                     )
-                    return False
+                )
+                self._bytes += _size(message)
+
+    def hold(
+        self, message: Message, known: Known, basis: TimeBase | None = None, taken: Iterable[str] = ()
+    ) -> None:
+        basis = basis or self._core.clock.basis
+        held = Held(message, basis, self._core.spool.trusts(basis.name), known, set(taken), time.monotonic())
+        self._unsaved.append(held)
+        self._held.append(held)
+        self._bytes += _size(message)
+        while self._bytes > BYTES_MAX:
+            if not self._is_covered(self._held[0]):
+                self._overflowed, self._overflowed_s = self._overflowed + 1, held.since_s
+            self._drop_oldest()
+
+    def take(self, known: Known) -> Held[Known] | None:
+        """The oldest that came under other terms than these. It stays held, until its readings are safe."""
+        if not self._held or self._held[0].known is known:
+            with contextlib.suppress(OSError):
+                self._expire()
+            return None
+        held = self._held.popleft()
+        self._saved_s = time.monotonic()
+        self._held.append(held._replace(known=known, since_s=self._saved_s))
+        if self._overflowed and held.known:
+            self._core.tally.losses.add(OVERFLOWED, self._path.name, self._overflowed)
+            self._overflowed = 0
+        return held
+
+    def _is_covered(self, held: Held[Known]) -> bool:
+        """Whether no edit that the gateway has yet to hear of can apply to the window in which it came."""
+        window_s = self._core.timing.window_s
+        allowed_s = held.message.received_s % window_s + self._lead_windows * window_s
+        return held.proved and held.since_s - self._core.outbox.confirmed_s < allowed_s
+
+    async def save(self, stopping: bool = False) -> bool:
+        """Puts the new ones on the disk, unless their terms are confirmed. False if the disk fails."""
+        async with self._saving:
+            unsaved = deque[Held[Known]]()
+            while self._unsaved and (stopping or not self._is_covered(self._unsaved[-1])):
+                unsaved.appendleft(self._unsaved.pop())
+            try:
+                await self._write(unsaved)
+            except OSError:  # The spool reports it.
+                self._unsaved = deque([*self._unsaved, *unsaved][-len(self._held) :] if self._held else ())
+                return False
         return True
 
-    async def _write(self, messages: deque[Message]) -> None:
+    async def _write(self, unsaved: deque[Held[Known]]) -> None:
         def append() -> None:
             with self._path.open("ab") as file:
                 file.write(data)
 
-        if messages and self._saved_bytes < BYTES_MAX:
-            data = b"".join(_FRAMING.pack((self._core.site, each.topic, each.payload)) for each in messages)
+        if unsaved:
+            self._read()
+        if unsaved and self._saved_bytes < BYTES_MAX:
+            data = b"".join(
+                _FRAMING.pack(
+                    _Record(
+                        self._core.site,
+                        each.topic,
+                        each.payload,
+                        each.received_s,
+                        each.replayed,
+                        basis,
+                        proved,
+                        frozenset(taken),
+                    )
+                )
+                for each, basis, proved, _, taken, _ in unsaved
+            )
             self._core.spool.making_room(append)
-            paths = [self._path] if self._saved_bytes else [self._path, self._path.parent]
-            self._saved_bytes, self._saved_s = self._saved_bytes + len(data), time.monotonic()
-            await asyncio.to_thread(sync, paths)
-
-    def _hear_nodes(self) -> None:
-        if (stored := self._core.counters["stored"]) > self._stored:
-            self._stored, self._stored_s = stored, time.monotonic()
-            self._answered_s = min(self._answered_s, self._stored_s)
+            self._saved_bytes += len(data)
+            self._saved_s = time.monotonic()
+            await asyncio.to_thread(sync, [self._path, self._path.parent])
 
     def _expire(self) -> None:
-        if time.monotonic() >= self._answered_s + SETTLED_S:
-            while self._held and self._held[0].since_s < self._answered_s:
-                self._drop_oldest()
-            if self._saved_bytes and self._saved_s < self._answered_s:
-                with contextlib.suppress(OSError):
-                    self._path.unlink(missing_ok=True)
-                    self._saved_bytes = 0
-            self._answered_s = math.inf
-        self._hear_nodes()
-
-    def _append(self, message: Message, clock: Clock | None, known: Known | None) -> None:
-        self._held.append(_Held(message, clock, known, time.monotonic()))
-        self._bytes += _size(message)
-        while self._bytes > BYTES_MAX:
+        """Lets go of those that came well before the terms were last confirmed."""
+        self._read()
+        until_s = self._core.outbox.confirmed_s - SETTLED_S
+        while self._held and self._held[0].since_s < until_s:
             self._drop_oldest()
+        if self._overflowed_s < until_s:
+            self._overflowed = 0
+        if self._saved_bytes and self._saved_s < until_s:
+            self._path.unlink(missing_ok=True)
+            self._saved_bytes = 0
 
     def _drop_oldest(self) -> None:
         self._bytes -= _size(self._held.popleft().message)

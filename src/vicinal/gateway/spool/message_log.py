@@ -2,8 +2,9 @@
 
 import os
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import compress
 from pathlib import Path
 from typing import Self
 
@@ -68,6 +69,8 @@ class Readings(msgspec.Struct, array_like=True, frozen=True, tag=2):
     stampers: bytes = b""
     """A `Stamper` for each reading. Version 1 does not say."""
     delay_s: float = 0.0
+    waited: bool = False
+    """Whether it came together with others that were sent at other times. Version 2 does not say."""
 
     @classmethod
     def of(
@@ -91,6 +94,19 @@ class Readings(msgspec.Struct, array_like=True, frozen=True, tag=2):
         by_time = bytes(stampers[place] for place in order) if stampers else b""
         return cls(came_s, list(places), np.array(rows, _ROW).tobytes(), simulated, by_time, delay_s)
 
+    def only(self, wanted: Callable[[str, str, float, float], bool]) -> Self | None:
+        """A copy with the readings that are wanted by their sensor, kind, time and value, if any is."""
+        table, keys = np.frombuffer(self.table, _ROW), [name.rpartition("/")[::2] for name in self.names]
+        chosen = [
+            wanted(keys[place][0], keys[place][1], time_s, value) for place, time_s, value in table.tolist()
+        ]
+        stampers = bytes(compress(self.stampers, chosen))
+        return (
+            msgspec.structs.replace(self, table=table[chosen].tobytes(), stampers=stampers)
+            if any(chosen)
+            else None
+        )
+
     def size(self) -> int:
         return len(self.table) + sum(NAME_BYTES + len(name) for name in self.names)
 
@@ -105,6 +121,7 @@ class Readings(msgspec.Struct, array_like=True, frozen=True, tag=2):
         values = table["value"].reshape(-1, 1, 1)
         for number in range(len(table)):
             place, time_s, _ = table.item(number)
+            stamper = Stamper(self.stampers[number]) if self.stampers else Stamper.EITHER
             yield Datagram(
                 (self.names[place],),
                 time_s,
@@ -113,14 +130,15 @@ class Readings(msgspec.Struct, array_like=True, frozen=True, tag=2):
                 self.simulated,
                 spans_s[devices[place]],
                 True,
-                Stamper(self.stampers[number]) if self.stampers else Stamper.EITHER,
+                stamper,
                 self.delay_s,
+                self.waited and stamper in (Stamper.ARRIVAL, Stamper.UNDATED),
             )
 
 
 Logged = RawDatagram | Readings
 _ROW = np.dtype([("place", "<u2"), ("time_s", "<f8"), ("value", "<f4")])
-_FRAMING: Framing[Heading | Logged] = Framing((b"\xc1VM1", b"\xc1VM2"), Heading | Logged)
+_FRAMING: Framing[Heading | Logged] = Framing((b"\xc1VM1", b"\xc1VM2", b"\xc1VM3"), Heading | Logged)
 
 
 @dataclass(eq=False)

@@ -37,9 +37,15 @@ class _File:
 
 
 class RecentReadings:
-    """`unsynced` is told the paths to sync before any message that they hold is deleted from the log."""
+    """`unsynced` is told the paths to sync before any message that they hold is deleted from the log.
 
-    def __init__(self, folder: Path, unsynced: Callable[[set[Path]], None]) -> None:
+    No file grows too old while the gateway `is_unheard`, since an edit may ask for its reports to be mended.
+    """
+
+    def __init__(
+        self, folder: Path, unsynced: Callable[[set[Path]], None], is_unheard: Callable[[], bool]
+    ) -> None:
+        self._is_unheard = is_unheard
         self._folder, self._unsynced, now_s = folder, unsynced, time.monotonic()
         self._files = {
             path: _File(path.stat().st_size, now_s) for path in numbered(folder, ".sheets").values()
@@ -88,7 +94,8 @@ class RecentReadings:
 
     def tidy(self) -> None:
         while (size := sum(file.size for file in self._files.values())) > BYTES_MIN:
-            if size <= BYTES_MAX and time.monotonic() - next(iter(self._files.values())).touched_s <= KEEP_S:
+            is_young = time.monotonic() - next(iter(self._files.values())).touched_s <= KEEP_S
+            if size <= BYTES_MAX and (is_young or self._is_unheard()):
                 return
             self.drop_oldest()
 

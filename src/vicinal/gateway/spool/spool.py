@@ -35,6 +35,7 @@ from vicinal.site.files import safe_name
 SEGMENTS_LOADED_MAX = 3
 BYTES_MAX = 1 << 30
 KEEP_S = 6 * 3600
+LIVE_REPORTS_MAX = 4
 UNSAVED_BYTES_MAX = 4 << 20
 RESCUED_BYTES_MAX = 1 << 20
 T = TypeVar("T")
@@ -98,7 +99,7 @@ class Spool:
         self._unsynced.add({data_dir, data_dir.parent})
         self._trusted: set[int] = set()
         self._unnamed: set[int] = set()
-        self.recent = RecentReadings(self._folder / "recent", self._unsynced.add)
+        self.recent = RecentReadings(self._folder / "recent", self._unsynced.add, self._is_unheard)
         self.forgotten = Forgotten(self._folder, self._unsynced.add)
         self._departed = Departed(self._folder, self._unsynced.add)
         self._uncounted = Uncounted(data_dir, partial(self._unsynced.add, only_copy=True))
@@ -107,6 +108,9 @@ class Spool:
             self._admit(number, path)
         self.acknowledged = self._newest_stored()
         """The newest window that a node is known to have stored, and that node's time."""
+
+    def _is_unheard(self) -> bool:
+        return self.backlog() > LIVE_REPORTS_MAX
 
     def _newest_stored(self) -> tuple[int, float] | None:
         for number in sorted(self._segments, reverse=True):
@@ -407,6 +411,27 @@ class Spool:
                 by_roster[roster] = [*by_roster.get(roster, ([],))[0], entry], record
         return list(by_roster.values())
 
+    def undelivered(self, first: int) -> Iterator[tuple[int, list[Entry]]]:
+        """From this window on, those that no node has answered for, each with its due reports in order."""
+        numbers = {
+            number for number, segment in self._segments.items() if +segment.pending and not segment.error
+        }
+        numbers |= {record.window // SEGMENT_WINDOWS for _, record in self._unanswered()}
+        for number in sorted(each for each in numbers if each >= first // SEGMENT_WINDOWS):
+            segment, by_window = self._segment(number), defaultdict[int, list[Entry]](list)
+            entries = list(
+                _entries(segment, [item for item in segment.items.values() if item.window >= first])
+            )
+            for offset, record in self._unsaved.items():
+                if record.window // SEGMENT_WINDOWS == number and record.window >= first:
+                    answer = self._answered.get(offset, (Outcome.RETRY, 0.0))
+                    entries.append(Entry(record.window, record.report, *answer, record.origin, offset))
+            for entry in entries:
+                by_window[entry.window] += [entry] * self.trusts(entry.origin)
+            for window, own in sorted(by_window.items()):
+                if own and not any(entry.settled_s for entry in own):
+                    yield window, own
+
     def waiting_windows(self, origin: int) -> list[int]:
         """The windows of this clock's undelivered reports, in order. An unreadable file gives its ends."""
         windows: list[int] = []
@@ -484,6 +509,7 @@ class Spool:
                 self._answered.pop(entry.offset, None)
             else:
                 self._segment(entry.window // SEGMENT_WINDOWS).mark([RefiledRecord(entry.offset)])
+                self._unsynced.add({self._segments[entry.window // SEGMENT_WINDOWS].path})
 
     def shared(self, origin: int) -> dict[int, list[Entry]]:
         """This clock's reports, without their bodies, of the windows that a trusted other may have filed."""

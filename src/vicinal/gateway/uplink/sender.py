@@ -8,7 +8,8 @@ from functools import partial
 
 from vicinal.aio import Background, Signal, first_good
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import BATCH_REPORTS_MAX, FORMAT, SKEW_S_MAX, Batch, Outcome, Receipt
+from vicinal.core.report import BATCH_REPORTS_MAX, FORMAT, SKEW_S_MAX, Batch, Outcome, Receipt, without_parts
+from vicinal.core.roster import MEANS_FORMAT
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
@@ -36,7 +37,10 @@ class Uplink:
         tasks: Background,
         held: Callable[[], bool],
         on_stored: Callable[[Entry], None] | None,
+        on_receipt: Callable[[], None] = lambda: None,
     ) -> None:
+        """`on_receipt` takes up a receipt's schedule, before any further report is sent."""
+        self._on_receipt, self._nodes_format = on_receipt, MEANS_FORMAT
         self.link = link
         self.router = Router(link.replicas, core.file.patience_s)
         self._core, self._tasks, self._held, self._on_stored = core, tasks, held, on_stored
@@ -221,8 +225,10 @@ class Uplink:
                 return False
             # Another request may have delivered a live report meanwhile.
             entries = [entry for entry in entries if not urgent or entry.key in self._live]
+            entries = [entry for entry in entries if entry.key not in core.outbox.withdrawn]
             clock, notices = core.clock, core.notices.current()
             backlog, reports = max(core.spool.backlog() - len(entries), 0), [e.report for e in entries]
+            reports = reports if self._nodes_format >= FORMAT else list(map(without_parts, reports))
             texts = list(notices.values())
             batch = Batch(
                 core.gateway,
@@ -264,6 +270,8 @@ class Uplink:
         for entry in core.outbox.settle(entries, receipt):
             if self._on_stored:
                 self._on_stored(entry)
+        self._nodes_format = receipt.format
+        self._on_receipt()
         self._answer_order(replica, receipt)
         if ordered and core.spool.backlog():
             self.wake()

@@ -9,8 +9,18 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import has_leq, limits_of
 from vicinal.core.city import project_m
 from vicinal.core.kinds import Kinds, KindSpec
-from vicinal.core.report import FORMAT, PLAIN_FORMAT, SAMPLES_FORMAT, Report, decode_report, lower_triangle
-from vicinal.core.roster import Roster
+from vicinal.core.report import (
+    FORMAT,
+    PLAIN_FORMAT,
+    REPORT_BYTES_MAX,
+    SAMPLES_FORMAT,
+    Report,
+    decode_report,
+    has_part,
+    lower_triangle,
+    part_type,
+)
+from vicinal.core.roster import MEANS_FORMAT, Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.imputation.energy import NEPERS_PER_DB
 from vicinal.gateway.imputation.history import History
@@ -18,6 +28,7 @@ from vicinal.gateway.imputation.imputer import CONTEXT, Imputer
 from vicinal.gateway.imputation.outliers import inspect, least_leap
 from vicinal.gateway.imputation.refit import Trainer
 from vicinal.gateway.imputation.spreads import Spreads
+from vicinal.gateway.windowing.sheet import Sheet
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -83,7 +94,7 @@ class Aggregator:
         return _encode(
             msgspec.structs.replace(
                 report,
-                format=FORMAT,
+                format=MEANS_FORMAT,
                 counts=merged(report.counts, "<u2", longer, self._timing.readings),
                 means=merged(report.means, "<f4", longer, given),
                 leqs=merged(report.leqs, "<f4", longer[self._with_leq], given[self._with_leq]),
@@ -127,6 +138,24 @@ class Aggregator:
                 report, format=max(report.format, SAMPLES_FORMAT), extra=extra.astype("<u4").tobytes()
             )
         return _encode(report)
+
+    def with_parts(self, body: bytes, sheet: Sheet) -> bytes:
+        """The report with what the nodes need to add its readings to those that another spool holds."""
+        report, size = decode_report(body), self._timing.readings
+        rows = np.flatnonzero(has_part(np.frombuffer(report.counts, "<u2"), size))
+        parts = np.zeros(len(rows), part_type(size))
+        if not len(rows) or len(body) + parts.nbytes > REPORT_BYTES_MAX:
+            return body
+        low, high, values = self._low[rows, 0], self._high[rows, 0], sheet.values[rows].astype(np.float64)
+        heard, in_db = np.isfinite(values), np.isin(rows, self._with_leq)
+        values[~heard] = 0
+        terms = np.array([heard, values, heard * np.exp(values * NEPERS_PER_DB * in_db[:, None])]).sum(axis=2)
+        for at in np.flatnonzero(np.isin(rows, list(sheet.extra))).tolist():
+            more = np.array([*sheet.extra[rows[at]].values()])
+            terms[:, at] += len(more), more.sum(), np.exp(more * NEPERS_PER_DB * in_db[at]).sum()
+        parts["mean"], parts["periods"] = (terms[1] / terms[0]).clip(low, high), np.packbits(heard, axis=1)
+        parts["leq"] = np.where(in_db, (np.log(terms[2] / terms[0]) / NEPERS_PER_DB).clip(low, high), np.nan)
+        return _encode(msgspec.structs.replace(report, format=FORMAT, parts=parts.tobytes()))
 
     def _with_errors(self, report: Report, sds: Floats) -> Report:
         """Makes part-filled the complete sensors that have an sd. They may well lack the same moments."""

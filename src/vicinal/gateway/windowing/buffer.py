@@ -88,7 +88,7 @@ class ReadingBuffer:
         """Files the readings that belong to `allowed` windows. A run of them must be a period apart."""
         window, stamp = divmod(round(1000 * piece.time_s), self._window_ms)
         rows = self.full_rows if piece.qualified else self.rows
-        self.stamper = piece.stamper & Stamper.EITHER
+        self.stamper = piece.stamper if piece.stamper is Stamper.ARRIVAL else piece.stamper & Stamper.EITHER
         # A stamp of the gateway's own clock is late only by its journey.
         self.arrivals.delay_s = piece.delay_s if piece.stamper & Stamper.SENSOR else math.inf
         if window not in allowed:
@@ -100,9 +100,25 @@ class ReadingBuffer:
                 if not self._low.item(row) <= value <= self._high.item(row):
                     self._tally.add("impossible", piece.sensors[0])
                     value = math.inf
+                if piece.distinct:
+                    self.sheets[window] = sheet = self.sheet(window)
+                    sheet.bursting.add(row)
                 self.file(row, window, stamp, value, now_s, piece.simulated)
+                mean = piece.mean and (round(1000 * (piece.mean[0] - piece.time_s)), piece.mean[1])
+                self.note_mean(row, window, stamp, mean)
         else:
             self._hear_many(piece, window, stamp, now_s)
+
+    def held_at(self, name: str, time_s: float) -> float | None:
+        """The value of this `ID/KIND` that is filed under just this time."""
+        window, stamp = divmod(round(1000 * time_s), self._window_ms)
+        row = self.full_rows.get(name)
+        return None if row is None else dict(self.sheet(window).near(row, stamp, 0, self._period_ms)).get(0)
+
+    def note_mean(self, row: int, window: int, stamp: int, mean: tuple[int, int] | None) -> None:
+        """Records that the reading which has just been filed is a mean, as `Sheet.means` has it."""
+        if mean and (sheet := self.sheets.get(window)) and sheet.means is not None and sheet.count(row):
+            sheet.means.setdefault(row, {}).setdefault(stamp, mean)
 
     def forget(self, before: int, now_s: float) -> None:
         """Drops the sheets of older windows that have been reported as they stand, and are no longer fed."""
@@ -127,12 +143,11 @@ class ReadingBuffer:
             alive |= ~np.isnan(before.values).all(axis=1)
         return bool(missing[alive].any())
 
-    def lacking(self, window: int, covered: Bools, recent: bool) -> dict[int, int]:
+    def lacking(self, around: Around, covered: Bools, recent: bool) -> dict[int, int]:
         """How many readings these rows lack, though they have one in each period.
 
         If the window is `recent`, the next one's readings may be still to come.
         """
-        around = self.around(window)
         return {row: 1 for row in around.sheet.doubtful if covered[row]} | self.cadences.lacking(
             around, covered, recent
         )

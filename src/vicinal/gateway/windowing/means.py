@@ -41,7 +41,7 @@ class MeanSensors:
         if not self:
             return readings, None
         own, period_s = readings[self._rows], self.period_s[self._rows]
-        filed = (np.isnan(own) | (self._slots == np.arange(own.shape[1]))).all(axis=1)
+        filed = (~np.isfinite(own) | (self._slots == np.arange(own.shape[1]))).all(axis=1)
         filed &= self._timing.close_s(window) % period_s == 0
         spread, periods_s = readings.copy(), np.zeros(len(readings), np.uint32)
         spread[self._rows[filed]] = np.take_along_axis(own, self._slots, axis=1)[filed]

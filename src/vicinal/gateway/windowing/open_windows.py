@@ -15,7 +15,7 @@ from vicinal.gateway.notices import Tally
 from vicinal.gateway.spool.records import ReportRecord
 from vicinal.gateway.spool.spool import Entry, Spool
 from vicinal.gateway.stamper import Stamper
-from vicinal.gateway.windowing.aggregate import Aggregator, Tallied
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.gateway.windowing.buffer import ReadingBuffer
 from vicinal.gateway.windowing.sheet import Sheet, complete_rows
 from vicinal.site.gateway_file import GatewayFile
@@ -131,14 +131,12 @@ class OpenWindows:
             return
         complete = complete_rows(values)
         lacking = self._lacking(window, complete, now_s)
-        tallied = {
-            row: Tallied([value for _, value in sheet.readings(row)], lacking.get(row, 0))
-            for row in sheet.extra.keys() | lacking.keys()
-            if complete[row]
-        }
+        tallied = self.buffer.tallied(window, complete, lacking)
         if lacking or sheet.extra or sheet.doubtful or sheet.handed_back or not arrivals.all_prompt:
             received = sheet.received() + np.isfinite(values).sum(axis=1) - np.isfinite(filed).sum(axis=1)
             report = self._aggregator.amended(report, tallied, arrivals.misdated(now_s), received)
+        if lacking or not complete.all():
+            report = self._aggregator.with_parts(report, sheet)
         for row in tallied:
             if len(tallied[row].values) > self._timing.readings + 1:
                 self._tally.add("fast", self.buffer.names[row])
@@ -158,6 +156,24 @@ class OpenWindows:
         self._reconsider(window - 1, now_s)
         self._reconsider(window + 1, now_s)
 
+    def sheet_of(self, entry: Entry) -> Sheet | None:
+        """The readings of its window, if further ones would join this report's. Raises `OSError`."""
+        record = self._record(entry.window)
+        return self.buffer.sheet(entry.window) if record and record.report == entry.report else None
+
+    def report_without(self, window: int, readings: list[tuple[int, int]], now_s: float) -> None:
+        """Reports a window again, without the readings of these rows and stamps."""
+        buffer, made, was_open = self.buffer, len(self._made), window in self.buffer.sheets
+        buffer.sheets[window] = sheet = buffer.sheet(window)
+        for row, stamp in readings:
+            sheet.remove(row, stamp, 1000 * self._timing.period_s)
+        buffer.changed.setdefault(window, now_s)
+        self.report(window, now_s)
+        if len(self._made) == made:
+            self._file(window, self._aggregator.silence(window, sheet.simulated), sheet.to_bytes())
+        if not was_open:
+            del buffer.sheets[window]
+
     def _lacking(self, window: int, covered: Bools, now_s: float) -> dict[int, int]:
         """How many readings these rows lack, though they have one in each period."""
 
@@ -169,8 +185,7 @@ class OpenWindows:
                 return Sheet.blank(self.shape)
 
         around = self.buffer.around(window)._replace(recall=recall)
-        lacking = self.buffer.cadences.lacking(around, covered, now_s < self._timing.close_s(window + 2))
-        return {row: 1 for row in around.sheet.doubtful if covered[row]} | lacking
+        return self.buffer.lacking(around, covered, now_s < self._timing.close_s(window + 2))
 
     def _reconsider(self, window: int, now_s: float) -> None:
         """The readings of a neighbour can show that a window lacks none after all."""
@@ -261,7 +276,7 @@ class OpenWindows:
         if verified:
             sheet.lags_s = None
         if not self._clock.basis.keeps_time_with(record.origin):  # No one shift suits the stamps of both.
-            sheet.stampers[sheet.stampers == Stamper.GATEWAY] = Stamper.EITHER
+            sheet.stampers[sheet.stampers & Stamper.EITHER == Stamper.GATEWAY] = Stamper.EITHER
         return sheet if report.roster == self.digest else sheet.moved(roster, self.roster)
 
     def _elsewhere(self, window: int) -> Sheet:

@@ -19,6 +19,7 @@ COPY_MS = 100
 """A reading with the value of another that is stamped this close is a restamped copy of it."""
 _PACKED = b"\xc1\xff\xff\xff"
 """Begins a sheet of format 4, which is deflated, and has its arrays in planes of bytes."""
+Means = dict[int, dict[int, tuple[int, int]]]
 
 
 class _Stored(msgspec.Struct, array_like=True):
@@ -36,6 +37,7 @@ class _Stored(msgspec.Struct, array_like=True):
     stampers: bytes = b""
     handed_back: dict[int, int] = {}
     short: set[int] = set()
+    means: Means | None = None
 
 
 @dataclass(slots=True)
@@ -67,6 +69,8 @@ class Sheet:
     """For a fast sensor, the stamps of its last reading before the window and its first after, if known."""
     short: set[int] = field(default_factory=set)
     """Rows that were last reported with a reading in every period, and yet not as complete."""
+    means: Means | None = field(default_factory=dict)
+    """By row and stamp: how much later each mean was stamped, and its period. Earlier releases kept none."""
     copies: dict[int, dict[int, float]] = field(default_factory=dict)
     """By row and stamp: what was taken for restamped copies. They count if the sensor proves to be fast."""
     bursting: set[int] = field(default_factory=set)
@@ -104,6 +108,7 @@ class Sheet:
             sheet.stamps[:] = np.frombuffer(stored.stamps, "<i4").reshape(shape)
         sheet.extra, sheet.doubtful, sheet.simulated = stored.extra, stored.doubtful, stored.simulated
         sheet.beyond, sheet.handed_back, sheet.short = stored.beyond, stored.handed_back, stored.short
+        sheet.means = stored.means
         sheet.stampers[:] = np.frombuffer(stored.stampers, np.uint8) if stored.stampers else Stamper.EITHER
         sheet.lags_s = np.frombuffer(stored.lags, "<f8").reshape(-1, 2).copy() if stored.lags else None
         sheet.gone[:] = np.unpackbits(np.frombuffer(stored.gone or b"\0", np.uint8), count=shape[0])
@@ -130,6 +135,7 @@ class Sheet:
             stampers=self.stampers.tobytes(),
             handed_back=self.handed_back,
             short=self.short,
+            means=self.means,
         )
         return _PACKED + zlib.compress(msgspec.msgpack.encode(stored), 1)
 
@@ -176,6 +182,7 @@ class Sheet:
         sheet.stampers[new], sheet.inherited = self.stampers[old], self.inherited
         sheet.early_report = self.early_report if len(places) == len(self.gone) else b""
         sheet.extra = {places[row]: extra for row, extra in self.extra.items() if row in places}
+        sheet.means = self.means and {places[row]: each for row, each in self.means.items() if row in places}
         sheet.beyond = {places[row]: stamps for row, stamps in self.beyond.items() if row in places}
         sheet.handed_back = {places[row]: count for row, count in self.handed_back.items() if row in places}
         sheet.endings = {places[row] for row in self.endings if row in places}
@@ -195,6 +202,20 @@ class Sheet:
         self.doubtful.difference_update(rows)
         self.copies = {row: copies for row, copies in self.copies.items() if row not in rows}
         self.extra = {row: extra for row, extra in self.extra.items() if row not in rows}
+
+    def remove(self, row: int, stamp: int, period_ms: int) -> None:
+        """Takes out one reading. Another of its period then takes its place."""
+        extra, column = self.extra.pop(row, {}), max(stamp, 0) // period_ms
+        if extra.pop(stamp, None) is None:
+            heir = min((each for each in extra if max(each, 0) // period_ms == column), default=None)
+            self.values[row, column], self.stamps[row, column] = (
+                (np.nan, 0) if heir is None else (extra.pop(heir), heir)
+            )
+        self.extra |= {row: extra} if extra else {}
+        (self.means or {}).get(row, {}).pop(stamp, None)
+        self.copies.pop(row, None)
+        if not self.count(row):
+            self.forget([row])
 
     def count(self, row: int) -> int:
         return int(np.count_nonzero(np.isfinite(self.values[row]))) + len(self.extra.get(row, ()))

@@ -21,6 +21,7 @@ from vicinal.core.report import (
     Outcome,
     Report,
     decode_report,
+    format_at,
 )
 from vicinal.core.reportcheck import find_faults
 from vicinal.core.timing import DAY_S
@@ -204,6 +205,7 @@ class Ingest:
                     if batch.gateway in near_limit:
                         self._quota.check(batch.gateway, report.window, report.window >= live)
                     route = route_of(batch, report)
+                    self._check_current(submission, report)
                     if first <= report.window < live and self._postpones(submission, route):
                         break
                     stored = StoredReport.of(report.window, body), route.facts.gateway
@@ -211,6 +213,13 @@ class Ingest:
                 except (InputError, Unavailable) as error:
                     submission.fail(place, error)
         return offers
+
+    def _check_current(self, submission: Submission, report: Report) -> None:
+        """The receipt tells its gateway what it needs to make the report again."""
+        if report.format > format_at(self._site.level):
+            raise Unavailable("the site's level is too low for the report's format")
+        if submission.current and self._routes.is_stale(submission.batch, report.window):
+            raise Unavailable("the gateway has yet to take up the settings of the report's window")
 
     def _postpones(self, submission: Submission, route: Route) -> bool:
         """Whether a late report must wait for live windows. If so, the rest of its batch is not even read."""

@@ -8,7 +8,7 @@ from itertools import chain
 import msgspec
 
 from vicinal.aio import monotonic_s
-from vicinal.core.report import PATIENCE_S_A_GATEWAY, Outcome, Receipt
+from vicinal.core.report import PATIENCE_S_A_GATEWAY, Outcome, Receipt, format_at
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.routing_table import Routes
@@ -69,6 +69,8 @@ class Receipts:
             retracted=retractions[-1][1:] if retractions else None,
             gateways_s=clock.gateways_agreed_s(at_s) or 0.0,
             retractions=retractions,
+            format=format_at(self._node.site.level),
+            schedule_number=self._routes.schedule_to_know(),
         )
 
     def _answer(

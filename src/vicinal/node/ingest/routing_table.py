@@ -12,7 +12,7 @@ from cachetools import LRUCache
 
 from vicinal.aio import Background
 from vicinal.core.errors import Damaged, InputError, Unavailable, VicinalError
-from vicinal.core.report import FORMAT, Assignment, Batch, Report
+from vicinal.core.report import FORMAT, MENDING_FORMAT, Assignment, Batch, Report
 from vicinal.core.reportcheck import RosterFacts, check_origin
 from vicinal.core.roster import Roster
 from vicinal.core.schedule import Schedule
@@ -131,6 +131,16 @@ class Routes:
         if self._changes[0] != len(self._site.configurations):
             self._changes = len(self._site.configurations), Changes.of(self._site)
         return self._changes[1].number
+
+    def is_stale(self, batch: Batch, window: int) -> bool:
+        """Whether its gateway lacks terms that apply to the window, and would mend its report by them."""
+        if batch.format < MENDING_FORMAT or batch.schedule is None:
+            return False
+        known = max(batch.schedule, 1)
+        return known < self.schedule_to_know() and any(
+            each.first_window <= window and max(each.number, each.moved_by) > known
+            for each in self._changes[1].configurations
+        )
 
     def assignment(self, batch: Batch, now_s: float = FOREVER) -> Assignment | None:
         """The newest sensors, kinds and nodes, for a gateway that lacks them and can read them."""

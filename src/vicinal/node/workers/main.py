@@ -100,7 +100,10 @@ class CellState:
                         self._keep_suspects(publisher)
                 reports = self._remapper.reports(reports, publisher.configuration)
                 halo, _ = in_range(halo, publisher.layout)
-                return jobs.Built(*publisher.build(window, previous, reports, halo, overloaded=overloaded))
+                built = publisher.build(window, previous, reports, halo, overloaded=overloaded)
+                self._remapper.note_unjoined(publisher.unjoined, window)
+                publisher.unjoined.clear()
+                return jobs.Built(*built)
             case jobs.Absorb(window, halo, review_s):
                 self._absorb(window, halo, review_s)
                 return jobs.Health(

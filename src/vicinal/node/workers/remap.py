@@ -1,5 +1,6 @@
 """Rewrites reports, which are stored as they were sent, for the sensor list that a block is built under."""
 
+import logging
 import math
 import time
 from collections.abc import Collection
@@ -13,13 +14,23 @@ from vicinal.core.configuration import CellConfiguration
 from vicinal.core.errors import Unavailable
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
-from vicinal.core.report import Report, decode_report, lower_triangle, part_filled
+from vicinal.core.report import (
+    DROPPED_S,
+    Report,
+    decode_report,
+    has_part,
+    lower_triangle,
+    part_filled,
+    part_type,
+)
 from vicinal.core.report_list import ReportList
 from vicinal.core.reportcheck import out_of_range
 from vicinal.core.roster import Roster
+from vicinal.core.timing import time_text
 from vicinal.site.rosters import Rosters
 from vicinal.site.site import Site
 
+log = logging.getLogger(__name__)
 WARN_S = 600
 Key = tuple[str, int]
 """A sensor's id and kind."""
@@ -34,8 +45,8 @@ class Remapper:
         """Readings of sensors that were not in their block's list."""
         self._strays: dict[str, int] = {}
         """The newest window in which each gateway sent any."""
-        self._missed: tuple[float, str] = -math.inf, ""
-        """When it last left out a sensor that was due, and which."""
+        self._loss: tuple[float, str] = -math.inf, ""
+        """Until when to tell of the last readings that were left out, and how."""
         self._out_of_range: dict[str, int] = {}
         """The last window in which each sensor was."""
 
@@ -57,12 +68,16 @@ class Remapper:
         return found
 
     def problem(self) -> str:
-        if time.monotonic() - self._missed[0] > WARN_S:
-            return ""
-        return (
-            f"readings of added sensors, such as {self._missed[1]!r}, are not published for the windows that "
-            "came out before their edit reached this cell"
-        )
+        return self._loss[1] if time.monotonic() < self._loss[0] else ""
+
+    def note_unjoined(self, sensors: list[str], window: int) -> None:
+        if sensors:
+            text = (
+                f"some readings of {sensors[0]!r} at {time_text(self._site.settings.timing.start_s(window))} "
+                "do not count: two gateways, or two disks of one, reported parts of that window that overlap"
+            )
+            log.warning("%s (sensors: %d)", text, len(sensors))
+            self._loss = time.monotonic() + DROPPED_S, text
 
     def reports(self, bodies: list[bytes], configuration: CellConfiguration) -> list[bytes]:
         """Rewrites reports for this configuration's rosters.
@@ -93,7 +108,13 @@ class Remapper:
                 self.without_row += unlisted
                 due = self._site.due(report.window).sensors
                 if missed := [key for key in strays if due.has(*key) and not listed.has(*key)]:
-                    self._missed = time.monotonic(), missed[0][0]
+                    self._loss = (
+                        time.monotonic() + WARN_S,
+                        (
+                            f"readings of added sensors, such as {missed[0][0]!r}, are not published for the "
+                            "windows that came out before their edit reached this cell"
+                        ),
+                    )
                 self._strays[report.gateway] = max(report.window, self._strays.get(report.gateway, 0))
         gateways = {
             city.gateway.item(city.key_index[key]) for key in keys if counts[key] and key in city.key_index
@@ -137,7 +158,8 @@ def translated(
     kept, filled = (np.array([sensor in shared for sensor in each]) for each in (old, new))
     old_kinds, new_kinds = np.array(made_for.kinds), np.array(roster.kinds)
     old_leq, new_leq = has_leq(kind_table)[old_kinds], has_leq(kind_table)[new_kinds]
-    part = part_filled([report], np.frombuffer(report.counts, "<u2"), readings)
+    part = part_filled([report], counts := np.frombuffer(report.counts, "<u2"), readings)
+    parts = np.frombuffer(report.parts, part_type(readings))
     return msgspec.msgpack.encode(
         msgspec.structs.replace(
             report,
@@ -152,6 +174,7 @@ def translated(
             leq_sds=np.frombuffer(report.leq_sds, "<f4")[kept[part & old_leq]].tobytes(),
             extra=report.extra and _moved(report.extra, "<u4", kept, filled, 0),
             periods_s=report.periods_s and _moved(report.periods_s, "<u4", kept, filled, 0),
+            parts=report.parts and parts[kept[has_part(counts, readings)]].tobytes(),
             rejected=report.rejected and _moved(report.rejected, "<u2", kept, filled, 0),
         )
     )

@@ -14,7 +14,7 @@ from vicinal.core.process import start_logging
 from vicinal.core.report import Batch, Outcome, Receipt
 from vicinal.core.roster import MEANS_FORMAT
 from vicinal.gateway.config import current_file
-from vicinal.gateway.inputs.settings import Inputs, UdpSettings
+from vicinal.gateway.inputs.settings import Inputs
 from vicinal.gateway.service import Gateway
 from vicinal.gateway.uplink.http import Link
 from vicinal.site.gateway_file import GatewayFile, links_to
@@ -30,7 +30,7 @@ def run(site: str, data: dict[str, str], dial: str) -> None:
     _keep_own_addresses(read_settings(Path(site)))
     fault_shim.shift_clock(fault_shim.open_dial(dial))
 
-    inputs = Inputs(UdpSettings(stamped_by="gateway"))  # The fault that moves its clock moves theirs too.
+    inputs = Inputs()
 
     async def run_all() -> None:
         async with asyncio.TaskGroup() as tasks:

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.core.report import Outcome
+from vicinal.core.report import Outcome, without_parts
 from vicinal.gateway.spool.spool import read_spool
 from vicinal.site import paths
 
@@ -165,7 +165,7 @@ def _first_noted_s(path: Path) -> dict[str, float]:
 
 
 def _digest(report: bytes) -> str:
-    return hashlib.blake2b(report, digest_size=8).hexdigest()
+    return hashlib.blake2b(without_parts(report), digest_size=8).hexdigest()
 
 
 def sent_by(gateway: str, data_dir: Path) -> list[Sent]:

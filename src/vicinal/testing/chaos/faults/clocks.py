@@ -96,7 +96,7 @@ def clocks_jump(s: Nemesis) -> Fault:
     for dial in cluster.dials.values():
         fault_shim.set_clock(dial, 0)
     stuck = f"the status of {' and '.join(silent)} did not tell of the jump" * bool(silent)
-    return Fault(s.kind, start_s, time.time(), strands=True, stuck=stuck, note=f"by {error_s:+} s")
+    return Fault(s.kind, start_s, time.time(), stuck=stuck, note=f"by {error_s:+} s")
 
 
 async def _not_telling(cluster: Cluster) -> list[str]:

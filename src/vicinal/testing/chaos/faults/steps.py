@@ -10,7 +10,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import Batch, Outcome
+from vicinal.core.report import PARTS_LEVEL, Batch, Outcome, without_parts
 from vicinal.gateway.uplink.http import Link
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.testing.chaos import health
@@ -57,6 +57,8 @@ async def resend(cluster: Cluster, gateways: Sequence[str]) -> int:
     for gateway in gateways:
         sent = sent_by(gateway, cluster.gateway_data(gateway))
         reports = [each.report for each in sent if each.outcome is Outcome.STORED][-RESENT_MAX:]
+        if cluster.site.level < PARTS_LEVEL:
+            reports = list(map(without_parts, reports))
         batch = Batch(gateway, time.time(), reports[::-1])
         with contextlib.closing(Link(GatewayFile.load(cluster.site.path, gateway))) as link:
             count += sum(await asyncio.gather(*(post(link, n, batch) for n in [*range(link.replicas)] * 2)))

@@ -1,0 +1,191 @@
+"""A reading counts by the terms of the time that it covers, however late its gateway hears of them."""
+
+import asyncio
+import json
+import random
+import time
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from tests.gateway.pole import ROSTER, START, Pole
+from vicinal.core.kinds import DEFAULT_KINDS, Ranges
+from vicinal.core.report import Outcome, Receipt
+from vicinal.core.roster import Roster
+from vicinal.core.schedule import Schedule, Term
+from vicinal.core.timing import Timing
+from vicinal.core.traits import ReadingType, Traits
+from vicinal.gateway.inputs.readings import Message
+from vicinal.gateway.inputs.receiver import Receiver
+from vicinal.gateway.inputs.settings import PayloadSettings
+from vicinal.gateway.service import Gateway
+from vicinal.gateway.spool.spool import Entry
+
+TIMING, DUST = Timing(10, 5), "s001"
+SAMPLE = Traits()
+MEANS = [Traits(period_s, kind) for period_s in (10, 20, 60) for kind in list(ReadingType)[1:]]
+WITHOUT_DUST = Roster("g", *(each[::2] for each in (ROSTER.sensors, ROSTER.kinds, ROSTER.lat, ROSTER.lon)))
+
+
+def term(from_s, traits=SAMPLE, high=1000, roster=ROSTER):
+    packed = tuple(traits.packed() * (name == DUST) for name in roster.sensors)
+    kinds = Ranges(pm25=(0, high)).applied_to(DEFAULT_KINDS)
+    return Term(TIMING.window_at(START + from_s), replace(roster, traits=packed), kinds, 35)
+
+
+class Edited(Pole):
+    """The service takes up its schedules."""
+
+    def start(self):
+        self.service = Gateway(replace(self.file, schedule=None), self.folder)
+        self.file = self.service._file
+        super().start()
+        self.service._intake, self.service._tasks = self.intake, SimpleNamespace(spawn=asyncio.ensure_future)
+        self.receiver = Receiver(self.intake, PayloadSettings(stamped_by="sensor"))
+
+    def hear(self, *terms, saves=True):
+        self.core.outbox.settle([], Receipt(self.true_s, [], schedule=Schedule(len(terms) + 1, terms)))
+        self.service._follow_receipt(self.core)
+        self.file = self.core.file
+        while saves and (self.intake.take_held(time.time()) or self.receiver.take_held(time.time())):
+            pass
+        if saves:
+            asyncio.run(self.service._save_terms(self.core))
+
+    def publish(self, *records, waited=False):
+        """As by MQTT, at QoS 1."""
+        message = Message(json.dumps([{"n": DUST} | each for each in records]).encode(), time.time())
+        parsed = self.receiver.parse(message := message._replace(waited=True) if waited else message)
+        self.receiver.hold(message, parsed)
+        taken = [self.receiver.take(parsed, time.time(), kept=True)] if parsed.readings else []
+        asyncio.run(self.intake.confirm(taken))
+        asyncio.run(self.receiver.strangers.save())
+
+    def results(self):
+        self.run(30)
+        return {
+            10 * window - START: found for (name, window), found in self.published.items() if name == DUST
+        }
+
+
+@pytest.fixture
+def edited(tmp_path, monkeypatch):
+    def make(*terms, name="data"):
+        monkeypatch.undo()
+        pole = Edited(tmp_path / name, monkeypatch, TIMING)
+        pole.prove()
+        pole.hear(*terms)
+        return pole
+
+    return make
+
+
+def stream(traits, from_s, until_s):
+    """When each reading is sent, and its stamp."""
+    step_s = traits.period_s or 5
+    for end_s in range(-(-from_s // step_s) * step_s + step_s, until_s + 1, step_s):
+        yield end_s, end_s - 0.5 if traits.reading_type != ReadingType.MEAN_START else end_s - step_s + 0.5
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_a_gateway_that_hears_of_an_edit_late_reports_what_one_that_knew_it_does(edited, seed):
+    rng, edit_s = random.Random(seed), random.Random(seed).choice([60, 70, 80])
+    old, new = (rng.choice([SAMPLE] * 3 + MEANS) for _ in range(2))
+    terms = term(-3600, old, rng.choice([100, 1000])), term(edit_s, new, rng.choice([100, 1000]))
+    sent = [(*each, rng.randrange(140)) for each in [*stream(old, 0, edit_s), *stream(new, edit_s, 240)]]
+    if (old.reading_type, new.reading_type) == (ReadingType.MEAN_END, ReadingType.MEAN_START):
+        sent = [each for each in sent if each[1] != edit_s + 0.5]  # The last old mean has that stamp too.
+    results = []
+    for is_late in (False, True):
+        pole = edited(*terms[: 2 - is_late], name=str(is_late))
+        for at_s, stamp_s, value in sent:
+            pole.run(START + at_s + 1 - pole.true_s, online=not is_late or at_s < 30)
+            pole.publish({"t": START + stamp_s, "v": value})
+            if is_late and rng.random() < 0.4:
+                pole.tidy()
+            if is_late and rng.random() < 0.1:
+                pole.start()
+        if is_late and rng.random() < 0.3:
+            pole.hear(*terms, saves=False)
+            pole.start()
+        pole.hear(*terms)
+        results.append({at: (count, mean * (count == 2)) for at, (count, mean) in pole.results().items()})
+    assert results[0] and results[1] == results[0]
+
+
+def test_a_mean_across_a_change_of_its_period_is_kept_by_name_and_overlaps_no_other(edited):
+    pole = edited(
+        term(-3600, Traits(20, ReadingType.MEAN_START)), term(50, Traits(60, ReadingType.MEAN_START))
+    )
+    pole.run(45)
+    pole.publish({"t": START, "v": 10}, {"t": START + 20, "v": 11})
+    pole.run(80)
+    pole.publish({"t": START, "v": 10}, {"t": START + 60, "v": 12})
+    assert not pole.core.dropped()
+    pole.publish({"t": START, "v": 30}, {"t": START + 40, "v": 69})
+    assert pole.results() == {10: (2, 10), 30: (2, 11), 110: (2, 12)} and "across" in pole.core.dropped()[0]
+    assert [row[-2:] for row in (pole.folder / "uncounted.csv").read_text().split()[1:]] == ["30", "69"]
+
+
+@pytest.mark.parametrize(("kind", "stamp_s"), [(ReadingType.MEAN_START, 0), (ReadingType.MEAN_END, 60)])
+def test_a_mean_across_a_change_to_samples_is_no_sample(edited, kind, stamp_s):
+    pole = edited(term(-3600, Traits(60, kind)), term(30))
+    pole.run(62)
+    pole.publish({"t": START + 52, "v": 10}, {"t": START + 57, "v": 10}, {"t": START + stamp_s, "v": 150})
+    assert pole.results() == {50: (2, 10)} and DUST in pole.core.dropped()[0]
+
+
+@pytest.mark.parametrize("receipt", [{"schedule_number": 3}, {"schedule": Schedule(3, (term(0),))}])
+def test_an_added_sensors_messages_outlast_a_crash_just_after_the_nodes_have_answered(edited, receipt):
+    pole = edited(old := term(-3600, roster=WITHOUT_DUST))
+    pole.run(21)
+    pole.core.outbox.settle([Entry(0, b"")], Receipt(pole.true_s, [Outcome.STORED], **receipt))
+    for _ in range(2):
+        pole.publish({"v": 20})
+        pole.run(5)
+    pole.start()
+    pole.hear(old, term(0))
+    assert pole.results() == {20: (2, 20)}
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+def test_readings_that_a_slow_clock_dated_by_their_arrival_get_their_true_time(edited, is_new):
+    pole = edited(term(-7200, roster=WITHOUT_DUST if is_new else ROSTER), term(-600))
+    pole.run(20)
+    pole.error_s = -3600
+    pole.run(8)
+    pole.publish(*({"t": -1 - ago_s, "v": 20} for ago_s in range(0, 20, 5)))
+    pole.run(12)
+    pole.error_s = 0
+    pole.prove()
+    pole.place_withheld()
+    assert pole.results() == {10: (2, 20), 20: (2, 20)}
+
+
+def test_equal_messages_that_waited_together_are_no_copies(edited):
+    pole = edited(term(-3600))
+    pole.run(8)
+    for value in (10, 10, 10, 50):
+        pole.publish({"v": value}, waited=True)
+    assert (pole.core.counters["readings"], pole.core.counters["repeats"]) == (4, 0)
+
+
+def test_a_loss_outlasts_a_restart_for_the_rest_of_its_hour(edited):
+    pole = edited(term(-3600))
+    pole.publish({"v": 5000})
+    pole.stop()
+    assert DUST in pole.core.dropped()[0]
+    pole.core.tally.losses.heard()
+    for passed_s, is_told in [(0, True), (3000, True), (700, False)]:
+        pole.core.dropped()
+        pole.true_s += passed_s
+        pole.start()
+        assert bool(pole.core.dropped()) == is_told
+
+
+def test_a_refused_reading_is_kept_once_though_the_log_is_filed_again(tmp_path, monkeypatch):
+    pole = Pole(tmp_path, monkeypatch, TIMING)
+    pole.post([(DUST, START, 10), (DUST, START, 20)])
+    pole.start()
+    assert len((tmp_path / "uncounted.csv").read_text().split()) == 2

@@ -1,0 +1,93 @@
+"""Parts of a window that came through different spools are added up."""
+
+import random
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+
+from tests.gateway.street import make_file, make_readings, unpack
+from tests.gateway.test_parsers import ROSTER, make_publisher
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.core.report import decode_report, without_parts
+from vicinal.core.roster import Roster
+from vicinal.gateway import datagram
+from vicinal.gateway.core import GatewayCore
+from vicinal.gateway.notices import Notices
+from vicinal.gateway.spool.spool import Spool, read_spool
+from vicinal.node.workers.remap import translated
+from vicinal.results import codec
+
+WINDOW = 180_000_000
+VALUES = make_readings(ROSTER, 10) + np.repeat([20, 0], [4, 6])
+
+
+def reports_of(folder, *rounds, roster=ROSTER):
+    """One spool's reports, after it has been given each round of seconds."""
+    now_s, notices = 10 * WINDOW + 60, Notices("g")
+    core = GatewayCore(make_file(roster), Spool(folder, notices), notices, now_s)
+    core.spool.trust(core.clock.origin)
+    for seconds in rounds:
+        for second in seconds:
+            core.hear(datagram.encode(ROSTER.sensors, 10 * WINDOW + second + 0.4, VALUES[:, second]), now_s)
+        core.filing.flush(now_s)
+    return [entry.report for entry in read_spool(folder) if unpack(entry.report, roster)]
+
+
+def built(publisher, *batches):
+    encoded = None
+    for reports in batches:
+        encoded = publisher.build(WINDOW, encoded, reports, [])
+    assert not any(publisher.errors.values())
+    return codec.decode(*encoded)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_parts_that_share_no_period_are_exact_in_whatever_order_they_come(tmp_path, seed):
+    rng, reports = random.Random(seed), []
+    spools = [rng.randrange(3) for _ in range(10)]
+    for spool in set(spools):
+        own = [second for second in range(10) if spools[second] == spool]
+        reports += reports_of(tmp_path / str(spool), own[::2], own[1::2]) * 2
+    rng.shuffle(reports)
+    block = built(publisher := make_publisher(), *(reports[at : at + 3] for at in range(0, len(reports), 3)))
+    leq = 10 * np.log10((10 ** (VALUES[2::3] / 10)).mean(axis=1))
+    assert block.sensors.mean == pytest.approx([*VALUES.mean(axis=1), *leq], rel=1e-5)
+    assert (block.sensors.count == 10).all() and not block.sensors.sd.any()
+    assert not block.summary.districts.offsets.any() and not (block.parts or publisher.unjoined)
+
+
+def test_parts_that_leave_a_gap_all_count_and_bound_the_truth(tmp_path):
+    other = Roster("h", *(each[1:] for each in (ROSTER.sensors, ROSTER.kinds, ROSTER.lat, ROSTER.lon)))
+    [moved] = map(decode_report, reports_of(tmp_path / "b", range(5, 10), roster=other))
+    parts = reports_of(tmp_path / "a", range(3)), [translated(moved, other, ROSTER, 10, DEFAULT_KINDS)]
+    rows = built(make_publisher(), *parts).sensors.take(np.arange(1, 6))
+    assert (rows.count == 8).all() and (rows.version == 2).all()
+    assert (np.abs(rows.mean - VALUES[1:].mean(axis=1)) < rows.sd).all()
+
+
+def test_a_part_that_overlaps_another_counts_nothing_twice_and_is_named(tmp_path):
+    parts = reports_of(tmp_path / "a", range(6)), reports_of(tmp_path / "b", range(5, 9))
+    block = built(publisher := make_publisher(), *parts)
+    assert (block.sensors.count == 6).all()
+    assert publisher.unjoined == list(ROSTER.sensors)
+
+
+def test_level_2_keeps_no_parts_and_is_sent_none(tmp_path):
+    [report], publisher = reports_of(tmp_path, range(6)), make_publisher()
+    publisher.configuration = replace(publisher.configuration, level=2)
+    assert publisher.build(WINDOW, None, [report], []) == publisher.build(
+        WINDOW, None, [without_parts(report)], []
+    )
+    assert unpack(without_parts(report), ROSTER)[0].format == 2
+
+
+@pytest.mark.parametrize(
+    ("spoil", "words"), [(lambda p: p[1:], "do not fit"), (lambda p: b"\xff" * len(p), "impossible")]
+)
+def test_wrong_parts_are_refused(tmp_path, spoil, words):
+    [report] = map(decode_report, reports_of(tmp_path, range(6)))
+    with pytest.raises(InputError, match=words):
+        unpack(msgspec.msgpack.encode(msgspec.structs.replace(report, parts=spoil(report.parts))), ROSTER)
