@@ -19,7 +19,7 @@ HOUR_S, DAY_S = 3600, 86_400
 class Node:
     """One node's clock, with what it hears. Errors are in seconds from the true time."""
 
-    def __init__(self, *stretches, made_s=TRUE_S - 100 * DAY_S):
+    def __init__(self, *stretches, made_s=TRUE_S - 100 * DAY_S, gateways=1):
         self.at_s = self.error_s = 0.0
         timeline = Timeline(tuple(Stretch(int(TRUE_S + a), int(TRUE_S + b)) for a, b in stretches))
         self.kernel = KernelClock()
@@ -28,16 +28,17 @@ class Node:
             timeline=timeline,
             made_s=made_s,
             kernel=lambda: self.kernel,
+            has_one_gateway=lambda: gateways == 1,
         )
         self.clock.hear_timeline("n0", timeline)
 
-    def hear(self, own, *peers, gateways=(), kept=None, seconds=1, steady=False, gained_s=0):
+    def hear(self, own, *peers, gateways=(), kept=None, seconds=1, steady=False, gained_s=0, jumped_s=0):
         """Returns the error of the time that it would publish by, if any."""
         for _ in range(seconds):
             self.at_s, self.error_s = self.at_s + 1, own
             true_s = TRUE_S + self.at_s
             for number, error_s in enumerate(gateways):
-                self.clock.hear_gateway(f"g{number}", true_s + error_s, self.at_s, steady, gained_s)
+                self.clock.hear_gateway(f"g{number}", true_s + error_s, self.at_s, steady, gained_s, jumped_s)
             for number, error_s in enumerate(peers):
                 witnessed_s = None if kept is None or number else true_s + kept
                 self.clock.hear_peer(f"n{number}", true_s + error_s, self.at_s, self.at_s, witnessed_s)
@@ -217,6 +218,26 @@ def test_nodes_whose_clocks_were_not_set_take_the_gateways_time(error_s):
     node = Node((-9 * DAY_S, -HOUR_S))
     assert node.hear(error_s, error_s, error_s, seconds=60) is None
     assert node.hear(error_s, error_s, error_s, gateways=[0.3], seconds=5) == 0.3
+
+
+@pytest.mark.parametrize("error_s", [-TRUE_S, -DAY_S])
+def test_the_first_of_several_gateways_does_not_set_the_time_alone(error_s):
+    node, own = Node((-9 * DAY_S, -HOUR_S), gateways=4), [error_s] * 3
+    assert node.hear(*own, gateways=[400 * DAY_S], seconds=60) is None
+    assert node.hear(*own, gateways=[400 * DAY_S, 0.3, 0.3]) == 0.3
+
+
+@pytest.mark.parametrize("jump_s", [-20, 30, 600, DAY_S])
+@pytest.mark.parametrize("right", [False, True])
+def test_nodes_that_restart_in_a_shared_jump_wait_for_the_clocks_or_the_operator(jump_s, right):
+    node, jumped = Node((-DAY_S, -5)), {"gateways": [jump_s] * 3, "jumped_s": jump_s}
+    assert node.hear(*[jump_s] * 3, **jumped, seconds=30) is None
+    assert node.step().by_s == jump_s
+    if right:
+        node.accept()
+        assert node.hear(*[jump_s] * 3, **jumped) == jump_s
+    else:
+        assert node.hear(0, 0, 0, gateways=[0] * 3) == 0
 
 
 def test_after_a_long_shutdown_one_gateway_that_knows_the_time_is_enough():

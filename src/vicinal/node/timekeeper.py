@@ -67,7 +67,10 @@ class Timekeeper:
             made_s=site.plans[0].path.stat().st_mtime,
             silence_s=min(timing.window_s + AGREEMENT_S, SILENCE_S),
             kernel=kernel_clock,
+            has_one_gateway=self._has_one_gateway,
         )
+        if entries := [each.time for each in site.configurations if each.time]:
+            self.clock.accepted_s = entries[-1].at_s
         stored = (CellFiles(data_dir, cell) for cell in site.membership.replicas)
         self._cells = [files for files in stored if files.folder.exists()]
         """This includes cells that have moved away, since they may be read from, or come back."""
@@ -144,6 +147,11 @@ class Timekeeper:
                 "yet; `vicinal time accept` can retract them"
             )
         return found
+
+    def _has_one_gateway(self) -> bool:
+        with suppress(VicinalError, OSError):
+            return len(self._site.newest.sensors.gateway_ids) == 1
+        return False
 
     def _record_last_moments(self, data_dir: Path, cells: list[str]) -> None:
         """The timeline is saved only now and then, so a step back across a stop would seem too short."""

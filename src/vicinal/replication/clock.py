@@ -88,6 +88,7 @@ class AgreedClock:
         made_s: float = 0.0,
         silence_s: float = SILENCE_S,
         kernel: Callable[[], KernelClock] = KernelClock,
+        has_one_gateway: Callable[[], bool] = lambda: True,
     ) -> None:
         """Starts unset. While the node is `alone`, its own clock counts as the nodes' median."""
         self.wall_s = wall_s
@@ -96,6 +97,11 @@ class AgreedClock:
         """How far the nodes' clocks are ahead of the site's time, while only the operator can allow that."""
         self.unsynchronised: tuple[float, float] | None = None
         """The period that was dated by clocks which the kernel has since synchronised with a step."""
+        self.accepted_s = -math.inf
+        """The time that the operator last accepted."""
+        self._has_one_gateway = has_one_gateway
+        self._unjumped = GatewayClocks()
+        """The time that each gateway had before any jump of its clock, for as long as it has no witness."""
         self._applied = self.timeline.retractions
         self._state: _Unset | _Agreed | _Witnessed = _Unset()
         self._alone = alone
@@ -151,6 +157,7 @@ class AgreedClock:
             return
         self.timeline = self.timeline.accepting(number, entry)
         self._timelines.clear()
+        self.accepted_s = entry.at_s
         if isinstance(self._state, _Witnessed) and entry.step_s:
             self._state, self.refused_s = _Agreed(self._state.offset_s + entry.step_s), 0.0
             self._peers.clear()
@@ -181,12 +188,19 @@ class AgreedClock:
             self.timeline = self.timeline.merged(timeline)
 
     def hear_gateway(
-        self, gateway: str, sent_s: float, monotonic_s: float, steady: bool | None = None, gained_s: int = 0
+        self,
+        gateway: str,
+        sent_s: float,
+        monotonic_s: float,
+        steady: bool | None = None,
+        gained_s: int = 0,
+        jumped_s: float = 0.0,
     ) -> None:
         offset_s = sent_s - monotonic_s
         stayed = steady is None and self._gateways.stayed_steady(gateway, offset_s, monotonic_s, gained_s)
         self._gateways.hear(gateway, offset_s, monotonic_s, steady or stayed)
         if not self.witnessed and sent_s >= EARLIEST_S:
+            self._unjumped.hear(gateway, offset_s - jumped_s, monotonic_s, False)
             self._decide(monotonic_s)
         if steady is None and not stayed and self.witnessed and _near(offset_s, self._state.offset_s):
             self._gateways.hear(gateway, offset_s, monotonic_s, True)
@@ -242,6 +256,9 @@ class AgreedClock:
             self._state = _Agreed(own if abs(own - middle) <= OWN_CLOCK_S else middle)
             if not self._may_be(middle, monotonic_s):
                 self.refused_s = monotonic_s + middle - self.last_s
+            elif self._gateways.recent(monotonic_s).bear_out(middle):
+                before_s = self._unjumped.recent(monotonic_s).median_s
+                self.refused_s = 0.0 if before_s is None or _near(before_s, middle) else middle - before_s
         if _near(own, self._state.offset_s):
             self._kernel_before = self._kernel
         self._note(monotonic_s)
@@ -255,7 +272,8 @@ class AgreedClock:
                 return offset
         if kept:
             return min(kept)
-        last_s, gateways = self.last_s, self._gateways.recent(monotonic_s)
+        accepted = any(-STEP_S <= monotonic_s + voice - self.accepted_s <= FOLLOWS_ON_S for voice in voices)
+        last_s, gateways = self.last_s, (self._gateways if accepted else self._unjumped).recent(monotonic_s)
         earliest = last_s - STEP_S - monotonic_s
         possible = gateways.at_least(earliest)  # The others have booted with a time that they saved.
         for offset in (voices if len(voices) > 1 else []) if middle is None else [middle, *voices]:
@@ -264,7 +282,8 @@ class AgreedClock:
                 return offset
         unset = monotonic_s + max(voices) < max(last_s - STEP_S, EARLIEST_S)
         if unset and (len(voices) > 1 or self._alone()) and (theirs := gateways.median_s) is not None:
-            return theirs if monotonic_s + theirs >= last_s else None
+            agreed = gateways.have_a_time() and (gateways.agreeing(theirs) > 1 or self._has_one_gateway())
+            return theirs if agreed and monotonic_s + theirs >= last_s else None
         assert self._listening_s is not None
         if middle is None or monotonic_s - self._listening_s < self._silence_s:
             return None
