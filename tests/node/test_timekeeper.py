@@ -121,3 +121,18 @@ def test_a_start_adds_what_was_published_since_the_timeline_was_saved(tmp_path, 
     with closing(Disk(CellFiles(tmp_path, "p1-c1"))) as disk:
         disk.commit([Value(published_s // 10 - 1, 1, b"", b"", b"")])
     assert Timekeeper(site, "n1", tmp_path, list).clock.timeline.stretches == (Stretch(0, end_s),)
+
+
+@pytest.mark.parametrize("fate", ["never kept", "damaged", "lost beside a peer"])
+def test_a_shutdown_counts_as_run_only_on_a_site_that_never_kept_a_timeline(site, tmp_path, fate):
+    now_s = int(time.time())
+    publish(tmp_path, site.timing.window_at(now_s - 9000), site.timing.window_at(now_s - 100))
+    if fate == "damaged":
+        (tmp_path / "timeline").write_bytes(wrap(b"VICITIME", 4, b"sound")[:-1] + b"?")
+    theirs = Timeline((Stretch(now_s - 9000, now_s - 8990), Stretch(now_s - 110, now_s)))
+    keeper = start(site, tmp_path, theirs if fate == "lost beside a peer" else None)
+    keeper._record_earlier_runs(now_s)
+    counted = any(each.start_s < now_s - 5000 < each.end_s for each in keeper.clock.timeline.stretches)
+    assert counted == (fate == "never kept") and ("was damaged" in str(keeper.warnings())) == (
+        fate == "damaged"
+    )

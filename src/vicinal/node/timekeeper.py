@@ -53,9 +53,10 @@ class Timekeeper:
         """Make it before any cell is opened, since it finishes the retractions that are due."""
         self._site, self._path, self._states = site, data_dir / TIMELINE, states
         self._timing = timing = site.settings.timing
+        self._damaged = False
         self._saved = saved = self._load()
         cells = [cell.id for cell in site.cells_of(node)]
-        self._unrecorded = [] if saved.known.stretches else _stored_extents(data_dir, cells)
+        self._unrecorded = [] if saved.known.stretches or self._damaged else _stored_extents(data_dir, cells)
         timeline = saved.known
         for each in site.configurations[timeline.entry :]:
             timeline = timeline.accepting(each.number, each.time) if each.time else timeline
@@ -140,6 +141,10 @@ class Timekeeper:
             for files in self._cells
             if (folder := files.folder / FOLDER).exists()
         ]
+        if self._damaged:
+            found.append(
+                f"{self._path} was damaged; unless a peer has its record, retention counts from this start"
+            )
         if period := self.clock.unsynchronised:
             start, end = map(time_text, period)
             found.append(
@@ -163,9 +168,15 @@ class Timekeeper:
             self.clock.timeline = timeline.extended(*later)
 
     def _record_earlier_runs(self, now_s: float) -> None:
-        """History from before this node kept a timeline counts as run through, as far as it is past."""
+        """History from before this node kept a timeline counts as run through, as far as it is past.
+
+        That would count shutdowns too, so it is not done if a peer has a record of that time.
+        """
         extents, self._unrecorded = self._unrecorded, []
         times = [(self._timing.start_s(first), self._timing.close_s(last)) for first, last in extents]
+        last_s = min(max((end for _, end in times), default=0), now_s - STEP_S)
+        if any(each.start_s < last_s for each in self.clock.timeline.stretches):
+            return
         if past := [Stretch(start, min(end, int(now_s))) for start, end in times if start < now_s]:
             self.clock.timeline = self.clock.timeline.extended(*past)
 
@@ -182,7 +193,8 @@ class Timekeeper:
         empty = _Saved(self._site.id, Timeline(), ())
         try:
             stored = msgspec.msgpack.decode(unwrap(_MAGIC, FORMAT, self._path.read_bytes(), self._path))
-        except (FileNotFoundError, Damaged):
+        except (FileNotFoundError, Damaged) as error:
+            self._damaged = isinstance(error, Damaged)
             return empty
         saved = msgspec.convert(stored if "known" in stored else _migrated(stored), _Saved)
         return saved if saved.site == empty.site else empty
