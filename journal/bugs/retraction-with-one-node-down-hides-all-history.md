@@ -7,3 +7,5 @@
 - **Cost:** None.
 - **Test:** `tests/node/test_healing.py::test_a_retraction_beside_a_dead_node_leaves_the_rest_of_the_history_readable`
 - **Script:** `retraction-with-one-node-down-hides-all-history.py`
+- **Afterwards:** A model tester found that the first version crashed a node which ran itself again for another reason, to take
+  up its peers' first rules. A live test in `tests/node/test_edits.py` shows that too.

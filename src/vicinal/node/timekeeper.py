@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
@@ -35,7 +35,7 @@ _MAGIC = b"VICITIME"
 class Restart(VicinalError):
     """The node must start again, since all that it has in memory may be of a wrong time."""
 
-    intact: dict[str, int]
+    intact: Mapping[str, int] = {}
     """See `NodeContext.intact`."""
 
 
