@@ -520,3 +520,13 @@ def test_live_readings_are_kept_apart_from_those_that_an_earlier_boot_gave_the_s
     pole.core.clock_check.release({each.name: 0.0 if "either" in each.cause else -60.0 for each in periods})
     settle(pole)
     assert errors_s(pole, 20, 140) == dict.fromkeys([*range(20, 60, 10), *range(80, 140, 10)], 0)
+
+
+def test_it_tells_of_a_jump_from_a_proved_clock_until_a_reboot(pole):
+    settle(pole)
+    pole.error_s = 3600
+    live(pole, 5)
+    pole.start()
+    assert pole.core.clock_check.jumped_s() == 3600
+    pole.cut_power(error_s=3600)
+    assert pole.core.clock_check.jumped_s() == 0

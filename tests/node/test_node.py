@@ -121,3 +121,4 @@ def test_bad_reports_are_refused_by_name(make_tier):
         status, receipt = tier.post("n1", ours, [report], skew_s=skew_s)
         assert (status, receipt.outcomes) == (503, [Outcome.RETRY])
         assert words in receipt.detail
+    assert "not a report" in tier.post("n1", ours, [b"noise"], skew_s=2.4)[1].detail

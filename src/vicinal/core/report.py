@@ -36,7 +36,9 @@ WITHHELD_PERIODS_MAX = 32
 PATIENCE_S_A_GATEWAY = 1e-4
 """For each gateway of a node's cells. They all report at once, a third of them to that node."""
 SKEW_S_MAX = 2.0
-"""A batch whose `sent_s` is further than this ahead of the central clock is refused."""
+"""A gateway's clock that is surely further than this from the central clock gets no proof."""
+TOLERANCE_S = 2.5
+"""A proof lasts while the clock is within this. A batch whose `sent_s` is further ahead is refused."""
 
 
 class Report(msgspec.Struct, array_like=True, frozen=True):
@@ -231,6 +233,8 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """What it withholds. Only after a `Receipt.shifts_s`."""
     acknowledged: tuple[int, float] | None = None
     """The newest window that a receipt has called stored, and that receipt's `now_s`."""
+    jumped_s: int = 0
+    """How far the clock has been set since a node last agreed with it, if no drift explains that."""
 
 
 class Outcome(StrEnum):

@@ -13,14 +13,14 @@ from typing import NamedTuple
 from vicinal.core.process import boot_id as _boot_id
 from vicinal.core.process import suspended_s as _suspended_s
 from vicinal.core.report import SKEW_S_MAX
+from vicinal.core.report import TOLERANCE_S as TOLERANCE_S
 
 JUMP_S = 1.5
 SLEW_S = 1.0
 """A clock ends once it has been slewed by this much more than a crystal's error explains."""
 CRYSTAL = 200e-6
-DOUBT_S = 0.5
+DOUBT_S = TOLERANCE_S - SKEW_S_MAX
 """How far past the allowed skew a clock may be, if the journey to a node hides it."""
-TOLERANCE_S = SKEW_S_MAX + DOUBT_S
 ROOM_S = 0.05
 """A proof at the very edge of the tolerance still lasts until the next exchange."""
 UNOPPOSED_S = 5.0
@@ -96,6 +96,12 @@ class Proof(NamedTuple):
         ahead_room_s = max(TOLERANCE_S - self.most_s, ROOM_S)
         behind_room_s = max(TOLERANCE_S + self.least_s, ROOM_S)
         return gained_s + allowed_s <= ahead_room_s and allowed_s - gained_s <= behind_room_s
+
+    def jumped_s(self) -> int:
+        """How far the wall clock has been moved since, if no crystal's error can have called for that."""
+        wall_s, _, raw_s = _read_clocks()
+        gained_s = wall_s - self.wall_s - (passed_s := raw_s - self.raw_s)
+        return round(gained_s) if abs(gained_s) > TOLERANCE_S + CRYSTAL * abs(passed_s) else 0
 
     def holds_now(self) -> bool:
         wall_s, _, raw_s = _read_clocks()

@@ -35,6 +35,11 @@ class ClockCheck:
         """Whether a node has agreed with the clock, and it has not been set or slewed since."""
         return self.verified or any(self._spool.trusts(each.name) for each in self._history.unchanged())
 
+    def jumped_s(self) -> int:
+        """`Batch.jumped_s`"""
+        boot, ended = self.clock.basis.boot, () if self.verified else reversed(self._history.ended)
+        return next((each.proof.jumped_s() for each in ended if each.proof and each.basis.boot == boot), 0)
+
     def watch(self, now_s: float) -> bool:
         """Looks for a jump or a slew. Returns whether one has ended the clock."""
         clock = self.clock

@@ -241,6 +241,7 @@ class Uplink:
                 core.withheld(),
                 core.outbox.schedule_number,
                 steady=core.clock_check.steady,
+                jumped_s=core.clock_check.jumped_s(),
                 dropped=core.dropped(),
                 periods=list(core.clock_check.periods().values())
                 if time.monotonic() < self._listing_until_s

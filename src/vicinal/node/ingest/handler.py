@@ -16,7 +16,7 @@ from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.report import (
     BATCH_REPORTS_MAX,
-    SKEW_S_MAX,
+    TOLERANCE_S,
     Batch,
     Outcome,
     Report,
@@ -168,7 +168,9 @@ class Ingest:
         plan_max = self._site.newest.number if self._member.is_current() else -math.inf
         for gateway, body, reply, waited_s in queue:
             if isinstance(batch := _read_batch(gateway, body), Batch):
-                hear_clock(gateway, batch.sent_s + waited_s, at_s, batch.steady, batch.gained_s)
+                hear_clock(
+                    gateway, batch.sent_s + waited_s, at_s, batch.steady, batch.gained_s, batch.jumped_s
+                )
                 outcomes, current = retry * len(batch.reports), batch.plan <= plan_max
                 submissions.append(Submission(batch, reply, outcomes, current, at_s - waited_s))
             else:
@@ -194,7 +196,7 @@ class Ingest:
         self._quota.release_published()
         for submission in submissions:
             batch = submission.batch
-            if not -BEHIND_S_MAX <= batch.sent_s - now_s <= SKEW_S_MAX:
+            if not -BEHIND_S_MAX <= batch.sent_s - now_s <= TOLERANCE_S:
                 submission.detail = skew_text(batch, now_s)
                 continue
             for place, body in enumerate(batch.reports):
@@ -249,7 +251,7 @@ class Ingest:
 
     def _admit(self, window: int, now_s: float) -> None:
         """Raises `InputError` if its reports can never be stored, and `Unavailable` if not now."""
-        if self._site.settings.timing.close_s(window) > now_s + SKEW_S_MAX:
+        if self._site.settings.timing.close_s(window) > now_s + TOLERANCE_S:
             raise Unavailable("the report's window has not closed yet")
         if window < self._first_accepted(now_s):
             raise RuledOut(

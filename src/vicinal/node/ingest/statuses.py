@@ -2,7 +2,7 @@
 
 import math
 
-from vicinal.core.report import SKEW_S_MAX, Batch
+from vicinal.core.report import TOLERANCE_S, Batch
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.ingest.submission import BEHIND_S_MAX, Submission, skew_text
 from vicinal.schema.upstream import GatewayStatus
@@ -29,7 +29,7 @@ class GatewayStatuses:
         earliest_s, plan = now_s - BEHIND_S_MAX - self._stalled_s(now_s), self._routes.plan_to_know()
         for submission in submissions:
             batch = submission.batch
-            if not earliest_s <= batch.sent_s <= now_s + SKEW_S_MAX:
+            if not earliest_s <= batch.sent_s <= now_s + TOLERANCE_S:
                 ours = skew_text(batch, now_s)
             elif submission.refusal:
                 ours = f"a report was refused: {submission.refusal}"
@@ -54,7 +54,7 @@ class GatewayStatuses:
 
     def _stalled_s(self, now_s: float) -> float:
         """For how long no batch was read, if that has just ended. Batches may have waited as long."""
-        if now_s - self._noted_s > SKEW_S_MAX:
+        if now_s - self._noted_s > TOLERANCE_S:
             self._stall = now_s, now_s - self._noted_s
         self._noted_s, (ended_s, length_s) = now_s, self._stall
-        return length_s if now_s - ended_s < SKEW_S_MAX else 0.0
+        return length_s if now_s - ended_s < TOLERANCE_S else 0.0
