@@ -35,9 +35,11 @@ def table_of(kind, measured, mean=None, reach=0.0, ids=None, first=0):
     return hour_table.decode(hour_table.encode([table]))[0]
 
 
-def report_of(calendar, *tables):
+def report_of(calendar, *tables, lead=None):
     """Each sensor's row, and for each limit each sensor's exceedances."""
     figures = Figures(DEFAULT_KINDS.named(tables[0].kind), calendar, LIMITS, 0.95)
+    if lead:
+        figures.take_lead(lead)
     for day in calendar.days:
         for table in tables:
             if calendar.place(table.starts_s[0]) in day.hours:
@@ -96,8 +98,11 @@ def test_every_range_holds_the_truth_if_each_hours_bound_does(kind):
     masked = random.random(truth.shape) < np.linspace(0, 1, 60)
     mean = truth + masked * random.uniform(-5, 5, truth.shape)
     mean[masked & (random.random(truth.shape) < 0.1) & (np.arange(60) % 2 == 1)] = np.nan
-    rows, over = report_of(calendar, table_of(kind, np.where(masked, np.nan, truth), mean, 5.0 * masked))
-    true_rows, true_over = report_of(calendar, table_of(kind, truth))
+    lead = table_of(kind, truth[:7], first=-7)
+    rows, over = report_of(
+        calendar, table_of(kind, np.where(masked, np.nan, truth), mean, 5.0 * masked), lead=lead
+    )
+    true_rows, true_over = report_of(calendar, table_of(kind, truth), lead=lead)
     for row, true in zip(rows, true_rows, strict=True):
         for name in (key.removesuffix("_at_most") for key in row if key.endswith("_at_most")):
             assert row[f"{name}_at_least"] <= true[f"{name}_measured"] <= (row[f"{name}_at_most"] or np.inf)
@@ -139,3 +144,16 @@ def test_a_few_hours_give_no_verdict_on_days():
         None,
         "undecided",
     ]
+
+
+def test_the_hours_that_a_period_cuts_off_a_day_may_have_had_any_value():
+    [row], over = report_of(calendar_of(20), table_of("pm10", np.full((20, 1), 54.0)))
+    least = (20 * 54 + 4 * DEFAULT_KINDS.named("pm10").low) / 24
+    assert (row["highest_day_at_least"], row["highest_day_at_most"]) == (pytest.approx(least), None)
+    assert [over["EU 2026 daily"][0][name] for name in ("measured", "at_least", "at_most")] == [1, 0, 1]
+
+
+def test_running_means_that_reach_back_to_unknown_hours_are_not_sure():
+    levels = np.repeat([130.0, 40.0], [6, 18])[:, None]
+    [row], _ = report_of(calendar_of(24), table_of("ozone", levels))
+    assert row["highest_8h_at_least"] == pytest.approx(107.5) and row["highest_8h_at_most"] is None

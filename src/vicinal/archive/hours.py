@@ -14,7 +14,7 @@ from vicinal.core.arrays import Ints
 from vicinal.core.timing import HOUR_S
 from vicinal.results.block import View
 from vicinal.results.index import Index
-from vicinal.results.means import by_means
+from vicinal.results.period_tallies import of_periods
 from vicinal.results.periods import windows_of
 from vicinal.results.rollup import Tally
 
@@ -28,6 +28,16 @@ class Source(NamedTuple):
     """Of each of its parts."""
 
 
+class Portion(NamedTuple):
+    """What the blocks of one sensor list add to a `Summed`."""
+
+    layout: Index
+    rows: Ints
+    into: Ints
+    """For each row of the tally: its row in the layout, and in the sum."""
+    tally: Tally
+
+
 class Summed(NamedTuple):
     layout: Index
     """The newest of those that have the channel."""
@@ -37,6 +47,7 @@ class Summed(NamedTuple):
     period: Ints
     """For each row of the tally: its place among the ids, and among the extents."""
     tally: Tally
+    portions: list[Portion]
 
 
 class _Share(NamedTuple):
@@ -67,7 +78,7 @@ def tables(
     for _, alike in itertools.groupby(slices, lambda each: each.channel):
         own = (
             results.periods_table(index, ids, scope, channel, owner, extents[hour], tally)
-            for index, channel, ids, owner, hour, tally in alike
+            for index, channel, ids, owner, hour, tally, _ in alike
         )
         while some := list(itertools.islice(own, TABLE_SLICES)):
             yield pa.concat_tables(some).combine_chunks()
@@ -94,17 +105,19 @@ def _of_channel(shares: list[_Share], scope: str, channel: int, extents: Ints) -
     names = {index: index.id_arrays[scope].take(index.owner[scope][own]) for index, own in rows.items()}
     ids = pc.unique(pa.chunked_array(list(names.values()))).sort()
     numbers = {index: pc.index_in(own, ids).to_numpy().astype(np.int64) for index, own in names.items()}
-    step = max(SLICE_ROWS // len(extents), 1)
+    step, newest = max(SLICE_ROWS // len(extents), 1), shares[-1].layout
     for low in range(0, len(ids), step):
-        keys, parts = [], []
+        keyed = []
         for file, part, index, pieces in shares:
             chosen = (low <= numbers[index]) & (numbers[index] < low + step)
-            keys.append((numbers[index][chosen, None] * len(extents) + list(pieces)).ravel())
+            keys = (numbers[index][chosen, None] * len(extents) + list(pieces)).ravel()
             tally = file.tally(part, View.READ, rows[index][chosen], list(pieces.values()))
-            parts.append(tally.with_room(index.gap_room(scope, rows[index][chosen].repeat(len(pieces)))))
-        key, tally = Tally.concatenate(parts).merged_by(np.concatenate(keys))
+            own = rows[index][chosen].repeat(len(pieces))
+            keyed.append(Portion(index, own, keys, tally.with_room(index.gap_room(scope, own))))
+        parts = Tally.concatenate([each.tally for each in keyed])
+        keys = np.concatenate([each.into for each in keyed])
+        derived = np.full(len(keys), bool(newest.layout.kinds[channel].derived))
+        key, tally = of_periods(parts, keys, extents[keys % len(extents)], derived, newest.layout.timing)
         owner, period = np.divmod(key, len(extents))
-        first, end = extents[period].T
-        yield Summed(
-            shares[-1].layout, channel, ids, owner, period, by_means(tally, first, end, index.layout.timing)
-        )
+        portions = [each._replace(into=key.searchsorted(each.into)) for each in keyed]
+        yield Summed(newest, channel, ids, owner, period, tally, portions)

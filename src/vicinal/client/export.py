@@ -39,6 +39,7 @@ from vicinal.results.selection import Selection
 from vicinal.results.table import district_values, place_values, sensor_values
 from vicinal.schema.cells import CellInfo, Cells, CellSensors
 from vicinal.schema.csv import csv_head, csv_rows
+from vicinal.schema.directory import TRAIT_COLUMNS
 from vicinal.schema.limits import BLOCKS_MAX, EXTREME_HOURS_MAX, IDS_MAX, SUMMARIES_MAX
 from vicinal.schema.text import some_of
 
@@ -63,6 +64,8 @@ class Choice:
     coordinates: bool = False
     raw: bool = False
     """Whether to undo gains and offsets. Only for sensors, by window."""
+    traits: bool = False
+    """Whether to add sensors' periods, types and roles, if the site states any."""
 
 
 @dataclass(frozen=True)
@@ -81,10 +84,11 @@ class Export:
     """The periods that start in [start_s, end_s), each at the newest version when it is read."""
 
     def __init__(self, client: Client, start_s: float | None, end_s: float | None, choice: Choice) -> None:
-        self._client, self._choice = client, choice
+        site = confirmed_cells(client)
+        self._client, self._choice = client, replace(choice, traits=choice.traits and site.traits)
+        self._traits = cache(_traits_of)
         self._index = cache(self._fetch_index)
         self._calibrations = cache(self._fetch_calibrations)
-        site = confirmed_cells(client)
         self.timing = Timing(site.window_s, site.period_s)
         for kind in choice.selection.kinds:
             some_of("--kind", kind, [spec.name for spec in site.kinds])
@@ -215,8 +219,7 @@ class Export:
         for span in sorted({span for part in parts for span in part.spans}):
             for part in (part for part in parts if span in part.spans):
                 first, end = max(part.first, span * SPAN), min(part.end, (span + 1) * SPAN)
-                moved = self._choice.coordinates and len(part.cell.sensor_lists) > 1
-                if part.scope != "district" and len(part.ids) <= FEW_IDS and not moved:
+                if part.scope != "district" and len(part.ids) <= FEW_IDS and not self._lists_differ(part):
                     yield partial(self._history, [part], part.ids, *map(self.timing.start_s, (first, end)))
                     continue
                 most = BLOCKS_MAX if part.scope != "district" else SUMMARIES_MAX
@@ -224,6 +227,15 @@ class Export:
                 yield from (
                     partial(self._blocks, part, at, min(at + step, end)) for at in range(first, end, step)
                 )
+
+    def _lists_differ(self, part: _Part) -> bool:
+        """Whether it may matter which of the cell's lists a row's further columns come from."""
+        if self._choice.coordinates:
+            return len(part.cell.sensor_lists) > 1
+        if not (self._choice.traits and part.scope == "sensor"):
+            return False
+        cities = [index.layout.city for index in self._indexes(part.cell, part.scope)]
+        return len({(*city.sensor_ids, city.kind.tobytes(), city.traits.tobytes()) for city in cities}) > 1
 
     def _period_jobs(self, parts: list[_Part], start_s: float, end_s: float) -> Iterator[Job]:
         """The requests for longer periods. They go by id, not by cell, as a period may span a recut."""
@@ -252,7 +264,8 @@ class Export:
         query |= {"confidence": choice.selection.confidence, "view": choice.selection.view}
         query |= {"raw": True} if choice.raw else {}
         query |= {"likely": True} if choice.selection.likely else {}
-        lists = [each for part in parts for each in self._dated_indexes(part.cell, scope)]
+        dated = self._lists_differ(parts[0]) if len(parts) == 1 else choice.coordinates or choice.traits
+        lists = [each for part in parts for each in self._dated_indexes(part.cell, scope, dated)]
         changes = sorted({window for window, _ in lists})
         for table in self._client.history_pages(scope, ids, kind=kinds, stat=stats, **query):
             starts_s = table["window_start"].cast(pa.int64()).to_numpy() // 1000
@@ -264,9 +277,9 @@ class Export:
                 wanted &= scope != "sensor" or _places(table, scope, indexes) >= 0
                 yield self._finished(table.filter(wanted), scope, indexes)
 
-    def _dated_indexes(self, cell: CellInfo, scope: str) -> list[tuple[int, Index]]:
-        """Each list with its first window. Without coordinates, it does not matter which list has an id."""
-        dates = cell.sensor_lists_from if self._choice.coordinates else []
+    def _dated_indexes(self, cell: CellInfo, scope: str, dated: bool) -> list[tuple[int, Index]]:
+        """Each list with its first window, or with zero where it does not matter which list has an id."""
+        dates = cell.sensor_lists_from if dated else []
         return list(zip(dates or itertools.repeat(0), self._indexes(cell, scope), strict=False))
 
     def _blocks(self, part: _Part, first: int, end: int) -> Iterator[pa.Table]:
@@ -314,18 +327,31 @@ class Export:
             yield pa.concat_tables(tables)
 
     def _finished(self, table: pa.Table, scope: str, indexes: list[Index]) -> pa.Table:
-        """Notes its times, and adds the coordinates that the first of the indexes to have each gives."""
+        """Notes its times, and adds coordinates and traits, from the first of the indexes to have each."""
         if table:
             ends = pc.min(table["window_start"]), pc.max(table["window_end"])
             with self._noting:
                 times = [*self._times, *(end.value // 1000 for end in ends)]
                 self._times = [min(times), max(times)]
-        if not self._choice.coordinates:
-            return table
-        lon, lat = np.concatenate([index.positions[scope] for index in indexes])[
-            _places(table, scope, indexes)
-        ].T
-        return table.append_column("lat", [lat]).append_column("lon", [lon])
+        if self._choice.coordinates:
+            positions = np.concatenate([index.positions[scope] for index in indexes])
+            lon, lat = positions[_places(table, scope, indexes)].T
+            table = table.append_column("lat", [lat]).append_column("lon", [lon])
+        if self._choice.traits:
+            places = _places(table, scope, indexes) if scope == "sensor" else pa.nulls(len(table), pa.int64())
+            traits = pa.concat_tables(map(self._traits, indexes)).take(places)
+            for name in TRAIT_COLUMNS:
+                table = table.append_column(name, traits[name])
+        return table
+
+
+def _traits_of(index: Index) -> pa.Table:
+    """A row for each sensor."""
+    distinct, places = np.unique(index.layout.city.traits, return_inverse=True)
+    rows = [
+        dict(zip(TRAIT_COLUMNS, Traits.unpacked(each).cells(), strict=True)) for each in distinct.tolist()
+    ]
+    return pa.Table.from_pylist(rows, pa.schema(TRAIT_COLUMNS)).take(places)
 
 
 def _nearest_first(lists: list[tuple[int, Index]], window: int) -> list[Index]:

@@ -1,4 +1,4 @@
-"""Adds the sensors' labels and traits to tables of results."""
+"""Adds the sensors' labels to tables of results."""
 
 from collections.abc import Sequence
 
@@ -6,7 +6,6 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from vicinal.client.client import Client
-from vicinal.schema.directory import TRAIT_COLUMNS
 from vicinal.schema.limits import IDS_MAX
 
 
@@ -15,12 +14,9 @@ class Labeller:
 
     def __init__(self, client: Client, ids: Sequence[str]) -> None:
         site, self._columns = client.get("/v1/cells"), list[tuple[str, pa.Array]]()
-        if site.get("labels") or site.get("traits"):
+        if site.get("labels"):
             listed = client.sensors(ids=ids if len(ids) <= IDS_MAX else ())
             self._keys = _keys(listed).combine_chunks()
-            self._columns = [
-                (name, listed[name].combine_chunks()) for name in TRAIT_COLUMNS if site.get("traits")
-            ]
             self._columns += (
                 (name, listed["labels"].combine_chunks().field(name)) for name in site["labels"]
             )

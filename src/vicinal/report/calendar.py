@@ -13,6 +13,7 @@ from vicinal.core.timing import HOUR_S
 from vicinal.results.periods import STEP_S, days_from, hours_from, starting_before
 
 YEARS_MAX = 20
+RUNNING_HOURS = 8
 
 
 class DayParts(NamedTuple):
@@ -58,6 +59,9 @@ class Calendar:
             raise InputError("the period must hold at least one whole hour that is over")
         self.starts_s = [first_s for first_s, _ in self.hours]
         self.start_s, self.end_s = self.hours[0][0], self.hours[-1][1]
+        earlier = starting_before(self.start_s, hours_from(self.start_s - 2 * RUNNING_HOURS * HOUR_S, zone))
+        self.lead = earlier[1 - RUNNING_HOURS :]
+        """The hours before the period that its first running means reach back to."""
         self.days = [self._day(*day) for day in starting_before(self.end_s, days_from(self.start_s, zone))]
 
     def place(self, at_s: int) -> int:

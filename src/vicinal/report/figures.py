@@ -58,8 +58,13 @@ class Figures:
         self.suspect_hours = np.zeros(1, np.int32)
         self._waiting: list[tuple[Ints, slice | Ints, HourTable]] = []
         """Tables that reach past the last day that was added, with the places of their hours and series."""
+        self._lead: list[HourTable] = []
         self._places: dict[tuple[str, bytes], slice | Ints] = {}
         self._charted: list[Floats] = []
+
+    def take_lead(self, table: HourTable) -> None:
+        """As `take`, for `Calendar.lead`. An id that has only such hours is no part of the report."""
+        self._lead.append(table)
 
     def take(self, table: HourTable) -> None:
         """Adds a table's hours. Of two tables that have the same hour and series, the later counts."""
@@ -72,12 +77,16 @@ class Figures:
     def add(self, day: Day) -> None:
         """Call it for each day in turn, once it has taken all the tables of that day."""
         values = np.full((4, len(day.hours), len(self.suspect_hours)), np.nan, np.float32)
+        suspect = np.zeros(values.shape[1:], bool)
         for hours, series, table in self._waiting:
             for at in np.flatnonzero((day.hours.start <= hours) & (hours < day.hours.stop)):
                 measured, low, high, published = values[:, hours[at] - day.hours.start]
                 measured[series], published[series] = table.measured[at], table.mean[at]
                 low[series], high[series] = table.mean[at] - table.down[at], table.mean[at] + table.up[at]
-                self.suspect_hours[series] += table.suspect[at]
+                suspect[hours[at] - day.hours.start, series] = table.suspect[at]
+        self.suspect_hours += suspect.view(np.uint8).sum(0, np.uint8)
+        if self._lead:
+            self._add_lead()
         self._waiting = [each for each in self._waiting if each[0][-1] >= day.hours.stop]
         values = self._summable(values)
         for sums, each in zip(self._sums, values, strict=False):
@@ -87,6 +96,20 @@ class Figures:
         if len(self._calendar.days) > HOURLY_CHART_DAYS:
             charted = np.array([[daily_mean(day, each)] for each in charted])
         self._charted.append(self._level(charted))
+
+    def _add_lead(self) -> None:
+        places = {start_s: at for at, (start_s, _) in enumerate(self._calendar.lead)}
+        values = np.full((len(self._sums), len(places), len(self.suspect_hours)), np.nan, np.float32)
+        for table in self._lead:
+            known = self.series.get(table.scope, {})
+            series = [known.get(name, 0) for name in msgspec.msgpack.decode(table.ids)]
+            for at, start_s in enumerate(table.starts_s):
+                if start_s in places:
+                    ends = table.mean[at] - table.down[at], table.mean[at] + table.up[at]
+                    values[:, places[start_s], series] = [table.measured[at], *ends]
+        values[..., 0], self._lead = np.nan, []
+        for sums, each in zip(self._sums, self._summable(values), strict=True):
+            sums.lead_with(each)
 
     def counts(self) -> dict[str, Floats | Ints]:
         hours, measured = len(self._calendar.hours), self._sums[0].hours.sum(0)

@@ -18,7 +18,7 @@ from vicinal.core.timing import FOREVER, Timing
 from vicinal.report.calendar import Calendar, Day
 from vicinal.report.figures import Figures
 from vicinal.report.limits import Limit
-from vicinal.results import hour_table
+from vicinal.results import capture, hour_table
 from vicinal.results.hour_table import HourTable
 from vicinal.results.periods import Period, days_from, starting_before, windows_of
 from vicinal.schema.cells import CellInfo, Cells, HourPage
@@ -41,6 +41,9 @@ class HourReader:
         def add(day: Day, figures: Figures) -> None:
             figures.add(day)
 
+        for table in next(self._read([calendar.lead])):
+            if table.kind in kinds:
+                kinds[table.kind].take_lead(table)
         with ThreadPoolExecutor() as pool:
             for end, tables in self._stretches():
                 for table in tables:
@@ -60,12 +63,15 @@ class HourReader:
         days = starting_before(calendar.end_s, days_from(calendar.start_s, ZoneInfo(self._site.time_zone)))
         step = min(STRETCH_SENSOR_DAYS // (largest + 1) + 1, STRETCH_DAYS_MAX)
         cuts = sorted({*(calendar.place(start_s) for start_s, _ in days[::step]), len(calendar.hours)})
-        stretches = [(end, calendar.hours[first:end]) for first, end in itertools.pairwise(cuts)]
-        jobs = (partial(self._fetch, cell, hours) for _, hours in stretches for cell in self._cells_in(hours))
+        stretches = [calendar.hours[first:end] for first, end in itertools.pairwise(cuts)]
+        return zip(cuts[1:], self._read(stretches), strict=True)
+
+    def _read(self, stretches: list[list[Period]]) -> Iterator[list[HourTable]]:
+        jobs = (partial(self._fetch, cell, hours) for hours in stretches for cell in self._cells_in(hours))
         answers = ahead(jobs, REQUESTS_AT_ONCE)
-        for end, hours in stretches:
+        for hours in stretches:
             tables = list(itertools.chain(*itertools.islice(answers, len(self._cells_in(hours)))))
-            yield end, [*tables, *(each for hour in hours for each in self._across_recut(hour, tables))]
+            yield [*tables, *(each for hour in hours for each in self._across_recut(hour, tables))]
 
     def _cells_in(self, hours: list[Period]) -> list[CellInfo]:
         first, end = windows_of(self._timing, (hours[0][0], hours[-1][1]))
@@ -88,8 +94,6 @@ class HourReader:
         if len({cell.first_window for cell in self._cells_in([hour])}) < 2:
             return
         own = [table for table in tables if hour[0] in table.starts_s]
-        for table in own:
-            table.suspect[table.starts_s.index(hour[0])] = False
         for scope in {table.scope for table in own}:
             lists = (msgspec.msgpack.decode(table.ids) for table in own if table.scope == scope)
             ids = sorted(set[str]().union(*lists))
@@ -99,15 +103,24 @@ class HourReader:
             rows = pa.concat_tables(
                 page for batch in batches for page in self._client.history_pages(scope, batch, **query)
             )
-            yield from filter(None, (_table_of(rows, scope, kind, hour[0]) for kind in self._site.kinds))
+            for kind in self._site.kinds:
+                stat = "leq" if kind.has_leq else "avg"
+                if some := rows.filter((pc.field("kind") == kind.name) & (pc.field("stat") == stat)):
+                    parts = [table for table in own if (table.scope, table.kind) == (scope, kind.name)]
+                    yield _table_of(some, scope, kind, hour[0], parts)
 
 
-def _table_of(rows: pa.Table, scope: str, kind: KindSpec, start_s: int) -> HourTable | None:
-    """History does not say what was measured of an hour, unless that is exact."""
-    stat = "leq" if kind.has_leq else "avg"
-    if not (rows := rows.filter((pc.field("kind") == kind.name) & (pc.field("stat") == stat))):
-        return None
+def _table_of(rows: pa.Table, scope: str, kind: KindSpec, start_s: int, parts: list[HourTable]) -> HourTable:
+    """History has what was published, and the cells' `parts` what was measured."""
     mean, low, high, suspect = (rows[name].to_numpy()[None] for name in ("mean", "lo", "hi", "suspect"))
-    measured = np.where(pc.equal(rows["status"], "exact").to_numpy(), mean, np.nan)
+    places = {name: at for at, name in enumerate(rows["id"].to_pylist())}
+    sums = np.zeros((capture.TERMS, len(rows) + 1))
+    if all(start_s in part.shared for part in parts):  # A node of level 2 sends none.
+        for part in parts:
+            sums[:, [places.get(name, -1) for name in msgspec.msgpack.decode(part.ids)]] += part.shared[
+                start_s
+            ]
+    exact = pc.equal(rows["status"], "exact").to_numpy()
+    measured = np.where(exact, mean, capture.measured(sums[:, :-1], kind.has_leq))
     ids = msgspec.msgpack.encode(rows["id"].to_pylist())
     return HourTable(scope, kind.name, ids, [start_s], measured, mean, mean - low, high - mean, suspect)

@@ -5,11 +5,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.report.calendar import Day, DayParts
+from vicinal.report.calendar import RUNNING_HOURS, Day, DayParts
 from vicinal.report.limits import COUNTED
-from vicinal.results.hour_table import CAPTURE_MIN
+from vicinal.results.capture import CAPTURE_MIN
 
-RUNNING_HOURS = 8
 PARTS = len(DayParts._fields)
 
 
@@ -35,13 +34,17 @@ class Sums:
         self.over = np.zeros((len(thresholds), 1), np.int32)
         self.days = np.zeros(1, np.int32)
         """The number of days that have a mean."""
-        self._before = np.full((RUNNING_HOURS - 1, 1), np.nan, np.float32)
+        self._before = np.full((RUNNING_HOURS - 1, 1), stand_in, np.float32)
 
     def widen(self, series: int) -> None:
         if (added := series - len(self.days)) > 0:
             for name, array in list(vars(self).items()):
                 if isinstance(array, np.ndarray):
                     setattr(self, name, np.concatenate([array, array[..., :1].repeat(added, -1)], -1))
+
+    def lead_with(self, hours: Floats) -> None:
+        """Takes the hours before the first day, which count only in running means."""
+        self._before = _filled(hours, np.isnan(hours), self._stand_in)
 
     def add_to_totals(self, day: Day, hours: Floats) -> None:
         """`hours` is (hours, series), as float32."""
@@ -58,6 +61,8 @@ class Sums:
             hours = _filled(hours, np.isnan(hours), self._stand_in)
             lowest, highest = hours.min(0), hours.max(0)
         daily = daily_mean(day, hours)
+        if not np.isnan(self._stand_in) and (outside := int(day.length) - len(hours)) > 0:
+            daily = (daily * len(hours) + self._stand_in * outside) / (len(hours) + outside)
         found = {"hour": hours, "day": daily[None], "8h": self._highest_running(day, hours)[None]}
         self.lowest = np.fmin(self.lowest, lowest)
         self.highest[:2] = np.fmax(self.highest[:2], [highest, daily])

@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import msgspec
@@ -12,11 +12,10 @@ import zstandard
 from vicinal.core.arrays import Bools, Floats
 from vicinal.core.errors import Damaged
 from vicinal.results.columns import Column, pack, rounded_up, unpack
-from vicinal.results.rollup import GAP_SHARE_MAX
 
 FORMAT = 1
-CAPTURE_MIN = 1 - GAP_SHARE_MAX
-"""An hour counts as measured with this share of its readings, and a longer mean with that of its hours."""
+EDITION = 2
+"""Raise it with any change to what the tables hold, so that compacted days are built again."""
 _ARRAYS = ("measured", "mean", "down", "up", "suspect")
 
 
@@ -37,6 +36,8 @@ class HourTable:
     up: Floats
     """From that mean to each end of its bound."""
     suspect: Bools
+    shared: dict[int, Floats] = field(default_factory=dict)
+    """By the start of each hour that a recut divides: the cell's sums, as in `results.capture`."""
 
 
 class _Stored(msgspec.Struct, array_like=True):
@@ -51,6 +52,7 @@ class _Stored(msgspec.Struct, array_like=True):
     down: Column
     up: Column
     suspect: Column
+    shared: dict[int, Column] = {}
 
 
 def joined(tables: Iterable[HourTable]) -> Iterator[HourTable]:
@@ -61,6 +63,7 @@ def joined(tables: Iterable[HourTable]) -> Iterator[HourTable]:
         arrays: dict[str, Any] = {
             name: np.concatenate([getattr(each, name) for each in alike]) for name in _ARRAYS
         }
+        arrays["shared"] = {at_s: sums for each in alike for at_s, sums in each.shared.items()}
         yield replace(alike[0], starts_s=[at_s for each in alike for at_s in each.starts_s], **arrays)
 
 
@@ -84,13 +87,18 @@ def _stored(table: HourTable) -> _Stored:
     mean, is_measured = table.mean.astype(np.float32), np.isfinite(table.measured)
     measured = (table.measured.astype(np.float32).view(np.uint32) ^ mean.view(np.uint32)) * is_measured
     reach = (rounded_up(np.nan_to_num(each)) for each in (table.down, table.up))
-    columns = map(pack, (is_measured, measured, mean, *reach, table.suspect))
-    return _Stored(table.scope, table.kind, table.ids, table.starts_s, *columns)
+    columns: Iterator[Any] = map(pack, (is_measured, measured, mean, *reach, table.suspect))
+    stored = _Stored(table.scope, table.kind, table.ids, table.starts_s, *columns)
+    stored.shared = {at_s: pack(sums) for at_s, sums in table.shared.items()}
+    return stored
 
 
 def _table(stored: _Stored) -> HourTable:
     mean = unpack(stored.mean)
     measured = (unpack(stored.measured) ^ mean.view(np.uint32)).view(np.float32)
     measured[~unpack(stored.is_measured)] = np.nan
-    rest = map(unpack, (stored.down, stored.up, stored.suspect))
-    return HourTable(stored.scope, stored.kind, stored.ids, stored.starts_s, measured, mean, *rest)
+    down, up, suspect = map(unpack, (stored.down, stored.up, stored.suspect))
+    shared = {at_s: unpack(sums) for at_s, sums in stored.shared.items()}
+    return HourTable(
+        stored.scope, stored.kind, stored.ids, stored.starts_s, measured, mean, down, up, suspect, shared
+    )

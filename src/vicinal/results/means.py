@@ -57,6 +57,21 @@ def _tally_of(means: PeriodMeans, chosen: Ints, layout: Layout, view: View) -> T
     return Tally(limbs_of(terms, np.abs(terms[:, [TOTAL]]) < SMALL * windows[:, None]), extremes)
 
 
+def long_windows(tally: Tally) -> Ints:
+    """The length of each row's means, which must have one length. Zero unless they are `LONG`."""
+    covered, long = tally.limbs[..., [COVERED, LONG]].sum(0).astype(np.int64).T
+    return np.asarray(covered // long.clip(1) * (long > 0))
+
+
+def without_uncut(tally: Tally, grain: Ints) -> Tally:
+    """Takes out of `LONG` the means that no multiple of a row's `grain`, in windows, cuts through."""
+    if not (uncut := ((length := long_windows(tally)) > 1) & (grain % length.clip(1) == 0)).any():
+        return tally
+    limbs = tally.limbs.copy()
+    limbs[:, uncut, LONG] = 0
+    return Tally(limbs, tally.extremes)
+
+
 def by_means(tally: Tally, first: Ints, end: Ints, timing: Timing) -> Tally:
     """A tally of the windows [first, end) of each row, in which its means stand for the windows they cover.
 

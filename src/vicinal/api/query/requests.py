@@ -152,7 +152,7 @@ class Series(Heavy, frozen=True, tag="Series"):
 
 class Tallied(msgspec.Struct, array_like=True, frozen=True):
     keys: list[int]
-    """For each row of the tally: its owner's number times `CHANNELS`, plus its channel."""
+    """For each row of the tally: its owner's number times `CHANNELS`, plus its channel. They may repeat."""
     tally: bytes
 
 

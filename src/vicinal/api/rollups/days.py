@@ -208,7 +208,7 @@ def _unsealed(label: str, sealed: bytes) -> bytes:
 
 
 def _head_of(label: str, data: bytes) -> bytes:
-    return f"{label} {hour_table.FORMAT} {FORMULA} {zlib.crc32(data):x}".encode()
+    return f"{label} {hour_table.FORMAT}.{hour_table.EDITION} {FORMULA} {zlib.crc32(data):x}".encode()
 
 
 def build(catalog: Catalog, cell: str, day: Day) -> None:

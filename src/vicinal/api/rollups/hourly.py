@@ -88,7 +88,8 @@ class HourSource:
             for hour, extent in zip(hours, extents, strict=True)
             if _digest_of(sources["sensor"], *extent)
         ]
-        return HourRun(hours, digest, list(hour_tables.from_tallies(sources, own, confidence)))
+        life = self._catalog.site.span(self._cell)
+        return HourRun(hours, digest, list(hour_tables.from_tallies(sources, own, confidence, life)))
 
     def _from_windows(self, hours: list[Period], first: int, confidence: float) -> HourRun:
         runs = self._cache.runs(SCOPES, first, first + len(hours))

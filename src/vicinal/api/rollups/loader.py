@@ -27,6 +27,7 @@ from vicinal.replication.store import SPAN, digest_of
 from vicinal.results.block import View
 from vicinal.results.index import Index
 from vicinal.results.means import plus_means
+from vicinal.results.period_tallies import merged_alike
 from vicinal.results.rollup import Tally
 
 JOB_S = 0.25
@@ -167,7 +168,7 @@ class _Loader:
         keys, tally = self._chosen(found[0][0])[1], found[0][1]
         if len(found) > 1:
             keys = np.concatenate([self._chosen(index)[1] for index, _, _ in found])
-            keys, tally = Tally.concatenate([each for _, each, _ in found]).merged_by(keys)
+            keys, tally = merged_alike(Tally.concatenate([each for _, each, _ in found]), keys)
         return digest, Tallied(keys.tolist(), tally.to_bytes())
 
     def _choose(self, index: Index) -> tuple[Ints, Ints]:

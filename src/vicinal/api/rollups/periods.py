@@ -21,7 +21,7 @@ from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import CHANNELS
 from vicinal.core.timing import DAY_S, HOUR_S, Timing, time_text
 from vicinal.results.extremes import EXTREMES, extreme_hour
-from vicinal.results.means import by_means
+from vicinal.results.period_tallies import of_periods
 from vicinal.results.periods import Period, period_values, windows_of
 from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.selection import Selection
@@ -107,7 +107,7 @@ async def _ask(node: ReadNode, cell: str, request: Tallies) -> list[Tallied | No
 
 
 def rolled_of(
-    timing: Timing, periods: list[Period], tallies: list[list[Tallied]], likely: bool = False
+    catalog: Catalog, periods: list[Period], tallies: list[list[Tallied]], likely: bool = False
 ) -> tuple[Ints, Ints, Rolled, Tally]:
     """A row for each period and key that has a window: the period's place, the key, the result, its tally.
 
@@ -116,10 +116,12 @@ def rolled_of(
     parts = [(at, part) for at, each in enumerate(tallies) for part in each]
     keys: Ints = np.array([at << 32 | key for at, part in parts for key in part.keys], np.int64)
     tally = Tally.concatenate([Tally.empty(0), *(Tally.from_bytes(part.tally) for _, part in parts)])
-    keys, tally = (tally.likely() if likely else tally).merged_by(keys)
+    timing = catalog.site.settings.timing
+    extents = np.array([windows_of(timing, each) for each in periods], int).reshape(-1, 2)
+    derived = np.isin(keys % (1 << 32) % CHANNELS, [kind.code for kind in catalog.kinds.derived])
+    keys, tally = of_periods(tally.likely() if likely else tally, keys, extents[keys >> 32], derived, timing)
     period, key = np.divmod(keys, 1 << 32)
-    first, end = np.array([windows_of(timing, each) for each in periods], int).reshape(-1, 2)[period].T
-    tally = by_means(tally, first, end, timing)
+    first, end = extents[period].T
     return period, key, tally.roll((end - first).clip(1), key % CHANNELS, timing.readings), tally
 
 
@@ -155,11 +157,11 @@ def _averages(
     timing, confidence = catalog.site.settings.timing, subject.selection.confidence
     if not (stats := [stat for stat in subject.selection.stats if stat not in EXTREMES]):
         return []
-    period, key, rolled, tally = rolled_of(timing, periods, tallies)
+    period, key, rolled, tally = rolled_of(catalog, periods, tallies)
     sums = tally.sums(rolled, key % CHANNELS, timing.readings, confidence) if "sum" in stats else ()
     values = period_values(subject.scope, confidence, key // CHANNELS, key % CHANNELS, rolled)
     if subject.selection.likely:
-        *_, rolled, tally = rolled_of(timing, periods, tallies, likely=True)
+        *_, rolled, tally = rolled_of(catalog, periods, tallies, likely=True)
         values = values.with_likely(*rolled.bound(confidence))
         if sums:
             _, low, high = tally.sums(rolled, key % CHANNELS, timing.readings, confidence)
@@ -178,8 +180,8 @@ def _extremes(
         return
     nothing = Tallied(keys, Tally.empty(len(keys)).to_bytes())  # So that every hour has every row.
     tallies = [[nothing, *each] for each in tallies]
-    hourly = rolled_of(timing, hours, tallies)[2]
-    likely = rolled_of(timing, hours, tallies, likely=True)[2] if selection.likely else None
+    hourly = rolled_of(catalog, hours, tallies)[2]
+    likely = rolled_of(catalog, hours, tallies, likely=True)[2] if selection.likely else None
     owner, channel = np.divmod(np.array(keys), CHANNELS)
     first, end = windows_of(timing, (hours[0][0], hours[-1][1]))
     extents = [(timing.start_s(first), timing.start_s(end))] * len(keys)

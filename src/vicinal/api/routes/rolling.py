@@ -98,7 +98,7 @@ def _nowcast(
 
     def weighed(likely: bool) -> Rolled:
         hourly = [
-            periods.rolled_of(catalog.site.settings.timing, [hour], [[nothing, *parts]], likely)[2]
+            periods.rolled_of(catalog, [hour], [[nothing, *parts]], likely)[2]
             for hour, parts in zip(hours, tallies, strict=True)
         ]
         return nowcast(hourly[::-1])

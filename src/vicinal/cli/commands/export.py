@@ -86,7 +86,8 @@ def command(
     scopes = some_of("--scope", scope or ("sensor" if raw else "sensor,district"), ALL_SCOPES)
     if raw and (scopes != ("sensor",) or stepped != "window"):
         raise InputError("--raw is for sensors, with --step window")
-    choice = Choice(scopes, selection, ids or (), stepped, tz, coordinates, raw)
+    labels &= "sensor" in scopes
+    choice = Choice(scopes, selection, ids or (), stepped, tz, coordinates, raw, traits=labels)
 
     with (
         Client.for_site(site, timeout_s=START_S) as client,
@@ -106,7 +107,7 @@ def command(
                 extents.extend([] if table is None else [export.extent()])
 
         tables = read()
-        if labels and "sensor" in scopes:
+        if labels:
             tables = map(Labeller(client, ids or ()), tables)
         if (first := next(tables, None)) is None:
             raise InputError("no such results are published in that period, so nothing was written")

@@ -1,0 +1,38 @@
+"""What was measured of an hour, as sums that add over its parts, whatever their sensor lists and cells."""
+
+import numpy as np
+
+from vicinal.core.arrays import Floats, Ints
+from vicinal.core.layout import Layout
+from vicinal.core.traits import mean_periods_s, periods_s
+from vicinal.results.exact import decibels, energy
+from vicinal.results.rollup import GAP_SHARE_MAX
+
+CAPTURE_MIN = 1 - GAP_SHARE_MAX
+"""An hour counts as measured with this share of its readings, and a longer mean with that of its hours."""
+ROUNDING = 1e-9
+HEARD, DUE, TERMS = slice(0, 2), slice(2, 4), 4
+"""The sums. `heard` gives the first two. The others are the sensors of all windows, and the windows."""
+
+
+def shares(layout: Layout, rows: Ints, observed: Floats) -> Floats:
+    """The share of each sensor's readings that came, from the share of the site's periods that have one.
+
+    A mean counts in all the periods that it covers. A sample counts in one, however rare its stated period.
+    """
+    traits = layout.city.traits[layout.row_sensor[rows]]
+    between_s = periods_s(traits) - mean_periods_s(traits)
+    return np.asarray(observed * np.maximum(between_s / layout.timing.period_s, 1))
+
+
+def heard(mean: Floats, share: Floats, leq: bool) -> Floats:
+    mean = np.nan_to_num(mean)
+    return np.array([share, share * (energy(mean) if leq else mean)])
+
+
+def measured(sums: Floats, leq: bool) -> Floats:
+    """The mean of the readings that came, or NaN if too few did."""
+    share, total, sensors, windows = sums
+    enough = (share > 0) & (share * windows >= (CAPTURE_MIN - ROUNDING) * sensors)
+    mean = total / np.where(enough, share, np.nan)
+    return decibels(mean) if leq else np.asarray(mean)
