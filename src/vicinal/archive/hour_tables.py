@@ -47,7 +47,7 @@ class _Draft:
         exact, mean, down, up, suspect = self._published
         measured = np.where(exact, mean, capture.measured(self.sums, self._kind.has_leq))
         whose = self._scope, self._kind.name, msgspec.msgpack.encode(self._ids.to_pylist())
-        sums = {self._starts_s[at]: self.sums[:, at].copy() for at in shared}
+        sums: dict[int, Floats] = {self._starts_s[at]: self.sums[:, at].copy() for at in shared}
         return HourTable(*whose, self._starts_s, measured, mean, down, up, suspect > 0, sums)
 
 
