@@ -32,6 +32,9 @@ STORED = {"timestamp": NOW - 60, "pm25": 30}
         ("pm25", "milligrams per cubic metre", 0.1, 100),
         ("no2", "Parts per billion", 100, 191.25),
         ("noise", "dB(A)", 60, 60),
+        ("noise", "dB (LAeq)", 60, 60),
+        ("pm25", "ugm-3 (TEOM FDMS)", 7, 7),
+        ("pm25", "ug/m3 (0.1)", 7, None),
         ("noise", "dB(C)", 60, None),
         ("temperature", "°C (x10)", 215, None),
         ("pm25", "ppm", 1, None),
@@ -64,6 +67,9 @@ def test_an_unknown_bracket_in_a_heading_is_refused(unit):
     [
         {"Unit": "F"},
         {"UOM": "degF"},
+        {"temperature_scale": "F"},
+        {"engineeringUnits": "degF"},
+        {"units": "imperial"},
         {"temperature_units": "F"},
         {"tempUnit": "F"},
         {"units": {"temperature": "°F", "pm25": "AQI"}},
@@ -99,6 +105,8 @@ def test_a_unit_may_stand_beside_the_values_or_in_a_fields_name(receiver):
     "statement",
     [
         {"unit": "ppm"},
+        {"unitCode": "59"},
+        {"mass_unit": "mg/m3"},
         {"pm25_unit": "AQI"},
         {"units": {"pm25": "°C"}},
         {"Unit": "pcs/0.01cf"},
@@ -111,6 +119,37 @@ def test_a_value_in_a_foreign_or_doubtful_unit_is_refused(receiver, format_, sta
     found, problems = read(taker, document)
     assert not found and "which it states under" in problems and "pm25" in dropped(taker)
     assert read(receiver(format=format_, ignore=list(statement)), document) == ([(EUI, "pm25", 0, 8)], "")
+
+
+@pytest.mark.parametrize(
+    ("path", "values"),
+    [
+        ("temperature", {"temperature": 5, "temperatureDisplayUnits": "F", "cpu_temp_unit": "K"}),
+        ("channel_f.value", {"channel_f": {"value": 5}}),
+        ("temp_c", {"temp_c": 5, "settings": {"temperature_unit": "F"}}),
+        ("tmp.tC", {"tmp": {"value": 41, "units": "F", "tC": 5}}),
+        ("air_temp_f.value", {"air_temp_f": {"value": 41}}),
+    ],
+)
+def test_a_value_goes_by_its_own_unit_and_no_others(receiver, path, values):
+    found = read(receiver(format="json", fields={path: "temperature"}), {"id": "pier:air"} | values)
+    assert found == ([("pier:air", "temperature", 0, 5)], "")
+
+
+@pytest.mark.parametrize(
+    "heading", ["NO2 (ppb) [Teledyne T200]", "no2_ppb_(lgr_s/n:_123)", "NO2 (SPEC3) [ppb]"]
+)
+def test_a_heading_may_name_its_instrument(heading):
+    assert unit_in_name(DEFAULT_KINDS.named("no2"), heading) == "ppb"
+
+
+def test_an_uptime_that_grows_to_look_like_the_present_time_dates_nothing(receiver):
+    taker = receiver(format="json")
+    for uptime_ms in range(0, NOW + 10**8, 3_600_000):
+        assert read(taker, {"id": "pier:dust", "pm25": 8, "timestamp": uptime_ms}) == (
+            [("pier:dust", "pm25", 0, 8)],
+            "",
+        )
 
 
 def test_a_shared_unit_speaks_of_the_fields_that_it_fits(receiver):
@@ -136,7 +175,13 @@ def test_a_value_of_another_quantity_is_refused(receiver, path, values):
 
 
 @pytest.mark.parametrize(
-    "stamp", [{"timestamp": NOW - 600}, {"ts": 1000 * NOW - 600_000}, {"Time": "2027-01-15T07:50Z"}]
+    "stamp",
+    [
+        {"timestamp": NOW - 600},
+        {"ts": 1000 * NOW - 600_000},
+        {"ts": (NOW - 600) * 10**9},
+        {"Time": "2027-01-15T07:50Z"},
+    ],
 )
 def test_a_time_under_a_usual_name_dates_the_reading(receiver, stamp):
     document = {"id": "pier:dust", "pm25": 8, "boot_time": NOW - 9000, "uptime": 9000} | stamp
@@ -150,7 +195,10 @@ def test_a_time_under_a_usual_name_dates_the_reading(receiver, stamp):
         {"meta": {"observedAt": "2027-01-15T07:50:00Z"}},
         {"date": "15/01/2027", "hour": "07:50"},
         {"x": NOW - 600},
-        {"ts": (NOW - 600) * 10**9},
+        {"timestamp": "202701150750"},
+        {"timestamp": 12 * 86_400_000},
+        {"observed": "Fri, 15 Jan 2027 07:50:00 GMT"},
+        {"ozone_time": NOW - 600},
         {"ts": NOW - 600, "timestamp": NOW - 60},
     ],
 )

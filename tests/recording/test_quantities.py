@@ -47,6 +47,20 @@ def test_another_quantity_is_refused_in_whichever_file(tmp_path, column, cells):
         )
 
 
+@pytest.mark.parametrize("column", ["type", "sensor_type", "formula"])
+def test_a_vague_column_counts_where_it_plainly_names_a_quantity(tmp_path, column):
+    with pytest.raises(InputError, match="different quantities"):
+        run(tmp_path, {"a.csv": table(column, {0: "PM25", 1: "NO2"})}, "--pm25 Value")
+    run(tmp_path, {"a.csv": table(column, {0: "SDS011", 1: "Train station"})}, "--pm25 Value")
+
+
+@pytest.mark.parametrize("name", ["bc", "Nitric oxide (NO)", "Nitrogen oxides as nitrogen dioxide"])
+def test_a_row_of_a_third_quantity_is_not_given_to_a_kind_by_its_unit(tmp_path, name):
+    files = {"a.csv": table("parameter,unit", {0: f"{name},ppb", 1: "temperature,C"})}
+    with pytest.raises(InputError, match=name[:6]):
+        run(tmp_path, files, "--no2 Value --temperature Value")
+
+
 def test_where_takes_any_of_one_columns_values(tmp_path):
     files = {"a.csv": table("Validity", {0: 1, 1: 2, 2: -1})}
     assert "left out 1 rows" in run(tmp_path, files, "--pm25 Value --where Validity=1 --where validity=2")

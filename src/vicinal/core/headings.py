@@ -5,7 +5,7 @@ from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from vicinal.core.kinds import KindSpec
-from vicinal.core.units import fits, folded, is_by_volume
+from vicinal.core.units import fits, folded, is_by_volume, may_change_unit
 
 KIND_NAMES = {
     "temperature": "temp",
@@ -21,6 +21,13 @@ OTHER_QUANTITY = re.compile(
     r"press|baro|co2|voc|lux|light|illum|wind|rain|dew|motion|monoxide|sul(f|ph)ur"
     r"|(?<![a-z])(uv|co|so2|nox|pm_?[14]([._]0)?)(?![a-z0-9])"
 )
+_LOOK_ALIKE = re.compile(r"dew|(?<!di)oxides?|nitric|feels|apparent|absolute|wet_?bulb|heat_?index")
+"""Of other quantities, whose names may have a kind's in them."""
+_QUANTITY = re.compile(
+    r"(air|relative)?(temp|temperature|hum|humidity|pressure)|rh|pm(1|10|25|4)|no[2x]?|o3|ozone|so2|co2?|bc|nh3"
+    r"|t?voc|noise|laeq|dewpoint|battery|wind(speed|direction)"
+)
+_VAGUE_HEADING = re.compile(r"(type|name|label|key|measurement|formula|sensor|channel|series|field)$")
 VALUE_WORDS = frozenset({"value", "val", "v", "state", "result", "reading", "measurement", "concentration"})
 """These name a number, and not what it measures."""
 LABELS = frozenset({"name", "code", "symbol", "label", "text"})
@@ -32,7 +39,7 @@ _UNIT_WORD = re.compile(
     r"(value|measurement)?units?(ofmeasure(ment)?)?|uom|(mass)?einheit|unité|unite|unidade?|unità|unita|eenheid"
 )
 _QUANTITY_HEADING = re.compile(
-    r"(air|observed|measured)?(parameter|param|pollutant|variable|species|kind|phenomenon|property|quantity"
+    r"(?!propertyid)(air|observed|measured)?(parameter|param|pollutant|variable|species|kind|phenomenon|property|quantity"
     r"|component|compound|substance|analyte|measurand|metric|polluant|contaminante|inquinante|schadstoff"
     r"|komponente|magnitud|(value|measurement|reading)type|deviceclass)(name|code|id|label)?"
 )
@@ -44,11 +51,11 @@ _IN_HEADING = re.compile(
 )
 """What is surely a unit, of whichever kind and wherever in a heading it stands."""
 _BRACKET = re.compile(r"[(\[]((?:[^()\[\]]|\([^()]*\))+)[)\]]")
-_ENDING = re.compile(r"[_/]([^_(\[]+)$")
+_ENDING = re.compile(r"[_/]([^_(\[]+)$|^(?:t|temp|temperature)\d*([cfk])$", re.IGNORECASE)
 _REMARK_WORD = re.compile(
     r"mean|avg|average|median|min|max|raw|corrected|calibrated|adjusted|validated|ratified|provisional|final"
     r"|hourly|daily|\d+|\d*(h|hrs?|hours?|mins?|minutes?|m)|[ab]|channel|sensor|indoor|outdoor|ambient|air|dry"
-    r"|bulb|relative|atm|cf|lc|stp|fem|frm|bam|teom|measured|in|at|of"
+    r"|bulb|relative|atm|cf|lc|stp|fem|frm|bam|teom|measured|in|at|of|elevation|[a-z]{2,}\d{2,}[a-z]?"
 )
 """What a bracket may hold that leaves the unit as it is."""
 
@@ -75,30 +82,51 @@ def names_quantities(name: str) -> bool:
     return bool(_QUANTITY_HEADING.fullmatch("".join(words_of(name))))
 
 
+def may_name_quantities(name: str) -> bool:
+    return names_quantities(name) or bool(_VAGUE_HEADING.search("".join(words_of(name))))
+
+
 def stands_for(kind: str, name: str) -> bool:
     return bool(re.search(KIND_NAMES.get(kind, re.escape(kind)), "_".join(words_of(name))))
 
 
 def is_other_quantity(kind: str, name: str) -> bool:
     """Whether the name is known to be that of something else than this built-in kind."""
-    if kind not in KIND_NAMES or stands_for(kind, name):
-        return False
     plain = "_".join(words_of(name))
-    return plain == "no" or bool(OTHER_QUANTITY.search(plain)) or any(stands_for(k, name) for k in KIND_NAMES)
+    if kind not in KIND_NAMES or (stands_for(kind, name) and not _LOOK_ALIKE.search(plain)):
+        return False
+    others = (
+        _QUANTITY.fullmatch(plain.replace("_", "")),
+        OTHER_QUANTITY.search(plain),
+        _LOOK_ALIKE.search(plain),
+    )
+    return any(others) or any(stands_for(each, name) for each in KIND_NAMES)
+
+
+def stated_quantity(heading: str, text: str) -> str:
+    """The text, if under this heading it says what is measured. Under `type` or `name`, few texts do."""
+    plainly = may_name_quantities(heading) and _QUANTITY.fullmatch("".join(words_of(text)))
+    return text if plainly or names_quantities(heading) else ""
 
 
 def unit_in_name(kind: KindSpec, name: str) -> str:
     """The unit in a name, as in `O3 (ppm)`, `o3_ppb_mean` or `temp_f`, or else nothing.
 
-    A bracket is taken for a unit unless it is a known remark, so that an unknown unit is refused.
+    Where it has no known unit, a bracket is taken for an unknown one, unless it is plainly a remark.
     """
     brackets = [each.strip("_ ") for each in _BRACKET.findall(name) if not _is_remark(kind, each)]
     units = [_without_remarks(kind, each) for each in brackets]
     if sure := _IN_HEADING.search(folded(name)):
         units.append(sure[0])
+    if any(fits(kind, unit) for unit in units):
+        units = [
+            each
+            for each in units
+            if may_change_unit(each) or _IN_HEADING.search(folded(each)) or fits(kind, each)
+        ]
     if units:
         return min(units, key=lambda unit: fits(kind, unit))
-    unit = found[1] if (found := _ENDING.search(name)) else ""
+    unit = found[1] or found[2] if (found := _ENDING.search(name)) else ""
     return unit if fits(kind, unit) or is_by_volume(unit) else ""
 
 

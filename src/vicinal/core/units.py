@@ -33,7 +33,7 @@ class _Unit(NamedTuple):
 _MICROGRAMS = {"kg": 1e9, "g": 1e6, "mg": 1e3, "ug": 1.0, "ng": 1e-3}
 _IN_A_CUBIC_METRE = {"m3": 1.0, "l": 1e3, "dm3": 1e3, "cm3": 1e6}
 _SPELLINGS = {
-    _Unit("temperature"): "c cel celsius centigrade",
+    _Unit("temperature"): "c oc cel celsius centigrade",
     _Unit("temperature", 1 / 1.8, -32 / 1.8): "f fah fahrenheit",
     _Unit("temperature", 1.0, -273.15): "k kel kelvin",
     _Unit("volume"): "ppb ppbv parts/billion nmol/mol",
@@ -41,7 +41,7 @@ _SPELLINGS = {
     _Unit("volume", 1e3): "ppm ppmv parts/million umol/mol",
     _Unit("level"): "db dba decibel decibels dbspl",
     _Unit("level", 10.0): "bspl",
-    _Unit("share"): "% %rh rh rh% /100 pct percent percentrelativehumidity",
+    _Unit("share"): "% %rh rh rh% /100 %rf pct percent percentage percentrelativehumidity",
     _Unit("share", 100.0): "/",
     _Unit("pressure"): "pa",
     _Unit("pressure", 100.0): "hpa mbar",
@@ -60,11 +60,15 @@ _SHORTENINGS = (
     (r"^(micro|mc)(?=g)", "u"),
     (r"^([mn])(illi|ano)(?=g)", r"\1"),
     (r"grams?", "g"),
+    (r"^(dba?)_?la?eq$", r"\1"),
+    (r"n?m3_?(lc|stp)?$", "m3"),
     (r"g[-_/]*([cd]?m)[-_]?3$", r"g/\g<1>3"),
 )
 _REMARK = re.compile(r"(.+?)\s*[(\[](.*)[)\]]\s*")
-_CONDITIONS = re.compile(r"lc|stp|(0|20|25)c|2[79][38]k")
-"""Of the air in which a mass is given."""
+_CHANGE = re.compile(
+    r"[*×^%°]|(?<![a-z])(x\s*\d|\d+\s*x|[bcz]|l[cz]\w*|db_?[cz]|aqi|index|per|log\w*)(?![a-z])|/\s*\d|\b0[.,]\d"
+    r"|^\s*[\d.,e+-]+\s*$|tenth|hundredth|thousand|deci|centi|milli|linear|unweighted|peak"
+)
 
 
 def folded(text: str) -> str:
@@ -78,11 +82,15 @@ def _plain(text: str) -> str:
     return text
 
 
+def may_change_unit(remark: str) -> bool:
+    """Whether a remark beside a unit may be a factor or a weighting, unlike an instrument's name."""
+    return _plain(remark) in _UNITS or bool(_CHANGE.search(re.sub(r"\d+[\s_]*°?c\b", "", folded(remark))))
+
+
 def _unit_of(text: str) -> _Unit | None:
-    """A remark in brackets may say the unit again, or the air's conditions. Any other may change it."""
     if not (unit := _UNITS.get(_plain(text))) and (parts := _REMARK.fullmatch(text)):
-        unit, remark = _UNITS.get(_plain(parts[1])), _plain(parts[2])
-        if unit != _UNITS.get(remark) and not (unit and unit[0] == "mass" and _CONDITIONS.fullmatch(remark)):
+        unit = _UNITS.get(_plain(parts[1]))
+        if unit != _UNITS.get(_plain(parts[2])) and may_change_unit(parts[2]):
             return None
     return unit
 

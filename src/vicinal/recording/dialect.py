@@ -12,7 +12,7 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import InputError
-from vicinal.core.headings import names_quantities, stands_for, unit_column, unit_in_name
+from vicinal.core.headings import may_name_quantities, stands_for, unit_column, unit_in_name
 from vicinal.core.kinds import DEFAULT_KINDS, Kind
 from vicinal.core.units import SAME, conversion_of, fits, is_by_volume
 from vicinal.recording.quantities import Quantities
@@ -67,7 +67,7 @@ class SourceFile:
         self._quantity_columns = [
             name
             for name in names
-            if names_quantities(name) and not says_kind and name not in (*values, column_name(dialect.id))
+            if may_name_quantities(name) and not says_kind and name not in (*values, column_name(dialect.id))
         ]
         named = [*map(column_name, filter(None, [dialect.id, dialect.gateway, dialect.district]))]
         self._names = names

@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 import numpy as np
 
 from vicinal.core.arrays import Bools
-from vicinal.core.headings import is_other_quantity, stands_for, words_of
+from vicinal.core.headings import is_other_quantity, stands_for, stated_quantity, words_of
 from vicinal.core.kinds import KindSpec
 from vicinal.core.units import fits
 from vicinal.recording.tables.batches import TableBatch
@@ -46,6 +46,7 @@ class Quantities:
         for group, row in enumerate(firsts.tolist()):
             cells = {name: texts[at][which[at][row]].as_py() or "" for at, name in enumerate(named)}
             unit = cells.pop(units, "")
+            cells = {name: stated_quantity(name, text) for name, text in cells.items()}
             if len(rivals) > 1 and _kind_of(batch, row, rivals, cells.values(), unit) != kind:
                 own[groups.ravel() == group] = False
             else:
@@ -80,7 +81,8 @@ def _kind_of(
     batch: TableBatch, row: int, rivals: Sequence[KindSpec], texts: Collection[str], unit: str
 ) -> KindSpec:
     by_name = [kind for kind in rivals if any(stands_for(kind.name, text) for text in texts)]
-    found = by_name if len(by_name) == 1 else [kind for kind in by_name or rivals if fits(kind, unit)]
+    possible = by_name if any(texts) else rivals
+    found = by_name if len(by_name) == 1 else [kind for kind in possible if fits(kind, unit)]
     if len(found) != 1:
         names, said = " or ".join(each.name for each in rivals), ", ".join(filter(None, [*texts, unit]))
         raise batch.mistake(row, f"{said!r} is not plainly {names}; choose rows with --where")

@@ -140,6 +140,7 @@ class MappedParser:
         self._needs_time = settings.format != "json" or bool(settings.time)
         self._names_time, starts = bool(settings.time), ("", f"{self._paths.values}.")
         self._ignored = tuple(f"{start}{path}." for path in settings.ignore for start in starts)
+        self._counters = unread.Counters()
         self._fields = {
             path: Field(each) if isinstance(each, str) else each
             for path, each in (settings.fields or {}).items()
@@ -241,7 +242,7 @@ class MappedParser:
             own = self._heeded(leaves_of(each, keys))
             stamp = value_at(each, paths.history_time)
             stored.append(_Entry(keys, each, own, StatedUnits(own, device, units), stamp))
-        return self._by_other_times(present, message.received_s), stored
+        return self._by_other_times(device, present, message.received_s), stored
 
     def _heeded(self, leaves: Leaves) -> Leaves:
         if not self._ignored:
@@ -249,22 +250,32 @@ class MappedParser:
         paths = {keys: ".".join(names_in(keys)) + "." for keys in leaves}
         return {keys: leaves[keys] for keys, path in paths.items() if not path.startswith(self._ignored)}
 
-    def _by_other_times(self, entry: _Entry, came_s: float) -> _Entry:
+    def _by_other_times(self, device: str, entry: _Entry, came_s: float) -> _Entry:
         """Unless the settings say where the time is, one in another place is either used or a doubt."""
         if self._names_time or (entry.stamp is not None and not self._paths.port):
             return entry
-        times = unread.times_in(entry.leaves, came_s)
-        stamps = {
-            k: v for k, v in times.items() if k[:-1] in ((), entry.keys) and unread.is_stamp_name(k[-1])
-        }
+        times = unread.times_in(self._counters.without(device, entry.leaves), came_s)
+        times = {keys: each for keys, each in times.items() if not self._dates_other_values(entry, keys)}
+        times_s = {keys: unread.recent_time(each, came_s) for keys, each in times.items()}
+        stamps_s = {times_s[k] for k in times if k[:-1] in ((), entry.keys) and unread.is_stamp_name(k[-1])}
         if self._paths.port:
-            times, due_s, slack_s = stamps, time_in(entry.stamp), max(self._period_s, NETWORK_SLACK_S)
-        elif len(given_s := set(map(time_in, stamps.values()))) == 1 and None not in given_s:
-            return entry._replace(stamp=given_s.pop())
+            due_s, slack_s = time_in(entry.stamp), max(self._period_s, NETWORK_SLACK_S)
+        elif len(stamps_s) == 1 and None not in stamps_s:
+            return entry._replace(stamp=stamps_s.pop())
         else:
             due_s, slack_s = came_s, ARRIVAL_SLACK_S
-        others = (keys for keys, each in times.items() if abs((time_in(each) or 0) - (due_s or 0)) > slack_s)
+        others = (keys for keys, each in times_s.items() if abs((each or 0) - (due_s or 0)) > slack_s)
         return entry._replace(other_time=path_of(next(others, ())))
+
+    def _dates_other_values(self, entry: _Entry, keys: Keys) -> bool:
+        """Whether this time is in an array, or beside a kind's field, apart from the present values."""
+        if keys[: len(entry.keys)] != entry.keys or not (inner := keys[len(entry.keys) : -1]):
+            return False
+        if any(path.startswith(f"{path_of(inner)}.") for path in self._all_fields):
+            return False
+        beside = value_at(entry.values, path_of(inner))
+        in_array = isinstance(beside, list) or len(names_in(inner)) < len(inner)
+        return in_array or any(find(beside, path) for path in self._all_fields)
 
     def _add_entries(
         self,

@@ -10,7 +10,7 @@ from vicinal.core import headings
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
 from vicinal.core.units import SAME, Conversion, conversion_of, fits, is_unit
-from vicinal.gateway.inputs.documents import KEY_CHARACTERS_MAX, Keys, Leaves, path_of
+from vicinal.gateway.inputs.documents import KEY_CHARACTERS_MAX, Keys, Leaves, names_in, path_of
 from vicinal.gateway.inputs.readings import number_in
 
 STATEMENTS_MAX = 256
@@ -20,6 +20,11 @@ _NO_UNIT = re.compile(
     r"|-|none|null|n/a|metric|si|[^/%°^*×]*(?<![\d.,x])(?<!m)(?<!m-)\d+|[0-9a-f:-]{8,}", re.I
 )
 """Says nothing, or names a device, which is called a unit too."""
+_VAGUE = frozenset({"name", "code", "label", "type", "sensor", "engineering", "eng"})
+"""Words that may stand beside "unit" without saying whose it is. The text may then be no unit at all."""
+_NOT_MEASURED = re.compile(r"display|convert|cpu|chip|board")
+_COMMON_CODES = {"GQ": "µg/m³", "GP": "mg/m³", "59": "ppm", "61": "ppb", "P1": "%", "2N": "dB"}
+"""Of UN/CEFACT, which NGSI uses."""
 
 
 class _Claim(IntEnum):
@@ -51,8 +56,14 @@ _subject_of = lru_cache(maxsize=1024)(headings.unit_subject)
 
 
 @lru_cache(maxsize=1024)
-def _in_name(kind: KindSpec, name: str) -> Conversion:
-    return conversion_of(kind, headings.unit_in_name(kind, name) if is_unit(kind.unit) else "")
+def _in_names(kind: KindSpec, *names: str) -> str:
+    """The unit in the nearest of the keys that lead to a value."""
+    for name in reversed(names) if is_unit(kind.unit) else ():
+        unit = headings.unit_in_name(kind, name)
+        # The letter in `channel_f` is none.
+        if len(unit) > 1 or (unit and re.match(r"t_?\d*.$|.*te?mp", name, re.IGNORECASE)):
+            return unit
+    return ""
 
 
 class StatedUnits:
@@ -84,8 +95,12 @@ class StatedUnits:
             for each in part._units
             if (claim := part._claim(each, keys, kind, beside))
         ]
+        if own := _in_names(kind, *names_in(keys)):
+            # A unit in its own name goes before any but one that is stated for this very field.
+            claims = [((_Claim.NAMED, 0), each) for _, each in claims if each.subject == _squashed(keys[-1])]
+            claims.append(((_Claim.NAMED, 0), _Statement(keys, own, 0, "", sure=True)))
         if not claims:
-            return _in_name(kind, str(keys[-1]))
+            return SAME
         best = min(claim for claim, _ in claims)
         first, *others = (each for claim, each in claims if claim == best)
         where = f"which it states under {path_of(first.keys)!r:.60}"
@@ -106,15 +121,19 @@ class StatedUnits:
         distance, fitting = len(keys) - shared, fits(kind, unit.text)
         if not (unit.sure or fitting or is_unit(unit.text)):
             return None
+        doubt = (_Claim.NEARBY, 0) if fitting and conversion_of(kind, unit.text) != SAME else None
         if unit.subject:
-            return (_Claim.NAMED, distance) if self._is_about(unit.subject, own, kind) else None
+            if self._is_about(unit.subject, own, kind):
+                return _Claim.NAMED, distance
+            is_others = unit.subject in self._fields or _NOT_MEASURED.search(unit.subject)
+            return None if is_others or headings.is_other_quantity(kind.name, unit.subject) else doubt
         if within and not _DESCRIPTION.match(name := _squashed(within[-1])):
             if isinstance(within[-1], str) and self._is_about(name, own, kind):
                 return _Claim.NAMED, distance
             if headings.is_other_quantity(kind.name, name) or not all(isinstance(k, str) for k in within):
                 return None
             if name in self._fields or unit.keys[: unit.depth] in self._measurements:
-                return (_Claim.NEARBY, 0) if fitting and conversion_of(kind, unit.text) != SAME else None
+                return doubt
             if not is_unit(unit.text):
                 return None
         if not fitting and any(fits(other, unit.text) for other in beside):
@@ -127,9 +146,7 @@ class StatedUnits:
         if subject in own or ("".join(own).endswith(subject) and subject.endswith(own[-1])):
             return True
         begins = re.compile(re.escape(subject) + r"(?!\d)" * subject[-1].isdigit()).match
-        return subject not in self._fields and (
-            headings.stands_for(kind.name, subject) or bool(begins(own[-1]))
-        )
+        return subject not in self._fields and (bool(begins(kind.name) or begins(own[-1])))
 
     def _check_quantity(self, keys: Keys, kind: KindSpec) -> None:
         """A field such as `value` may hold another quantity in each message."""
@@ -137,17 +154,22 @@ class StatedUnits:
             return
         for at, text in self._texts.items():
             name = path_of(at[len(keys) - 1 :]) if at[: len(keys) - 1] == keys[:-1] else ""
-            says = name.lower() == "type" or (name and headings.names_quantities(name))
-            if says and headings.is_other_quantity(kind.name, text[:KEY_CHARACTERS_MAX]):
+            if name and headings.is_other_quantity(
+                kind.name, headings.stated_quantity(name, text[:KEY_CHARACTERS_MAX])
+            ):
                 raise InputError(f"its {path_of(at)!r:.60} is {text!r:.40}, and not {kind.name}")
 
 
 def _statement(keys: Keys, text: str) -> _Statement | None:
     for depth, key in enumerate(keys):
-        if isinstance(key, str) and (subject := _subject_of(key)) is not None:
+        name = re.sub("(?i)scale$", "_unit", str(key)) if str(key).endswith("cale") and is_unit(text) else key
+        if isinstance(name, str) and (subject := _subject_of(name)) is not None:
+            words = [*subject, *headings.words_of(path_of(keys[depth + 1 :]))]
+            about = "".join(word for word in words if word not in headings.LABELS | _VAGUE)
+            if text.lower() == "imperial":
+                return _Statement(keys, "°F", depth, about or "temperature", sure=True)
+            text = _COMMON_CODES.get(text, text) if "code" in words else text
             if _NO_UNIT.fullmatch(text[:KEY_CHARACTERS_MAX].strip()):
                 return None
-            words = [*subject, *headings.words_of(path_of(keys[depth + 1 :]))]
-            about = "".join(word for word in words if word not in headings.LABELS)
-            return _Statement(keys, text, depth, about, not {"name", "code", "label"}.intersection(words))
+            return _Statement(keys, text, depth, about, sure=_VAGUE.isdisjoint(words))
     return None

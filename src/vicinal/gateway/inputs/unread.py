@@ -1,5 +1,6 @@
 """Finds the times and the readings that a JSON message has where its input's settings do not look."""
 
+import math
 import re
 from collections.abc import Collection, Iterator
 from functools import lru_cache
@@ -7,21 +8,26 @@ from typing import Any
 
 from vicinal.core.headings import VALUE_WORDS, words_of
 from vicinal.core.timing import DAY_S
-from vicinal.gateway.inputs.documents import Keys, Leaves, names_in, path_of
+from vicinal.gateway.inputs.documents import Keys, Leaves, names_in, path_of, time_in
 from vicinal.gateway.inputs.readings import number_in
 
 RECENT_S = 40 * DAY_S
 """A number this close to the present is taken for a time, whatever its name."""
 MODERN_S = 1e9, 4.2e9
+GROWTH_MAX = 0.1
+"""Of a counter, from one message to the next. A clock that is set leaps further."""
+COUNTERS_MAX = 20_000
+_PER_S = 1, 1e3, 1e6, 1e9
 _DATE_OR_HOUR = re.compile(r"\d{4}[-/]\d\d?[-/]\d\d?(?!\d)|\d\d?[-/.]\d\d?[-/.]\d{4}(?!\d)|\d{8}T\d|\d:\d\d")
-_DATE_AND_HOUR = re.compile(r"\d+[-/.]\d+[-/.]\d+[T ,]+\d\d?:\d\d")
+_DATE_AND_HOUR = re.compile(r"(\d+[-/.]\d+[-/.]\d+|[A-Z][a-z]{2} (\d\d?,? )?\d{1,4})[T ,]+\d\d?:\d\d")
+_RUN_TOGETHER = re.compile(r"20\d\d[01]\d[0-3]\d([0-5]\d){1,3}")
 _STAMP = re.compile(r"(unix|utc)?(time|timestamp|ts|datetime|epoch)(utc|s|ms)?")
 _TIMELY = re.compile(
     r"(?<!up)time|date|stamp|epoch|zeit|fecha|heure|(?<![a-z])(t|ts|dt|at|utc|when)(?![a-z])"
 )
 _OTHER_EVENT = re.compile(
-    r"boot|uptime|runtime|zone|install|calibr|firmware|build|version|expir|next|sunrise|sunset|sync|serial"
-    r"|(?<![a-z])(id|sn|fw)(?![a-z])"
+    r"boot|uptime|runtime|time_?zone|started|maint|servic|manufact|install|calibr|firmware|build|version|expir|next|sunrise|sunset|sync|serial"
+    r"|(?<![a-z])(id|sn|fw|bytes|count|counter)(?![a-z])"
 )
 
 
@@ -42,7 +48,31 @@ def _is_time(name: str, value: Any, now_s: float) -> bool:
     if number < MODERN_S[0]:
         return False
     low_s, high_s = MODERN_S if _TIMELY.search(name) else (now_s - RECENT_S, now_s + DAY_S)
-    return any(low_s <= number / per_s <= high_s for per_s in (1, 1e3, 1e4, 1e6, 1e9))
+    run_together = _TIMELY.search(name) and _RUN_TOGETHER.fullmatch(f"{number:.0f}")
+    return bool(run_together) or any(low_s <= number / per_s <= high_s for per_s in _PER_S)
+
+
+def recent_time(value: Any, now_s: float) -> float | None:
+    """The time that a field gives which no setting names. A number that is far from now may be anything."""
+    if (number := number_in(value)) is None:
+        return time_in(value)
+    return next((number / each for each in _PER_S if -RECENT_S <= number / each - now_s <= DAY_S), None)
+
+
+class Counters:
+    """Knows the numbers that look like Unix times only because they have grown, as an uptime does."""
+
+    def __init__(self) -> None:
+        self._last: dict[tuple[str, Keys], float] = {}
+
+    def without(self, device: str, leaves: Leaves) -> Leaves:
+        """Call it with each of a device's messages."""
+        for keys, value in leaves.items():
+            number, last = number_in(value) or 0, self._last.pop((device, keys), math.inf)
+            counts = MODERN_S[0] / 2 <= number < MODERN_S[0] or last <= number <= last * (1 + GROWTH_MAX)
+            if counts and len(self._last) < COUNTERS_MAX:
+                self._last[device, keys] = number
+        return {keys: value for keys, value in leaves.items() if (device, keys) not in self._last}
 
 
 def times_in(leaves: Leaves, now_s: float) -> Leaves:
