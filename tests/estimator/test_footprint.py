@@ -23,6 +23,7 @@ def test_no_source_that_can_hide_exceeds_the_room_of_more_sensors_than_may_miss(
     assert (np.diff(shares.mean(axis=1)) > 0).all()
 
 
+@pytest.mark.usefixtures("_stated_width_only")
 def test_in_a_calm_hole_it_narrows_the_sensors_bounds_and_leaves_the_districts(monkeypatch):
     layout = town(8, 12, kind=Kind.PM25)
     values, dark = weather(layout, 61), hole(layout, 20)

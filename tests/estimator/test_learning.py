@@ -138,7 +138,9 @@ def test_a_sensor_that_has_moved_leaves_its_offset_behind(metres, remembered):
     estimator.restore(taught(layout, values[:30] + 6 * silent).snapshot())
     estimates = estimator.estimate(30, seen(values[30], silent))
     assert judge(layout, estimates, values[30] + 6 * remembered).held.all()
-    assert not judge(layout, estimates, values[30] + 6 * (not remembered)).held.any()
+    likely = replace(estimates, curves=estimates.likely_curves)
+    assert judge(layout, likely, values[30] + 6 * remembered).held.all()
+    assert not judge(layout, likely, values[30] + 6 * (not remembered), 0.999).held.any()
 
 
 def test_a_forgotten_drift_is_not_carried_into_the_estimate():

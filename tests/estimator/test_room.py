@@ -248,17 +248,17 @@ def widest_district(layout, estimates):
 @pytest.mark.parametrize(
     ("kind", "gateways", "of_sensors", "of_districts"),
     [
-        (Kind.TEMPERATURE, 1, 3.4, 0.14),
+        (Kind.TEMPERATURE, 1, 8.1, 0.31),
         (Kind.TEMPERATURE, 12, 5.5, 1.1),
         (Kind.TEMPERATURE, 60, 4.6, 0.73),
-        (Kind.PM25, 1, 1.8, 0.07),
-        (Kind.PM25, 12, 53, 20),
+        (Kind.PM25, 1, 330, 9.0),
+        (Kind.PM25, 12, 115, 20),
         (Kind.PM25, 60, 64, 5.9),
-        (Kind.NOISE, 1, 12, 0.72),
+        (Kind.NOISE, 1, 22, 1.1),
         (Kind.NOISE, 12, 15, 2.0),
         (Kind.NOISE, 60, 4.8, 0.79),
     ],
 )
 def test_widths_with_the_room_do_not_run_away(kind, gateways, of_sensors, of_districts):
-    """The figures are those of 0.3.0. A change that adds over a quarter to one should be a choice."""
+    """A change that adds over a quarter to one of these figures should be a choice."""
     assert (np.array(widths(kind, gateways)) < 1.25 * np.array([of_sensors, of_districts])).all()

@@ -14,6 +14,7 @@ from tests.publisher.test_revision import random_reports
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, reports
 from vicinal.core.configuration import CellConfiguration, Mute, SensorCalibration, SharedSettings
 from vicinal.core.estimates import Reason
+from vicinal.core.events import strength
 from vicinal.core.report import decode_report
 from vicinal.results import codec
 from vicinal.results.block import Cause, View
@@ -150,8 +151,11 @@ def test_one_dead_sensor_leaves_its_district_partial_with_a_bound_that_holds():
         block = publisher.revise(unknown, reports(layout, heard))
         values, kind = district_values(layout, block.summary.districts, 0.9), layout.city.kind[seed]
         assert values.status[kind] == Status.PARTIAL
-        assert values.hi[kind] - values.lo[kind] < 0.1
-        held.append(values.lo[kind] <= truth[layout.city.kind == kind].mean() <= values.hi[kind])
+        likely, spec = district_values(layout, block.summary.districts.likely(), 0.9), layout.kinds[kind]
+        assert likely.hi[kind] - likely.lo[kind] < 0.1
+        room = (strength(spec) + spec.margin / 3) / layout.total_size[kind]
+        assert values.hi[kind] - values.lo[kind] < 0.1 + room
+        held.append(likely.lo[kind] <= truth[layout.city.kind == kind].mean() <= likely.hi[kind])
     assert np.mean(held) >= 0.88
 
 

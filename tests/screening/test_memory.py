@@ -66,12 +66,13 @@ def test_a_suspect_that_falls_silent_stays_one_and_its_district_allows_for_the_f
     assert block.sensors.reason[7] != Reason.KNOWN
     for later in (block, town.revise(town.publish(np.where(town.gateway < 2, np.nan, air), learn=True), air)):
         read, screened = (
-            district_values(town.layout, later.summary.view(view), 0.95)
+            district_values(town.layout, later.summary.view(view), 0.95, likely=True)
             for view in (View.READ, View.SCREENED)
         )
         for still_reads in (12, 900):
             assert read.lo[0] < np.where(faulty, still_reads, air)[town.district == 0].mean() < read.hi[0]
-        assert screened.hi[0] - screened.lo[0] < 0.1
+        assert screened.likely_hi[0] - screened.likely_lo[0] < 0.1
+        assert screened.hi[0] - screened.lo[0] < 0.1 + 330 / np.count_nonzero(town.district == 0)  # A source.
 
 
 def test_a_fault_that_showed_only_once_smoke_came_is_forgotten_whole():

@@ -102,7 +102,7 @@ class Points:
 
     def _batches_for(self, entry: Entry) -> Coalescer[Question, list[Result]]:
         interpolator = self._interpolators(entry.index.layout)
-        fields = interpolator.fields(entry.sensors(View.SCREENED))
+        fields = interpolator.fields(entry.sensors(View.SCREENED), entry.summary.suspects)
 
         async def estimate(asked: list[Question]) -> list[list[Result]]:
             rows = interpolator.rows(fields, interpolator.spots(_positions([spot for spot, _ in asked])))

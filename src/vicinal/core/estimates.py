@@ -50,6 +50,10 @@ class Observations:
     """The heard sensors that are suspect only for standing apart, their means, and since which window."""
     swapped_s: Floats | None = None
     """When each sensor's device was last swapped, or zero. None if none was."""
+    suspect_since: tuple[Ints, Ints] | None = None
+    """The sensors that are suspect and not muted, and since which window."""
+    means: tuple[Ints, Floats, Ints] | None = None
+    """The sensors whose mean over several windows ends with this one, those means, and their lengths."""
 
 
 @dataclass(frozen=True)

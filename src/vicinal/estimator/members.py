@@ -6,6 +6,7 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.channels import is_leq
+from vicinal.core.events import strength
 from vicinal.core.kinds import KindSpec
 from vicinal.core.layout import Layout
 from vicinal.estimator.covariance.transforms import Scale, scale_of
@@ -70,6 +71,11 @@ class Members:
     @property
     def is_leq(self) -> bool:
         return is_leq(self.channel)
+
+    @property
+    def margin(self) -> float:
+        """The kind's, or the stated event's strength if it names none."""
+        return self.spec.margin or strength(self.spec)
 
     @property
     def offset_max(self) -> float:

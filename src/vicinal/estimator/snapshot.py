@@ -11,6 +11,7 @@ from vicinal.core.errors import Damaged
 from vicinal.core.kinds import Transform
 from vicinal.core.layout import Layout
 from vicinal.estimator.intervals.grounds import LONG_AGO
+from vicinal.estimator.intervals.stations import Stations
 from vicinal.estimator.model import KindModel
 from vicinal.estimator.parameters import UNREADABLE, Fitted, SavedArray, adopt, fitted
 from vicinal.estimator.quantity import LeqQuantity
@@ -56,6 +57,9 @@ class Saved(Fitted, kw_only=True):
     )
     """Since when they are applied, `AppliedCalibrations.applied`, and the doubts. Format 3 has no swaps."""
     glimpses: SavedArray | None = None
+    # Releases before level 3 lack these, and pass over them.
+    habits: dict[int, SavedArray] = msgspec.field(default_factory=dict)
+    stations: tuple[SavedArray, SavedArray] | None = None
 
 
 class SavedEstimator(msgspec.Struct):
@@ -83,6 +87,8 @@ def dump(layout: Layout, models: list[KindModel]) -> bytes:
             transform=model.members.spec.transform,
             applied_calibrations=_dump_calibrations(model.applied_calibrations),
             glimpses=SavedArray.of(model.glimpses.sums, "<f4"),
+            habits={hour: SavedArray.of(means, "<f2") for hour, means in model.lasting.habits.hours.items()},
+            stations=_dump_stations(model.lasting.stations),
         )
     return msgspec.msgpack.encode(SavedEstimator(FORMAT, layout.timing.window_s, kinds))
 
@@ -151,6 +157,12 @@ def _load(saved: Saved, layout: Layout, model: KindModel) -> None:
         calibrations.doubt[wanted] = carried(doubt)
     if saved.glimpses:
         model.glimpses.sums[:, wanted] = carried(saved.glimpses)
+    for hour, means in sorted(saved.habits.items()):
+        model.lasting.habits.of_hour(hour)[wanted] = carried(means)
+    if saved.stations:
+        stations, (newest, apart) = model.lasting.stations, saved.stations
+        stations.newest[wanted] = np.maximum(stations.newest[wanted], carried(newest, "<f8"))
+        stations.apart[..., wanted] = np.maximum(stations.apart[..., wanted], carried(apart))
     if saved.lifts and isinstance(last := model.channels[-1], LeqQuantity):
         last.lifts[:, wanted] = carried(saved.lifts)
     adopt(saved, model)
@@ -167,6 +179,12 @@ def _applied(saved: SavedArray) -> Floats:
 
 def _dump_calibrations(calibrations: AppliedCalibrations) -> tuple[int, SavedArray, SavedArray]:
     return calibrations.since, SavedArray.of(calibrations.applied), SavedArray.of(calibrations.doubt, "<f4")
+
+
+def _dump_stations(stations: Stations) -> tuple[SavedArray, SavedArray] | None:
+    if np.isinf(stations.newest).all():
+        return None
+    return SavedArray.of(stations.newest), SavedArray.of(stations.apart, "<f4")
 
 
 def _dump_tracker(tracker: KalmanFilter) -> SavedTracker:

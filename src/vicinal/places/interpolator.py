@@ -11,6 +11,7 @@ import numpy as np
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.channels import limits_of
 from vicinal.core.estimates import Reason
+from vicinal.core.events import strength
 from vicinal.core.kinds import KindSpec
 from vicinal.core.layout import Layout
 from vicinal.core.places import geocentric_m
@@ -19,7 +20,7 @@ from vicinal.estimator.covariance.transforms import ROOT, RootScale, scale_of
 from vicinal.places import unsampled
 from vicinal.places.kriging import Neighbourhoods
 from vicinal.places.surface import RESOLUTION, Network, Surface, summed
-from vicinal.results.block import SensorRows
+from vicinal.results.block import APART, NO_SUSPECTS, SensorRows, Suspects
 from vicinal.results.columns import rounded_up
 from vicinal.results.derived import derived_spots
 
@@ -58,16 +59,23 @@ class Interpolator:
     def spots(self, xyz_m: Floats) -> Spots:
         return {code: network.around(xyz_m) for code, network in self._networks.items()}
 
-    def fields(self, screened: SensorRows) -> list[Field]:
-        """Learns from a block's screened view, in which no suspect is evidence."""
-        fields = []
+    def fields(self, screened: SensorRows, suspects: Suspects = NO_SUSPECTS) -> list[Field]:
+        """Learns from a block's screened view, in which none of its `suspects` is evidence."""
+        fields, read, kept = (
+            [],
+            np.full(len(screened.mean), np.nan, np.float32),
+            np.isin(suspects.cause, APART),
+        )
+        last = suspects.read if suspects.last_read is None else np.fmax(suspects.read, suspects.last_read)
+        read[suspects.row[kept]] = last[kept]
         for channel, rows in self._rows.items():
             spec, sensors = self._layout.kinds[channel], screened.take(rows)
             values = scale_of(spec).forward(
                 np.where(sensors.reason == Reason.KNOWN.value, sensors.mean, np.nan)
             )
             network = self._networks[spec.code]
-            fields.append(Field(spec, network, sensors, Surface.fit(network, values, sensors.count > 0)))
+            surface = Surface.fit(network, values, sensors.count > 0, _apart(spec, read[rows], values))
+            fields.append(Field(spec, network, sensors, surface))
         return fields
 
     def rows(self, fields: list[Field], spots: Spots) -> SensorRows:
@@ -75,6 +83,15 @@ class Interpolator:
         parts = [_rows(field, spots[field.spec.code]) for field in fields]
         parts += derived_spots(self._layout, parts)
         return replace(SensorRows.joined(parts), limits=limits_of(self._layout.kinds))
+
+
+def _apart(spec: KindSpec, read: Floats, values: Floats) -> Floats:
+    """What suspects `read`, on the model's scale, but within the kind's margin of their `values`."""
+    if np.isnan(read).all() or np.isnan(values).all():
+        return read
+    scale, margin = scale_of(spec), spec.margin or strength(spec)
+    usual = scale.backward(np.where(np.isnan(values), np.nanmedian(values), values))
+    return scale.forward(read.clip(usual - margin, usual + margin))
 
 
 def _rows(field: Field, spots: Neighbourhoods) -> SensorRows:

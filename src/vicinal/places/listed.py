@@ -5,7 +5,7 @@ from functools import cached_property
 from vicinal.core.layout import Layout
 from vicinal.core.places import NO_PLACES, Places
 from vicinal.places.interpolator import Interpolator, Spots
-from vicinal.results.block import SensorRows
+from vicinal.results.block import SensorRows, Suspects
 
 
 class ListedPlaces:
@@ -18,8 +18,8 @@ class ListedPlaces:
     def _interpolator(self) -> Interpolator:
         return Interpolator(self._layout)
 
-    def rows(self, places: Places, screened: SensorRows) -> SensorRows:
+    def rows(self, places: Places, screened: SensorRows, suspects: Suspects) -> SensorRows:
         if places is not self._places and places != self._places:
             self._spots = self._interpolator.spots(places.xyz_m)
         self._places = places
-        return self._interpolator.rows(self._interpolator.fields(screened), self._spots)
+        return self._interpolator.rows(self._interpolator.fields(screened, suspects), self._spots)

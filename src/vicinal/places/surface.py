@@ -38,6 +38,13 @@ TAIL_ERRORS_MIN, TAIL_FREEDOM = 5, 8
 """A quantile with fewer errors beyond it is at least that of Student's distribution."""
 WILD_ERRORS, RARE = 2, 0.01
 """With fewer still it is Student's alone: the furthest errors are a wild guide to all but rare misses."""
+TOLERATED = 0.02
+"""The promise lets so many more miss than were asked for."""
+BROKEN = 2
+"""So few suspects are taken to be broken, or one would keep every place of its cell from an all-clear."""
+OUTLYING = 6
+"""Times the median error. Where there are more suspects, a sound sensor so far out is of their sort."""
+RANK_ERRORS, OUTLIER_SLACK = 3, 1.2
 RESOLUTION = 1e-4
 
 
@@ -85,8 +92,12 @@ class Surface:
     """How many sensors' errors it rests on."""
 
     @classmethod
-    def fit(cls, network: Network, values: Floats, heard: Bools) -> "Surface | None":
-        """`values` are NaN where unknown, and estimates where not `heard`. None if they are too few."""
+    def fit(cls, network: Network, values: Floats, heard: Bools, apart: Floats) -> "Surface | None":
+        """`values` are NaN where unknown, and estimates where not `heard`. None if they are too few.
+
+        `apart` has the readings of sensors that are suspect for standing apart, and NaN for the others.
+        They are no evidence of the air around, but a spot may be like theirs.
+        """
         known, hidden = ~np.isnan(values), network.hidden
         values = np.where(known, values, 0).astype(np.float32)
         hidden.use(known)
@@ -97,9 +108,8 @@ class Surface:
             return None
         truth = values[network.sample[chosen]]
         blend = _blend(hidden, values, chosen, truth)
-        mean, variance, scatter = (
-            each[chosen].astype(np.float64) for each in _kriged(hidden, values, blend)[1:]
-        )
+        kriged = _kriged(hidden, values, blend)[1:]
+        mean, variance, scatter = (each[chosen].astype(np.float64) for each in kriged)
         pooled = np.array(POOLED) * max(np.median(scatter), scatter.mean() / 100, RESOLUTION**2)
         sds = np.sqrt(variance * (scatter + pooled[:, None]))
         scores = (truth - mean) / sds
@@ -107,6 +117,12 @@ class Surface:
         reach = max(REACH_MIN, REACH_SLACK * float(np.quantile(hidden.nearest[chosen], REACH_QUANTILE)))
         unit = max(float(np.sqrt(np.mean(scores[best] ** 2))), RESOLUTION)
         quantiles = _quantiles(scores[best] / unit)
+        if len(odd := np.flatnonzero(np.isfinite(apart[network.sample] + hidden.nearest))) > BROKEN:
+            mean, variance, scatter = (each[odd].astype(np.float64) for each in kriged)
+            sd = (unit * np.sqrt(variance * (scatter + pooled[best]))).clip(RESOLUTION)
+            sizes = np.abs(sound := scores[best] / unit)
+            far = np.r_[(apart[network.sample[odd]] - mean) / sd, sound[sizes > OUTLYING * np.median(sizes)]]
+            quantiles = np.maximum(quantiles, _like_outliers(far, len(np.union1d(chosen, odd))))
         return cls(values, known, blend, float(pooled[best]), unit, quantiles, reach, len(chosen))
 
     def at(self, spots: Neighbourhoods) -> tuple[Kriged, Floats]:
@@ -152,6 +168,20 @@ def summed(terms: Floats) -> Floats:
     for term in terms[1:]:
         total += term
     return np.asarray(total)
+
+
+def _like_outliers(scores: Floats, count: int) -> Floats:
+    """(2, KNOTS): the quantiles that these outlying `scores` ask for, among so many hidden sensors.
+
+    Such spots lie far out, so no slack makes up for a sample that holds too few of them by chance. Each
+    rank therefore counts for more, by a few of its standard errors. Ordinary spots need most of the misses.
+    """
+    rank = np.arange(1, len(scores) + 1)
+    spared = np.searchsorted(
+        (rank + RANK_ERRORS * np.sqrt(rank)) / count, (TAILS + 1.5 * TOLERATED) / 2, "right"
+    )
+    ranked = -np.sort(np.append(scores, 0) * [[1], [-1]], axis=1)
+    return np.asarray(OUTLIER_SLACK * ranked[:, spared].clip(0))
 
 
 def _quantiles(scores: Floats) -> Floats:

@@ -10,10 +10,8 @@ from scipy.special import stdtrit
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
 from vicinal.places.kriging import Neighbourhoods
-from vicinal.places.surface import TAIL_FREEDOM, Surface
+from vicinal.places.surface import TAIL_FREEDOM, TOLERATED, Surface
 
-TOLERATED = 0.02
-"""The promise lets so many more miss than were asked for. So 150 sensors need no room."""
 NEAREST, STRETCH = 6, 1.5
 """A bound reaches this much further than the lowest and the highest of so many neighbours."""
 HALF_WIDTH = float(stdtrit(TAIL_FREEDOM, (1 + CONFIDENCE_DEFAULT) / 2))
@@ -21,7 +19,7 @@ HALF_WIDTH = float(stdtrit(TAIL_FREEDOM, (1 + CONFIDENCE_DEFAULT) / 2))
 
 
 def share(surface: Surface) -> float:
-    """The share of spots that may be unlike any sensor, beyond what the promise tolerates."""
+    """The share of spots that may be unlike any sensor, beyond what the promise tolerates. None among 150."""
     return max(3 / surface.hidden - TOLERATED, 0)
 
 

@@ -6,8 +6,10 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
+from vicinal.core.arrays import Floats, Ints
 from vicinal.core.channels import has_leq
 from vicinal.core.configuration import CellConfiguration
+from vicinal.core.layout import Layout
 from vicinal.core.report import Report, error_sds, received_counts
 from vicinal.publisher.observations import GainsAndOffsets
 from vicinal.results.block import Block, PeriodMeans
@@ -32,6 +34,14 @@ def with_means(
     means = PeriodMeans(**{name: column[order[firsts]] for name, column in vars(known).items()})
     version = np.maximum.reduceat(known.version[order], firsts) + (means.version == 0)
     return replace(block, means=replace(means, version=version))
+
+
+def sound_means(block: Block, layout: Layout) -> tuple[Ints, Floats, Ints] | None:
+    """The block's plain means that are not suspect, as `Observations.means` has them."""
+    if (means := block.means) is None:
+        return None
+    kept = (means.row < layout.owned) & ~means.suspect
+    return means.row[kept], means.mean[kept], means.windows[kept]
 
 
 def _means_in(

@@ -32,7 +32,7 @@ from vicinal.publisher.heard import heard_in
 from vicinal.publisher.humidity import corrected
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.limits import with_calibrated_limits
-from vicinal.publisher.means import with_means
+from vicinal.publisher.means import sound_means, with_means
 from vicinal.publisher.observations import Received
 from vicinal.publisher.paces import undecidable
 from vicinal.publisher.parts import add_up
@@ -43,7 +43,7 @@ from vicinal.publisher.sensors import (
 )
 from vicinal.publisher.steps import allow_for_steps, steps_in
 from vicinal.results import codec
-from vicinal.results.block import NO_STANDING, Block, Cause, Parts, SensorRows, Standing, Summary, View
+from vicinal.results.block import APART, NO_STANDING, Block, Cause, Parts, SensorRows, Standing, Summary, View
 from vicinal.results.columns import Column
 from vicinal.results.derived import measured, with_derived
 from vicinal.screening.memory import NEVER, Memory
@@ -53,7 +53,6 @@ from vicinal.screening.variances import absurd_errors
 log = logging.getLogger(__name__)
 
 WARN_S = 600
-APART = Cause.APART, Cause.GATEWAY, Cause.PATCH
 REABSORBED = 3
 """How many of a snapshot's newest windows are absorbed again, since it omits such short-lived state."""
 
@@ -194,7 +193,7 @@ class Publisher:
         places = self.configuration.places
         if not overloaded:
             with self._guard("estimator", block.summary.window):
-                return self.places.rows(places, block.view(View.SCREENED))
+                return self.places.rows(places, block.view(View.SCREENED), block.summary.suspects)
         reason = Reason.OVERLOADED if overloaded else Reason.FAILED
         return SensorRows.unknown(
             len(places) * len(self.layout.place_channels), reason, limits_of(self.layout.kinds)
@@ -233,7 +232,8 @@ class Publisher:
         _mark(received, block.standing)
         with self._guard("estimator", window):
             self._forget(window, block.standing)
-            self.estimator.observe(window, self._observations(window, received, block.standing))
+            seen = self._observations(window, received, block.standing)
+            self.estimator.observe(window, replace(seen, means=sound_means(block, self.layout)))
         with self._guard("screen", window):
             made_up = received.made_up[self.layout.city.gateway]
             self.screen.memory.observe(window, received.mean, block.standing, made_up)
@@ -373,6 +373,8 @@ class Publisher:
         kept = np.isin(standing.cause, APART) & (received.count[standing.sensor] > 0)
         apart = standing.sensor[kept], received.mean[standing.sensor[kept]], standing.since[kept]
         seen, swapped_s = received.trusted().observations(), self.configuration.swapped_s(window)
+        unmuted = (standing.cause > 0) & (standing.cause != Cause.MUTED)
+        seen = replace(seen, suspect_since=(standing.sensor[unmuted], standing.since[unmuted]))
         return replace(seen, faulty=faulty, calibration=calibration, apart=apart, swapped_s=swapped_s)
 
     def _estimate(

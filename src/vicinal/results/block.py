@@ -46,6 +46,10 @@ class Cause(IntEnum):
     """It sends a number that stands for no reading, such as 6553.5, or has leapt to a dead sensor's."""
 
 
+APART = Cause.APART, Cause.GATEWAY, Cause.PATCH
+"""The causes of a sensor that may be right about its own spot."""
+
+
 class Doubt(IntEnum):
     """Why a reading that is believed cannot open an alert. The numbers are stored, so they never change."""
 

@@ -9,7 +9,7 @@ witnesses has. What they strayed in as long a time before the outage is left out
 
 import numpy as np
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.spread import CONFIDENCES, KNOTS, normal_half_width
 from vicinal.estimator.columnwise import sums_over
 from vicinal.estimator.covariance.geometry import Geometry, distinct
@@ -70,11 +70,12 @@ def like_suspects(
     values: Floats,
     field: PosteriorField,
     apart: tuple[Ints, Floats, Ints],
+    sound: Bools,
 ) -> Floats:
     """(KNOTS, targets): how far each may have strayed, by the sensors that have turned suspect since.
 
     Those that stray furthest are screened out, and have no history. Each counts for at most its kind's
-    margin, and not for a target that has no past, such as a suspect itself. `apart` is as in `Observations`.
+    margin, and only for `sound` targets. `apart` is as in `Observations`.
     """
     sensors, read, since = apart
     _, odd, mine = np.intersect1d(members.sensors, sensors, assume_unique=True, return_indices=True)
@@ -84,9 +85,11 @@ def like_suspects(
     around = values[nearest(geometry.tree, live, geometry.sites.xy[odd], BESIDE)[1]].mean(axis=1)
     usual = scale.backward(around)
     sizes = np.abs(scale.forward(read[mine].clip(usual - margin, usual + margin)) - around)
-    ages, span = np.unique(np.where(np.isfinite(field.age), field.age, -1), return_inverse=True)
+    ages, span = np.unique(np.where(sound, field.age, -1), return_inverse=True)
     # Every other live sensor has strayed by nothing, so a quantile is of a rank from the top.
-    ranked = -np.sort(-np.column_stack([sizes * (window - since[mine] <= ages[:, None]), 0 * ages]), axis=1)
+    ranked = -np.sort(
+        -np.column_stack([sizes * (window - since[mine] <= ages[:, None]), np.zeros(len(ages))]), axis=1
+    )
     rank = ((1 - QUANTILES) * (len(live) + len(odd))).astype(int)
     return np.asarray(ranked[:, rank.clip(0, len(odd))].T[:, span])
 

@@ -74,6 +74,9 @@ class PosteriorField:
     """What `intervals.witnesses` has found. A hold-out has none."""
     sides: Floats | None = None
     """What `intervals.edges` has found. A hold-out has none."""
+    least: Floats | None = None
+    likely_least: Floats | None = None
+    """What `intervals.lasting` has found, for the bound and for the likely range."""
 
     def widened(self, factor: float) -> "PosteriorField":
         """A copy with every variance times `factor`."""

@@ -11,30 +11,30 @@ Where n is only a few, such averages mislead. A source may stand on one sensor, 
 or touch a clump of them. So the misses that the run can afford are counted, and a sensor gets what a source
 can add to one more than that many around it. In a large hole among sensors far apart, that is nothing.
 
+`plume.narrow` has the room for narrower sources. Where `plume.excess` finds a stronger one, S goes by that.
+
 A *front* enters from land that has no sensors, and reaches those outside the live ones' hull first. Each is
 off for as long as the front takes from there to the hull, which counts for less as the outage lasts.
 """
 
-from dataclasses import dataclass
-
 import numpy as np
 
-from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.arrays import Floats, Ints
 from vicinal.core.events import FRONT, has_fronts, strength
 from vicinal.core.kinds import KindSpec
 from vicinal.core.spread import CONFIDENCES
-from vicinal.estimator.covariance.geometry import Geometry, shallow_tree
+from vicinal.estimator.covariance.geometry import shallow_tree
 from vicinal.estimator.covariance.transforms import NEPERS_PER_DB
-from vicinal.estimator.kriging.neighbourhoods import nearest
 from vicinal.estimator.members import Members
-from vicinal.estimator.plume import footprint
+from vicinal.estimator.plume import footprint, narrow
+from vicinal.estimator.plume.exposure import Exposure
 
 MISSES = (1 - np.array(CONFIDENCES)[:, None]).clip(0, 0.2)
 """(KNOTS, 1): α. At low confidences, calm weather needs the rest."""
 LONE_MISSES = np.array([0.1, 0.08, 0.05, 0.025, 0.01, 0.001])
 """α among sensors far apart. Part of the room is no use there, so each must do up to the next confidence."""
-FEW, COUNTED_MAX, LONE_SLACK = 4, 32, 1.1
-"""Sensors stand far apart if n is under the first. Their room is in quadrature with their usual error."""
+COUNTED_MAX, LONE_SLACK = 32, 1.1
+"""The room of sensors that stand far apart is in quadrature with their usual error."""
 DISTRICTS_WHOLE = 100
 """With fewer sensors silent, and these not close together, a district is too much of the run to miss."""
 HIDDEN = {"root": 100.0, "linear": 14.0}
@@ -51,107 +51,8 @@ DISTRICT_SHARE = 0.7
 RISE_S = 120
 FRONT_M_S, FRONT_WIDTH_M = 2.0, 150
 """Its speed, and the distance over which it takes its step."""
-DIRECTIONS = np.exp(2j * np.pi * np.arange(128) / 128)
-
-
-@dataclass(frozen=True)
-class Exposure:
-    """What could go unseen at each target."""
-
-    dark_s: Floats
-    """Since any sensor of its cluster was heard, or since it was itself, unless sensors stand close."""
-    overdue_s: Floats
-    """The part of that which is more than its usual pause."""
-    xy_m: Floats
-    depth_m: Floats
-    deepest_m: Floats
-    """The greatest depth around it."""
-    outside_m: Floats
-    """How far it lies beyond the live sensors' hull."""
-    fringe_m: Floats
-    """The same, but in a small hole from the live clusters' middles.
-
-    A front has passed those before it is believed, and the few silent sensors beside are much of the run.
-    """
-    touched: Floats
-    """n"""
-    rim: Floats
-    """The most that the live sensors point to around it, as in `plume.margin`."""
-    lone: Bools
-    """Whether sensors stand far apart there."""
-    spaced: Bools
-    """Whether they do, or the network is at least not `is_close`, or is small and has a suspect there."""
-    reached: Bools
-    """Whether it is a suspect that a source on a silent sensor would reach, unless sensors stand close."""
-    may_hide: bool
-    """False if a source is wider than the whole network, and so is seen by every live sensor."""
-
-    @classmethod
-    def of(
-        cls,
-        geometry: Geometry,
-        width_m: float,
-        dark_s: Floats,
-        targets: Ints,
-        depth: Floats,
-        rim: Floats,
-        overdue_s: Floats,
-        blind: bool,
-    ) -> "Exposure":
-        """`dark_s` has an entry for each sensor, and is zero for a live one.
-
-        `rim` is `blind` if too few live sensors stand around the hole to point to anything.
-        """
-        count, home = len(geometry.clusters), geometry.cluster[targets]
-        dark, unit_m = geometry.mostly(np.flatnonzero(dark_s)), geometry.cluster_spacing * geometry.spacing_m
-        close, (beside, reached) = is_close(geometry, width_m), np.zeros((2, len(targets)), bool)
-        if not (close and geometry.clustered):
-            # A sensor may be far from the others of its live cluster. And the few that a source reaches pass
-            # for faulty, so they show nothing at the rim.
-            live = dark_s == 0
-            live[targets] = False
-            heard, xy = np.flatnonzero(live), geometry.sites.xy[targets]
-            silent, reach = dark_s[targets] > 0, min(2 * width_m / geometry.spacing_m, geometry.span)
-            to_live, to_suspect, to_silent = (
-                nearest(geometry.tree, some, xy, 1)[0].min(axis=1, initial=geometry.span)
-                for some in (heard, targets[~silent], targets[silent])
-            )
-            depth = np.maximum(depth, to_live / geometry.cluster_spacing)
-            beside, reached = silent & (to_suspect < reach), ~silent & (to_silent < reach)
-            rim = np.where(beside | (blind and not close), np.inf, rim)
-        since_s, (deepest, shown) = np.full(count, np.inf), np.zeros((2, count))
-        np.minimum.at(since_s, geometry.cluster, dark_s)
-        np.maximum.at(deepest, home, depth)
-        np.maximum.at(shown, home, rim)
-        toward = np.array([DIRECTIONS.real, DIRECTIONS.imag], np.float32) * geometry.spacing_m
-        hull = (geometry.clusters.xy[~dark] @ toward).max(axis=0, initial=-1e6)
-        # A cluster reaches beyond its middle. But the first lone sensors that a front meets pass for faulty.
-        edge_m = unit_m / 2 if geometry.clustered else -unit_m
-        outside_m = (geometry.sites.xy[targets] @ toward - (hull + edge_m)).max(axis=1)
-        small = np.count_nonzero(dark_s) < TRACED_MIN
-        touched = 2 * np.pi * width_m**2 * geometry.cluster_size[home] / unit_m**2
-        spaced = (touched < FEW) | (not close) | beside
-        dark_s = np.where(spaced, dark_s[targets], since_s[home])
-        return cls(
-            dark_s,
-            np.minimum(dark_s, overdue_s),
-            geometry.sites.xy[targets] * geometry.spacing_m,
-            depth * unit_m,
-            deepest[geometry.beside].max(axis=1)[home] * unit_m,
-            outside_m.clip(0),
-            (outside_m + small * dark[home] * max(edge_m, 0)).clip(0),
-            touched,
-            shown[geometry.beside].max(axis=1)[home],
-            touched < FEW,
-            spaced,
-            reached,
-            geometry.span * geometry.spacing_m >= width_m,
-        )
-
-
-def is_close(geometry: Geometry, width_m: float) -> bool:
-    """Whether live sensors see nearly all of a source that stands on a lone silent one."""
-    return geometry.spacing_m <= width_m / 2
+GREATER, SPREAD = 5, 1.2
+"""Times a rise on the rim of over the stated strength: the source's peak, and what may be just inside."""
 
 
 def room(members: Members, exposure: Exposure, district: Ints, dark: float) -> tuple[Floats, Floats]:
@@ -163,6 +64,20 @@ def room(members: Members, exposure: Exposure, district: Ints, dark: float) -> t
     of_sensors, of_districts = (np.zeros((2, len(MISSES), n)) for n in (len(district), district.max() + 1))
     if exposure.may_hide:
         of_sensors[1], of_districts[1] = _source(members, exposure, district, dark)
+    if strength(spec) and (narrower := _narrow(members, exposure, district, dark)):
+        for own, wider in zip((of_sensors[1], of_districts[1]), narrower, strict=True):
+            np.maximum(own, wider, out=own)
+    # A plume thins on its way out, so it may be the thicker the deeper it lies.
+    thicker = (SPREAD + exposure.depth_m / spec.source_width_m).clip(0, GREATER)
+    anywhere = thicker * exposure.shown * _grown(exposure.overdue_s)
+    np.maximum(of_sensors[1], anywhere, out=of_sensors[1])
+    np.maximum(of_districts[1], np.bincount(district, anywhere), out=of_districts[1])
+    sizes, silent = np.bincount(district), np.bincount(district, exposure.sight.silent)
+    if _are_few(exposure):
+        # Suspects are published as they read, and take their share of the district's bound with them.
+        of_districts[1] *= sizes / np.where(silent > 0, silent, sizes)
+    if members.is_leq:
+        of_districts[1] = np.log1p(of_districts[1] / sizes) / NEPERS_PER_DB
     if has_fronts(spec) and exposure.fringe_m.any():
         of_sensors = np.maximum(of_sensors, _front(exposure, exposure.fringe_m, exposure.dark_s, spec.source))
         step = _front(exposure, exposure.outside_m, exposure.overdue_s, spec.source)
@@ -171,9 +86,11 @@ def room(members: Members, exposure: Exposure, district: Ints, dark: float) -> t
 
 
 def _source(members: Members, exposure: Exposure, district: Ints, dark: float) -> tuple[Floats, Floats]:
-    """(KNOTS, targets) and (KNOTS, districts), on the upper side."""
+    """(KNOTS, targets) and (KNOTS, districts), on the upper side. That of a district's Leq is in energy."""
     spec, sizes = members.spec, np.bincount(district)
-    width_m, peak = spec.source_width_m, strength(spec)
+    width_m, peak = spec.source_width_m, np.maximum(strength(spec), GREATER * exposure.shown)
+    published = exposure.sight.published
+    unseen = int(np.count_nonzero(exposure.dark_s * published))
     # The source lies as deep as it must to hide, or else as deep as it can.
     alarm = 1 if spec.has_leq else (exposure.rim / (ALARM * spec.source)).clip(exposure.lone, 1)
     hides_m = width_m * _hiding_depth(spec, alarm)
@@ -182,34 +99,66 @@ def _source(members: Members, exposure: Exposure, district: Ints, dark: float) -
     # Live sensors pass some of it on, unless they are far off, few or set aside.
     followed = 0 if spec.has_leq else ~(exposure.lone | np.isinf(exposure.rim)) / HIDDEN[spec.transform]
     full = peak * (np.exp(-fading / (2 * width_m**2)) - followed).clip(0)
-    most = full * (exposure.dark_s / RISE_S).clip(0, 1)
+    most = full * _grown(exposure.dark_s)
     touched, lone = exposure.touched.clip(1), np.flatnonzero(exposure.lone)
     # Where sensors are not close, a source may stand on one. And a suspect is published as it read.
-    spared = np.where(exposure.spaced, MISSES * np.count_nonzero(exposure.dark_s) - 1, MISSES * len(district))
+    spared = np.where(exposure.spaced, MISSES * unseen - 1, MISSES * published.sum())
     of_sensors = np.minimum(most, peak * np.exp(-spared.clip(0) / touched))
     if TRACED_MIN <= np.count_nonzero(exposure.dark_s) <= TRACED_MAX and not exposure.spaced.all():
-        traced = (TRACED_SLACK * (_traced(spec, exposure) - followed)).clip(
-            0, (exposure.dark_s / RISE_S).clip(0, 1)
+        traced = (TRACED_SLACK * (_traced(spec, exposure, unseen) - followed)).clip(
+            0, _grown(exposure.dark_s)
         )
         np.copyto(of_sensors[:TRACED_KNOTS], peak * traced, where=~exposure.spaced)
         of_sensors = np.maximum.accumulate(of_sensors)
     if len(lone):
-        shares, clump = _clumps(exposure.xy_m / width_m, lone)
-        of_sensors[:, lone] = LONE_SLACK * np.minimum(most[lone], peak * shares)
+        shares, clump = _clumps(exposure.xy_m / width_m, lone, published.sum())
+        of_sensors[:, lone] = LONE_SLACK * np.minimum(most[lone], peak[lone] * shares)
         touched[lone] = np.maximum(touched[lone], clump)
 
-    few = len(district) < DISTRICTS_WHOLE
-    most = np.where(few & exposure.lone, most, full * (exposure.overdue_s / RISE_S).clip(0, 1))
+    few = _are_few(exposure)
+    most = np.where(few & exposure.lone, most, full * _grown(exposure.overdue_s))
     top = np.expm1(NEPERS_PER_DB * most) if members.is_leq else most
     usual = top / (1 + 0.6 * NEPERS_PER_DB * most) if members.is_leq else most
     gain, whole = np.where(few & exposure.spaced, top, usual), np.zeros(len(sizes))
     np.maximum.at(whole, district, np.maximum(usual * touched, gain))
-    share = np.exp(-MISSES * dark) * (DISTRICT_SHARE if spec.source else 1)
-    share = np.where(np.bincount(district, few & exposure.spaced) > 0, LONE_SLACK, share)
-    added = share * np.minimum(whole, np.bincount(district, gain))
-    # Suspects are published as they read, and take their share of the district's bound with them.
-    added *= sizes / (sizes - np.bincount(district, few & exposure.reached)).clip(1)
-    return of_sensors, np.log1p(added / sizes) / NEPERS_PER_DB if members.is_leq else added
+    share = np.where(
+        np.bincount(district, few & exposure.spaced) > 0, LONE_SLACK, _district_share(spec, dark)
+    )
+    return of_sensors, share * np.minimum(whole, np.bincount(district, gain))
+
+
+def _narrow(
+    members: Members, exposure: Exposure, district: Ints, dark: float
+) -> tuple[Floats, Floats] | None:
+    """As `_source`, for the narrower ones. None if every target is only between its readings."""
+    spec, grown = members.spec, _grown(np.maximum(exposure.dark_s, exposure.own_s))
+    if not len(some := np.flatnonzero(grown)):
+        return None
+    hides = np.broadcast_to(_hiding_depth(spec, _traced_alarm(spec, exposure)), len(district))[some]
+    # In a larger outage, `_source` alone serves where the stated width can hide.
+    shallow_m = exposure.depth_m[some] * (exposure.depth_m[some] < hides * spec.source_width_m)
+    away_m = exposure.witnessed_m(some) if _are_few(exposure) else shallow_m
+    added = narrow.traces(exposure.xy_m[some], district[some], away_m, hides, spec.source_width_m)
+    of_sensors = np.zeros((len(MISSES), len(district)))
+    of_sensors[:, some] = narrow.shares(added, exposure.sight.published.sum())
+    added *= strength(spec) * _grown(exposure.own_s[some])
+    gain = np.expm1(NEPERS_PER_DB * added) if members.is_leq else added
+    whole = (gain @ (district[some, None] == np.arange(district.max() + 1))).max(axis=0)
+    share = LONE_SLACK if _are_few(exposure) else _district_share(spec, dark)
+    return LONE_SLACK * strength(spec) * grown * of_sensors, share * whole
+
+
+def _are_few(exposure: Exposure) -> bool:
+    return bool(exposure.sight.published.sum() < DISTRICTS_WHOLE)
+
+
+def _district_share(spec: KindSpec, dark: float) -> Floats:
+    return np.asarray(np.exp(-MISSES * dark) * (DISTRICT_SHARE if spec.source else 1))
+
+
+def _grown(dark_s: Floats) -> Floats:
+    """The share of its peak that a source can have reached unseen."""
+    return np.asarray((dark_s / RISE_S).clip(0, 1))
 
 
 def _hiding_depth(spec: KindSpec, alarm: Floats | float) -> Floats:
@@ -217,15 +166,18 @@ def _hiding_depth(spec: KindSpec, alarm: Floats | float) -> Floats:
     return np.asarray(np.sqrt(2 * (alarm * np.log(SHOWN) + (1 - alarm) * np.log(HIDDEN[spec.transform]))))
 
 
-def _traced(spec: KindSpec, exposure: Exposure) -> Floats:
+def _traced_alarm(spec: KindSpec, exposure: Exposure) -> Floats | float:
+    return 1 if spec.has_leq else (exposure.rim / (TRACED_ALARM * spec.source)).clip(exposure.lone, 1) ** 2
+
+
+def _traced(spec: KindSpec, exposure: Exposure, unseen: int) -> Floats:
     """(TRACED_KNOTS, targets): shares of S."""
-    alarm = 1 if spec.has_leq else (exposure.rim / (TRACED_ALARM * spec.source)).clip(exposure.lone, 1) ** 2
-    spared = (MISSES[:TRACED_KNOTS, 0] * np.count_nonzero(exposure.dark_s)).astype(int)
+    spared = (MISSES[:TRACED_KNOTS, 0] * unseen).astype(int)
     xy, depth = exposure.xy_m / spec.source_width_m, exposure.depth_m / spec.source_width_m
-    return footprint.shares(xy, depth, _hiding_depth(spec, alarm), spared)
+    return footprint.shares(xy, depth, _hiding_depth(spec, _traced_alarm(spec, exposure)), spared)
 
 
-def _clumps(xy: Floats, lone: Ints) -> tuple[Floats, Floats]:
+def _clumps(xy: Floats, lone: Ints, published: int) -> tuple[Floats, Floats]:
     """For the `lone` targets: the share of S that each needs, (KNOTS, lone), and the n of a source on it.
 
     `xy` has all targets' places, in units of σ.
@@ -233,7 +185,7 @@ def _clumps(xy: Floats, lone: Ints) -> tuple[Floats, Floats]:
     count = min(len(xy), COUNTED_MAX + 1)
     away, near = shallow_tree(xy).query(xy[lone], range(1, count + 1))
     shares = np.zeros((len(LONE_MISSES), len(xy)))
-    for share, spared in zip(shares, (LONE_MISSES * len(xy)).astype(int).clip(0, count - 1), strict=True):
+    for share, spared in zip(shares, (LONE_MISSES * published).astype(int).clip(0, count - 1), strict=True):
         # The worst place for a source is halfway between two sensors, but on the middle one of many.
         added = np.exp(-0.5 * away[:, spared] ** 2 * spared / (spared + 3))
         np.maximum.at(share, near[:, : spared + 1], added[:, None])
@@ -244,5 +196,8 @@ def _front(exposure: Exposure, outside_m: Floats, dark_s: Floats, source: float)
     """(KNOTS, targets), on either side."""
     ahead_s = np.minimum(outside_m / FRONT_M_S, dark_s)
     misses = LONE_MISSES[:, None] if exposure.lone.any() else MISSES
-    needed = (2 - 2 * misses * dark_s.sum() / max(ahead_s.sum(), 1)).clip(0, 1)
+    lasted_s, off_s = (
+        np.minimum(each, exposure.run_s) @ exposure.sight.published for each in (dark_s, ahead_s)
+    )
+    needed = (2 - 2 * misses * lasted_s / max(off_s, 1)).clip(0, 1)
     return np.asarray(FRONT * source * needed * (ahead_s * FRONT_M_S / FRONT_WIDTH_M).clip(0, 1))

@@ -10,13 +10,14 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.events import has_fronts, strength
+from vicinal.core.events import strength
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import SPAN_MAX, History
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
+from vicinal.estimator.plume import excess
+from vicinal.estimator.plume.exposure import Exposure, Sight
 from vicinal.estimator.plume.margin import RIM, Margin, PlumeRisk, has_rims
-from vicinal.estimator.plume.room import FRONT_WIDTH_M, Exposure
 from vicinal.estimator.plume.smoke import Smoke
 
 SLOW, PAUSE_MAX_S = 1.5, 300
@@ -30,9 +31,7 @@ class UnseenEvents:
     def __init__(self, members: Members, geometry: Geometry, history: History, window_s: int) -> None:
         self._members, self._geometry, self._window_s = members, geometry, window_s
         spec = members.spec
-        span_m = geometry.span * geometry.spacing_m
-        hides = strength(spec) > 0 and span_m >= spec.source_width_m
-        self._has_room = hides or (has_fronts(spec) and span_m >= FRONT_WIDTH_M / 2)
+        self._has_room, hides = strength(spec) > 0, geometry.span * geometry.spacing_m >= spec.source_width_m
         has_plumes = hides and spec.source and has_rims(geometry)
         self.margin = Margin(members, geometry, history, window_s) if has_plumes else None
         self._history = history
@@ -46,16 +45,21 @@ class UnseenEvents:
             np.copyto(self._pauses_s, pauses_s, where=heard & (age < SPAN_MAX))
 
     def risk(
-        self, window: int, values: Floats, age: Floats, field: PosteriorField, wind_m_s: complex, smoke: Smoke
+        self,
+        window: int,
+        values: Floats,
+        sight: Sight,
+        field: PosteriorField,
+        wind_m_s: complex,
+        smoke: Smoke,
     ) -> PlumeRisk:
-        """`age` is zero for a sensor that is heard, even if it is suspect."""
-        members, targets, dark_s = self._members, field.targets, age * self._window_s
+        members, targets, dark_s = self._members, field.targets, sight.age * self._window_s
         districts, district = np.unique(members.district[targets], return_inverse=True)
         risk = PlumeRisk.none(len(targets), len(districts))
         if not self._has_room:
             return risk
-        pause_s = self._usual_pauses_s(window, targets, age[targets])
-        overdue_s = (dark_s[targets] - SLOW * pause_s).clip(0)
+        pause_s = self._usual_pauses_s(window, targets, sight.age[targets])
+        overdue_s = (sight.awaited * self._window_s - SLOW * pause_s).clip(0)
         if self.margin:
             estimate = members.scale.backward(field.mean)
             risk = self.margin.risk(window, values, dark_s, wind_m_s, targets, estimate, district)
@@ -65,9 +69,13 @@ class UnseenEvents:
             )
             risk = replace(risk, districts=risk.districts * counted[:, None])
         width_m, rim = members.spec.source_width_m, risk.sensors[:, RIM]
-        exposure = Exposure.of(
-            self._geometry, width_m, dark_s, targets, field.depth, rim, overdue_s, risk.blind
+        geometry, history = self._geometry, self._history
+        shown = excess.shown(
+            members, geometry, history, sight.read, targets, geometry.mostly(np.flatnonzero(dark_s))
         )
+        run_s = (window + 1 - min(history.edges, default=window)) * self._window_s
+        given = targets, field.depth, rim, overdue_s, risk.blind, shown, run_s
+        exposure = Exposure.of(geometry, width_m, sight, self._window_s, *given)
         return replace(risk, exposure=exposure)
 
     def _usual_pauses_s(self, window: int, targets: Ints, age: Floats) -> Floats:

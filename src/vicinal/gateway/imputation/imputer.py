@@ -29,6 +29,10 @@ FLAT_PER_MOVING = 3
 """In a hold-out. Sensors at a floor are imputed without error, and would hide the others' errors."""
 ENERGY_SDS_MAX = 1.5
 """How far a gap's energy may lie from that of its expected level, in deviations of that level."""
+SHARED = 0.7
+"""The share of a gateway's sensors that must lack a reading for the gap to be a shared one."""
+SHARED_SCORED = 3
+"""So many sensors' errors count from a gap that all share, since they are much the same."""
 LEAP_SCALES = 3.0
 """A sensor whose range in a window is over this many times what its scale allows has left its usual state."""
 
@@ -54,6 +58,13 @@ def prior_step(kind: KindSpec) -> float:
     return PRIOR_LEQ_DB if kind.has_leq else PRIOR_PER_LEAP * least_leap(kind)
 
 
+def shared_gaps(series: Floats) -> Bools:
+    """The instants that most of the sensors lack, and at least two. Silent sensors do not count."""
+    missing = np.isnan(series)
+    missing = missing[~missing[:, CONTEXT:].all(axis=1)]
+    return np.asarray(missing.sum(axis=0) >= max(SHARED * len(missing), 2))
+
+
 class Imputer:
     """Fills in the missing readings of one kind. `learn` must come first.
 
@@ -65,6 +76,8 @@ class Imputer:
         prior = prior_step(kind)
         self._prior, self._scale_min = prior * period_s**0.3, prior * SCALE_MIN_PER_PRIOR
         self.calibration, self.leq_calibration = Calibration(), Calibration()
+        self.shared_calibrations = Calibration(), Calibration()
+        """The same two for gaps that most siblings share, and so cannot fill."""
         self._model: Model
         self._conditioner: Conditioner | None = None
 
@@ -79,14 +92,17 @@ class Imputer:
         wanted[:, :CONTEXT] = False
         wanted[wanted[:, CONTEXT:].all(axis=1)] = False
         raw = self._estimate(series, wanted, suspect)
-        factors = np.maximum(self.calibration.factor, self._model.least_factor[raw.rows])
+        floor = leq_floor = self._model.least_factor[raw.rows]
+        if (shared := (wanted[raw.rows] & shared_gaps(series)).any(axis=1)).any():
+            floor, leq_floor = (np.maximum(floor, shared * each.factor) for each in self.shared_calibrations)
+        factors = np.maximum(self.calibration.factor, floor)
         covariance = raw.covariance * factors * factors[:, None]
         missed, leq_sds = wanted[raw.rows].sum(axis=1), raw.leq_sds
         least = self._model.unexplained[raw.rows] * missed / (self._readings * (self._readings - missed))
         np.fill_diagonal(covariance, np.maximum(covariance.diagonal(), least))
         if self._kind.has_leq:
             factor = self.leq_calibration.factor * (1 if self._conditioner else LONG_WINDOW_LEQ_SLACK)
-            leq_sds = leq_sds * np.maximum(factor, self._model.least_factor[raw.rows])
+            leq_sds = leq_sds * np.maximum(factor, leq_floor)
             leq_sds = np.maximum(leq_sds, np.maximum(np.sqrt(least), raw.least_leq_sds))
         if rejected is not None and rejected[raw.rows].any():
             # Those that got through are a biased sample, and all such sensors are biased the same way.
@@ -98,7 +114,10 @@ class Imputer:
         return Imputed(raw.rows, raw.means, covariance, raw.leqs, leq_sds)
 
     def cross_validate(self, series: Floats, gaps: Bools, suspect: Bools) -> None:
-        """Hides received readings where `gaps`, which has the shape of `series`, and scores the estimates."""
+        """Hides received readings where `gaps`, and scores the estimates.
+
+        `gaps` has the shape of `series`, or is one row that all the sensors share.
+        """
         hidden = np.where(gaps, np.nan, series)
         wanted = gaps & (series == series)
         wanted[:, :CONTEXT] = False
@@ -112,10 +131,13 @@ class Imputer:
         heard = truth == truth
         counts = heard.sum(axis=1)
         means = np.where(heard, truth, 0).sum(axis=1) / counts
-        self.calibration.add((means - raw.means) / np.sqrt(raw.covariance.diagonal()))
+        plain, leq, scored = self.calibration, self.leq_calibration, slice(None)
+        if gaps.ndim == 1:
+            (plain, leq), scored = self.shared_calibrations, slice(0, None, -(-len(means) // SHARED_SCORED))
+        plain.add(((means - raw.means) / np.sqrt(raw.covariance.diagonal()))[scored])
         if self._kind.has_leq:
             leqs = np.log(np.where(heard, np.exp(truth * NEPERS_PER_DB), 0).sum(axis=1) / counts)
-            self.leq_calibration.add((leqs / NEPERS_PER_DB - raw.leqs) / raw.leq_sds)
+            leq.add(((leqs / NEPERS_PER_DB - raw.leqs) / raw.leq_sds)[scored])
 
     def _scales_now(self, series: Floats, rows: Ints) -> Floats:
         """The model's scales, raised toward the largest of `rows` for far quieter sensors that leap.

@@ -6,7 +6,7 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.gateway.imputation.history import History
-from vicinal.gateway.imputation.imputer import CONTEXT, Imputer
+from vicinal.gateway.imputation.imputer import CONTEXT, Imputer, shared_gaps
 
 REFIT_READINGS = 400
 STALE_READINGS = 1200
@@ -26,9 +26,28 @@ class Trainer:
         self._random = random.Random(seed)
         self._fitted_at = self._uses = 0
         self._gaps: list[Bools] = []
+        self._shared_at = self._shared_uses = 0
 
     def prepare(self, series: Floats, suspect: Bools) -> None:
         """Refits and cross-validates the model if that is due. Call it before imputing `series`."""
+        self._prepare_for_own_gaps(series, suspect)
+        if (shared := shared_gaps(series))[CONTEXT:].any():
+            self._prepare_for_shared_gaps(shared)
+
+    def _prepare_for_shared_gaps(self, gaps: Bools) -> None:
+        """Hides the same readings in earlier windows: in several at first, and then now and again in one."""
+        span, size = len(gaps), len(gaps) - CONTEXT
+        self._shared_uses += 1
+        young = len(self.imputer.shared_calibrations[0].errors) < ERRORS_WANTED
+        if not young and self._shared_uses * size < HOLD_OUT_READINGS // 2:
+            return
+        recent, fresh = self._history.recent(self._rows), self._history.added - self._shared_at
+        self._shared_uses, self._shared_at = 0, self._history.added
+        starts = range(recent.shape[1] - span - size, -1, -size)
+        for start in starts[: min(fresh, HOLD_OUTS_AT_ONCE_MAX if young else 1)]:
+            self.imputer.cross_validate(recent[:, start : start + span], gaps, np.zeros(len(recent), bool))
+
+    def _prepare_for_own_gaps(self, series: Floats, suspect: Bools) -> None:
         size = series.shape[1] - CONTEXT
         self._uses += 1
         age = self._history.added - self._fitted_at

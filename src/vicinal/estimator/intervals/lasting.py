@@ -1,0 +1,67 @@
+"""The least reach of a bound, for errors that last a whole outage: of habits, stations and strangers."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.estimates import Observations
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.history import History
+from vicinal.estimator.intervals import strangers
+from vicinal.estimator.intervals.habits import Habits
+from vicinal.estimator.intervals.stations import Stations
+from vicinal.estimator.kriging.districts import DistrictTotals
+from vicinal.estimator.kriging.posterior import PosteriorField
+from vicinal.estimator.members import Members
+
+SIDES = np.array([-1.0, 1.0])[:, None, None]
+
+
+class LastingErrors:
+    def __init__(self, members: Members, geometry: Geometry, history: History) -> None:
+        self._members = members
+        self.habits, self.stations = Habits(members, geometry), Stations(members, geometry, history)
+
+    def observe(self, window: int, seen: Observations, read: Floats) -> None:
+        """Call it once the history has the window. `read` has each sensor's reading, suspect or not."""
+        self.habits.observe(window, read, seen.suspect.take(self._members.sensors))
+        if seen.means:
+            self.stations.observe(window, seen.means)
+
+    def forget(self, sensors: Ints) -> None:
+        if len(sensors):
+            self.habits.forget(sensors)
+            self.stations.forget(sensors)
+
+    def allowed_for(
+        self, window: int, field: PosteriorField, values: Floats, read: Floats, sound: Bools, published: int
+    ) -> PosteriorField:
+        """The field with its `least`, which is (scopes, 2, KNOTS or 1, targets) in real units.
+
+        Only `sound` targets have any, since a faulty one's estimate is that of a typical sensor.
+        """
+        members, scale, unheard = self._members, self._members.scale, np.isinf(field.age)
+        estimate, silent_s = scale.backward(field.mean), np.minimum(field.age, 1e9) * members.window_s * sound
+
+        def real(reach: Floats) -> Floats:
+            return np.abs(scale.backward(field.mean + SIDES * reach[..., None, :]) - estimate)
+
+        likely = real(np.array([self.stations.reach(field.targets) * sound] * 2))
+        least = np.maximum(likely, real(self.habits.reach(window, values, field, silent_s)))
+        if (unheard & sound).any():
+            least = np.maximum(least, strangers.reach(members, unheard & sound, estimate, read, published))
+        return replace(
+            field, least=least if least.any() else None, likely_least=likely if likely.any() else None
+        )
+
+
+def least(
+    members: Members, field: PosteriorField, reach: Floats, districts: DistrictTotals
+) -> tuple[Floats, Floats]:
+    """(2, KNOTS or 1, targets) and the same for districts, from one of the field's two."""
+    scale, district = members.scale, districts.of_target
+    middle = scale.backward(field.mean)
+    ends = np.maximum(middle + SIDES * reach[1], np.minimum(middle, members.spec.low))
+    totals = np.array([[scale.totals(end, 0, district) for end in side] for side in ends])
+    return reach[0], np.abs(totals - scale.totals(middle, 0, district))

@@ -1,0 +1,52 @@
+"""Which silent sensors lie in a hole whose rim shows more than the stated event.
+
+The stated strength then limits nothing. The source may be anywhere in that hole, with its skirt on the rim.
+"""
+
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.events import strength
+from vicinal.estimator.covariance.geometry import Geometry, joined
+from vicinal.estimator.history import History
+from vicinal.estimator.kriging.neighbourhoods import nearest
+from vicinal.estimator.members import Members
+from vicinal.estimator.outliers import ECHO, WITNESSES
+
+ONSET = 0.75
+"""Of the stated strength. From there, a rise counts more and more."""
+REACH = 4
+"""In widths of a source: a live sensor is on the rim of the silent ones that are so near."""
+
+
+def shown(
+    members: Members, geometry: Geometry, history: History, read: Floats, targets: Ints, dark: Bools
+) -> Floats:
+    """For each target, the greatest such rise on its hole's rim, or zero.
+
+    `read` has each sensor's reading in real units, suspect or not, and `dark` marks the clusters of holes.
+    """
+    found, stated, heard = np.zeros(len(targets)), strength(members.spec), np.flatnonzero(~np.isnan(read))
+    # Sound stays in its street, where bursts over the stated strength are common.
+    if not members.spec.source or members.spec.has_leq or not len(heard):
+        return found
+    above = read - np.quantile(read[heard[:: len(heard) // 500 + 1]], 0.25)
+    if not len(hot := np.flatnonzero(above > ONSET * stated)):
+        return found
+    rise = np.fmin(
+        above[hot], read[hot] - members.scale.backward(np.fmin.reduce(history.means(hot), initial=np.nan))
+    )
+    around = nearest(geometry.tree, heard, geometry.sites.xy[hot], 1 + WITNESSES)[1]
+    echoed = (above[around] > ECHO * above[hot, None]).sum(axis=1) > 1
+    rise *= echoed * ((rise / stated - ONSET) / (1 - ONSET)).clip(0, 1)
+
+    away, near = nearest(geometry.tree, targets, geometry.sites.xy[hot], WITNESSES)
+    np.maximum.at(
+        found,
+        targets.searchsorted(near),
+        rise[:, None] * (away * geometry.spacing_m < REACH * members.spec.source_width_m),
+    )
+    cluster, side = np.nonzero(dark[:, None] & dark[geometry.beside])
+    hole = joined(np.c_[cluster, geometry.beside[cluster, side]], len(dark))[geometry.cluster[targets]]
+    np.maximum.at(most := np.zeros(len(dark)), hole, found)
+    return np.asarray(most[hole])

@@ -1,0 +1,101 @@
+"""Knowing less of a sensor never narrows its bound, and what was seen of it is not forgotten."""
+
+from dataclasses import replace
+from itertools import pairwise
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from tests.estimator.towns import dark_from, hole, judge, seen, taught, town, weather
+from vicinal.core.kinds import Kind
+from vicinal.core.timing import Timing
+from vicinal.estimator.engine import Estimator
+
+NOW = 30
+ROUNDING = 0.75
+"""Rows share their curves, and each history has a kernel of its own."""
+
+
+def reaches(estimates):
+    """How far the bounds of the sensors, and then of their districts' sums, reach upward at each knot."""
+    of_districts = [
+        np.sqrt(each.covariance.sum()) * estimates.curves[each.shape, 1] for each in estimates.holes
+    ]
+    return np.vstack([estimates.sd[:, None] * estimates.curves[estimates.shape, 1], of_districts])
+
+
+@settings(max_examples=12, derandomize=True, deadline=None)
+@given(st.integers(0, 999), st.sampled_from([Kind.PM25, Kind.TEMPERATURE]), st.integers(1, 24))
+def test_hiding_more_of_some_sensors_past_never_narrows_their_bounds(seed, kind, count):
+    layout = town(6, 8, seed, kind)
+    # The air is still, since what the rim seems to show is evidence, and depends on when a silence began.
+    values, dark = 20 + 0.05 * weather(layout, NOW + 1, seed), hole(layout, 3)
+    dark &= dark.cumsum() <= count
+
+    def hidden_from(first, **suspects):
+        estimator = taught(layout, values[:NOW], dark_from(values, dark, first), learn_every=10)
+        return reaches(estimator.estimate(NOW, replace(seen(values[NOW], dark), **suspects)))
+
+    ladder = [hidden_from(first) for first in (NOW, NOW - 4, NOW - 12, 0)]
+    suspect = hidden_from(0, suspect=dark, suspect_since=(np.flatnonzero(dark), NOW - 12))
+    for more_known, less_known in [*pairwise(ladder), (ladder[2], suspect)]:
+        assert (less_known >= ROUNDING * more_known).all()
+
+
+def test_a_sensor_that_was_never_heard_does_not_take_the_room_for_a_front_from_others():
+    layout = town(8, 12)
+    values, edge = weather(layout, NOW + 1), layout.city.gateway < 16
+    lows = []
+    for unheard in False, np.arange(len(edge)) == 500:
+        estimator = taught(layout, values[:NOW], dark_from(values, edge, 18) | unheard)
+        found = estimator.estimate(NOW, seen(values[NOW], edge | unheard))
+        lows.append((found.sd * found.curves[found.shape, 0, 3])[edge[found.rows]].mean())
+    assert lows[1] > ROUNDING * lows[0] > 2
+
+
+def restored(estimator, layout):
+    """An estimator that has only the snapshot, and whose sensors come in another order, as after a recut."""
+    other = replace(layout, city=layout.city.take(np.arange(len(layout.city))[::-1]))
+    (fresh := Estimator(other)).restore(estimator.snapshot())
+    return fresh, other
+
+
+@pytest.mark.parametrize("late", [False, True], ids=["heard", "delivered late"])
+def test_a_habit_outlasts_a_recut(late):
+    layout = replace(town(5, 8), timing=Timing(3600, 360))
+    park, night = hole(layout, 1), np.arange(72) % 24 >= 20
+    values = 0.2 * weather(layout, 72) - 2.5 * np.outer(night, park)
+    silent = np.outer(night & (late | (np.arange(72) > 60)), park)
+    estimator = taught(layout, values[:71], silent, learn_every=10)
+    for window in np.flatnonzero(night[:60] & late).tolist():
+        estimator.observe(window, seen(values[window]))
+    estimator, layout = restored(estimator, layout)
+    truth = values[71, ::-1]
+    verdict = judge(layout, estimator.estimate(71, seen(truth, park[::-1])), truth, 0.5)
+    assert verdict.held.all() and verdict.district_held.all()
+
+
+def test_a_stations_means_outlast_a_recut_and_move_no_estimate():
+    layout = town(5, 8, kind=Kind.PM25)
+    values, station = weather(layout, NOW + 1), np.arange(200) == 100
+    estimator = taught(layout, values[:NOW], dark_from(values, station, 0))
+    mean = np.array([100]), np.array([900.0]), np.array([6])
+    estimator.observe(NOW - 2, replace(seen(values[NOW - 2], station), means=mean))
+    estimator, layout = restored(estimator, layout)
+    truth = np.where(station, 900, values[NOW])[::-1]
+    estimates = estimator.estimate(NOW, seen(truth, station[::-1]))
+    verdict = judge(layout, estimates, truth, 0.5)
+    assert verdict.held.all() and verdict.district_held.all() and estimates.mean < 30
+
+
+def test_one_broken_sensor_on_the_rim_is_not_taken_for_a_stronger_fire():
+    layout = town(8, 12, kind=Kind.PM25)
+    values, dark = weather(layout, NOW + 1), hole(layout, 12)
+    estimator = taught(layout, values[:NOW], dark_from(values, dark, 15))
+    broken = np.arange(len(dark)) == np.flatnonzero(hole(layout, 13) & ~dark)[0]
+    now = replace(seen(values[NOW], dark | broken), suspect=broken)
+    apart = np.flatnonzero(broken), np.array([5000.0]), np.array([NOW])
+    calm, alarmed = (estimator.estimate(NOW, each) for each in (now, replace(now, apart=apart)))
+    assert reaches(alarmed)[:, 3].max() < 1.1 * reaches(calm)[:, 3].max()
