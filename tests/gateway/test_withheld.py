@@ -244,3 +244,36 @@ def test_a_reading_whose_stamp_a_clock_showed_twice_is_kept_for_the_operator(pol
     pole.post([("s004", START + 16, 22)])
     assert (pole.folder / "uncounted.csv").read_text().splitlines()[1:] == [f"{START + 16}.000,s004,pm25,22"]
     assert pole.core.dropped()
+
+
+@pytest.mark.parametrize("wrong_s", [0.0, 36_000.0, -4e6])
+def test_a_release_gives_up_no_reading_that_it_cannot_place(tmp_path, monkeypatch, wrong_s):
+    pole = Pole(tmp_path, monkeypatch, Timing())
+    pole.cut_power(for_s=0, error_s=3600)
+    pole.run(10, online=False)
+    pole.send("s001", START + 3600.5, [20.0] * 10)
+    pole.stop()
+    pole.cut_power()
+    pole.prove()
+    [period] = pole.core.clock_check.periods().values()
+    for shift_s in (wrong_s, -3600.0):
+        pole.core.clock_check.release({period.name: shift_s})
+        pole.place_withheld()
+    pole.run(5)
+    assert pole.published == {("s001", START // 10): (10, 20)} and period.needs_shift
+
+
+def test_a_slightly_fast_sensors_stamps_are_not_moved_by_its_gateways_error(tmp_path, monkeypatch):
+    pole = Pole(tmp_path, monkeypatch, Timing())
+    pole.prove()
+    pole.error_s = 40
+    for _ in range(60):
+        pole.run(1)
+        pole.send("s001", pole.true_s + 6, [pole.true_s + 6 - START])
+    pole.error_s = 0
+    pole.prove()
+    pole.run(20)
+    pole.place_withheld()
+    pole.run(5)
+    assert all(abs(10 * window + 5 - START - mean) < 10 for (_, window), (_, mean) in pole.published.items())
+    assert pole.core.withheld()

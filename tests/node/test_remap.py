@@ -1,17 +1,21 @@
+from dataclasses import replace
+
 import msgspec
 import numpy as np
 import pytest
 
 from tests.gateway.street import check_report
 from vicinal.core.city import City
+from vicinal.core.configuration import CellConfiguration
 from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.report import decode_report, lower_triangle
 from vicinal.core.reportcheck import RosterFacts
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
+from vicinal.core.traits import ReadingType, Traits
 from vicinal.gateway.windowing.aggregate import Aggregator
-from vicinal.node.workers.remap import in_range, translated
+from vicinal.node.workers.remap import Remapper, in_range, translated
 
 TIMING, RANGES = Timing(), Kinds()
 
@@ -86,3 +90,16 @@ def test_a_figure_out_of_range_silences_only_its_own_sensor(field, seed):
     (same, mended), dropped = in_range([sound, spoiled], layout)
     counts = np.frombuffer(check_report(mended, RosterFacts.of(roster), TIMING, RANGES).counts, "<u2")
     assert (same, dropped, np.flatnonzero(counts == 0).tolist()) == (sound, {f"{sensor:02d}": 7}, [sensor])
+
+
+@pytest.mark.parametrize("periods_s", [None, np.array([0, 600])])
+def test_a_long_mean_that_is_reported_as_a_sample_is_left_out_and_named(periods_s):
+    roster, traits = roster_of({"00": 1, "01": 1}), [0, Traits(600, ReadingType.MEAN_END).packed()]
+    columns = np.array(roster.kinds), np.array(roster.lat), np.array(roster.lon)
+    city = replace(
+        City.from_columns(roster.sensors, "gg", "dd", *columns), traits=np.array(traits, np.uint32)
+    )
+    body = Aggregator(roster, TIMING, RANGES).close(59, np.full((2, 10), 40, np.float32), periods_s=periods_s)
+    [kept] = (remapper := Remapper(None, None, "c")).reports([body], CellConfiguration(Layout(city, 2)))
+    assert np.frombuffer(decode_report(kept).counts, "<u2").tolist() == [10, 10 * (periods_s is not None)]
+    assert ("'01'" in remapper.problem()) == (periods_s is None)

@@ -61,6 +61,9 @@ async def _order(nodes: AdminClient, gateway: str, shifts_s: dict[str, float | N
             )
         await asyncio.sleep(POLL_S)
     if any(answer.format for answer in answers):
-        causes = "its clock is wrong, it is still at work, or it has no readings left to move"
+        causes = (
+            "the shift gives them times that are to come, too old, or from before their sensors were listed; "
+            "or its clock is wrong, it is still at work, or it has no readings left to move"
+        )
         raise Unavailable(f"gateway {gateway!r} still withholds those reports: {causes}")
     raise Unavailable(f"gateway {gateway!r} has not been in touch; try again when it is")

@@ -138,12 +138,12 @@ class ClockCheck:
         self._filing.quarantine.flush(time.time())
         return dict(self._orders)
 
-    def finish(self, orders: dict[int, float | None]) -> None:
+    def finish(self, orders: dict[int, float | None], unplaced: set[int]) -> None:
         """Ends orders. One of no shift vouches for a clock, whose other reports and stamps are then sent."""
         for origin, shift_s in orders.items():
             if self._orders[origin] == shift_s:
                 del self._orders[origin]
-            if shift_s == 0:
+            if shift_s == 0 and origin not in unplaced:
                 self._spool.trust(origin)
                 self._history.save(time.time())
 

@@ -3,7 +3,7 @@
 import math
 import sys
 import time
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -240,6 +240,14 @@ class Filing:
                         buffer.sheets[to].doubtful.add(place)
                     windows.add(to)
         return windows
+
+    def has_place_for(
+        self, name: str, window: int, stamps: Iterable[int], shift_s: float, now_s: float
+    ) -> bool:
+        """Whether `refile` would refuse none of these readings of an `ID/KIND` for its time."""
+        start_s, allowed = self.timing.start_s(window) + shift_s, self._allow(now_s)
+        windows = {self.timing.window_at(start_s + max(stamp, 0) / 1000) for stamp in stamps}
+        return all(each in allowed and name in self.windows_at(each).buffer.full_rows for each in windows)
 
     def withhold_again(self, record: ReportRecord, origin: int, digest: int, sheet: Sheet) -> None:
         """Spools what is left of a withheld report."""

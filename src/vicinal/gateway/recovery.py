@@ -31,22 +31,24 @@ def place_withheld(core: GatewayCore) -> Iterator[list[Entry]]:
     It takes one window at each step, and yields the reports whose readings are now all in others.
     If the disk cuts it short, it raises `OSError`, and the operator's orders stand.
     """
-    clock, orders = core.clock, core.clock_check.orders()
+    clock, orders, unplaced = core.clock, core.clock_check.orders(), set[int]()
     for entries, record in core.spool.withheld():
         if core.clock is not clock:
             return
         origin = entries[-1].origin
         discarded = origin in orders and orders[origin] is None
-        needless = entries if discarded or _place(core, origin, record, orders.get(origin)) else []
+        needless = entries if discarded or _place(core, origin, record, orders.get(origin), unplaced) else []
         core.spool.drop_refiled([each for each in needless if each.offset < 0])
         yield [each for each in needless if each.offset >= 0]
     yield []  # Those of the last step are dropped before their clock is trusted.
     if core.clock is clock:
-        core.clock_check.finish(orders)
+        core.clock_check.finish(orders, unplaced)
 
 
-def _place(core: GatewayCore, origin: int, record: ReportRecord, ordered_s: float | None) -> bool:
-    """Returns whether the record has become needless."""
+def _place(
+    core: GatewayCore, origin: int, record: ReportRecord, ordered_s: float | None, unplaced: set[int]
+) -> bool:
+    """Returns whether the record has become needless. Its origin is `unplaced` if a shift does not fit."""
     report, now_s = decode_report(record.report), time.time()
     windows = next((each for each in core.filing.lists if each.digest == report.roster), None)
     if not (windows and record.sheet):
@@ -58,9 +60,15 @@ def _place(core: GatewayCore, origin: int, record: ReportRecord, ordered_s: floa
     error = _error_of(core, record.basis, record.window, now_s)
     shifts_s = {}
     for row in heard:
-        shift_s = _shift_s(core, record, sheet, row, error)
-        if (shift_s := ordered_s if shift_s is None else shift_s) is not None:
+        known_s = _shift_s(core, record, sheet, row, error)
+        if (shift_s := ordered_s if known_s is None else known_s) is None:
+            continue
+        # A stamp that is known to stand is refused as a live one is. Any other may yet be moved.
+        name, stamps = windows.buffer.full_names[row], (stamp for stamp, _ in sheet.readings(row))
+        if known_s == 0 or core.filing.has_place_for(name, record.window, stamps, shift_s, now_s):
             shifts_s[row] = shift_s
+        else:
+            unplaced.add(origin)
     for window in sorted(core.filing.refile(windows, record.window, sheet, shifts_s, now_s)):
         if window in (each := core.filing.windows_at(window)).buffer.changed:
             each.report(window, now_s)
@@ -113,7 +121,8 @@ def _shift_s(
         return 0.0
     if error.doubt_s <= TOLERANCE_S and shown and abs(error.ahead_s) > DOUBT_S:
         oldest_s = DAY_S * core.file.terms[-1].lateness_days
-        not_own = most_s - error.ahead_s < -OWN_EARLY_S or least_s - error.ahead_s > oldest_s
+        # A sensor's clock may be a little fast too, so it must lie nearer the wrong time than the right.
+        not_own = error.ahead_s - most_s > max(OWN_EARLY_S, least_s) or least_s - error.ahead_s > oldest_s
         if stamper == Stamper.GATEWAY or not_own:
             return -error.ahead_s
     proof = core.clock.proof

@@ -1,5 +1,6 @@
 """What the operator is told of withheld reports, and what a retraction means for the spool."""
 
+import time
 import zlib
 
 from vicinal.core.report import WITHHELD_PERIODS_MAX, Withheld
@@ -28,6 +29,8 @@ def periods_of(spool: Spool, history: ClockHistory, timing: Timing) -> dict[int,
         first, last = spool.extent(origin)
         cause, ahead_s, needs_shift = _cause(history, origin)
         times = timing.start_s(first), timing.close_s(last)
+        if not needs_shift and cause != Withheld.PRESENT and last > timing.window_at(time.time()) + 1:
+            cause, needs_shift = "they are stamped in the future", True
         periods[origin] = Withheld(name_of(origin), *times, count, cause, ahead_s, needs_shift)
     return dict(sorted(periods.items(), key=lambda pair: pair[1].needs_shift)[:WITHHELD_PERIODS_MAX])
 
