@@ -9,3 +9,5 @@
 - **Cost:** Such nodes publish nothing until the clocks are set or accepted. Gateways of earlier releases tell of no jump.
 - **Test:** `tests/replication/test_clock.py::test_nodes_that_restart_in_a_shared_jump_wait_for_the_clocks_or_the_operator`
 - **Script:** `restart-during-a-shared-jump-misdates-the-site.py`
+- **Attempt that failed:** Gateways first told of a jump across their own restart too. A whole site that was stopped, had its
+  clock set and was started again then waited for the operator. That start stays under the limit for one wrong time.

@@ -526,7 +526,6 @@ def test_it_tells_of_a_jump_from_a_proved_clock_until_a_reboot(pole):
     settle(pole)
     pole.error_s = 3600
     live(pole, 5)
-    pole.start()
     assert pole.core.clock_check.jumped_s() == 3600
     pole.cut_power(error_s=3600)
     assert pole.core.clock_check.jumped_s() == 0

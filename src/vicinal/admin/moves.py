@@ -47,19 +47,20 @@ async def follow(client: AdminClient, request: Request, say: Say) -> None:
 def _say_what_is_left(membership: Membership, request: Request, answering: list[str], say: Say) -> None:
     """Raises if the moves wait for a node that was to leave, and is down."""
     pool, absent = membership.pool, awaited(membership, answering)
-    copying = (cell for cell in pool.moves if pool.leaver(cell) not in answering)
-    down = {node for cell in copying for node in membership.donors(cell)}.difference(answering)
+    down = {node for cell in pool.moves for node in membership.donors(cell)}.difference(answering)
+    unaided = (cell for cell in pool.moves if pool.leaver(cell) not in answering)
+    needed = {node for cell in unaided for node in membership.donors(cell)}
     advice = (
         f"{' or '.join(sorted(down))} may have the only copy of some data. Start it, or if its disk is gone "
         f"for good, run {command_to_give_up(membership, down)}"
     )
-    if not absent and down.intersection(request.leaving()):
+    if not absent and down.intersection(needed, request.leaving()):
         raise Unavailable(f"cell {some(pool.moving())} cannot finish moving, as {advice}")
     say(f"Cells that are still moving: {some(pool.moving())}. The nodes finish that; see `vicinal status`.")
     if absent:
         say(f"They wait for {', '.join(absent)} to run.")
     if down:
-        say(f"{advice}.")
+        say(f"If `vicinal status` says that a cell cannot catch up, {advice}.")
 
 
 def awaited(membership: Membership, answering: Collection[str]) -> list[str]:

@@ -234,7 +234,7 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     acknowledged: tuple[int, float] | None = None
     """The newest window that a receipt has called stored, and that receipt's `now_s`."""
     jumped_s: int = 0
-    """How far the clock has been set since a node last agreed with it, if no drift explains that."""
+    """How far this process has seen a proved clock be set, if no drift explains that."""
 
 
 class Outcome(StrEnum):

@@ -17,6 +17,8 @@ class ClockCheck:
         self._retractions = Retractions(filing.spool, history, notices, filing.timing)
         self.changes = 0
         """Rises whenever withheld reports may have become placeable."""
+        self._left: Clock | None = None
+        """The last proved one that this process saw end."""
         self._unjudged: Clock | None = None
         """One that a node has answered too slowly to judge."""
         self._orders: dict[int, float | None] = {}
@@ -37,8 +39,10 @@ class ClockCheck:
 
     def jumped_s(self) -> int:
         """`Batch.jumped_s`"""
-        boot, ended = self.clock.basis.boot, () if self.verified else reversed(self._history.ended)
-        return next((each.proof.jumped_s() for each in ended if each.proof and each.basis.boot == boot), 0)
+        left = self._left
+        if self.verified or not (left and left.proof and left.basis.boot == self.clock.basis.boot):
+            return 0
+        return left.proof.jumped_s()
 
     def watch(self, now_s: float) -> bool:
         """Looks for a jump or a slew. Returns whether one has ended the clock."""
@@ -51,6 +55,7 @@ class ClockCheck:
             clock.jump_s + clock.slew_s,
             now_s - clock.jump_s,
         )
+        self._left = clock if self.verified else self._left
         self._filing.leave_clock(then_s)
         self._history.follow_change(now_s, clock.unseen_s(), self._filing.caught_up(then_s))
         self._take_clock(now_s)
@@ -163,7 +168,7 @@ class ClockCheck:
         origin, spool = self.clock.origin, self._spool
         shared = self._filing.shared_windows(now_s)
         spool.trust(origin)
-        self.clock.error_s = 0.0
+        self.clock.error_s, self._left = 0.0, None
         self.clock.renew_proof()
         self._orders.update(
             (each.name, 0.0) for each in self._history.unchanged() if not spool.trusts(each.name)
