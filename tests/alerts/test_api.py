@@ -410,3 +410,22 @@ def test_the_feed_cancels_an_ended_alert_whose_rule_has_since_been_eased(tmp_pat
         assert b"Cancel" in await get(feed.find(".//{*}link").get("href"))
 
     ask((site, cells, None), story, now_s=lambda: just_after(cell))
+
+
+def test_the_list_says_that_it_may_lack_something_until_missed_windows_have_been_looked_at(tmp_path):
+    site, cells = make_site(tmp_path)
+    [cell] = cells.values()
+    cell.run(5, mean=36)
+    missed, cell.window = range(cell.window, cell.window + 9), cell.window + 9
+    cell.run(5, mean=36)
+
+    async def story(get):
+        answer = await get("/v1/alerts")
+        assert answer["incomplete"] == ["north", "south"]
+        for window in missed:
+            cell.commit(cell.build(window, mean=36))
+        cell.run(2, mean=36)
+        answer = await get("/v1/alerts")
+        assert answer["incomplete"] == []
+
+    ask((site, cells, None), story, now_s=lambda: just_after(cell))

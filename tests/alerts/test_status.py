@@ -1,17 +1,19 @@
 """What a reader makes of the stored states, through gaps, cells that cannot be read and changes of plan."""
 
+import asyncio
 from dataclasses import replace
 
 import pytest
 
 from tests.admin.editing import decide
-from tests.alerts.site import Reader, heir, just_after, make_site, replan
+from tests.alerts.site import Reader, Reads, heir, just_after, make_site, replan
 from tests.alerts.town import NORTH, START, Cell, events, open_alerts, town
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS, SETTLE_S
 from vicinal.alerts.state import Correction
+from vicinal.alerts.status import StatusReader
 from vicinal.alerts.tenure import since_by_district, tenures_by_cell
 from vicinal.core.errors import Unavailable
-from vicinal.core.timing import Timing
+from vicinal.core.timing import FOREVER, Timing
 from vicinal.replay.alert_levels import level_table
 
 BOTH = ("north", "south")
@@ -339,3 +341,15 @@ def test_an_alert_stays_withdrawn_when_an_edit_brings_back_the_district_that_a_r
     assert since_by_district(tenures_by_cell(site)[cell.id]) == {"north": old.window, "south": 0}
     seen = Reader(site, cells).read(just_after(new))
     assert (seen.open, seen.recent) == ([], [withdrawn])
+
+
+def test_a_lost_cells_alert_is_not_open_on_a_node_that_holds_its_ending(tmp_path):
+    site, cells = make_site(tmp_path)
+    [cell], reader = cells.values(), Reader(site, cells)
+    reader.statuses = StatusReader(lambda: site, reader.reads, Reads(cells))
+    cell.run(5, mean=36)
+    assert reader.read(just_after(cell)).open
+    cell.run(5)
+    reader.reads.down = set(cells)
+    head, error = asyncio.run(reader.statuses._try(*cells, 0, FOREVER))
+    assert error and not any(track.alert for track in head.shown.tracks.values())

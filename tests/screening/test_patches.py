@@ -3,6 +3,7 @@ import pytest
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
+from tests.screening.town import Town
 from vicinal.screening.buddy import _components
 
 
@@ -14,3 +15,12 @@ def test_patches_are_numbered_as_scipy_numbers_connected_components(seed):
     edges = np.hstack([random.integers(size, size=(2, random.integers(size))), [chain[1:], chain[:-1]]])
     graph = coo_array((np.ones(edges.shape[1]), edges), (size, size))
     assert np.array_equal(_components(size, *edges), connected_components(graph, directed=False)[1])
+
+
+@pytest.mark.parametrize("wired", [False, True])
+def test_a_loud_street_is_believed_unless_it_follows_the_gateways_wiring(wired):
+    town = Town("noise", side=8, each=17)
+    street = np.isin(range(len(town.x)), np.argsort(town.from_point(870, 870))[:14])
+    loud = np.isin(town.gateway, (18, 19, 26)) if wired else street
+    block = town.run(8, lambda: town.air(50) + 30 * loud)
+    assert set(block.sensors.suspect[np.flatnonzero(loud)]) == {wired}

@@ -108,6 +108,8 @@ class Status:
     """The first sort of those."""
     stale: set[str] = field(default_factory=set)
     """Districts that have had no verdicts lately, or ever."""
+    incomplete: dict[str, int] = field(default_factory=dict)
+    """Districts whose builders went on without windows that may have told something, and the end of those."""
     tracks: dict[Key, Track] = field(default_factory=dict)
     unsettled: set[str] = field(default_factory=set)
     successors: list[Alert] = field(default_factory=list)
@@ -194,6 +196,10 @@ class _Found:
         status.tracks |= tracks
         status.unsettled |= seen.unsettled & {track.alert.id for track in tracks.values() if track.alert}
         status.successors += (alert for alert in seen.successors if alert.district in names)
+        # A successor is sent at once, and listed only when its id is sure.
+        status.incomplete |= {alert.district: 0 for alert in seen.successors if alert.district in names}
+        if ends := [end for head in self.heads for state in head.chain for first, end in state.gaps if first]:
+            status.incomplete |= dict.fromkeys(names, max(ends))
         heirs: dict[Key, Alert] = {}
         for alert, _ in self.left_out(tenure):
             if not self.is_whole:  # While a block is missing, the next checkpoint may yet go on with it.
@@ -215,8 +221,9 @@ class _Found:
 
 
 class StatusReader:
-    def __init__(self, site: Callable[[], Site], reads: Reads) -> None:
-        self._site, self._reads = site, reads
+    def __init__(self, site: Callable[[], Site], reads: Reads, local: Reads | None = None) -> None:
+        """`local` has this node's own blocks, which it may have told of since `reads` last confirmed one."""
+        self._site, self._reads, self._local = site, reads, local
         self._tenures: tuple[int, dict[str, list[Tenure]]] = (0, {})
         self._heads: dict[str, Head] = {}
         self._final: set[str] = set()
@@ -295,14 +302,19 @@ class StatusReader:
             return self._heads[cell], None
         try:
             async with asyncio.timeout(READ_S_MAX):
-                return await self._read(cell, first, end), None
+                return await self._read(self._reads, cell, first, end), None
         except TimeoutError:
-            return self._heads.get(cell), Unavailable(f"cell {cell} did not answer in {READ_S_MAX:g} s")
-        except VicinalError as error:
-            return self._heads.get(cell), error
+            error: VicinalError = Unavailable(f"cell {cell} did not answer in {READ_S_MAX:g} s")
+        except VicinalError as failure:
+            error = failure
+        with suppress(VicinalError):
+            own = await self._local.newest(cell) if self._local and cell in self._heads else None
+            if self._local and own and own.window > self._heads[cell].summary.window:
+                await self._read(self._local, cell, first, end)
+        return self._heads.get(cell), error
 
-    async def _read(self, cell: str, first: int, end: int) -> Head | None:
-        if (newest := await self._reads.newest(cell)) is None:
+    async def _read(self, reads: Reads, cell: str, first: int, end: int) -> Head | None:
+        if (newest := await reads.newest(cell)) is None:
             return None
         last = self._heads.get(cell)
         same = last is not None and last.summary.window == newest.window
@@ -315,35 +327,36 @@ class StatusReader:
             head.doubtful = True
             with suppress(VicinalError, TimeoutError):
                 async with asyncio.timeout(READ_S_MAX / 2):
-                    await self._look_back(head, first, far=not same or bool(last and last.doubtful))
+                    await _look_back(reads, head, first, far=not same or bool(last and last.doubtful))
                 head.doubtful = False
         if last and same and (last.chain, last.doubtful, last.end) == (head.chain, head.doubtful, end):
             return last
         if cell not in self._final:
             self._heads[cell] = head
-            self._final |= {cell} if head.is_checkpoint and newest.window == end - 1 else set()
+            if head.is_checkpoint and newest.window == end - 1 and reads is self._reads:
+                self._final.add(cell)
         return head
 
-    async def _look_back(self, head: Head, begins: int, far: bool) -> None:
-        """Looks for missing windows that have been decided since. With `far`, past a long gap too."""
-        window = head.summary.window
-        end = max(begins, window - LOOK_BACK_WINDOWS, head.checkpoint + 1)
-        await self._read_back(head, end, window)
-        if far and begins < end and head.checkpoint < end - 1:
-            spans = (span for span in await self._reads.spans(head.cell, begins // SPAN) if span * SPAN < end)
-            for span in sorted(spans, reverse=True)[:GAP_SPANS_MAX]:
-                await self._read_back(head, max(begins, span * SPAN), min(end, (span + 1) * SPAN))
 
-    async def _read_back(self, head: Head, first: int, end: int) -> None:
-        """Reads older blocks as far as a checkpoint, which is mostly near the end."""
-        count = FIRST_PAGE_WINDOWS
-        while end > (first := max(first, head.checkpoint + 1)):
-            start = max(first, end - count)
-            states = (
-                decode(each.summary.alerts) for each in await self._reads.windows(head.cell, start, end)
-            )
-            _extend(head, filter(None, states))
-            end, count = start, 2 * count
+async def _look_back(reads: Reads, head: Head, begins: int, far: bool) -> None:
+    """Looks for missing windows that have been decided since. With `far`, past a long gap too."""
+    window = head.summary.window
+    end = max(begins, window - LOOK_BACK_WINDOWS, head.checkpoint + 1)
+    await _read_back(reads, head, end, window)
+    if far and begins < end and head.checkpoint < end - 1:
+        spans = (span for span in await reads.spans(head.cell, begins // SPAN) if span * SPAN < end)
+        for span in sorted(spans, reverse=True)[:GAP_SPANS_MAX]:
+            await _read_back(reads, head, max(begins, span * SPAN), min(end, (span + 1) * SPAN))
+
+
+async def _read_back(reads: Reads, head: Head, first: int, end: int) -> None:
+    """Reads older blocks as far as a checkpoint, which is mostly near the end."""
+    count = FIRST_PAGE_WINDOWS
+    while end > (first := max(first, head.checkpoint + 1)):
+        start = max(first, end - count)
+        states = (decode(each.summary.alerts) for each in await reads.windows(head.cell, start, end))
+        _extend(head, filter(None, states))
+        end, count = start, 2 * count
 
 
 def _may_be_renamed(alert: Alert, chain: list[State]) -> bool:

@@ -266,6 +266,9 @@ class BuddyCheck:
         wide = (votes > WITNESSES) & (votes >= WIDE_GATEWAYS * heard / self._voting_gateways) & (gateways > 1)
         for least_gateways, least_size, share in WIDE:
             wide |= (gateways >= least_gateways) & (votes >= max(least_size, share * heard))
+        if self._is_sound:  # It stays in its street, so it has a cliff. But it follows no gateway's wiring.
+            loose = np.bincount(pairs % patches, shared * (shared < MOVED * on_gateway))
+            wide |= (np.minimum(loose, votes) > WITNESSES) & (gateways > 2)
         border = ~joined & (around == around)
         solid = count(joined[:, :LINKS]) > count(border[:, :LINKS])
         whole &= count(joined[:, :WHOLE_LINKS]) > count(border[:, :WHOLE_LINKS])

@@ -21,6 +21,7 @@ from vicinal.alerts.status import Entry, Head, Status, StatusReader
 from vicinal.alerts.views import AlertView, Verdicts, Views, map_url
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
+from vicinal.api.query.own_blocks import OwnBlocks
 from vicinal.api.query.stoppages import StoppageReader
 from vicinal.core.errors import InputError, VicinalError
 from vicinal.core.layout import Layout
@@ -42,7 +43,7 @@ class AlertReader:
         catalog = node.catalog
         self._catalog, self._reads, self._data_dir = catalog, node.reads, node.data_dir
         self._access = node.access
-        self._statuses = StatusReader(lambda: catalog.site, node.reads)
+        self._statuses = StatusReader(lambda: catalog.site, node.reads, OwnBlocks(node.data_dir))
         self.past = RecordReader(lambda: catalog.site, node.reads, node.reads.expired_records)
         self._verdicts: WeakKeyDictionary[Head, Verdicts] = WeakKeyDictionary()
         self._settings, self._loaded_s = AlertSettings(), float("-inf")

@@ -63,6 +63,8 @@ class Alerts(Answer):
     past: list[AlertView | WarningView | NoticeView | CorrectionView]
     next: datetime | None
     """The `to` of the next page of `past`."""
+    incomplete: list[str]
+    """Districts whose lists may lack something that was told, as the nodes have missed windows there."""
 
 
 class VerdictList(Answer):
@@ -135,6 +137,7 @@ def _alerts(
         notices=[view for view in listed if isinstance(view, NoticeView)],
         past=[views.record(link) for link in page.links],
         next=None if page.following is None else views.time(page.following),
+        incomplete=sorted(status.incomplete),
     )
 
 

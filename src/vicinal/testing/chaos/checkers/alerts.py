@@ -47,6 +47,7 @@ class _Answer(msgspec.Struct, frozen=True):
     past: list[Alert]
     next: str | float | None
     warnings: list[Alert] = []
+    incomplete: list[str] = []
 
     @property
     def versioned(self) -> list[Alert]:
@@ -80,7 +81,8 @@ class _Known:
             found.append(f"as_of went back from {self.as_of} to {answer.as_of}")
         if answer.next is None and not answer.unavailable:
             listed = {alert.id for alert in answer.open + answer.past}
-            found += (f"{name} has vanished" for name in (self.open.keys() | self.closed.keys()) - listed)
+            owed = {name for name, alert in self.open.items() if alert.district not in answer.incomplete}
+            found += (f"{name} has vanished" for name in (owed | self.closed.keys()) - listed)
         return found
 
 
