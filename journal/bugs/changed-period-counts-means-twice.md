@@ -12,3 +12,5 @@
 - **Test:**
   `tests/gateway/test_edits.py::test_a_mean_across_a_change_of_its_period_is_kept_by_name_and_overlaps_no_other`.
 - **Script:** `changed-period-counts-means-twice.py`.
+- **On the nodes:** An earlier gateway, or one that gets the sensor with the same edit, cannot know. So at level 3 the nodes
+  leave out a long mean that began under another period, and `status` names it (`node/workers/false_means.py`).

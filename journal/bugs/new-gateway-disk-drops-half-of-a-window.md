@@ -11,3 +11,5 @@
   A sum that is still partial has the error of its least certain part.
 - **Test:** `tests/publisher/test_parts.py::test_parts_that_share_no_period_are_exact_in_whatever_order_they_come`.
 - **Script:** `new-gateway-disk-drops-half-of-a-window.py`.
+- **Measured:** For 3,200 sensors that lose 5% of their readings, a report grew from 1,187 to 1,395 bytes, and a block's detail from
+  11,797 to 18,831. Its build took about 2 ms more, on 7 to 15 ms (three alternating runs, on busy cores).

@@ -7,5 +7,5 @@
   sample, and `status` names it. A mean of one window or less looks the same in either report, so it still needs the
   gateway's upgrade, which `status` asks for.
 - **Cost:** Those readings do not count.
-- **Test:** `tests/node/test_remap.py::test_a_long_mean_that_is_reported_as_a_sample_is_left_out_and_named`.
+- **Test:** `tests/node/test_remap.py::test_a_long_mean_that_is_taken_for_a_sample_or_overlaps_others_is_left_out_and_named`.
 - **Script:** `old-gateway-publishes-means-as-samples.py`.

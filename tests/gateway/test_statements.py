@@ -291,3 +291,10 @@ def test_half_a_surrogate_pair_stops_no_batch(receiver):
     read(taker, [{"id": "kiosk \ud83d", "pm25": 8}, {"id": "pier:dust", "pm25": 8, "\ud83d \\ud83d 😀": 1}])
     taker.keep_names()
     assert b"kiosk" in msgspec.msgpack.encode([taker.core.dropped(), taker.core.notices.current()])
+
+
+def test_an_uptime_is_still_known_after_a_restart(receiver):
+    for uptime_ms in range(990_000_000, 1_200_000_000, 30_000_000):
+        taker = receiver(format="json")
+        assert read(taker, {"id": "pier:dust", "pm25": 8, "timestamp": uptime_ms})[0]
+        taker.keep_names()

@@ -240,6 +240,12 @@ def test_nodes_take_no_report_of_a_window_whose_terms_its_gateway_lacks(pole):
     assert [pole.routes.is_stale(batch, WINDOW + at) for batch, at in batches] == [True] + [False] * 4
 
 
+def test_a_gateway_that_gets_no_schedule_does_not_wait_for_one(pole):
+    pole.change(5, add=["new"])
+    pole.schedule(START, 0)
+    assert not pole.routes.is_stale(Batch("long-retired", START, [], format=FORMAT, schedule=1), WINDOW + 5)
+
+
 def test_refused_reports_are_offered_again_after_a_change(pole):
     core = pole.core
     pole.send("s0", 0, START + 10)

@@ -4,9 +4,9 @@ import msgspec
 import numpy as np
 import pytest
 
+from tests.admin.editing import decide
 from tests.gateway.street import check_report
 from vicinal.core.city import City
-from vicinal.core.configuration import CellConfiguration
 from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.report import decode_report, lower_triangle
@@ -16,6 +16,8 @@ from vicinal.core.timing import Timing
 from vicinal.core.traits import ReadingType, Traits
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node.workers.remap import Remapper, in_range, translated
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.rosters import Rosters
 
 TIMING, RANGES = Timing(), Kinds()
 
@@ -92,14 +94,26 @@ def test_a_figure_out_of_range_silences_only_its_own_sensor(field, seed):
     assert (same, dropped, np.flatnonzero(counts == 0).tolist()) == (sound, {f"{sensor:02d}": 7}, [sensor])
 
 
-@pytest.mark.parametrize("periods_s", [None, np.array([0, 600])])
-def test_a_long_mean_that_is_reported_as_a_sample_is_left_out_and_named(periods_s):
-    roster, traits = roster_of({"00": 1, "01": 1}), [0, Traits(600, ReadingType.MEAN_END).packed()]
-    columns = np.array(roster.kinds), np.array(roster.lat), np.array(roster.lon)
-    city = replace(
-        City.from_columns(roster.sensors, "gg", "dd", *columns), traits=np.array(traits, np.uint32)
+@pytest.mark.parametrize(
+    ("window", "period_s", "counts"), [(59, 0, False), (59, 600, False), (119, 600, True)]
+)
+def test_a_long_mean_that_is_taken_for_a_sample_or_overlaps_others_is_left_out_and_named(
+    tmp_path, window, period_s, counts
+):
+    roster = roster_of({"00": 1, "01": 1})
+    city = City.from_columns(
+        roster.sensors, "gg", "dd", *map(np.array, (roster.kinds, roster.lat, roster.lon))
     )
-    body = Aggregator(roster, TIMING, RANGES).close(59, np.full((2, 10), 40, np.float32), periods_s=periods_s)
-    [kept] = (remapper := Remapper(None, None, "c")).reports([body], CellConfiguration(Layout(city, 2)))
-    assert np.frombuffer(decode_report(kept).counts, "<u2").tolist() == [10, 10 * (periods_s is not None)]
-    assert ("'01'" in remapper.problem()) == (periods_s is None)
+    old, new = (
+        replace(city, traits=np.array([0, Traits(each, ReadingType.MEAN_END).packed()], np.uint32))
+        for each in (60, 600)
+    )
+    decide(site := create_site(tmp_path / "site", old), 30, new)
+    periods_s = np.array([0, period_s]) if period_s else None
+    body = Aggregator(roster, TIMING, RANGES).close(
+        window, np.full((2, 10), 40, np.float32), False, periods_s
+    )
+    remapper = Remapper(site, Rosters(site), cell := site.newest.cells[0].id)
+    [kept] = remapper.reports([body], site.of_cell(cell, site.newest.name))
+    assert np.frombuffer(decode_report(kept).counts, "<u2").tolist() == [10, 10 * counts]
+    assert ("'01'" in remapper.problem()) != counts

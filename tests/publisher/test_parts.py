@@ -91,3 +91,11 @@ def test_wrong_parts_are_refused(tmp_path, spoil, words):
     [report] = map(decode_report, reports_of(tmp_path, range(6)))
     with pytest.raises(InputError, match=words):
         unpack(msgspec.msgpack.encode(msgspec.structs.replace(report, parts=spoil(report.parts))), ROSTER)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a report has only the mean of its part, so a shared period cannot be taken out"
+)
+def test_parts_that_overlap_count_in_every_period_that_either_has(tmp_path):
+    parts = reports_of(tmp_path / "a", range(6)), reports_of(tmp_path / "b", range(5, 9))
+    assert (built(make_publisher(), *parts).sensors.count == 9).all()

@@ -128,7 +128,12 @@ class _Value(NamedTuple):
 
 class MappedParser:
     def __init__(
-        self, settings: PayloadSettings, kind_table: Kinds, frames: Frames, period_s: float = 1.0
+        self,
+        settings: PayloadSettings,
+        kind_table: Kinds,
+        frames: Frames,
+        period_s: float = 1.0,
+        counters: unread.Counters | None = None,
     ) -> None:
         names = "time", "values", "history", "history_time"
         given: dict[str, Any] = {
@@ -140,7 +145,7 @@ class MappedParser:
         self._needs_time = settings.format != "json" or bool(settings.time)
         self._names_time, starts = bool(settings.time), ("", f"{self._paths.values}.")
         self._ignored = tuple(f"{start}{path}." for path in settings.ignore for start in starts)
-        self._counters = unread.Counters()
+        self._counters = counters or unread.Counters({})
         self._fields = {
             path: Field(each) if isinstance(each, str) else each
             for path, each in (settings.fields or {}).items()

@@ -13,6 +13,7 @@ from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors
 from vicinal.gateway.inputs.senml import parse_senml
 from vicinal.gateway.inputs.settings import PayloadSettings
 from vicinal.gateway.inputs.strangers import Strangers
+from vicinal.gateway.inputs.unread import Counters
 from vicinal.gateway.intake import Intake, Taken
 from vicinal.gateway.memo import Memo
 from vicinal.gateway.notices import DROPS
@@ -37,10 +38,18 @@ class Receiver:
     ) -> None:
         self.intake, self.core, self._source = intake, intake.core, source
         self._file, self._sensors = self.core.file, Sensors(self.core.file)
+        self._sizes: Memo[dict[str, float]] = Memo(
+            self.core.spool.data_dir / self.own(f"fields-{protocol}-counters"),
+            dict[str, float],
+            self.core.notices,
+        )
+        self._counters = Counters(self._sizes.read() or {})
         self._parse = (
             parse_senml
             if settings.format == "senml"
-            else MappedParser(settings, self._file.kind_table, intake.frames, self.core.timing.period_s)
+            else MappedParser(
+                settings, self._file.kind_table, intake.frames, self.core.timing.period_s, self._counters
+            )
         )
         self._stamper, self._delay_s = BY_SETTING[settings.stamped_by], settings.delay_s
         self._harmless: Memo[Harmless] = Memo(
@@ -162,9 +171,12 @@ class Receiver:
             self.keep_names()
 
     def keep_names(self) -> None:
-        """Saves which of its devices' other numbers have proved to be none of their kinds."""
+        """Saves which of its devices' other numbers have proved to be none of their kinds, and no times."""
         if self._missing.has_learned:
             self._harmless.write(self._missing.harmless())
+        if self._counters.has_changed:
+            self._counters.has_changed = False
+            self._sizes.write(self._counters.sizes)
 
     def take_held(self, now_s: float) -> bool:
         """Files what a change of sensors has made known of one held message. False if none waits for that."""

@@ -62,17 +62,23 @@ def recent_time(value: Any, now_s: float) -> float | None:
 class Counters:
     """Knows the numbers that look like Unix times only because they have grown, as an uptime does."""
 
-    def __init__(self) -> None:
-        self._last: dict[tuple[str, Keys], float] = {}
+    def __init__(self, sizes: dict[str, float]) -> None:
+        self.sizes = sizes
+        """About how large each has become, by its device and path."""
+        self.has_changed = False
 
     def without(self, device: str, leaves: Leaves) -> Leaves:
         """Call it with each of a device's messages."""
+        others = {}
         for keys, value in leaves.items():
-            number, last = number_in(value) or 0, self._last.pop((device, keys), math.inf)
-            counts = MODERN_S[0] / 2 <= number < MODERN_S[0] or last <= number <= last * (1 + GROWTH_MAX)
-            if counts and len(self._last) < COUNTERS_MAX:
-                self._last[device, keys] = number
-        return {keys: value for keys, value in leaves.items() if (device, keys) not in self._last}
+            number, name = number_in(value) or 0, path_of((device, *keys))
+            size = self.sizes.get(name, math.inf)
+            if not (MODERN_S[0] / 2 <= number < MODERN_S[0] or size <= number <= size * (1 + GROWTH_MAX)):
+                others[keys] = value
+                self.has_changed |= self.sizes.pop(name, None) is not None
+            elif not size <= number <= size * (1 + GROWTH_MAX / 10) and len(self.sizes) < COUNTERS_MAX:
+                self.sizes[name], self.has_changed = number, True
+        return others
 
 
 def times_in(leaves: Leaves, now_s: float) -> Leaves:

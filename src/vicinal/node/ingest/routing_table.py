@@ -137,10 +137,14 @@ class Routes:
         if batch.format < MENDING_FORMAT or batch.schedule is None:
             return False
         known = max(batch.schedule, 1)
-        return known < self.schedule_to_know() and any(
+        if known >= self.schedule_to_know() or not any(
             each.first_window <= window and max(each.number, each.moved_by) > known
             for each in self._changes[1].configurations
-        )
+        ):
+            return False
+        # One that has long had no sensors is given no schedule, and must not wait for one.
+        is_read = self._has_rosters(self._changes[1].within_lateness(self._site, self._now_s()))
+        return not is_read or any(each.digest_and_kinds(batch.gateway) for each in self._held_open.values())
 
     def assignment(self, batch: Batch, now_s: float = FOREVER) -> Assignment | None:
         """The newest sensors, kinds and nodes, for a gateway that lacks them and can read them."""

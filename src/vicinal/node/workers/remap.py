@@ -27,7 +27,7 @@ from vicinal.core.report_list import ReportList
 from vicinal.core.reportcheck import out_of_range
 from vicinal.core.roster import Roster
 from vicinal.core.timing import time_text
-from vicinal.core.traits import mean_periods_s
+from vicinal.node.workers.false_means import false_means
 from vicinal.site.rosters import Rosters
 from vicinal.site.site import Site
 
@@ -89,32 +89,17 @@ class Remapper:
         for report in map(decode_report, listed.add(bodies)):
             listed.add(self._rewritten(report, self._roster_of(report), configuration))
         if configuration.level >= 3 and configuration.layout.city.traits.any():
-            self._drop_false_samples(listed)
+            self._drop_false_means(listed)
         checked, dropped = in_range(listed, configuration.layout)
         self._out_of_range |= dropped
         return checked
 
-    def _drop_false_samples(self, listed: ReportList) -> None:
-        """A gateway that is too old for means, or to mend its reports, takes a long mean for a sample."""
-        layout, city = listed.layout, listed.layout.city
-        is_long = mean_periods_s(city.traits) > layout.timing.window_s
-        for at in np.flatnonzero(np.isin(listed.gateways, city.gateway[is_long])).tolist():
-            report, gateway = listed.reports[at], listed.gateways[at]
-            sampled = np.frombuffer(report.periods_s or bytes(len(report.means)), "<u4") == 0
-            wrong = is_long[city.members[gateway]] & sampled & (np.frombuffer(report.counts, "<u2") > 0)
-            if wrong.any():
-                roster = city.roster(gateway)
-                keys = [(roster.sensors[place], roster.kinds[place]) for place in np.flatnonzero(wrong)]
-                listed.rewrite(
-                    at, translated(report, roster, roster, layout.timing.readings, layout.kinds, keys)
-                )
-                self._loss = (
-                    time.monotonic() + DROPPED_S,
-                    (
-                        f"readings of {keys[0][0]!r} do not count: it is listed as giving means, and gateway "
-                        f"{report.gateway!r} reported them as samples; upgrade it, if it is older"
-                    ),
-                )
+    def _drop_false_means(self, listed: ReportList) -> None:
+        layout = listed.layout
+        for at, keys, why in false_means(self._site, listed):
+            report, roster = listed.reports[at], layout.city.roster(listed.gateways[at])
+            listed.rewrite(at, translated(report, roster, roster, layout.timing.readings, layout.kinds, keys))
+            self._loss = time.monotonic() + DROPPED_S, f"some readings of {keys[0][0]!r} do not count: {why}"
 
     def _roster_of(self, report: Report) -> Roster:
         self._site.extend(self._site.unread())
