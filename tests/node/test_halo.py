@@ -1,8 +1,10 @@
+import asyncio
 from types import SimpleNamespace
 
 import pytest
 
 from tests.node.tier import Tier
+from vicinal.aio import Background
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.halo import HaloTable
 from vicinal.replication.store import StoredReport
@@ -50,3 +52,30 @@ def test_the_cell_with_the_largest_outage_is_read_first_and_that_is_worked_out_o
         forwarder.send_halo([(StoredReport.of(window, b""), calm)], 0)
     assert forwarder.rank(struck) < forwarder.rank(calm)
     assert asked == [5, 5, 6, 6]
+
+
+def test_a_heartbeat_reaches_every_replica_of_the_gateways_cells(tmp_path):
+    site, heard = Tier(tmp_path / "site").site, set()
+    gateway = site.newest.cells[0].gateways[0]
+    wanted = {
+        (node, c.id, gateway, 70.0) for c in site.newest.cells if gateway in c.gateways for node in c.replicas
+    }
+
+    def held(node, cell):
+        return SimpleNamespace(hear_heartbeat=lambda *call: heard.add((node, cell, *call)))
+
+    async def run():
+        async def call(node, _, request, timeout_s):
+            forwarders[node].note_heartbeats(request.heartbeats)
+            if heard >= wanted:
+                done.set()
+
+        forwarders, done = {}, asyncio.Event()
+        for node in (each.name for each in site.settings.nodes):
+            cells = {cell.id: held(node, cell.id) for cell in site.cells_of(node)}
+            forwarders[node] = Forwarder(site, node, cells, SimpleNamespace(call=call), Background())
+        forwarders["n2"].hear_heartbeat(gateway, 70.0)
+        await asyncio.wait_for(done.wait(), 30)
+
+    asyncio.run(run())
+    assert len(wanted) >= 3

@@ -152,3 +152,9 @@ def test_the_size_of_a_page_changes_no_incident(spells):
 
 def test_a_builder_that_has_lost_everything_carries_an_incident_on():
     assert told(last([("g00", 5, 30), ("g01", 5, 12)], 50, [6, 7, 20])) == [(5, 30, ["g00", "g01"])]
+
+
+@pytest.mark.parametrize("spells", [[(5, 21)], [(5, 21), (22, 40)], [(5, 20), (21, 22), (24, 25)]])
+def test_a_return_just_after_a_restart_must_last_as_long_as_any(spells):
+    spells = [("g00", *each) for each in spells]
+    assert list(map(told, run(spells, 50, [20]))) == list(map(told, run(spells, 50)))

@@ -3,6 +3,7 @@ import csv
 import pyarrow.parquet as pq
 import pytest
 
+from tests.admin.editing import write
 from tests.api.rig import Rig, W
 from tests.outages.grid import Town, grid_city
 from tests.replay.test_commands import vicinal
@@ -43,6 +44,25 @@ def town(tmp_path, monkeypatch):
     clock = Clock(monkeypatch)
     with Rig(tmp_path / "site", city=contents_of(write_list(tmp_path / "list.csv")), sensors_max=120) as rig:
         yield Town(rig, clock)
+
+
+@pytest.mark.parametrize("recut", [False, True])
+def test_an_outage_keeps_its_labels_and_its_order_when_its_district_gets_a_new_id(
+    tmp_path, monkeypatch, recut
+):
+    clock, path = Clock(monkeypatch), write_list(tmp_path / "list.csv")
+    rig = Rig(tmp_path / "site", city=contents_of(path), sensors_max=120)
+    path.write_text(path.read_text().replace("west", "port"))
+    request = Request(sensors=lambda kinds: contents_of(path), recut=recut)
+    write(rig.site, W + 6, work_out(rig.site, request, rig.site.shared, rig.site.shared, 0))
+    with rig:
+        (town := Town(rig, clock)).publish(6, silent=["g00", "g01"])
+        town.cells.clear()
+        for state, silent in ("open", ["g00", "g01"]), ("past", []):
+            town.publish(5, silent=silent)
+            [outage] = rig.get("/v1/outages?district=port")[state]
+            assert outage["labels"] == {"feeder": "F0"}
+            assert [each["rank"] for each in outage["gateways"]] == [1, 2]
 
 
 def test_init_keeps_only_the_columns_that_are_named(tmp_path):

@@ -1,3 +1,4 @@
+import itertools
 import re
 
 import numpy as np
@@ -5,12 +6,15 @@ import pytest
 
 from tests.admin.editing import decide
 from tests.api.rig import START_S, Rig, W
-from tests.outages.grid import Town, grid_city
+from tests.outages.grid import Cell, Town, grid_city
 from tests.web.town import Clock
 from vicinal.api.routes import outages
 from vicinal.core.city import City
 from vicinal.core.timing import time_text
+from vicinal.node.workers.publishers import Publishers
 from vicinal.outages import tracker
+from vicinal.publisher.publisher import Publisher
+from vicinal.site.provisioning.create import create_site
 
 BORDER = ["g22", "g23", "g32", "g33"]
 
@@ -117,6 +121,31 @@ def test_an_outage_keeps_its_id_through_a_recut_and_one_that_ends_there_is_close
         assert rig.get(f"/v1/outages/{going_on['id']}")["gateways"][0]["rank"] == 1
         [past] = rig.get("/v1/outages")["past"]
         assert (past["id"], past["end"]) == (ending["id"], time_text(START_S + 50))
+
+
+def test_a_node_that_read_during_a_gap_agrees_with_the_others_once_its_blocks_are_decided(town):
+    town.publish(2)
+    stalled, town.cells, town.window = town.cells, {}, W + 11
+    town.publish(2)
+    assert town.rig.get("/v1/outages", "n1")["past"] == []
+    town.cells = stalled
+    for window, cell in itertools.product(range(W + 2, W + 12), stalled):
+        town.fill(cell, window, ["g00"] * (window < W + 7))
+    first, second = (town.rig.get("/v1/outages", node)["past"] for node in ("n1", "n2"))
+    assert first == second != []
+
+
+def test_a_window_that_is_filled_in_under_an_earlier_list_has_no_record(tmp_path):
+    site = create_site(tmp_path / "site", grid_city())
+    decide(site, W + 5, grid_city(each=5))
+    publishers = Publishers(site, site.newest.cells[0].id, W, lambda each: Publisher(each.layout, ()))
+    records = []
+    for window in W, W + 9, W + 1:
+        publisher = publishers.for_first_block(window)
+        block = publisher.first(window, Cell(publisher.layout).reports(window, ["g00"]), [])
+        publisher.absorb_block(block, [])
+        records.append(bool(block.summary.outages))
+    assert records == [True, True, False]
 
 
 def test_a_list_ranks_the_outages_of_every_cell(tmp_path, monkeypatch):

@@ -233,6 +233,7 @@ class Node:
         member.witnesses.hear_peer(routed.plan)
         if isinstance(routed.request, Halo):
             self._forwarder.hear_halo(routed.request.share)
+            self._forwarder.note_heartbeats(routed.request.heartbeats)
             return Done()
         if isinstance(routed.request, AlertRequest):
             return self._notifier.answer(routed.request)

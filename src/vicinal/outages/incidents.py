@@ -136,9 +136,9 @@ def incidents(pages: Sequence[Page], timing: Timing) -> list[Incident]:
 
 
 def joined(pages: Sequence[Page], timing: Timing) -> Iterator[Silence]:
-    """Each gateway's silences. Pieces that overlap or touch are one."""
+    """Each gateway's silences. Pieces are one if they touch, or lie around too short a return."""
     pieces = defaultdict[str, list[tuple[Spell, Page]]](list)
-    newest = max((page.record.window for page in pages), default=0)
+    newest, hold = max((page.record.window for page in pages), default=0), hold_windows(timing)
     for page in pages:
         for spell in page.record.spells:
             pieces[spell.gateway.id].append((spell, page))
@@ -147,11 +147,13 @@ def joined(pages: Sequence[Page], timing: Timing) -> Iterator[Silence]:
         reach = -1
         for piece in sorted(own, key=lambda piece: (piece[0].first, piece[1].record.window)):
             if run and piece[0].first > reach:
-                yield _whole(run, hold_windows(timing), newest)
-                run = []
+                silence = _whole(run, hold, newest)
+                if not silence.counts or piece[0].first - reach >= hold:
+                    yield silence
+                    run = []
             run.append(piece)
             reach = max(reach, _end(*piece))
-        yield _whole(run, hold_windows(timing), newest)
+        yield _whole(run, hold, newest)
 
 
 def _end(spell: Spell, page: Page) -> int:
@@ -162,12 +164,12 @@ def _whole(pieces: list[tuple[Spell, Page]], hold: int, newest: int) -> Silence:
     opening, end = pieces[0][0], max(_end(*piece) for piece in pieces)
     current = [(spell, page.record.window) for spell, page in pieces if page.following is None]
     seen_until = max(spell.end or page.record.window + 1 for spell, page in pieces)
+    counts = seen_until - opening.first >= hold
     is_over = all(spell.is_over(window, hold) for spell, window in current)
-    is_over &= bool(current) or newest + 1 - end >= hold  # A new page does not know of its return.
+    if counts or not current:  # A new page may not know how long it had lasted, or of its return.
+        is_over &= min((window for _, window in current), default=newest) + 1 - end >= hold
     connected = any(_was_connected(spell, seen_until, hold) for spell, _ in pieces)
-    return Silence(
-        opening.gateway, opening.first, end, is_over, seen_until - opening.first >= hold, connected
-    )
+    return Silence(opening.gateway, opening.first, end, is_over, counts, connected)
 
 
 def _was_connected(spell: Spell, seen_until: int, hold: int) -> bool:

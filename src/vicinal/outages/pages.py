@@ -1,7 +1,7 @@
 """Collects the pages of every cell, back to where the outages that are asked for began."""
 
 import asyncio
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 
 from cachetools import LRUCache
@@ -27,6 +27,16 @@ class Findings:
     """The window that each cell of the plan in force was read at."""
     unread: dict[str, int] = field(default_factory=dict)
     """For some districts, the window before which their records could not be read."""
+    listed: Mapping[str, Collection[str]] = field(default_factory=dict)
+    listed_today: Mapping[str, Collection[str]] = field(default_factory=dict)
+    """The districts of the incidents' gateways: by the list of the time asked for, and by today's."""
+
+    def districts(self, incident: Incident) -> set[str]:
+        """An open outage is where its gateways are listed by now. Any other stays where it began."""
+        if incident.end < FOREVER:
+            return incident.districts
+        gateways = (each.gateway for each in incident.silences)
+        return {name for each in gateways for name in self.listed.get(each.id, each.districts)}
 
     def is_complete(self, incident: Incident, together: int) -> bool:
         lacking = {name for name, end in self.unread.items() if end > incident.first - together}
@@ -42,6 +52,8 @@ class _Walk:
     """What lies before this window has yet to be read."""
     records: list[Record] = field(default_factory=list)
     failed: bool = False
+    unpublished: int = 0
+    """How many of the windows that were tried have no block yet."""
 
 
 class PageReader:
@@ -119,28 +131,32 @@ class PageReader:
             if entry is None or end == FOREVER:
                 return None
         if not walk.records:
-            return await self._last_before(cell, end, -1)
-        if (cell, end) not in self._before:
-            self._before[cell, end] = await self._last_before(cell, end, walk.records[-1].after)
-        return self._before[cell, end]
+            return await self._last_before(walk, end, -1)
+        if (cell, end) in self._before:
+            return self._before[cell, end]
+        unpublished, record = walk.unpublished, await self._last_before(walk, end, walk.records[-1].after)
+        if walk.unpublished == unpublished:  # A block that is decided late may have a record.
+            self._before[cell, end] = record
+        return record
 
-    async def _last_before(self, cell: str, end: int, known: int) -> Record | None:
+    async def _last_before(self, walk: _Walk, end: int, known: int) -> Record | None:
         """Windows that were filled in have no record, so it gallops back over them, and then bisects.
 
         `known` is a window that has one, or -1.
         """
-        floor, found, low, step = max(known, self._site().span(cell)[0]), None, end, 1
+        floor, found, low, step = max(known, self._site().span(walk.cell)[0]), None, end, 1
         while found is None and low > floor:
             end, low, step = low, max(low - step, floor), 2 * step
-            found = await self._record(cell, low)
+            found = await self._record(walk, low)
         while found and end - low > 1:
-            if record := await self._record(cell, middle := (low + end) // 2):
+            if record := await self._record(walk, middle := (low + end) // 2):
                 found, low = record, middle
             else:
                 end = middle
         return found
 
-    async def _record(self, cell: str, window: int) -> Record | None:
-        entry = await self._reads.window(cell, window)
-        kept = entry.summary if entry else await self._expired(cell, window)
+    async def _record(self, walk: _Walk, window: int) -> Record | None:
+        entry = await self._reads.window(walk.cell, window)
+        kept = entry.summary if entry else await self._expired(walk.cell, window)
+        walk.unpublished += kept is None
         return decode(kept.outages) if kept else None

@@ -23,6 +23,8 @@ class Tracker:
         """The newest window in which each gateway called this node with nothing to store."""
         self._layout, self._hold = layout, hold_windows(layout.timing)
         self._newest: Record | None = None
+        self.published = -1
+        """The cell's newest block that is known of. Any earlier one is only being filled in."""
         self._reported, self._heard = np.full((2, len(layout.city.gateway_ids)), -1)
         """Each gateway's newest window with a report, and the window in which that arrived."""
 
@@ -36,13 +38,14 @@ class Tracker:
         advanced = self._reported < summary.window
         advanced[summary.silent_gateways] = False
         self._reported[advanced], self._heard[advanced] = summary.window, max(summary.window, newest + 1)
+        self.published = max(self.published, summary.window)
         if summary.window > newest:
             self._newest = decode(summary.outages) or self._newest
 
     def record(self, summary: Summary) -> bytes:
         """For a block's first version, which may yet lose the vote."""
         window, before = summary.window, self._newest
-        if before and before.window >= window:
+        if self.published >= window:
             return b""
         if before is None or window - before.window > self._hold:
             before = Record(window - 1, window, before.window if before else -1)
@@ -63,17 +66,21 @@ class Tracker:
     def _spells(self, before: Record, gateways: list[int], window: int) -> Iterator[Spell]:
         """The page's spells, given the gateways that are silent in this window.
 
-        One that ends before it counts is dropped, unless it may have begun on the page before.
+        One that ends before it counts is dropped, unless it may be part of one that began on the page before.
         """
         silent = {self._layout.city.gateway_ids[gateway]: gateway for gateway in gateways}
+        is_cold, returned = before.after < before.first - 1, dict[str, int]()
         for spell in before.spells:
+            since = returned.get(spell.gateway.id, before.first)
+            may_go_on = spell.first < since + self._hold if is_cold else spell.first <= before.first
+            returned[spell.gateway.id] = spell.end or window
             if spell.is_over(window - 1, self._hold):
                 yield spell
             elif silent.pop(spell.gateway.id, None) is not None:
                 yield self._continued(spell, window)
             elif spell.end is not None:
                 yield spell
-            elif window - spell.first >= self._hold or spell.first <= before.first:
+            elif window - spell.first >= self._hold or may_go_on:
                 yield replace(spell, end=window)
         for gateway in silent.values():
             yield self._continued(Spell(self._adjacency.describe(gateway), window), window)

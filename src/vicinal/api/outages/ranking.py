@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import lru_cache
 
 import msgspec
 
@@ -12,19 +13,36 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.requests import Stored
 from vicinal.api.workers import WORKERS
-from vicinal.core.errors import Unavailable, VicinalError
+from vicinal.core.errors import Damaged, Unavailable, VicinalError
 from vicinal.core.timing import FOREVER
 from vicinal.outages.incidents import Incident
 from vicinal.outages.pages import Findings
 from vicinal.results.codec import decode
 from vicinal.schema.outages import Repair, VerdictKey
+from vicinal.site.plan import Configuration
+
+
+async def districts_of(configuration: Configuration, gateways: frozenset[str]) -> dict[str, list[str]]:
+    """Of those that it lists. An outage's record has the ids of its start, which an edit may have changed."""
+    with suppress(Damaged, OSError):  # The outage must be told all the same.
+        return await asyncio.to_thread(_districts_of, configuration, gateways)
+    return {}
+
+
+@lru_cache(maxsize=8)
+def _districts_of(configuration: Configuration, gateways: frozenset[str]) -> dict[str, list[str]]:
+    city = configuration.sensors.of_gateways(gateways)
+    return {
+        name: sorted(city.district_ids[each] for each in set(city.district[members].tolist()))
+        for name, members in zip(city.gateway_ids, city.members, strict=True)
+    }
 
 
 class Ranker:
     """For one answer. Each order is a heavy read, which is done once however many ask."""
 
     def __init__(self, node: ReadNode, found: Findings) -> None:
-        self._node, self._turns = node, asyncio.Semaphore(WORKERS)
+        self._node, self._found, self._turns = node, found, asyncio.Semaphore(WORKERS)
         self._newest = {
             name: (cell, window)
             for cell, window in found.newest.items()
@@ -43,10 +61,12 @@ class Ranker:
         if len(gateways) <= in_list:
             return [Repair(name) for name in gateways]
         if is_open:
-            blocks = {self._newest[name] for name in incident.districts & self._newest.keys()}
+            blocks = {self._newest[name] for name in self._found.districts(incident) & self._newest.keys()}
         else:
             peak, cell_of = incident.peak, reader_of(node).past.cell_of
-            blocks = {(cell, peak) for name in incident.districts if (cell := cell_of(name, peak))}
+            listed = await districts_of(node.site.due(peak), frozenset(gateways))
+            districts = {name for own in listed.values() for name in own} or incident.districts
+            blocks = {(cell, peak) for name in districts if (cell := cell_of(name, peak))}
 
         async def make() -> bytes:
             entries = await gather(node.reads.window(*each, detail=True) for each in sorted(blocks))

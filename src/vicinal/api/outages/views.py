@@ -11,7 +11,7 @@ from vicinal.alerts.notify.snapshot import RECENT_S
 from vicinal.alerts.views import Views
 from vicinal.api.node import ReadNode
 from vicinal.api.outages import wording
-from vicinal.api.outages.ranking import Ranker
+from vicinal.api.outages.ranking import Ranker, districts_of
 from vicinal.api.query.alerts import reader_of
 from vicinal.core.labels import Labelled
 from vicinal.core.timing import FOREVER
@@ -27,13 +27,21 @@ async def find(node: ReadNode, first: int, at: int | None = None) -> Findings:
     if node not in _readers:
         catalog = node.catalog
         _readers[node] = PageReader(lambda: catalog.site, node.reads, node.reads.expired_records)
-    return await _readers[node].find(first, at)
+    found = await _readers[node].find(first, at)
+    if gateways := frozenset(each.gateway.id for incident in found.incidents for each in incident.silences):
+        found.listed = found.listed_today = await districts_of(node.due(), gateways)
+        if at is not None:
+            found.listed = await districts_of(node.site.due(at), gateways)
+    return found
 
 
 def described(node: ReadNode, found: Findings, incidents: Sequence[Incident]) -> list[Outage]:
     """Without the order of repair."""
     views = reader_of(node).views()
-    labels = node.due().labels.of_gateways({name for each in incidents for name in each.districts})
+    gateways = (each.gateway for incident in incidents for each in incident.silences)
+    labels = node.due().labels.of_gateways(
+        {name for each in gateways for name in found.listed_today.get(each.id, each.districts)}
+    )
     return [_outage(views, labels, found, each) for each in incidents]
 
 
@@ -43,13 +51,15 @@ def _outage(views: Views, labels: Mapping[str, Labelled], found: Findings, incid
     last = {each.gateway.id: each for each in sorted(incident.silences, key=lambda each: each.first)}
     by_return = sorted(last.values(), key=lambda each: (each.end < FOREVER, each.end, each.gateway.id))
     gateways = [_gateway(views, each, labels.get(each.gateway.id, {})) for each in by_return]
+    for gateway in gateways if is_open else ():
+        gateway.districts = tuple(found.listed.get(gateway.id, gateway.districts))
     outage = Outage(
         id=incident.id,
         state="open" if is_open else "merged" if incident.merged else "ended",
         start=views.time(incident.first - 1),
         end=None if is_open else views.time(incident.end - 1),
         merged_into=incident.merged[1].id if incident.merged else None,
-        districts=sorted(incident.districts),
+        districts=sorted(found.districts(incident)),
         labels=dict(sorted(set.intersection(*(set(each.labels.items()) for each in gateways)))),
         lost_verdicts=[LostVerdict(*key, windows * timing.window_s) for key, windows in lost],
         gateways=gateways,

@@ -44,7 +44,7 @@ async def outages(node: ReadNode, request: web.Request) -> web.Response:
     if state == "past" and end is not None and end + hold_windows(timing) < now - 1:
         at = end + hold_windows(timing)  # They were all known by then, so no later page need be read.
     found = await views.find(node, first, at)
-    chosen = [each for each in found.incidents if district is None or district in each.districts]
+    chosen = [each for each in found.incidents if district is None or _has_sensors_in(district, each, found)]
     present = [each for each in chosen if each.end == FOREVER and state != "past"]
     present.sort(key=lambda each: -len(each.silences))
     ended = [each for each in chosen if each.end < (end or FOREVER) and state != "open"]
@@ -58,6 +58,14 @@ async def outages(node: ReadNode, request: web.Request) -> web.Response:
             past=past,
             next=None if following is None else time(following - 1),
         )
+    )
+
+
+def _has_sensors_in(district: str, incident: Incident, found: Findings) -> bool:
+    """Then or now."""
+    lists, gateways = (found.listed, found.listed_today), [each.gateway.id for each in incident.silences]
+    return district in incident.districts or any(
+        district in each.get(name, ()) for each in lists for name in gateways
     )
 
 

@@ -26,6 +26,7 @@ FORWARD_HEDGE_S = 0.15
 FORWARD_S = 6.0
 HALO_LINGER_S = 0.05
 HALO_S = 2.0
+HEARTBEAT_LINGER_S = 0.5
 TABLES_KEPT = 4
 RECHECK_S = 0.2
 OUTAGE_GATEWAYS, FIRST_ONE_IN = 100, 6
@@ -43,6 +44,7 @@ class Forwarder:
         self._background = background
         self._forwards: dict[str, Batcher[tuple[StoredReport, str]]] = {}
         self._halos: dict[str, Batcher[tuple[StoredReport, str]]] = {}
+        self._heartbeats: dict[str, Batcher[tuple[str, float]]] = {}
         self._tables: dict[tuple[int, int, bool], tuple[list[Cell], HaloTable]] = {}
         self._current: tuple[tuple[int, int], list[HaloTable]] = ((-1, -1), [])
         self._in_use = self._table(site.newest)
@@ -59,9 +61,27 @@ class Forwarder:
                 self._cells[cell].replica.gatherer.arrivals.note_return([gateway])
 
     def hear_heartbeat(self, gateway: str, now_s: float) -> None:
-        """Notes that the gateway is connected, although it gave nothing to store."""
-        for cell in self._cells.keys() & self._in_use.waiting_cells.get(gateway, ()):
-            self._cells[cell].hear_heartbeat(gateway, now_s)
+        """Tells every replica that may publish the gateway that it is connected, with nothing to store."""
+        for node in self._table_at(now_s).replicas.get(gateway, ()):
+            if node == self.node:
+                self.note_heartbeats({gateway: now_s})
+                continue
+            if node not in self._heartbeats:
+                send = partial(self._send_heartbeats, node)
+                self._heartbeats[node] = Batcher(self._background, send, HEARTBEAT_LINGER_S)
+            self._heartbeats[node].add([(gateway, now_s)])
+
+    def note_heartbeats(self, heartbeats: Mapping[str, float]) -> None:
+        for gateway, at_s in heartbeats.items():
+            for cell in self._cells.keys() & self._table_at(at_s).waiting_cells.get(gateway, ()):
+                self._cells[cell].hear_heartbeat(gateway, at_s)
+
+    def _table_at(self, at_s: float) -> HaloTable:
+        """Only reports move `_in_use` on, and there may be none."""
+        return self._table(self._site.due(self._site.settings.timing.window_at(at_s)))
+
+    async def _send_heartbeats(self, node: str, heartbeats: list[tuple[str, float]]) -> None:
+        await self._mesh.call(node, SITE, Halo(Share.of([]), dict(heartbeats)), HALO_S)
 
     def stands_aside(self) -> bool:
         """Whether this node is still loading some cell whose other replicas can publish."""

@@ -21,6 +21,8 @@ class HaloTable:
         """For each gateway: this node's cells that want it."""
         self.waiting_cells = by_gateway((cell.gateways + cell.halo, (cell.id,)) for cell in held)
         """For each gateway: this node's cells that want it or store it."""
+        self.replicas = by_gateway((cell.gateways, cell.replicas) for cell in cells)
+        """For each gateway: the nodes that store it."""
         led, turns = Counter[str](), {}
         for cell in cells:
             led[cell.replicas[0]] += 1

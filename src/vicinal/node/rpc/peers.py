@@ -44,6 +44,8 @@ class Halo(Message, frozen=True, tag="Halo"):
     """Live reports of other nodes' cells, as evidence for this node's. Never stored. Answered by `Done`."""
 
     share: Share
+    heartbeats: dict[str, float] = msgspec.field(default_factory=dict)
+    """When this node's gateways called the sender with nothing to store. Earlier releases skip it."""
 
 
 class AskModel(Message, frozen=True, tag="AskModel"):

@@ -36,6 +36,7 @@ class Publishers:
         due = self._due(window)
         self._move_on(due)
         publisher = self._under(due)
+        publisher.outages.published = max(publisher.outages.published, self._current.outages.published)
         if publisher is self._earlier and not self._earlier_has_model:
             self._carry(self._current, publisher)
             self._earlier_has_model = True
