@@ -5,11 +5,12 @@ import re
 import pytest
 from playwright.sync_api import expect
 
-from tests.api.rig import START_S, Rig, W
+from tests.api.rig import START_S, Protocol, Rig, W
 from tests.outages.grid import Town
 from tests.outages.test_labels import ADDRESS, contents_of, write_list
-from tests.web.town import find, visit
+from tests.web.town import Story, find, grid_city, visit
 from vicinal.core.configuration import District
+from vicinal.core.errors import Unavailable
 from vicinal.core.timing import time_text
 from vicinal.recording.places import read_places
 from vicinal.site.plan import Contents
@@ -194,3 +195,106 @@ def test_streets_come_from_the_server_that_the_site_names_and_a_mistake_costs_on
     page.reload()
     expect(page.locator("#legend")).to_contain_text("exact")
     assert "map.toml: tiles must be like" in town.rig.get("/v1/status")["warnings"][-1]
+
+
+SPOT = "point=50.0054,5.0084"
+
+
+def lose(town, monkeypatch, district):
+    """From now on, nothing of that district's cell can be confirmed."""
+    [cell], holds = (
+        (each.id for each in town.rig.site.newest.cells if district in each.districts),
+        Protocol.holds,
+    )
+
+    async def unless_lost(self, claim):
+        if claim.cell == cell:
+            raise Unavailable("no majority")
+        return await holds(self, claim)
+
+    async def check(self, node, claims, usual=Protocol._check):
+        return [
+            ok and claim.cell != cell
+            for claim, ok in zip(claims, await usual(self, node, claims), strict=False)
+        ]
+
+    monkeypatch.setattr(Protocol, "holds", unless_lost)
+    monkeypatch.setattr(Protocol, "_check", check)
+
+
+def test_known_then_has_what_each_panel_showed_live(page, town):
+    def opened(address, sign):
+        page.goto("about:blank")
+        visit(page, town.rig, address)
+        expect(page.locator("#reading")).to_contain_text(re.compile(sign))
+        return page.locator("#reading")
+
+    town.publish(2)
+    town.publish(5, silent=FEEDER)
+    signs = {"district=west": "83% heard", "sensor=s221": "g22", "gateway=g22": "order of repair"}
+    signs[SPOT] = f"{NAMES['west']}.*95% bound"
+    live = {choice: opened(f"#{choice}", sign).text_content() for choice, sign in signs.items()}
+    live["gateway=g22"] = live["gateway=g22"].removesuffix("No backlog is known.")
+    town.publish(4)
+    for window in range(W + 2, W + 7):
+        town.deliver_late(window)
+    for choice, sign in signs.items():
+        expect(opened(f"#{choice}&time={time_text(START_S + 70)}", sign)).to_have_text(live[choice])
+        if choice.startswith("sensor"):
+            expect(page.locator("#evidence")).to_contain_text("not known which neighbours")
+            expect(page.locator("#chart-note")).to_have_text("7 windows")
+
+
+def test_known_then_says_that_a_window_was_published_only_later(page, town):
+    town.publish(2)
+    town.window += 1
+    town.publish(2)
+    for cell in town.cells:
+        town.fill(cell, W + 2)
+    visit(page, town.rig, f"#gateway=g22&time={time_text(START_S + 30)}")
+    expect(page.locator("#stale")).to_contain_text("Nothing was known then of 2 districts")
+    expect(page.locator("#reading h2")).to_have_text("g22 not known")
+
+
+def test_an_open_outage_counts_only_the_gateways_that_are_still_out(page, town):
+    town.publish(2)
+    town.publish(5, silent=FEEDER)
+    town.publish(silent=FEEDER[:1])
+    [outage] = town.rig.get("/v1/outages")["open"]
+    visit(page, town.rig)
+    expect(page.locator("#outages")).to_contain_text("1 of 3 gateways out")
+    town.publish()
+    expect(page.locator("#outages")).to_contain_text("3 gateways back")
+    page.goto(f"{town.rig.url('n1')}/#outage={outage['id']}&time={time_text(START_S + 10)}")
+    expect(page.locator("#reading")).to_contain_text("It began later")
+
+
+def test_a_page_that_is_opened_while_a_cell_is_lost_has_the_rest_of_the_map(page, town, monkeypatch):
+    town.publish(silent=["g44"])
+    lose(town, monkeypatch, "east")
+    visit(page, town.rig, "#gateway=g44&at=50.006,5.01,14")
+    expect(page.locator("#stale")).to_contain_text(f"{NAMES['east']}. The rest is live")
+    expect(page.locator("#districts a")).to_have_text([NAMES["west"]])
+    expect(page.locator("#reading h2")).to_have_text("g44 not known")
+    expect(page.locator("#gateways")).to_contain_text("Not known")
+
+
+def test_an_open_spot_gives_up_its_value_when_its_cell_is_lost(page, town, monkeypatch):
+    town.publish()
+    visit(page, town.rig, f"#{SPOT}")
+    expect(page.locator("#reading")).to_contain_text("12.0 µg/m³")
+    lose(town, monkeypatch, "west")
+    town.publish()
+    expect(page.locator("#reading")).to_contain_text("Not known just now")
+    expect(page.locator("#detail")).not_to_contain_text("µg/m³")
+
+
+def test_a_spot_has_its_districts_alert_live_and_as_known_then(page, tmp_path, clock):
+    with Rig(tmp_path / "site", city=grid_city(6, 6, 36)) as rig:
+        (story := Story(rig, clock)).publish(8, pm25={"d0": 3})
+        visit(page, rig, "#point=50.002,5.003")
+        expect(judged := page.locator("#reading .judged")).to_contain_text(re.compile("smoke.*Open"))
+        story.publish(12)
+        expect(judged).to_have_count(0)
+        page.goto(f"{rig.url('n1')}/#point=50.002,5.003&time={time_text(START_S + 80)}")
+        expect(judged).to_contain_text(re.compile("smoke.*Open"))

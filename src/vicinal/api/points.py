@@ -65,7 +65,8 @@ class Points:
 
     async def answer(self, entry: Entry, spot: Spot, selection: Selection) -> bytes:
         """`PointResults` as JSON."""
-        batches = await self._once(entry.key, partial(self._batches_for, entry))
+        first = selection.view == View.FIRST
+        batches = await self._once((entry.key, first), partial(self._batches_for, entry, first))
         results = await batches.join((spot, selection))
         return msgspec.json.encode(PointResults([PointResult(*_point_fields(row)) for row in results]))
 
@@ -100,9 +101,11 @@ class Points:
     def _tree(self, cell: str, name: Name) -> KDTree:
         return KDTree(self._sensors(cell, name), balanced_tree=False)
 
-    def _batches_for(self, entry: Entry) -> Coalescer[Question, list[Result]]:
+    def _batches_for(self, entry: Entry, first: bool) -> Coalescer[Question, list[Result]]:
         interpolator = self._interpolators(entry.index.layout)
-        fields = interpolator.fields(entry.sensors(View.SCREENED), entry.summary.suspects)
+        fields = interpolator.fields(
+            entry.first_screened() if first else entry.sensors(View.SCREENED), entry.summary.suspects
+        )
 
         async def estimate(asked: list[Question]) -> list[list[Result]]:
             rows = interpolator.rows(fields, interpolator.spots(_positions([spot for spot, _ in asked])))

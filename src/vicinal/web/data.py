@@ -81,7 +81,12 @@ async def _shown_configuration(node: ReadNode) -> Configuration:
 
 async def shapes(node: ReadNode, request: web.Request) -> web.StreamResponse:
     cell = cell_of(node, request)
-    configuration = await configuration_of(node, request, cell)
+    try:
+        configuration = await configuration_of(node, request, cell)
+    except Unavailable:
+        if "configuration" in request.query:
+            raise
+        configuration = node.site.last_of(node.site.named(cell, None))  # A lost cell is still on the map.
 
     def make() -> dict[str, Any]:
         # A node whose map nobody opens need not load scipy's geometry.
@@ -92,6 +97,9 @@ async def shapes(node: ReadNode, request: web.Request) -> web.StreamResponse:
         rules = node.site.shared_settings(configuration).rules
         return {
             "sensors": layout.owned,
+            "own_gateways": [
+                layout.city.gateway_ids[each] for each in np.unique(layout.city.gateway[: layout.owned])
+            ],
             "kinds": [
                 {
                     "name": kind.name,
@@ -160,6 +168,7 @@ def _frame(site: Site, entry: Entry, detail: bool, view: View) -> dict[str, Any]
         "districts": entry.index.table.districts(summary, CONFIDENCE, ("avg",))
         .select(["id", "kind", "status", "mean", "lo", "hi", "observed", "reason", "suspect"])
         .to_pylist(),
+        "filled_in": entry.index.level >= 2 and not summary.outages,
         "silent_gateways": _silent_gateways(entry, view),
         "sensors": _sensors(site, entry, view) if detail else None,
         "places": _places(entry) if detail and entry.index.places else [],

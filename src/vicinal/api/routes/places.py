@@ -4,7 +4,7 @@ import msgspec
 from aiohttp import web
 
 from vicinal.api.http.params import KIND, LIKELY, STAT, confidence_of, format_of, selection_of
-from vicinal.api.http.routing import JSON, Param, Route, json_response
+from vicinal.api.http.routing import JSON, Param, Route, choice, json_response
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.requests import Point
@@ -97,6 +97,7 @@ ROUTES = [
                 )
                 for name, most in DEGREES.items()
             ),
+            Param("view", "With `first`, as it was before any late data", choice("read", "first")),
             *(KIND, STAT, LIKELY, AT, format_param("json")),
         ),
         answer=PointResults,

@@ -1,7 +1,7 @@
 // What the page knows of the city: its cells, and the window on show of each.
 
 import { state } from "./address.js";
-import { paced } from "./nodes.js";
+import { isUnanswered, paced } from "./nodes.js";
 import { Scale } from "./scale.js";
 import { KINDS, seconds } from "./text.js";
 import { assess, assessPast } from "./verdicts.js";
@@ -36,14 +36,17 @@ function encloses(rings, [lat, lon]) {
 
 const isBefore = (a, b) => Boolean(b) && (a.start_s - b.start_s || a.serial - b.serial) < 0;
 
+const isHindsight = ({ frame }) => state.time !== null && state.known === "then" && Boolean(frame?.filled_in);
+
 class Cell {
   #pointer = null; // the newest that has been shown, so that the page never steps back
   announced = null; // the newest that the feed has told of
-  shapes = null; // {sensors: how many, kinds, districts: [{id, name, centre, rings, traced}], gateways: {id: [lat, lon]}}
+  shapes = null; // {sensors: how many, kinds, districts: [{id, name, centre, rings, traced}], gateways: {id: [lat, lon]}, own_gateways: [id]}
   bounds = null;
   names = new Map(); // of its districts, by id
-  frame = null; // {start_s, configuration, districts: [row], silent_gateways: [id], suspects, places}
-  lapsed = false; // whether its frame is overdue while others go on
+  frame = null; // {start_s, configuration, districts: [row], silent_gateways: [id], suspects, places, filled_in}
+  lapsed = false; // whether its frame is overdue, or cannot be read, while others go on
+  unread = false; // whether the nodes could not say which frame it has
   #listed = null; // the configuration of its shapes and sensors
   detailed = false; // whether its sensors are wanted
   sensors = null; // columns: {id, gateway, district, kind, lat, lon}
@@ -51,19 +54,37 @@ class Cell {
 
   constructor(id, nodes, changed) {
     this.id = id;
-    this.refresh = paced(() => this.retired || this.#load(nodes).then(changed), 500);
+    this.refresh = paced(() => this.retired || this.#load(nodes).finally(changed), 500);
   }
 
   /** Call it when another time is chosen. */
   forget() {
     this.#pointer = this.announced = this.frame = this.values = null;
+    this.unread = false;
+  }
+
+  #takeShapes(shapes, configuration) {
+    this.shapes = shapes;
+    this.#listed = configuration;
+    this.bounds = L.latLngBounds(shapes.districts.flatMap((district) => district.rings.flat()));
+    this.names = new Map(shapes.districts.map(({ id, name }) => [id, name]));
+    for (const { name, bands, ...kind } of shapes.kinds) KINDS.set(name, { ...kind, scale: new Scale(bands) });
+  }
+
+  /** The map needs the shapes of a cell that has no frame, too. It throws the error again. */
+  async #outline(nodes, path, error) {
+    if (isUnanswered(error)) {
+      this.unread = true;
+      if (!this.shapes) this.#takeShapes(await nodes.get(`${path}/shapes`), null);
+    }
+    throw error;
   }
 
   /** Rows are positions, so shapes and sensors must be those of the frame's own configuration. */
   async #load(nodes) {
     const path = `/map/cells/${encodeURIComponent(this.id)}`, detailed = this.detailed, asked = wanted();
     const view = state.time !== null && state.known === "then" && { first: true };
-    const pointer = await nodes.get(`${path}/newest`, timed()).catch(unlessUnpublished);
+    const pointer = await nodes.get(`${path}/newest`, timed()).catch(unlessUnpublished).catch((error) => this.#outline(nodes, path, error));
     if (pointer && isBefore(pointer, this.#pointer)) throw new Error("a cache gave an old pointer");
     const { sensors: values, ...frame } = pointer ? await nodes.get(`${path}/frames/${pointer.name}`, { sensors: detailed, ...view }) : {};
     const named = frame.configuration ? { configuration: frame.configuration } : {};
@@ -71,13 +92,8 @@ class Cell {
     const shapes = known ? this.shapes : await nodes.get(`${path}/shapes`, named);
     const sensors = detailed && ((known && this.sensors) || (await nodes.get(path.replace("/map", "/v1"), named)).sensors);
     if (asked !== wanted()) return;
-    if (!known) {
-      this.#listed = frame.configuration;
-      this.bounds = L.latLngBounds(shapes.districts.flatMap((district) => district.rings.flat()));
-      this.names = new Map(shapes.districts.map(({ id, name }) => [id, name]));
-      for (const { name, bands, ...kind } of shapes.kinds) KINDS.set(name, { ...kind, scale: new Scale(bands) });
-    }
-    Object.assign(this, { shapes, sensors, frame: frame.districts && frame });
+    if (!known) this.#takeShapes(shapes, frame.configuration);
+    Object.assign(this, { sensors, frame: frame.districts && frame, unread: false });
     this.#pointer = pointer;
     if (pointer && isBefore(pointer, this.announced)) this.refresh();
     this.values = values && {
@@ -169,7 +185,7 @@ export class City {
 
   /** Marks the cells that have stopped while others go on. Returns whether that has changed. */
   findLapsed() {
-    const isOld = ({ frame }) => state.time === null && Boolean(frame) && this.overdue(frame.start_s + this.site.window_s);
+    const isOld = ({ frame, unread, shapes }) => (frame ? state.time === null && this.overdue(frame.start_s + this.site.window_s) : unread && Boolean(shapes));
     const someLive = this.cells.some((cell) => cell.frame && !isOld(cell));
     const changed = this.cells.filter((cell) => cell.lapsed !== (someLive && isOld(cell)));
     for (const cell of changed) cell.lapsed = !cell.lapsed;
@@ -229,6 +245,21 @@ export class City {
 
   get silentGateways() {
     return [...new Set(this.#frames.flatMap((frame) => frame.silent_gateways))];
+  }
+
+  /** Whether every cell has a window to show. */
+  get isWhole() {
+    return this.#frames.length === this.cells.length;
+  }
+
+  /** Whether some window on show says if that gateway reported. */
+  knowsOf(gateway) {
+    return this.cells.some((cell) => cell.frame && !cell.lapsed && !isHindsight(cell) && cell.shapes.own_gateways?.includes(gateway));
+  }
+
+  /** The districts whose window is shown as known then, but was published only afterwards. */
+  get hindsight() {
+    return this.cells.filter(isHindsight).flatMap((cell) => cell.shapes.districts);
   }
 
   get suspects() {

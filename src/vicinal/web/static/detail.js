@@ -4,7 +4,7 @@ import { addressOf, spotOf, state } from "./address.js";
 import { Chart } from "./chart.js";
 import { showGateway } from "./gateway.js";
 import { History, spanS } from "./history.js";
-import { paced } from "./nodes.js";
+import { isUnanswered, paced } from "./nodes.js";
 import { peakS, showOutage } from "./outages.js";
 import { judgements } from "./risk.js";
 import { SPOT_REASONS, showSpot } from "./spot.js";
@@ -15,6 +15,7 @@ import { likelyRange, link, moment, percent, plural, seconds, statusOf, tag } fr
 
 const NEIGHBOURS_SHOWN = 8, GATEWAYS_SHOWN = 12;
 const HISTORIES_KEPT = 20;
+const UNANSWERED = { problem: "Not known just now: too few nodes answer for it. Trying again." };
 
 export class Detail {
   #chart = new Chart();
@@ -70,7 +71,7 @@ export class Detail {
   async #read() {
     const { choice, kind, span, time, known } = state;
     if (!choice || !this.#city.site) return;
-    const when = this.#city.moment;
+    const when = this.#city.moment, view = time !== null && known === "then" && { view: "first" };
     const current = () => state.choice === choice && state.kind === kind && state.span === span && state.known === known;
     const show = (found) => {
       if (!current()) return false;
@@ -84,24 +85,24 @@ export class Detail {
       if (choice.scope === "outage") return show(await this.#outage(choice));
       if (choice.scope === "point") {
         const [lat, lon] = spotOf(choice.id);
-        return show({ spot: (await this.#nodes.get("/v1/point", { lat, lon, stat: "avg", likely: true, ...when })).results });
+        return show({ spot: (await this.#nodes.get("/v1/point", { lat, lon, stat: "avg", likely: true, ...when, ...view })).results });
       }
       const stat = choice.scope === "district" ? this.#city.statOf(kind) : "avg";
       const params = choice.scope === "sensor" ? { explain: true } : { kind };
-      const view = time !== null && known === "then" && { view: "first" };
       const { results, ...why } = await this.#nodes.get(`/map/${choice.scope}s`, { id: choice.id, stat, likely: true, ...params, ...when, ...view });
       const row = results.find((each) => each.kind === kind) ?? results[0];
       if (!row) return show({ problem: `It has no ${kindName(kind)} sensors.` });
       const retired = time === null && choice.scope !== "place" && this.#city.hasPassed(seconds(row.window_end)) && !(await this.#city.find(choice.id, choice.scope))?.kinds.includes(row.kind);
-      const history = this.#history(choice, row, span), found = { row, history, retired, ...why, listed: this.#found?.listed, lastHour: this.#found?.lastHour };
+      const history = this.#history(choice, row, span, view), found = { row, history, retired, ...why, listed: this.#found?.listed, lastHour: this.#found?.lastHour };
       if (!show(found)) return;
       byId("past").hidden = false;
       if (choice.scope === "sensor" && found.listed?.kind !== row.kind) found.listed = await this.#listed("sensors", { id: choice.id, kind: row.kind });
-      found.lastHour = givesLongMeans(found.listed, this.#city.site.window_s) && (await lastHour(this.#nodes, row));
+      found.lastHour = !view && givesLongMeans(found.listed, this.#city.site.window_s) && (await lastHour(this.#nodes, row));
       await history.update(this.#nodes, seconds(row.window_end), this.#city.site.truth && stat === "avg");
       if (show(found)) this.#chart.show(history, this.#thresholds(choice, row));
     } catch (error) {
       if ([400, 404].includes(error.status)) return show({ problem: `Nothing to show: ${error.message}.` });
+      if (isUnanswered(error) && !this.#found?.row) show(UNANSWERED);
       fill("chart-note", element("span.problem", "This panel could not be updated. Trying again."));
       throw error;
     }
@@ -128,9 +129,9 @@ export class Detail {
     return { outage };
   }
 
-  #history(choice, { kind, stat }, span) {
-    const key = JSON.stringify([choice.scope, choice.id, kind, stat, span, state.time]), kept = this.#histories;
-    const history = kept.get(key) ?? new History(choice, kind, stat, span, this.#city.site.window_s);
+  #history(choice, { kind, stat }, span, view) {
+    const key = JSON.stringify([choice.scope, choice.id, kind, stat, span, state.time, view]), kept = this.#histories;
+    const history = kept.get(key) ?? new History(choice, kind, stat, span, this.#city.site.window_s, view);
     kept.delete(key);
     kept.set(key, history);
     if (kept.size > HISTORIES_KEPT) kept.delete(kept.keys().next().value);
@@ -144,7 +145,8 @@ export class Detail {
   }
 
   draw() {
-    const city = this.#city, { choice } = state, found = this.#found;
+    const city = this.#city, { choice } = state, [spot] = this.#found?.spot ?? [];
+    const found = spot && state.time === null && city.overdue(seconds(spot.window_end)) ? UNANSWERED : this.#found;
     if (!choice) return;
     if (found?.statuses) return showGateway(city, choice.id, found);
     if (found?.outage) return showOutage(city, found.outage);
@@ -204,7 +206,9 @@ export class Detail {
   #evidence({ row, retired, evidence }) {
     state.evidence = null;
     if (retired || row.status !== "partial") return null;
-    if (!evidence) return element("p", row.observed ? "Its gateway filled in the missing readings." : "Estimated without live neighbours.");
+    // Late data takes away the evidence of the estimate that it replaces.
+    const none = state.time !== null && state.known === "then" ? "It is not known which neighbours it was estimated from." : "Estimated without live neighbours.";
+    if (!evidence) return element("p", row.observed ? "Its gateway filled in the missing readings." : none);
     const city = this.#city, here = city.sensor(row.id, row.kind)?.at;
     const used = [
       ...evidence.sensors.map((id) => ({ scope: "sensor", id, at: city.sensor(id, row.kind)?.at })),

@@ -14,8 +14,8 @@ export class History {
   incomplete = false; // whether too few nodes were up to confirm older results
   #due = [0, Infinity]; // the starts that are to be read again
 
-  constructor({ scope, id }, kind, stat, span, windowS) {
-    Object.assign(this, { scope, id, kind, stat, hourly: span === "day", spanS: spanS(span, windowS) });
+  constructor({ scope, id }, kind, stat, span, windowS, view) {
+    Object.assign(this, { scope, id, kind, stat, view, hourly: span === "day", spanS: spanS(span, windowS) });
     this.stepS = this.hourly ? HOUR_S : windowS;
   }
 
@@ -53,7 +53,7 @@ export class History {
   /** Reads as much of the range as the nodes can confirm, and returns whether that was all. */
   async #read(nodes, range) {
     try {
-      const query = { ...range, stat: this.stat, step: this.hourly ? "hour" : "window" };
+      const query = { ...range, ...this.view, stat: this.stat, step: this.hourly ? "hour" : "window" };
       for (const row of (await nodes.get(`/map/${this.scope}s/history`, query)).results) this.#take(row);
       return true;
     } catch (error) {

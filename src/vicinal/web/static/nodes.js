@@ -16,6 +16,9 @@ export class Refusal extends Error {
   }
 }
 
+/** Whether a node could not answer, as against the page giving up a request. */
+export const isUnanswered = (error) => error.status >= 500 || error.name === "TimeoutError";
+
 export class Nodes {
   #urls = [location.origin];
   #session = new AbortController(); // the feed from one node

@@ -10,7 +10,11 @@ export const LINKS = {
 };
 
 const shared = (outage) => Object.entries(outage.labels).map((each) => each.join(" ")).join(" · ");
-const title = (outage) => `${plural(outage.gateways.length, "gateway")} out`;
+
+function title({ gateways, end }) {
+  const all = plural(gateways.length, "gateway"), out = gateways.filter((each) => end || !each.end).length;
+  return out === gateways.length ? `${all} out` : out ? `${out} of ${all} out` : `${all} back`;
+}
 
 /** The last moment at which most of it was still out. */
 export function peakS(outage) {
@@ -54,7 +58,7 @@ export function showOutage(city, outage) {
   fill(
     "reading",
     element("h2", title(outage), " ", tag(outage.state, outage.end ? "ended" : "dark")),
-    element("p", `${outage.end ? "From" : "Since"} ${moment(startS)}, for ${duration(endS - startS)}.`),
+    element("p", endS < startS ? `It began later, at ${moment(startS)}.` : `${outage.end ? "From" : "Since"} ${moment(startS)}, for ${duration(endS - startS)}.`),
     outage.merged_into && element("p", "It has grown into ", link("outage", outage.merged_into, null, "a larger outage"), "."),
     !outage.complete && element("p.problem", "It may reach into districts that cannot be read just now."),
     facts({ ...outage.labels, In: element("span.chips", outage.districts.map(district)) }),

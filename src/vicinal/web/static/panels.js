@@ -8,18 +8,23 @@ const GATEWAYS_SHOWN = 12, SUSPECTS_SHOWN = 6, DISTRICTS_SHOWN = 16, ESTIMATED_S
 
 export function showFreshness(city, nodes) {
   const closeS = city.closeS, waiting = city.cells.filter((cell) => !cell.frame).length;
-  const live = state.time === null, lapsed = city.lapsedDistricts.map(({ name }) => name);
+  const live = state.time === null, { lapsedDistricts: lapsed, hindsight } = city;
   const since = closeS === null || !live ? "" : ` The oldest values are from ${moment(closeS)}, ${duration(city.nowS - closeS)} ago.`;
   let problem = "";
   if (!nodes.connected) problem = `Not live: no central node answers for the whole city.${since} Still trying.`;
   else if (live && closeS !== null && city.overdue(closeS)) problem = `Out of date: a newer window is overdue.${since}`;
+  else if (closeS === null && city.cells.some(({ unread }) => unread)) problem = "Not known: too few nodes answer for this time. Still trying.";
   const stale = Boolean(problem) && !(closeS === null && nodes.starting), [worst] = city.risk?.lines ?? [];
   const news = { alert: "Alert – ", clearing: "Alert – ", pending: "Past a threshold – ", warning: "Warning – ", dark: "Dark – " }[worst?.stage] ?? "";
   document.body.classList.toggle("stale", stale);
   document.title = `${stale ? "Not live – " : !live ? "Past – " : news && worst.exercise ? `Exercise: ${news}` : news}Vicinal`;
-  const names = `${lapsed.slice(0, LAPSED_NAMED).join(", ")}${lapsed.length > LAPSED_NAMED ? " and others" : ""}`;
-  byId("stale").hidden = !stale && !lapsed.length;
-  fill("stale", problem || (lapsed.length && `Nothing is known of ${plural(lapsed.length, "district")}, whose nodes do not answer: ${names}. The rest is live.`));
+  const names = (districts) => `${districts.slice(0, LAPSED_NAMED).map(({ name }) => name).join(", ")}${districts.length > LAPSED_NAMED ? " and others" : ""}`;
+  const notices = [
+    lapsed.length && `Nothing is known of ${plural(lapsed.length, "district")}, whose nodes do not answer: ${names(lapsed)}.${live ? " The rest is live." : ""}`,
+    hindsight.length && `Nothing was known then of ${plural(hindsight.length, "district")}, whose values were published later: ${names(hindsight)}.`,
+  ].filter(Boolean);
+  byId("stale").hidden = !stale && !notices.length;
+  fill("stale", problem || notices.join(" "));
   const window = closeS === null ? `no window${live ? " yet" : ""}` : `window to ${live ? clock(closeS) : moment(closeS)}`;
   const rest = closeS !== null && waiting ? ` · waiting for ${plural(waiting, "cell")}` : "";
   if (city.site) fill("link", `${stale ? "Not live" : live ? "Live" : `The past, as known ${state.known}`} · ${window}${rest} · node ${city.site.node}`);
@@ -31,7 +36,8 @@ export function showGateways(city) {
   fill(
     "gateways",
     city.closeS !== null && [
-      element("h2", silent.length ? plural(silent.length, "silent gateway") : "No silent gateways"),
+      element("h2", silent.length ? plural(silent.length, "silent gateway") : city.isWhole ? "No silent gateways" : "Silent gateways"),
+      !city.isWhole && element("p.quiet", "Not known for the districts that have no window."),
       chips("silent", silent, GATEWAYS_SHOWN, (id) => link("gateway", id)),
     ],
   );

@@ -153,6 +153,12 @@ export function judgements(city, district) {
   return split < 0 ? { before: made } : { before: made.slice(0, split), after: made.slice(split) };
 }
 
+/** A district's alerts and warnings, with their advice. */
+export function hazards(city, district) {
+  const lines = (city.risk?.byDistrict.get(district) ?? []).filter(isSettled);
+  return lines.length > 0 && [element("h3", `In ${city.nameOf(district)}`), ...lines.map((line) => judgement(city, line))];
+}
+
 function judgement(city, line) {
   const { rule, stage, terms, known, alert } = line, head = element("span", element("b", rule), " ", ...tags(line));
   if (!known) {

@@ -1,6 +1,7 @@
 // The panel of a spot that has no sensor.
 
 import { spotOf, state } from "./address.js";
+import { hazards } from "./risk.js";
 import { REASONS, amount, bound, category, clock, element, fill, kindName, likelyRange, link, seconds, tag } from "./text.js";
 
 export const SPOT_REASONS = {
@@ -22,6 +23,7 @@ export function showSpot(city, id, rows) {
     element("div.quiet", id.replace(",", ", "), district && [" · ", link("district", district, null, city.nameOf(district))], ` · window to ${clock(seconds(first.window_end))}`),
     element("h3", kindName(first.kind)),
     value(first, "span.figure"),
+    hazards(city, district),
   );
   fill("evidence", ...others.map((row) => [element("h3", kindName(row.kind)), ...value(row, "b")]));
 }

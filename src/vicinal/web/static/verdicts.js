@@ -79,7 +79,8 @@ export function assessPast(answer, revised, trial) {
   const verdicts = answer.verdicts.map((each) =>
     revised && each.corrected ? { ...each.corrected, simulated: each.simulated } : { ...each, told: each.level },
   );
-  const open = (answer.open ?? []).filter(({ terms }) => !terms), notices = (answer.open ?? []).filter(({ type }) => type === "notice");
+  const { notices = [], others = [] } = Object.groupBy(answer.open ?? [], ({ type }) => (type === "notice" ? "notices" : "others"));
+  const open = others.filter(({ terms }) => !terms || !revised);
   const doubts = [answer.stale, answer.unavailable, open, notices].flat();
   const clear = !doubts.length && verdicts.every((each) => each.clear && (each.told ?? "none") === "none");
   return assess({ ...answer, open, warnings: [], notices, clear }, { rules: answer.rules, verdicts }, trial);
