@@ -10,11 +10,14 @@ from aiohttp.test_utils import TestClient as Client
 from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace as edit
 
+from tests.admin.editing import decide
 from tests.alerts.site import NOW_S, Reads, just_after, make_site
 from tests.alerts.town import HEAT, UNKNOWN, WARY, broken
 from vicinal.alerts.stoppages import Stoppage
 from vicinal.api.http.server import application
 from vicinal.api.node import ReadNode
+from vicinal.site.settings import write_settings
+from vicinal.site.site import Site
 
 
 def strict(text):
@@ -427,5 +430,20 @@ def test_the_list_says_that_it_may_lack_something_until_missed_windows_have_been
         cell.run(2, mean=36)
         answer = await get("/v1/alerts")
         assert answer["incomplete"] == []
+
+    ask((site, cells, None), story, now_s=lambda: just_after(cell))
+
+
+def test_made_up_readings_give_no_all_clear_before_a_scheduled_trial_begins(tmp_path):
+    site, cells = make_site(tmp_path)
+    [cell] = cells.values()
+    cell.run(5, simulated=True)
+    decide(site, cell.window - 1)  # It records the settings that the site began with.
+    write_settings(site.path, edit(site.settings, simulated=True))
+    decide(site := Site.open(site.path), cell.window + 1000)
+    assert site.shared.simulated
+
+    async def story(get):
+        assert not (await get("/v1/alerts"))["clear"]
 
     ask((site, cells, None), story, now_s=lambda: just_after(cell))

@@ -52,6 +52,7 @@ class Hook:
     """Refuses any message for which `refuse` is true."""
 
     def __init__(self):
+        self.headers = {}
         self.tries, self.accepted, self.refuse = [], [], lambda message: False
         self.answering = asyncio.Event()
         self.answering.set()
@@ -66,7 +67,7 @@ class Hook:
         if self.refuse(message):
             return web.Response(status=500)
         self.accepted.append(message)
-        return web.Response()
+        return web.Response(headers=self.headers)
 
     @property
     def url(self):

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from datetime import UTC, datetime
+from email.utils import formatdate
 from types import SimpleNamespace
 
 import aiohttp
@@ -26,6 +27,7 @@ def with_nodes(story):
     def test(tmp_path):
         async def run():
             site = SimpleNamespace(news=[OPEN], senders={}, hook=Hook(), ranked=[], recut_s=math.inf)
+            site.hook.headers["Date"] = formatdate(NOW_S, usegmt=True)
 
             async def ask(peer, receiver, keys):
                 sender = site.senders.get(peer)

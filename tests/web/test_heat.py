@@ -44,8 +44,11 @@ def town(tmp_path, clock):
 
 
 def test_an_alert_has_its_days_and_the_citys_advice_as_text_and_a_value_has_its_category(page, town):
-    town.publish(26, 40, 3)
+    town.publish(26, 40, 2)  # Over the threshold of the rule that is off.
     visit(page, town.rig)
+    expect(page.locator("#answer h2")).to_have_text("No alerts known")
+    town.publish(24, 40, 1)
+    page.reload()
     expect(page.locator("#answer h2")).to_have_text("All clear")
     town.publish(33.7, 67, 47)
     page.reload()

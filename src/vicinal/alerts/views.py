@@ -33,7 +33,7 @@ from vicinal.alerts.state import (
 )
 from vicinal.core.channels import is_leq
 from vicinal.core.rules import AT
-from vicinal.core.timing import Timing
+from vicinal.core.timing import FOREVER, Timing
 from vicinal.site.alerts_file import AlertSettings
 from vicinal.site.site import Site
 
@@ -216,10 +216,10 @@ class Verdicts:
 
 
 class Views:
-    def __init__(self, timing: Timing, url: str, site: Site | None = None) -> None:
+    def __init__(self, timing: Timing, url: str, site: Site | None = None, now: int = FOREVER) -> None:
         self.timing, self._map_url, self._site = timing, url.rstrip("/"), site
-        self.simulated = site is not None and site.shared.simulated
-        """Whether the whole site now is."""
+        self.simulated = self._was_simulated(now)
+        """Whether the whole site is in the window `now`. A scheduled change does not count yet."""
 
     def is_simulated(self, alert: Alert) -> bool:
         return alert.simulated or self._was_simulated(alert.steps[0].window)

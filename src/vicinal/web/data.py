@@ -53,7 +53,7 @@ async def overview(node: ReadNode, request: web.Request) -> web.StreamResponse:
             "window_s": site.settings.timing.window_s,
             "nodes": site.reader_urls(),
             "node": node.name,
-            "simulated": site.shared.simulated,
+            "simulated": site.shared_settings(site.due(site.timing.window_at(now_s))).simulated,
             "truth": map_truth.has_truth(site),
             "cells": [cell.id for cell in plan.cells],
             "outages": site.level >= 2,

@@ -153,7 +153,8 @@ class Dispatcher:
         async with self._reading:
             if self._snapshot is None or self._changes != self._read_at:
                 changes, status = self._changes, await self._statuses.status(now_s)
-                views = Views(site.settings.timing, map_url(site, self._settings, self._host.name), site)
+                url = map_url(site, self._settings, self._host.name)
+                views = Views(site.timing, url, site, site.timing.window_at(now_s))
                 recent = await self._read_recent(status, now_s)
                 alerts = [*(link.record for link in recent), *(alert for _, alert in status.open)]
                 first = site.settings.timing.window_at(now_s - RECENT_S)

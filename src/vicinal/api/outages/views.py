@@ -113,7 +113,8 @@ async def news(node: ReadNode, ids: Sequence[str]) -> list[OutageNews]:
     found = await find(node, node.site.settings.timing.window_at(node.access.now_s() - RECENT_S))
     chosen = await ranked(node, found, [each for each in found.incidents if each.id in ids])
     outages = {each.id: each for each in described(node, found, found.incidents) + chosen if each.complete}
-    simulated = node.site.shared.simulated
+    due = node.site.due(node.site.timing.window_at(node.access.now_s()))
+    simulated = node.site.shared_settings(due).simulated
     return [
         OutageNews(
             each.id, each.start, each.end, simulated, each.summary, each.link, msgspec.to_builtins(each)

@@ -135,7 +135,8 @@ class AlertReader:
 
     def views(self) -> Views:
         site = self._catalog.site
-        return Views(site.settings.timing, map_url(site, self._current_settings()), site)
+        now = site.timing.window_at(self._access.now_s())
+        return Views(site.timing, map_url(site, self._current_settings()), site, now)
 
     def cap_writer(self) -> cap.Writer:
         sender, former = self._current_settings().sender, alerts_file.former_senders(self._data_dir)
