@@ -21,14 +21,12 @@ from vicinal.node.cluster.context import NodeContext
 from vicinal.node.cluster.member import Listeners, Member
 from vicinal.node.holdings import Holdings
 from vicinal.node.rpc.peers import SITE, ToCell
-from vicinal.node.workers import inheritance
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import DiskMarks, NodeServices
 from vicinal.replication.messages import Check
 from vicinal.site import files
 from vicinal.site.site import Site
 from vicinal.storage import datadir
-from vicinal.storage.files import CellFiles
 
 
 def named_by(data):
@@ -240,9 +238,6 @@ def simulated(random):
         "BlockReader": archive,
     }
     stack.enter_context(patch.multiple(cell_module, keep_history=keep_history, SystemRandom=seeded, **parts))
-    stack.enter_context(
-        patch.object(inheritance, "CellFiles", lambda machine, cell: CellFiles(machine.data_dir, cell))
-    )
     stack.enter_context(patch.object(former_replica, "SqliteStore", parts["SqliteStore"]))
     stack.enter_context(patch.object(chain_keeper, "SystemRandom", seeded))
     for module in files, datadir:
