@@ -146,9 +146,9 @@ class Aggregator:
         parts = np.zeros(len(rows), part_type(size))
         if not len(rows) or len(body) + parts.nbytes > REPORT_BYTES_MAX:
             return body
-        low, high, values = self._low[rows, 0], self._high[rows, 0], sheet.values[rows].astype(np.float64)
+        low, high, values = self._low[rows, 0], self._high[rows, 0], sheet.values[rows]
         heard, in_db = np.isfinite(values), np.isin(rows, self._with_leq)
-        values[~heard] = 0
+        values = np.where(heard, values, 0).astype(np.float64)
         terms = np.array([heard, values, heard * np.exp(values * NEPERS_PER_DB * in_db[:, None])]).sum(axis=2)
         for at in np.flatnonzero(np.isin(rows, list(sheet.extra))).tolist():
             more = np.array([*sheet.extra[rows[at]].values()])
