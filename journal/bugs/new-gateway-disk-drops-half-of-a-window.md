@@ -13,3 +13,5 @@
 - **Script:** `new-gateway-disk-drops-half-of-a-window.py`.
 - **Measured:** For 3,200 sensors that lose 5% of their readings, a report grew from 1,187 to 1,395 bytes, and a block's detail from
   11,797 to 18,831. Its build took about 2 ms more, on 7 to 15 ms (three alternating runs, on busy cores).
+- **Then:** A model tester restarted a gateway whose last report had been only in memory, so two parts shared the spooled
+  readings. A block now keeps a sensor's earlier parts too, and takes a shared one out (`restart-during-dead-disk-loses-late-rest.py`).

@@ -1,5 +1,6 @@
 """Parts of a window that came through different spools are added up."""
 
+import itertools
 import random
 from dataclasses import replace
 
@@ -73,6 +74,18 @@ def test_a_part_that_overlaps_another_counts_nothing_twice_and_is_named(tmp_path
     block = built(publisher := make_publisher(), *parts)
     assert (block.sensors.count == 6).all()
     assert publisher.unjoined == list(ROSTER.sensors)
+
+
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
+def test_an_old_copy_of_a_disk_adds_what_it_has_got_since_it_was_made(tmp_path, order):
+    reports = [
+        *reports_of(tmp_path / "a", range(3), range(3, 6)),
+        *reports_of(tmp_path / "b", [0, 1, 2, 6, 7, 8, 9]),
+    ]
+    block = built(make_publisher(), *([reports[at]] for at in order))
+    leq = 10 * np.log10((10 ** (VALUES[2::3] / 10)).mean(axis=1))
+    assert block.sensors.mean == pytest.approx([*VALUES.mean(axis=1), *leq], rel=1e-5)
+    assert (block.sensors.count == 10).all()
 
 
 def test_level_2_keeps_no_parts_and_is_sent_none(tmp_path):

@@ -4,7 +4,7 @@ A gateway's reports of a window only grow. But a sensor may change gateway, or i
 and the later reports then lack the earlier readings. Parts that share no period share no reading.
 """
 
-from dataclasses import fields
+from dataclasses import replace
 
 import numpy as np
 
@@ -21,37 +21,55 @@ def add_up(received: Received, before: Parts | None) -> tuple[Parts | None, list
     """
     if not (given := [*filter(None, [before]), *received.parts]):
         return None, []
-    parts = Parts(*(np.concatenate([vars(each)[name.name] for each in given]) for name in fields(Parts)))
+    parts = _concatenated(given)
     order = np.lexsort((-parts.received.astype(np.int64), parts.sensor))
     parts = _take(parts, order[received.count[parts.sensor[order]] < received.indices.readings])
-    firsts = parts.sensor.searchsorted(parts.sensor)
-    kept, lost = firsts == np.arange(len(firsts)), []
+    if not np.diff(parts.sensor).all():
+        _, distinct = np.unique(np.column_stack([parts.sensor, parts.periods]), axis=0, return_index=True)
+        parts = _take(parts, np.sort(distinct))
+    firsts, lost = parts.sensor.searchsorted(parts.sensor), []
     # Nearly always the fullest part has all the periods of the others, which are its earlier reports.
     for first in np.unique(firsts[(parts.periods & ~parts.periods[firsts]).any(axis=1)]).tolist():
-        own = np.flatnonzero(firsts == first)
-        apart, whole = _apart([int.from_bytes(parts.periods[at].tobytes()) for at in own])
-        kept[own[apart]] = True
-        if len(apart) > 1:
-            _join(received, _take(parts, own[apart]))
+        apart, whole = _apart(_take(parts, np.flatnonzero(firsts == first)))
+        if len(apart.sensor) > 1:
+            _join(received, apart)
         if not whole:
             lost.append(parts.sensor.item(first))
-    kept &= received.count[parts.sensor] < received.indices.readings
-    return (_take(parts, np.flatnonzero(kept)) if kept.any() else None), lost
+    kept = np.flatnonzero(received.count[parts.sensor] < received.indices.readings)
+    return (_take(parts, kept) if len(kept) else None), lost
+
+
+def _concatenated(parts: list[Parts]) -> Parts:
+    return Parts(**{name: np.concatenate([vars(each)[name] for each in parts]) for name in vars(parts[0])})
 
 
 def _take(parts: Parts, chosen: Ints) -> Parts:
     return Parts(**{name: column[chosen] for name, column in vars(parts).items()})
 
 
-def _apart(periods: list[int]) -> tuple[list[int], bool]:
-    """The places of those that overlap none before them, and whether they have every period of the rest."""
-    places, taken, every = [], 0, 0
-    for place, own in enumerate(periods):
-        if not own & taken:
-            places.append(place)
-            taken |= own
-        every |= own
-    return places, taken == every
+def _apart(parts: Parts) -> tuple[Parts, bool]:
+    """What each of one sensor's parts adds to those before it, and whether that has all their periods.
+
+    Two disks that began as one share an earlier report, which can be taken out of the second.
+    """
+    each = [_take(parts, np.array([at])) for at in range(len(parts.sensor))]
+    by_periods = {int.from_bytes(part.periods.tobytes()): part for part in each}
+    plain = {bits for bits, part in by_periods.items() if part.count == part.received == bits.bit_count()}
+    apart, taken, every = [], 0, 0
+    for bits, part in by_periods.items():
+        every, shared = every | bits, bits & taken
+        if not shared or (shared != bits and plain.issuperset((shared, bits))):
+            apart.append(_without(part, by_periods[shared]) if shared else part)
+            taken |= bits
+    return _concatenated(apart), taken == every
+
+
+def _without(part: Parts, inner: Parts) -> Parts:
+    """Both have one reading in each of their periods."""
+    count, both = part.count - inner.count, _concatenated([part, inner])
+    weights = both.count * np.array([1.0, -1.0]) / count
+    mean, rest = weights @ both.mean, np.maximum(weights @ energy(both.leq.astype(np.float64)), 1.0)
+    return replace(part, count=count, received=count, mean=np.array([mean]), leq=10 * np.log10([rest]))
 
 
 def _join(received: Received, parts: Parts) -> None:

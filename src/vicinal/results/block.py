@@ -330,7 +330,7 @@ class PeriodMeans:
 
 @dataclass(frozen=True)
 class Parts:
-    """What reports have held of the sensors that are not complete. No two of one sensor share a period."""
+    """What reports have held of the sensors that are not complete, with one for each set of periods."""
 
     sensor: Ints
     periods: Ints
