@@ -31,6 +31,9 @@ class FailingDisk:
         monkeypatch.setattr(os, "fsync", self._fsync)
         monkeypatch.setattr(Path, "open", self._opener(Path.open))
 
+    def recover(self):
+        self._folder = "nowhere"
+
     def cut_power(self):
         for path in Path(self._folder).rglob("*"):
             if path.suffix in (".log", ".spool", ".sheets", ".csv"):
@@ -38,7 +41,7 @@ class FailingDisk:
                 os.truncate(path, min(self._synced.get(state.st_ino, 0), state.st_size))
         self._lost.clear()
 
-    def _call(self, name, target):
+    def call(self, name, target):
         path = os.readlink(f"/proc/self/fd/{target}") if isinstance(target, int) else str(target)  # noqa: PTH115
         if not path.startswith(self._folder) or not (place := _place()):
             return
@@ -60,7 +63,7 @@ class FailingDisk:
 
     def _failing(self, name, function):
         def call(target=".", *arguments, **options):
-            self._call(name, target)
+            self.call(name, target)
             return function(target, *arguments, **options)
 
         return call
@@ -68,7 +71,7 @@ class FailingDisk:
     def _fsync(self, descriptor):
         state = os.fstat(descriptor)
         try:
-            self._call("fsync", descriptor)
+            self.call("fsync", descriptor)
         except OSError:
             self._lost.add(state.st_ino)
             raise
@@ -80,17 +83,17 @@ class FailingDisk:
 
         class File(io.FileIO):
             def readall(self):
-                disk._call("read", self.name)
+                disk.call("read", self.name)
                 return super().readall()
 
             def readinto(self, buffer):
-                disk._call("read", self.name)
+                disk.call("read", self.name)
                 return super().readinto(buffer)
 
             def write(self, data):
                 state = os.fstat(self.fileno())
                 extends = "a" in self.mode or self.tell() + len(data) > state.st_size
-                disk._call("extend" if extends else "write", self.name)
+                disk.call("extend" if extends else "write", self.name)
                 if not self.tell():
                     disk._lost.discard(state.st_ino)
                 if not state.st_size:
@@ -98,7 +101,7 @@ class FailingDisk:
                 return super().write(data)
 
         def open_file(path, mode="r", buffering=-1, **options):
-            self._call("open", path)
+            self.call("open", path)
             if not str(path).startswith(self._folder):
                 return plain(path, mode, buffering, **options)
             file = File(path, mode.replace("b", ""))

@@ -6,16 +6,18 @@ import math
 import secrets
 from collections.abc import Callable
 from contextlib import closing
+from pathlib import Path
 from random import SystemRandom
 
 from vicinal.aio import Signal, monotonic_s, outcome, together, until_tick_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import DAY_S
 from vicinal.node.archiving.service import Archiving
+from vicinal.node.bad_sectors import give_up_unreadables
 from vicinal.node.cluster.context import NodeContext
-from vicinal.node.messages.restarts import CellFitness
+from vicinal.node.messages.restarts import AskFitness, CellFitness
 from vicinal.node.messages.worker import Fit
-from vicinal.node.rpc.peers import AskInheritance, AskModel, CellRequest, Forward, Inheritance, Model
+from vicinal.node.rpc.peers import SITE, AskInheritance, AskModel, CellRequest, Forward, Inheritance, Model
 from vicinal.node.upkeep import keep_history
 from vicinal.node.workers.inheritance import IDLE_WINDOWS, Ask, InheritingBuilder
 from vicinal.node.workers.pool import Pool
@@ -25,18 +27,19 @@ from vicinal.replication.interfaces import NodeServices, ReplicaConfig
 from vicinal.replication.messages import Accept, Checked, Done, Prepare, Reply, Share, Withheld
 from vicinal.replication.recovery.tokens import PartlyAcknowledged
 from vicinal.replication.replica import Replica
-from vicinal.replication.store import Claim, Value
+from vicinal.replication.store import SPAN, Claim, Value
 from vicinal.schema.upstream import CellStatus
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint
 from vicinal.storage.reader import BlockReader
 from vicinal.storage.store import SqliteStore
+from vicinal.storage.unreadable import Unreadables
 
 log = logging.getLogger(__name__)
 REBOOT_S = 0.5
 REST_S = 3600.0
 """An ended cell that nobody needs compares itself with its peers this often."""
-WAKE_S = 1.0
+WAKE_S, ASK_S = 1.0, 2.0
 LEARNING_S_MAX = 30.0
 """A replica that has seen no window's reports by then may never do so, as all gateways may be silent."""
 _PROCESS = secrets.token_hex(8)
@@ -93,6 +96,7 @@ class HeldCell:
         """It may still be loading."""
         self._delay: tuple[int, float | None] = (-1, None)
         self._trouble = ""
+        self._unreadables = Unreadables()
 
     @property
     def replica(self) -> Replica:
@@ -145,6 +149,21 @@ class HeldCell:
 
     async def run(self) -> None:
         """Runs the replica, starting it again after damage, until the cell moves to another node."""
+        await together(
+            self._keep_running(), give_up_unreadables(self._unreadables, self._peers_are_whole, self._scrub)
+        )
+
+    async def _peers_are_whole(self) -> bool:
+        views = [await self._mesh.call(peer, SITE, AskFitness(), ASK_S) for peer in self.config.peers]
+        cells = [view.cells.get(self.config.cell) for view in views]
+        return bool(cells) and all(cell and not cell.lack for cell in cells)
+
+    async def _scrub(self, path: Path) -> None:
+        store, replica, _ = self._booted()
+        first = SPAN * (store.files.span_of(path) or 0)
+        await replica.state.read(store.scrub(first, first + SPAN))
+
+    async def _keep_running(self) -> None:
         while self.config.node in self.config.replicas:
             self._reconfigured.clear()
             try:
@@ -234,7 +253,7 @@ class HeldCell:
         replica, lack = self._boot[1], ""
         if not replica.voting.caught_up or replica.repair.fetched < replica.repair.to_fetch:
             lack = "has yet to catch up"
-        elif replica.state.write_failure or replica.state.store.lost:
+        elif replica.state.write_failure or replica.state.store.lost or self._unreadables.faults:
             lack = "has trouble with its disk"
         elif self._publishes() and not (replica.majority() and self._boot[2].ready):
             lack = "is not yet ready to publish"
@@ -251,6 +270,7 @@ class HeldCell:
             store, replica, builder = self._boot
             trouble = "" if replica.voting.caught_up else self._trouble
             found = [*replica.problems(), builder.worker.problem(), *store.problems, trouble]
+        found += map(str, list(self._unreadables.faults.values()))
         return [f"cell {self.config.cell}: {problem}" for problem in dict.fromkeys(found) if problem]
 
     def _booted(self) -> tuple[SqliteStore, Replica, InheritingBuilder]:
@@ -260,7 +280,7 @@ class HeldCell:
 
     async def _run_once(self) -> None:
         resumes, self._resumes = self._resumes, False
-        store = await SqliteStore.open(self._data_dir, self.config.cell)
+        store = await SqliteStore.open(self._data_dir, self.config.cell, self._unreadables)
         try:
             worker = WorkerBuilder(self._pool, self._mesh, self._committed)
             builder = InheritingBuilder(worker, self._site, self._ask, self._ended)

@@ -1,5 +1,6 @@
 """Makes files, and remakes damaged ones from their readable rows. A damaged copy is always kept."""
 
+import itertools
 import logging
 import secrets
 import sqlite3
@@ -22,10 +23,13 @@ from vicinal.storage.database import (
     finish_draft,
     insert,
 )
+from vicinal.storage.unreadable import Unreadables
 
 FOLDER = "damaged"
 PROBLEMS_MAX = 10
 _NOTE = "reason.txt"
+_REMADE = ".remade"
+"""Ends the name of a whole, synced file that is yet to take the place of a damaged one."""
 _ROWID_MAX = 1 << 62
 _UNREADABLE = (sqlite3.DatabaseError, UnicodeDecodeError, MemoryError)
 
@@ -43,29 +47,56 @@ def create(file: File, cell_folder: Path) -> None:
             set_aside(cell_folder, [file.wal], f"{file.path.name} was missing")
         with drafting(file) as (connection, draft):
             finish_draft(connection, draft)
-            _install(draft, file)
+            _install(draft, file.path)
 
 
 def remake(
-    file: File, cell_folder: Path, reason: str, keep: Keep = lambda _table, _row: True, into: str = FOLDER
+    file: File,
+    cell_folder: Path,
+    reason: str,
+    keep: Keep = lambda _table, _row: True,
+    into: str = FOLDER,
+    unreadables: Unreadables | None = None,
 ) -> None:
     """Rebuilds a file from the rows that pass their checksums. No writable connection to it may be open.
 
-    Those rows were all once written, so the result is like an old copy of the disk.
+    Those rows were all once written, so the result is like an old copy of the disk. It raises `Unavailable`
+    if the disk cannot read the file, unless that is among the `unreadables` that have been given up.
     """
+    unreadables = unreadables or Unreadables()
     with explained(file.path):
         make_folder(file.path.parent)
+        finish_remakes(cell_folder)
         with drafting(file) as (connection, draft):
-            for table in file.schema.tables:
-                for row in _readable_rows(file, table):
-                    if keep(table, row):
-                        insert(connection, table, [row], "IGNORE")
+            for turn in itertools.count():  # A read that fails only for a moment hides a row from one turn.
+                unreadables.require_readable(file.path)
+                if not _salvage(file, connection, keep) and turn:
+                    break
+            unreadables.require_readable(file.path)
             for statement in file.schema.tidy:
                 connection.execute(statement)
             finish_draft(connection, draft)
-            what = "damaged" if into == FOLDER else "remade"
-            set_aside(cell_folder, [file.wal, file.path], f"{file.path.name} was {what}: {reason}", into)
-            _install(draft, file)
+            remade = draft.rename(file.path.with_suffix(_REMADE))
+        what = "damaged" if into == FOLDER else "remade"
+        _swap(remade, cell_folder, f"{file.path.name} was {what}: {reason}", into)
+
+
+def finish_remakes(cell_folder: Path) -> None:
+    """Finishes any that a crash or a failing disk has cut short. Call it before the files are opened."""
+    for remade in sorted([*cell_folder.glob(f"*{_REMADE}"), *cell_folder.glob(f"history/*{_REMADE}")]):
+        _swap(remade, cell_folder, f"{remade.stem}.db was remade", FOLDER)
+
+
+def _swap(remade: Path, cell_folder: Path, reason: str, into: str) -> None:
+    sync(remade.parent)
+    set_aside(cell_folder, [remade.with_suffix(".db-wal"), remade.with_suffix(".db")], reason, into)
+    _install(remade, remade.with_suffix(".db"))
+
+
+def _salvage(file: File, draft: sqlite3.Connection, keep: Keep) -> int:
+    """Returns how many rows were new."""
+    rows = ((table, row) for table in file.schema.tables for row in _readable_rows(file, table))
+    return sum(insert(draft, table, [row], "IGNORE") for table, row in rows if keep(table, row))
 
 
 def set_aside(folder: Path, parts: list[Path], reason: str, into: str = FOLDER) -> None:
@@ -85,19 +116,22 @@ def set_aside(folder: Path, parts: list[Path], reason: str, into: str = FOLDER) 
 def problems(folder: Path) -> list[str]:
     """What was set aside, until the operator deletes it."""
     found = []
-    for kept in sorted((folder / FOLDER).glob("*/"))[-PROBLEMS_MAX:]:
-        reason = "a file was damaged"
-        with suppress(OSError):
-            reason = (kept / _NOTE).read_text(encoding="utf-8", errors="replace").strip()[:300] or reason
-        found.append(f"{reason}; {'set aside' if len(list(kept.glob('*'))) > 1 else 'noted'} in {kept}")
+    try:
+        for kept in sorted((folder / FOLDER).glob("*/"))[-PROBLEMS_MAX:]:
+            reason = "a file was damaged"
+            with suppress(OSError):
+                reason = (kept / _NOTE).read_text(encoding="utf-8", errors="replace").strip()[:300] or reason
+            found.append(f"{reason}; {'set aside' if len(list(kept.glob('*'))) > 1 else 'noted'} in {kept}")
+    except OSError as error:
+        found.append(f"cannot read {folder / FOLDER}: {error.strerror}")
     return found
 
 
-def _install(draft: Path, file: File) -> None:
-    file.wal.unlink(missing_ok=True)
-    file.shm.unlink(missing_ok=True)
-    draft.rename(file.path)
-    sync(file.path.parent)
+def _install(draft: Path, path: Path) -> None:
+    for suffix in (".db-wal", ".db-shm"):
+        path.with_suffix(suffix).unlink(missing_ok=True)
+    draft.rename(path)
+    sync(path.parent)
 
 
 def _readable_rows(file: File, table: str) -> Iterator[Row]:

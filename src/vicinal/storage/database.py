@@ -53,6 +53,10 @@ class FileDamaged(Damaged):
         return type(self), (self.path, self.reason)
 
 
+class Misread(FileDamaged):
+    """SQLite's own verdict, which is the same if a read has only failed. See `unreadable.py`."""
+
+
 class ForeignFile(FileDamaged):
     """A file that is whole but belongs elsewhere, so that none of its rows may be kept."""
 
@@ -155,7 +159,7 @@ def explained(path: Path) -> Iterator[None]:
         if code & 0xFF in _PASSING and code not in _LASTING and not bad_header:
             space.require(path.parent)  # SQLite calls it an I/O error if it has no room to open a file.
             raise Unavailable(f"cannot use {path}: {error}") from error
-        raise FileDamaged(path, str(error)) from error
+        raise Misread(path, str(error)) from error
     except OSError as error:
         raise Unavailable(f"cannot use {path}: {error.strerror}") from error
 
@@ -256,7 +260,7 @@ class Database:
         with explained(self.file.path):
             (verdict,) = self.connection.execute("PRAGMA integrity_check(1)").fetchall()[0]
         if verdict != b"ok":
-            raise FileDamaged(self.file.path, " ".join(verdict.decode(errors="replace").split()))
+            raise Misread(self.file.path, " ".join(verdict.decode(errors="replace").split()))
 
     @contextmanager
     def snapshot(self) -> Iterator[None]:

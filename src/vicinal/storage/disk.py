@@ -11,6 +11,7 @@ has the higher of its two serials. A stub is on disk before the file goes.
 from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
 from contextlib import closing, suppress
+from functools import partial
 
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.replication.store import SPAN, Stub, Value
@@ -21,15 +22,17 @@ from vicinal.storage.database import Database, File, FileDamaged, ForeignFile, e
 from vicinal.storage.files import CellFiles
 from vicinal.storage.serials import Span
 from vicinal.storage.stubs import Evicted, Held
+from vicinal.storage.unreadable import Unreadables
 
 OPEN_FILES_MAX = 4
 NO_FINGERPRINT = b""
 
 
 class Disk:
-    def __init__(self, files: CellFiles) -> None:
+    def __init__(self, files: CellFiles, unreadables: Unreadables | None = None) -> None:
         """Opens and locks a cell's files, and repairs those that it finds damaged."""
-        self.files = files
+        self.files, self.unreadables = files, unreadables or Unreadables()
+        self._remake = partial(damage.remake, unreadables=self.unreadables)
         self.spans: dict[int, Span] = {}
         """What the history files hold."""
         self.evicted: dict[int, Evicted] = {}
@@ -43,6 +46,7 @@ class Disk:
             make_folder(files.folder)
             self._lock = lock_folder(files.folder)
             try:
+                damage.finish_remakes(files.folder)
                 used = files.index.path.exists()
                 self._hot = self._open_whole(files.hot, expected=used)
                 self._index = self._open_whole(files.index, expected=False)
@@ -139,7 +143,7 @@ class Disk:
         known = [self.files.hot, self.files.index, self.files.stubs, *map(self.files.history, self.spans)]
         for file in known:
             if file.path == found.path:
-                damage.remake(file, self.files.folder, found.reason)
+                self._remake(file, self.files.folder, found.reason)
         if found.path.stem.isdecimal():
             with closing(Database(self.files.index, writable=True)) as index, index.writing() as connection:
                 connection.execute("DELETE FROM spans WHERE span = ?", (int(found.path.stem),))
@@ -153,12 +157,13 @@ class Disk:
             with suppress(FileDamaged):  # Several reads may have met the same damage.
                 history.verify(file, known)
                 return {}
+        self.unreadables.require_readable(file.path)
         self._fingerprints[number] = NO_FINGERPRINT
         self._unindexed.add(number)
         self._write_index(synced=True)
         if number in self._open:
             self._open.pop(number).close()
-        damage.remake(file, self.files.folder, reason, lambda _, row: row[0] not in wrong)
+        self._remake(file, self.files.folder, reason, lambda _, row: row[0] not in wrong)
         self.spans[number] = Span.empty(number)
         self._attach(number)
         self._close_span(number)
@@ -189,14 +194,18 @@ class Disk:
         """Opens a file that is small enough to check in full, and remakes it if it is damaged."""
         if not expected and not file.path.exists():
             damage.create(file, self.files.folder)
-        try:
+
+        def open_checked() -> Database:
             with closing(Database(file)) as trial:
                 trial.verify()
-            database = Database(file, writable=True)
+            return Database(file, writable=True)
+
+        try:
+            database = self.unreadables.patiently(open_checked)
         except FileDamaged as found:
             if isinstance(found, ForeignFile):
                 self.files.checkpoint.unlink(missing_ok=True)
-            damage.remake(file, self.files.folder, found.reason)
+            self._remake(file, self.files.folder, found.reason)
             database = Database(file, writable=True)
         self._always_open.append(database)
         return database
@@ -227,15 +236,16 @@ class Disk:
             self._write_index()
 
     def _resurvey(self, number: int) -> None:
-        file = self.files.history(number)
+        def survey() -> None:
+            self._attach(number)
+            self._close_span(number)
+
         try:
-            self._attach(number)
-            self._close_span(number)
+            self.unreadables.patiently(survey)
         except FileDamaged as found:
-            damage.remake(file, self.files.folder, found.reason)
+            self._remake(self.files.history(number), self.files.folder, found.reason)
             self.spans[number] = Span.empty(number)
-            self._attach(number)
-            self._close_span(number)
+            survey()
 
     def _newer(self, number: int, best: dict[int, Value]) -> list[Value]:
         """The values to store. One with the stub's own serial counts, which brings an evicted block back."""

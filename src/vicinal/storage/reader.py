@@ -45,8 +45,9 @@ class _SpanTable(Generic[T]):
     def _current(self) -> Database | None:
         if self._database and self._database.is_replaced():
             self.close()
-        if not self._database and (file := self._file()).path.exists():
-            self._database = Database(file)
+        if not self._database:
+            with explained((file := self._file()).path):
+                self._database = Database(file) if file.path.exists() else None
         return self._database
 
 

@@ -20,11 +20,12 @@ from typing import TypeVar
 from vicinal.core.errors import Damaged, Unavailable, VicinalError
 from vicinal.replication.store import SPAN, Mended, NotOnDisk, Pointer, StoredReport, Stub, Value, Vote
 from vicinal.storage import damage, history, hot, space
-from vicinal.storage.database import Database, FileDamaged
+from vicinal.storage.database import Database, FileDamaged, explained
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
 from vicinal.storage.serials import Serials, Span, serials_of
 from vicinal.storage.stubs import Held
+from vicinal.storage.unreadable import Unreadables
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -85,10 +86,12 @@ class SqliteStore:
         self._refusal: str | None = None
 
     @classmethod
-    async def open(cls, data_dir: Path, cell_id: str) -> "SqliteStore":
+    async def open(
+        cls, data_dir: Path, cell_id: str, unreadables: Unreadables | None = None
+    ) -> "SqliteStore":
         """Sets aside what it finds damaged. Raises `Unavailable` if the disk will not let it."""
         writer = ThreadPoolExecutor(1, "store-writer")
-        opening = writer.submit(Disk, CellFiles(Path(data_dir), cell_id))
+        opening = writer.submit(Disk, CellFiles(Path(data_dir), cell_id), unreadables)
         try:
             return cls(await asyncio.shield(asyncio.wrap_future(opening)), writer)
         except BaseException:
@@ -295,24 +298,28 @@ class SqliteStore:
         gained: Counter[int] = Counter()
         try:
             if changes := [write for write in writes if isinstance(write, hot.Change)]:
-                gained = self._disk.change(changes)
+                gained = self._patiently(partial(self._disk.change, changes))
             elif limits := [write.before_window for write in writes if isinstance(write, _Prune)]:
-                self._disk.prune(max(limits))
+                self._patiently(partial(self._disk.prune, max(limits)))
             elif mends := [write for write in writes if isinstance(write, _Mend)]:
                 for mend in mends:
                     self._mend(mend, lost)
             elif restubbings := [write for write in writes if isinstance(write, _Stubs)]:
                 for each in restubbings:
-                    each.change()
+                    self._patiently(each.change)
             else:
                 self._commit([write for write in writes if isinstance(write, _Commit)], lost)
         except Exception as error:
             return gained, self._disk.take_changed(), error
         return gained, self._disk.take_changed(), None
 
+    def _patiently(self, call: Callable[[], T]) -> T:
+        with explained(self.files.folder):
+            return self._disk.unreadables.patiently(call)
+
     def _commit(self, commits: list[_Commit], lost: dict[int, int]) -> None:
         try:
-            self._disk.commit([value for commit in commits for value in commit.values])
+            self._patiently(partial(self._disk.commit, [value for each in commits for value in each.values]))
         except FileDamaged as found:
             if (span := self.files.span_of(found.path)) is None:
                 raise
@@ -338,7 +345,7 @@ class SqliteStore:
     async def _read(self, thread: ThreadPoolExecutor | None, read: Callable[[], T]) -> T:
         self._check()
         try:
-            return await asyncio.get_running_loop().run_in_executor(thread, read)
+            return await asyncio.get_running_loop().run_in_executor(thread, self._patiently, read)
         except FileDamaged as found:
             if (span := self.files.span_of(found.path)) is not None:
                 await self._write(_Mend(span, found.reason))
