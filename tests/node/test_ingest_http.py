@@ -29,7 +29,7 @@ def exchange(*chunks, revoked_after=99):
     """What the server sent, whether it hung up, and the requests that it passed on."""
     requests, replies, wire = [], [], Wire()
 
-    def take(gateway, body, reply):
+    def take(gateway, body, reply, _waited_s):
         requests.append((gateway, body))
         replies.append(reply)
 

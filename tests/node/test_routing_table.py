@@ -1,13 +1,17 @@
 """What a node tells a gateway of its sensors and nodes, and the operator of its release."""
 
+import asyncio
 import time
+from contextlib import suppress
 
 from msgspec.structs import replace
 
 from tests.admin.editing import decide, proposed
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
+from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background
+from vicinal.core.errors import Unavailable
 from vicinal.core.report import FORMAT, Batch, Report
 from vicinal.node.ingest.routing_table import ListRoutes, Routes
 from vicinal.site.gateway_file import GatewayFile
@@ -58,3 +62,29 @@ def test_a_gateway_that_has_left_a_cell_on_other_nodes_is_still_told_of_their_ou
     node = site.newest.cells[0].replicas[0]
     assert routes.holders_apart(node).get("g0") == former
     assert not Routes(site, Background(), lambda: time.time() + 40 * 86_400).holders_apart(node).get("g0")
+
+
+def test_reports_under_many_past_lists_are_all_routed_at_their_second_try(tmp_path):
+    site = create_site(tmp_path / "site", grid_city())
+    listed, reports = rows_of(site.newest.city), []
+    for window in range(10, 150, 10):
+        listed[f"new{window}"] = listed["s0"]
+        decide(site, window, city_of(listed))
+        reports.append(Report(FORMAT, "g0", window, site.newest.sensors.roster("g0").digest(), b"", b"", b""))
+    reports += [
+        replace(later, roster=earlier.roster) for earlier, later in zip(reports, reports[5:], strict=False)
+    ]
+
+    async def story():
+        async with Background() as background:
+            routes, batch = Routes(site, background, time.time), Batch("g0", 0.0, [], plan=1)
+            for _ in range(2):
+                routed = []
+                for report in reports:
+                    with suppress(Unavailable):
+                        routed.append(routes.of(batch, report).facts.digest)
+                    await asyncio.sleep(0.5)
+            assert routed == [report.roster for report in reports]
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        runner.run(story())

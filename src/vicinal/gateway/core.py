@@ -80,9 +80,6 @@ class GatewayCore:
     def tell_troubles(self, now_s: float) -> None:
         """Brings the notices up to date."""
         self.tally.tell(self.notices)
-        self.tally.losses.retract(UNREADABLE)
-        for name in self.spool.unreadable():
-            self.tally.losses.add(UNREADABLE, name)
         buffer = self.filing.present.buffer
         if len(rows := buffer.arrivals.offset(now_s).nonzero()[0]):
             lag_s = max(buffer.arrivals.lag_s[rows].tolist(), key=abs)
@@ -105,7 +102,8 @@ class GatewayCore:
             DROPS["unknown_sensor"], lambda name: any(name in each.buffer.rows for each in self.filing.lists)
         )
         self.keep_losses()
-        return self.tally.losses.current()
+        unreadable = [f"{UNREADABLE}: {listed(names)}" for names in [self.spool.unreadable()] if names]
+        return unreadable + self.outbox.stuck() + self.tally.losses.current()
 
     def keep_losses(self) -> None:
         """Saves what it has lately refused, so that a restart does not hide that."""

@@ -2,6 +2,7 @@
 
 import math
 import time
+from dataclasses import dataclass
 
 from vicinal.core.report import Assignment, Outcome, Receipt
 from vicinal.core.schedule import Schedule
@@ -9,6 +10,18 @@ from vicinal.gateway.clock_check import ClockCheck
 from vicinal.gateway.notices import Notices, Tally
 from vicinal.gateway.spool.spool import Entry, Spool
 from vicinal.site.gateway_file import GatewayFile
+
+STUCK_S, STUCK_TRIES = 120.0, 3
+"""A report is stuck once it has failed for so long, and so often while the nodes took other requests."""
+WATCHED_MAX = 256
+
+
+@dataclass(slots=True)
+class _Tries:
+    since_s: float
+    successes: int
+    """The outbox's count of them at the last try."""
+    count: int = 0
 
 
 class Outbox:
@@ -27,11 +40,28 @@ class Outbox:
         """When, by the monotonic clock, a node last stored a report and knew of no later terms."""
         self.withdrawn: set[tuple[int, int]] = set()
         """The keys of reports that were made by outdated terms, and must not be sent."""
-        self._nodes_plan = 0
+        self._nodes_plan = self._successes = 0
+        self._tries: dict[tuple[int, int], _Tries] = {}
         self._resent: set[tuple[float, float]] = set()
 
     def due(self, count: int, now_s: float, busy: set[tuple[int, int]]) -> list[Entry]:
-        return self._spool.due(count, self._timing.window_at(now_s), busy | self.withdrawn)
+        """The next batch of the backlog."""
+        entries = self._spool.due(count, self._timing.window_at(now_s), busy | self.withdrawn)
+        first = min((entry.key for entry in entries), default=None)
+        self._tries = {k: tries for k, tries in self._tries.items() if k in busy or (first and k >= first)}
+        if first and (first in self._tries or len(self._tries) < WATCHED_MAX):
+            tries = self._tries.setdefault(first, _Tries(time.monotonic(), self._successes))
+            tries.count, tries.successes = tries.count + (self._successes > tries.successes), self._successes
+        return entries
+
+    def stuck(self) -> list[str]:
+        """Says so if the backlog does not move."""
+        latest_s = time.monotonic() - STUCK_S
+        if not any(each.count >= STUCK_TRIES and each.since_s <= latest_s for each in self._tries.values()):
+            return []
+        if not (count := self._spool.backlog()):
+            self._tries = {}
+        return [f"its backlog of {count:,} reports has not drained: {self.last_error}"] * bool(count)
 
     def settle(self, entries: list[Entry], receipt: Receipt) -> list[Entry]:
         """Records the outcomes, and returns the entries that were stored."""
@@ -49,6 +79,9 @@ class Outbox:
             self._resent.add(receipt.resend)
             self._spool.resend(*receipt.resend)
         self._spool.settle(pairs, receipt.now_s)
+        self._successes += len(pairs) == len(entries)
+        for entry, _ in pairs:
+            self._tries.pop(entry.key, None)
         if receipt.shifts_s:
             self._clock_check.release(receipt.shifts_s)
         self._counters.update(outcome.value for outcome in receipt.outcomes)

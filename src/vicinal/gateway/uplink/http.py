@@ -16,19 +16,25 @@ import httptools
 import msgspec
 
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import CONTENT_TYPE, Batch, Receipt
+from vicinal.core.report import CONTENT_TYPE, Batch, Receipt, decode_report
 from vicinal.gateway.uplink.dial_pace import DialPace
 from vicinal.gateway.uplink.trust import Trust
 from vicinal.site.auth.tls import CURVES, serial_of, trusting
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.settings import authority
 
+LIVE_S = 12.0
+"""For this long after its window's close a report can still meet the deadline, and so is urgent."""
 KEEP_ALIVE_S = 290.0
 IDLE_MAX = 2
 """Connections kept to each replica: one for live reports and one for the backlog."""
 SURPLUS_S = 30.0
 """A connection that a quick failover does not need is closed when it has been idle for this long."""
 REQUEST_S_MAX = 10.0
+"""An answer that keeps coming has longer, and so has a late report that is large."""
+LARGE_BYTES = 8 << 10
+SLOW_BYTES_PER_S = 100_000, 250
+"""The rate that a large report is first allowed, and the least after its requests have timed out."""
 CONNECT_S_MAX = 5.0
 HANDSHAKE_S_MAX = 20.0
 HANDSHAKE_PATIENCE = 4.0
@@ -61,10 +67,11 @@ class _Connection(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._parser: httptools.HttpResponseParser | None = None
         self._answer: asyncio.Future[tuple[int, bytes]] | None = None
+        self._timeout: asyncio.Timeout | None = None
         self._body, self._received = b"", 0
 
-    async def exchange(self, request: bytes) -> tuple[int, bytes]:
-        """Returns the status and the body."""
+    async def exchange(self, request: bytes, allowed_s: float) -> tuple[int, bytes]:
+        """Returns the status and the body. Raises `OSError`."""
         if self._transport is None or self._transport.is_closing():
             self.abort()
             raise ConnectionError("the connection was closed")
@@ -72,7 +79,11 @@ class _Connection(asyncio.Protocol):
         self._parser = httptools.HttpResponseParser(self)
         self._answer = asyncio.get_running_loop().create_future()
         self._transport.write(request)
-        return await self._answer
+        try:
+            async with asyncio.timeout(allowed_s) as self._timeout:
+                return await self._answer
+        finally:
+            self._timeout = None
 
     def abort(self) -> None:
         self.reusable = False
@@ -95,6 +106,8 @@ class _Connection(asyncio.Protocol):
             self._parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
             self._fail(f"the answer is not HTTP: {error}")
+        if self._parser and self._timeout and not self._timeout.expired():
+            self._timeout.reschedule(asyncio.get_running_loop().time() + REQUEST_S_MAX)
 
     def on_body(self, body: bytes) -> None:
         self._body += body
@@ -136,6 +149,7 @@ class Link:
         self._shaking: set[int] = set()
         """The replicas that have accepted a connection, and owe their part of the handshake."""
         self._sparing_until_s = 0.0
+        self._bytes_per_s: float = SLOW_BYTES_PER_S[0]
         self._closed = False
 
     async def connect(self, replica: int, patience_s: float = 0.0) -> None:
@@ -174,8 +188,7 @@ class Link:
         )
         self._requests[connection] = replica, time.monotonic()
         try:
-            async with asyncio.timeout(REQUEST_S_MAX):
-                status, answer = await connection.exchange(head.encode() + body)
+            status, answer = await self._exchange(connection, head.encode() + body, batch)
         except OSError as error:
             raise self._unavailable(replica, str(error)) from None
         finally:
@@ -193,6 +206,27 @@ class Link:
             connection.abort()
             raise self._unavailable(replica, _REVOKED)
         return receipt
+
+    async def _exchange(self, connection: _Connection, request: bytes, batch: Batch) -> tuple[int, bytes]:
+        """A batch that times out can be halved, but one report cannot, so that gets more time at each try.
+
+        Its progress would be no guide, as a modem or a proxy may take all of it at once.
+        """
+        if len(batch.reports) != 1 or len(batch.reports[0]) < LARGE_BYTES or not self._is_late(batch):
+            return await connection.exchange(request, REQUEST_S_MAX)
+        began_s, (most, least) = time.monotonic(), SLOW_BYTES_PER_S
+        try:
+            answer = await connection.exchange(request, REQUEST_S_MAX + len(request) / self._bytes_per_s)
+        except TimeoutError:
+            self._bytes_per_s = max(self._bytes_per_s / 4, least)
+            raise
+        self._bytes_per_s = min(max(len(request) / (2 * (time.monotonic() - began_s) + 0.01), least), most)
+        return answer
+
+    def _is_late(self, batch: Batch) -> bool:
+        """A live report goes to several replicas at once, and those requests must not hog the link."""
+        close_s = self._file.timing.close_s(decode_report(batch.reports[0]).window)
+        return batch.sent_s - close_s >= LIVE_S
 
     @property
     def sparing(self) -> bool:

@@ -75,7 +75,8 @@ class Relay:
         self._ranks: dict[str, int] = {}
         """By the token's proof."""
         self._connected: set[str] = set()
-        self._queue: deque[tuple[int, str, bool, float, bytes]] = deque()
+        self._queue: deque[tuple[float, tuple[int, str, bool, float, bytes]]] = deque()
+        """Each with the time at which it joined."""
         self._replies: dict[int, tuple[str, Reply]] = {}
         self._numbers = itertools.count(1)
         self._passed = self._taken = 0
@@ -90,16 +91,18 @@ class Relay:
             self._connected.add(proof)
         return proof, self._ranks.get(proof, 0)
 
-    def take(self, proof: str, body: bytes, reply: Reply, /) -> None:
+    def take(self, proof: str, body: bytes, reply: Reply, waited_s: float = 0.0, /) -> None:
         self._taken = number = next(self._numbers)
         self._replies[number] = proof, reply
-        self._queue.append((number, proof, proof in self._connected, monotonic(), body))
+        self._queue.append(
+            (monotonic(), (number, proof, proof in self._connected, monotonic() - waited_s, body))
+        )
         self._connected.discard(proof)
         self._queued.set()
 
     def hold_back(self, *_: object) -> bool:
         """A `PassOn` that passes no connection on, but has them wait while it is behind."""
-        if self._queue and monotonic() - self._queue[0][3] > BEHIND_S:
+        if self._queue and monotonic() - self._queue[0][0] > BEHIND_S:
             raise BlockingIOError
         return False
 
@@ -131,7 +134,8 @@ class Relay:
     def _next_requests(self) -> tuple[Requests, int]:
         requests, size, number, stale_s = Requests([]), 0, 0, monotonic() - STALE_S
         while self._queue and len(requests.each) < REQUESTS_AT_ONCE and size < BYTES_AT_ONCE:
-            number, _, _, read_s, body = request = self._queue.popleft()
+            read_s, request = self._queue.popleft()
+            number, *_, body = request
             if read_s < stale_s:
                 self._replies.pop(number)[1](HTTPStatus.SERVICE_UNAVAILABLE, b"this node is overloaded")
             else:

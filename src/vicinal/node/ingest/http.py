@@ -8,12 +8,13 @@ import logging
 import re
 from collections.abc import Callable
 from http import HTTPStatus
+from time import monotonic
 from typing import Protocol
 
 import httptools
 
 from vicinal.core.report import BATCH_BYTES_MAX, content_type
-from vicinal.node.ingest.server import Stream
+from vicinal.node.ingest.server import IN_USE_S, Stream
 from vicinal.site.auth.bearer import bearer_proof
 
 log = logging.getLogger(__name__)
@@ -30,7 +31,7 @@ class Handler(Protocol):
 
     def identify(self, proof: str, new_connection: bool) -> tuple[str, int] | None: ...
 
-    def take(self, gateway: str, body: bytes, reply: Reply, /) -> None: ...
+    def take(self, gateway: str, body: bytes, reply: Reply, waited_s: float, /) -> None: ...
 
 
 class Inlet:
@@ -72,9 +73,10 @@ class Inlet:
             self._stream.prove(rank)
         return not self._stream.closing
 
-    def finish(self, body: bytes, keep: bool, head: bytes) -> None:
+    def finish(self, body: bytes, keep: bool, head: bytes, took_s: float = 0.0) -> None:
+        """The request `took_s` to come, which must not pass for an error of the gateway's clock."""
         self._answering, self._keep, self._head = True, keep, head
-        self._ingest.take(self._gateway, body, self._respond)
+        self._ingest.take(self._gateway, body, self._respond, took_s)
 
     def refuse(self, status: int, text: bytes) -> None:
         self._keep = False
@@ -96,7 +98,7 @@ class _Parser:
     def __init__(self, inlet: Inlet, stream: Stream) -> None:
         self._inlet, self._stream = inlet, stream
         self._parser = httptools.HttpRequestParser(self)
-        self.idle = False
+        self.idle, self._began_s = False, monotonic()
         self._start = self._url = b""
         self._headers: dict[bytes, bytes] = {}
         self._body: list[bytes] = []
@@ -139,13 +141,17 @@ class _Parser:
 
     def on_body(self, body: bytes) -> None:
         self._body.append(body)
+        if monotonic() - self._began_s > IN_USE_S / 2 and not self._stream.closing:
+            self._stream.prove(self._stream.rank)  # It is slow, but not idle.
 
     def on_message_complete(self) -> None:
         self.idle = True
         if not self._stream.closing:
             end = _END_OF_HEAD.search(self._start, 0, self._start.find(b"\r\n\r\n") + 4)
             head = self._start[: end.start()] if end else b""
-            self._inlet.finish(b"".join(self._body), self._parser.should_keep_alive(), head)
+            self._inlet.finish(
+                b"".join(self._body), self._parser.should_keep_alive(), head, monotonic() - self._began_s
+            )
 
     def _refuse_size(self) -> None:
         self._inlet.refuse(

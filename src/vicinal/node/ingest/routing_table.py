@@ -2,15 +2,18 @@
 
 import asyncio
 import logging
+import math
+import time
 from collections.abc import Callable, MutableMapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
 
-from cachetools import LRUCache
+from cachetools import LRUCache, TTLCache
+from msgspec.structs import replace
 
-from vicinal.aio import Background
+from vicinal.aio import Background, Signal, monotonic_s
 from vicinal.core.errors import Damaged, InputError, Unavailable, VicinalError
 from vicinal.core.report import FORMAT, MENDING_FORMAT, Assignment, Batch, Report
 from vicinal.core.reportcheck import RosterFacts, check_origin
@@ -31,6 +34,8 @@ PAST_LISTS_KEPT = 3
 """For backlogs. The lists that live reports need, now or later, are kept besides."""
 SEARCHES_KEPT = 4096
 RETRY_S = 10.0
+PURSUIT_S, PURSUED_S = 120.0, 900.0
+"""How long it seeks the route of a report that it has turned away, and keeps it for the report's return."""
 K = TypeVar("K")
 V = TypeVar("V")
 
@@ -92,6 +97,8 @@ class Routes:
         self._last: tuple[tuple[int, int], Callable[[str], Route | None]] = (0, 0), lambda _: None
         """The routes of the last window that was asked for, with the number of configurations then."""
         self._loading: set[object] = set()
+        self._loaded = Signal()
+        self._pursued: TTLCache[object, Route | InputError] = TTLCache(math.inf, PURSUED_S, time.monotonic)
         self._rosters = Rosters(site)
         self._searched: LRUCache[tuple[str, int, int], Roster | None] = LRUCache(SEARCHES_KEPT)
         self._changes = 0, Changes(0, [])
@@ -106,8 +113,37 @@ class Routes:
     def of(self, batch: Batch, report: Report) -> Route:
         """The roster that the report was made under, and the cells that have had its sensors by its window.
 
-        Raises `InputError` if it cannot be stored, and `Unavailable` if not now.
+        Raises `InputError` if it cannot be stored, and `Unavailable` if not now. The answer is then kept for
+        the gateway's next try, by which time others' reports may have displaced the lists that it took.
         """
+        if self._last[0] == (report.window, len(self._site.configurations)):
+            route = self._last[1](batch.gateway)
+            if route and route.facts.digest == report.roster:
+                return route
+        lists = self._site.due(report.window).listed_in, self._site.newest.number
+        key = batch.gateway, report.gateway, report.site, report.roster, *lists
+        if isinstance(found := self._pursued.get(key), InputError):
+            raise found.with_traceback(None)
+        try:
+            return found or self._route(batch, report)
+        except Unavailable:
+            if key not in self._loading:
+                self._loading.add(key)
+                self._background.spawn(self._pursue(key, replace(batch, reports=[]), report))
+            raise
+
+    async def _pursue(self, key: object, batch: Batch, report: Report) -> None:
+        until_s = monotonic_s() + PURSUIT_S
+        while key not in self._pursued and monotonic_s() < until_s:
+            try:
+                self._pursued[key] = self._route(batch, report)
+            except InputError as error:
+                self._pursued[key] = error.with_traceback(None)
+            except (VicinalError, OSError):
+                await self._loaded.wait(RETRY_S)
+        self._loading.discard(key)
+
+    def _route(self, batch: Batch, report: Report) -> Route:
         if self._last[0] != (key := (report.window, len(self._site.configurations))):
             self._last = key, self._under(self._site.due(report.window)).get
         route = self._last[1](batch.gateway)
@@ -206,14 +242,15 @@ class Routes:
         return None
 
     def _has_rosters(self, configurations: list[Configuration]) -> bool:
-        """If not, it begins to read the next list that it lacks."""
+        """If not, it begins to read the lists that it lacks, one after another."""
         lists = {(each.listed_in,): each for each in configurations}
         for key in self._held_open.keys() - lists.keys():
             del self._held_open[key]
         for key, listed in lists.items():
             if key not in self._held_open:
                 if listed.listed_in not in self._routes:
-                    self._load(self._held_open, key, listed.sensor_file.open)
+                    then = partial(self._has_rosters, configurations)
+                    self._load(self._held_open, key, listed.sensor_file.open, then)
                     return False
                 self._held_open[key] = self._routes[listed.listed_in].held_open
         return True
@@ -258,11 +295,19 @@ class Routes:
         for number in [number for number in self._routes if number < live][:-PAST_LISTS_KEPT]:
             del self._routes[number]
 
-    def _load(self, cache: MutableMapping[K, V], key: K, read: Callable[[], V]) -> None:
+    def _load(
+        self,
+        cache: MutableMapping[K, V],
+        key: K,
+        read: Callable[[], V],
+        then: Callable[[], object] = lambda: None,
+    ) -> None:
         async def load() -> None:
             try:
                 cache[key] = await asyncio.to_thread(read)
                 self._forget_past_lists()
+                self._loaded.fire()
+                then()
             except (OSError, VicinalError) as error:
                 log.error("cannot read a sensor list: %s", error)
                 await asyncio.sleep(RETRY_S)

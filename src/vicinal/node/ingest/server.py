@@ -44,7 +44,8 @@ UNPROVEN_S = 15.0
 IDLE_S = 600.0
 SWEEP_S = 2.0
 READ_BYTES = 1 << 14
-UNSENT_BYTES_MAX = 1 << 20
+UNSENT_BYTES_MAX = 4 << 20
+"""More than any receipt, with its schedule."""
 FILES_SPARE = 1024
 """Kept for the stores, the peers and the children."""
 IN_USE_S = 15.0
