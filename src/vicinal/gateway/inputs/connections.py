@@ -1,6 +1,7 @@
 """Accepts devices' connections, but never so many that the disk and the uplink lack descriptors."""
 
 import asyncio
+import fcntl
 import resource
 import socket
 import ssl
@@ -13,6 +14,8 @@ from vicinal.aio import Background, monotonic_s
 CONNECTIONS_MAX = 4096
 """Two for each sensor of the largest gateway."""
 SPARE_FILES = 128
+SELECTABLE_FILES = 1024
+"""The MQTT library calls `select`, which takes only descriptors below this."""
 IDLE_S_MIN = 1.0
 """A caller has this long to send its request, however many others call."""
 PAUSE_S = 0.05
@@ -31,6 +34,8 @@ class Connections:
 
     def __init__(self) -> None:
         files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._lowest = SELECTABLE_FILES * (files >= 2 * SELECTABLE_FILES)
+        files = files - self._lowest if self._lowest else min(files, SELECTABLE_FILES)
         self._limit = min(CONNECTIONS_MAX, max(files - SPARE_FILES, files // 2))
         self._open: dict[int, _Connection] = {}
         """By descriptor. Some may have been closed since."""
@@ -61,10 +66,12 @@ class Connections:
         async with Background() as handshakes:
             while True:
                 try:
-                    accepted, _ = await loop.sock_accept(listener)
+                    with (await loop.sock_accept(listener))[0] as low:
+                        accepted = socket.socket(fileno=fcntl.fcntl(low, fcntl.F_DUPFD_CLOEXEC, self._lowest))
                 except OSError:
                     await asyncio.sleep(PAUSE_S)
                     continue
+                accepted.setblocking(False)
                 self._open[accepted.fileno()] = _Connection(accepted, monotonic_s())
                 handshakes.spawn(begin(accepted))
                 await asyncio.sleep(0)
