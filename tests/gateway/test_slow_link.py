@@ -39,6 +39,9 @@ class Wire:
     def is_closing(self):
         return False
 
+    def get_extra_info(self, _):
+        return None
+
     def abort(self):
         pass
 

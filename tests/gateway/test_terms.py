@@ -452,9 +452,9 @@ def test_a_backlog_under_many_lists_leaves_live_reports_their_routes(pole, sched
     for window in range(1, 7 + scheduled):
         pole.change(10 * window, add=[f"new{window}"])
 
-    def report_of(window):
-        roster = ListRoutes(pole.site.due(WINDOW + window)).get("g0").facts.digest
-        return SimpleNamespace(window=WINDOW + window, roster=roster)
+    def report_of(window, gateway="g0"):
+        roster = ListRoutes(pole.site.due(WINDOW + window)).get(gateway).facts.digest
+        return SimpleNamespace(window=WINDOW + window, roster=roster, gateway=gateway, site="")
 
     async def story():
         async with Background() as background, asyncio.timeout(60):
@@ -469,7 +469,7 @@ def test_a_backlog_under_many_lists_leaves_live_reports_their_routes(pole, sched
             for report in map(report_of, (65, 75)):
                 assert routes.of(batch, report).facts.digest == report.roster
             with pytest.raises(Unavailable):  # Not every list stays in memory.
-                routes.of(batch, report_of(0))
+                routes.of(Batch("g1", batch.sent_s, []), report_of(0, "g1"))
 
     asyncio.run(story())
 

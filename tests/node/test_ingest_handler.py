@@ -7,7 +7,6 @@ import time
 from contextlib import closing
 from functools import partial
 from random import Random
-from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -17,12 +16,14 @@ from tests.gateway.street import make_readings
 from tests.gateway.test_parsers import ODD, mutants
 from tests.node.changing import city_of, rows_of
 from tests.node.test_upkeep import Lone
+from vicinal.aio import monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import Batch, Outcome, Receipt, decode_report
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node import upkeep
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.routing_table import Routes
+from vicinal.node.ingest.submission import Submission
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import Value
@@ -332,7 +333,9 @@ def test_a_batch_that_waited_out_the_nodes_pause_is_not_blamed_on_the_gateways_c
 
     def blamed(gateway, sent_s, now_s):
         ingest = lone.node._ingest
-        ingest._statuses.note([SimpleNamespace(batch=Batch(gateway, sent_s, [], plan=1), refusal="")], now_s)
+        ingest._statuses.note(
+            [Submission(Batch(gateway, sent_s, [], plan=1), print, [], True, monotonic_s())], now_s
+        )
         return any("off by" in str(each.notices) for each in ingest.gateway_statuses())
 
     async def story():

@@ -1,9 +1,13 @@
+import asyncio
 from random import Random
 from types import SimpleNamespace
 
 import pytest
 
+from vicinal.aio import monotonic_s
+from vicinal.core.report import Batch
 from vicinal.node.ingest.http import Inlet
+from vicinal.node.ingest.submission import Submission
 from vicinal.site.auth.bearer import bearer_proof
 
 POST = b"POST /v1/reports HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer x\r\n"
@@ -11,7 +15,7 @@ POST = b"POST /v1/reports HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer x\r\n"
 
 class Wire:
     def __init__(self):
-        self.sent, self.closing = b"", False
+        self.sent, self.closing, self.rank = b"", False, 0
 
     def write(self, data):
         self.sent += b"" if self.closing else data
@@ -94,3 +98,18 @@ def test_damaged_requests_get_one_answer_at_most():
         damaged = bytearray(whole)
         damaged[random.randrange(len(whole))] = random.randrange(256)
         assert exchange(bytes(damaged))[0].count(b"Content-Length") <= 1
+
+
+def test_the_time_that_a_request_takes_to_come_is_no_error_of_the_gateways_clock(monkeypatch):
+    waited_s = []
+    ingest = SimpleNamespace(identify=lambda *_: ("g1", 0), take=lambda *taken: waited_s.append(taken[3]))
+    inlet = Inlet(ingest, Wire())
+    for now_s, chunk in ((0.0, POST + b"Content-Length: 4\r\n\r\nbo"), (100.0, b"dy")):
+        monkeypatch.setattr("vicinal.node.ingest.http.monotonic", lambda now_s=now_s: now_s)
+        inlet.data_received(chunk)
+
+    async def timely():
+        submission = Submission(Batch("g1", 0.0, []), print, [], True, monotonic_s() - waited_s[0])
+        return [submission.is_timely(now_s) for now_s in (-5, 101, 140)]
+
+    assert asyncio.run(timely()) == [False, True, False]

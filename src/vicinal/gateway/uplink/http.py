@@ -5,9 +5,12 @@ It uses a bare HTTP parser, as a full client would add a sixth to a gateway's me
 
 import asyncio
 import random
+import socket
 import ssl
+import struct
 import time
 from collections.abc import Container
+from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
 from typing import cast
@@ -82,6 +85,11 @@ class _Connection(asyncio.Protocol):
         try:
             async with asyncio.timeout(allowed_s) as self._timeout:
                 return await self._answer
+        except TimeoutError:
+            if len(request) >= LARGE_BYTES and (plain := self._transport.get_extra_info("socket")):
+                with suppress(OSError):  # Or the kernel would send the rest, ahead of the next try.
+                    plain.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            raise
         finally:
             self._timeout = None
 
@@ -214,11 +222,11 @@ class Link:
         """
         if len(batch.reports) != 1 or len(batch.reports[0]) < LARGE_BYTES or not self._is_late(batch):
             return await connection.exchange(request, REQUEST_S_MAX)
-        began_s, (most, least) = time.monotonic(), SLOW_BYTES_PER_S
+        began_s, bytes_per_s, (most, least) = time.monotonic(), self._bytes_per_s, SLOW_BYTES_PER_S
         try:
-            answer = await connection.exchange(request, REQUEST_S_MAX + len(request) / self._bytes_per_s)
+            answer = await connection.exchange(request, REQUEST_S_MAX + len(request) / bytes_per_s)
         except TimeoutError:
-            self._bytes_per_s = max(self._bytes_per_s / 4, least)
+            self._bytes_per_s = max(bytes_per_s / 4, least)
             raise
         self._bytes_per_s = min(max(len(request) / (2 * (time.monotonic() - began_s) + 0.01), least), most)
         return answer

@@ -14,11 +14,9 @@ from vicinal.gateway.clock import Clock
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.uplink.backlog_order import BacklogOrder
-from vicinal.gateway.uplink.http import REQUEST_S_MAX, Link, TurnedAway
+from vicinal.gateway.uplink.http import LARGE_BYTES, LIVE_S, REQUEST_S_MAX, Link, TurnedAway
 from vicinal.gateway.uplink.replica_selection import RETRY_S_MAX, Router, retry_s, until_quiet_s
 
-LIVE_S = 12.0
-"""For this long after its window's close a report can still meet the deadline, and so is urgent."""
 LIVE_AT_ONCE_MAX = 4
 RETRY_AFTER_S_MAX = 60.0
 PATIENCE_S_MAX = 10.0
@@ -45,6 +43,8 @@ class Uplink:
         self.router = Router(link.replicas, core.file.patience_s)
         self._core, self._tasks, self._held, self._on_stored = core, tasks, held, on_stored
         self._live: set[tuple[int, int]] = set()
+        self._uploading: set[tuple[int, tuple[int, int]]] = set()
+        """The large live reports that are on their way, each with its replica. A copy would slow them."""
         self._probing: set[int] = set()
         self._wake = asyncio.Event()
         self._not_before_s = 0.0
@@ -129,16 +129,16 @@ class Uplink:
             backlog.give_second_chance()
             return True
         order, started_s = self.router.order_for_backlog(), time.monotonic()
+        stored = self._core.counters["stored"]
         settled = await self._offer(order[backlog.turn % len(order)], entries, urgent=False)
+        slow = time.monotonic() - started_s > REQUEST_S_MAX / 2
         if settled:
             backlog.settled([entry.key for entry in entries])
         else:
-            backlog.failed([entry.key for entry in entries], len(order), settled is not None)
+            overtaken = slow and len(entries) == 1 and self._core.counters["stored"] > stored
+            backlog.failed([entry.key for entry in entries], len(order), settled is not None or overtaken)
         # Smaller batches get through a link that is too slow for full ones.
-        slow = time.monotonic() - started_s > REQUEST_S_MAX / 2
-        self._batch_size = (
-            max(self._batch_size // 2, 1) if slow else min(2 * self._batch_size, BATCH_REPORTS_MAX)
-        )
+        self._batch_size = max(len(entries) // 2, 1) if slow else min(2 * self._batch_size, BATCH_REPORTS_MAX)
         return bool(settled)
 
     def _is_live(self, entry: Entry) -> bool:
@@ -182,8 +182,13 @@ class Uplink:
         order, hedge_s = router.order(), router.hedge_s(crowded=self.link.sparing)
 
         async def attempt(replica: int) -> int | None:
+            large = {(replica, entry.key) for entry in entries if len(entry.report) >= LARGE_BYTES}
+            if large & self._uploading:
+                return None
             unanswered.append(replica)
+            self._uploading |= large
             settled = await self._offer(replica, entries, urgent=True)
+            self._uploading -= large
             unanswered.remove(replica)
             return replica if settled else None
 

@@ -33,7 +33,7 @@ from vicinal.node.ingest.quota import Quota
 from vicinal.node.ingest.receipts import Receipts
 from vicinal.node.ingest.routing_table import Route, Routes, RuledOut
 from vicinal.node.ingest.statuses import GatewayStatuses
-from vicinal.node.ingest.submission import BEHIND_S_MAX, OUTDATED, Submission, skew_text
+from vicinal.node.ingest.submission import OUTDATED, Submission, skew_text
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.permissions import STORE
 from vicinal.replication.recovery.tokens import PartlyAcknowledged
@@ -196,7 +196,7 @@ class Ingest:
         self._quota.release_published()
         for submission in submissions:
             batch = submission.batch
-            if not -BEHIND_S_MAX <= batch.sent_s - now_s <= TOLERANCE_S:
+            if not submission.is_timely(now_s):
                 submission.detail = skew_text(batch, now_s)
                 continue
             for place, body in enumerate(batch.reports):

@@ -98,13 +98,14 @@ class _Parser:
     def __init__(self, inlet: Inlet, stream: Stream) -> None:
         self._inlet, self._stream = inlet, stream
         self._parser = httptools.HttpRequestParser(self)
-        self.idle, self._began_s = False, monotonic()
+        self.idle, self._began_s, self._took_s = False, monotonic(), 0.0
         self._start = self._url = b""
         self._headers: dict[bytes, bytes] = {}
         self._body: list[bytes] = []
         self._room = HEAD_BYTES_MAX
 
     def feed(self, data: bytes) -> None:
+        self._took_s = monotonic() - self._began_s if self._start else 0.0
         self._start = self._start or data
         self._room -= len(data)
         try:
@@ -141,7 +142,7 @@ class _Parser:
 
     def on_body(self, body: bytes) -> None:
         self._body.append(body)
-        if monotonic() - self._began_s > IN_USE_S / 2 and not self._stream.closing:
+        if self._took_s > IN_USE_S / 2 and not self._stream.closing:
             self._stream.prove(self._stream.rank)  # It is slow, but not idle.
 
     def on_message_complete(self) -> None:
@@ -149,9 +150,7 @@ class _Parser:
         if not self._stream.closing:
             end = _END_OF_HEAD.search(self._start, 0, self._start.find(b"\r\n\r\n") + 4)
             head = self._start[: end.start()] if end else b""
-            self._inlet.finish(
-                b"".join(self._body), self._parser.should_keep_alive(), head, monotonic() - self._began_s
-            )
+            self._inlet.finish(b"".join(self._body), self._parser.should_keep_alive(), head, self._took_s)
 
     def _refuse_size(self) -> None:
         self._inlet.refuse(

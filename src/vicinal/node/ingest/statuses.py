@@ -4,7 +4,7 @@ import math
 
 from vicinal.core.report import TOLERANCE_S, Batch
 from vicinal.node.ingest.routing_table import Routes
-from vicinal.node.ingest.submission import BEHIND_S_MAX, Submission, skew_text
+from vicinal.node.ingest.submission import Submission, skew_text
 from vicinal.schema.upstream import GatewayStatus
 
 NOTICES_MAX = 8
@@ -26,10 +26,10 @@ class GatewayStatuses:
     def note(self, submissions: list[Submission], now_s: float) -> None:
         if not submissions:
             return
-        earliest_s, plan = now_s - BEHIND_S_MAX - self._stalled_s(now_s), self._routes.plan_to_know()
+        stalled_s, plan = self._stalled_s(now_s), self._routes.plan_to_know()
         for submission in submissions:
             batch = submission.batch
-            if not earliest_s <= batch.sent_s <= now_s + TOLERANCE_S:
+            if not submission.is_timely(now_s, stalled_s):
                 ours = skew_text(batch, now_s)
             elif submission.refusal:
                 ours = f"a report was refused: {submission.refusal}"

@@ -2,8 +2,9 @@
 
 import msgspec
 
+from vicinal.aio import monotonic_s
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.report import Batch, Outcome
+from vicinal.core.report import TOLERANCE_S, Batch, Outcome
 from vicinal.node.ingest.http import Reply
 from vicinal.node.ingest.routing_table import RuledOut
 
@@ -28,6 +29,13 @@ class Submission(msgspec.Struct, gc=False):
     detail: str = ""
     refusal: str = ""
     retry_s: float = RETRY_S
+
+    def is_timely(self, now_s: float, stalled_s: float = 0.0) -> bool:
+        """Whether the gateway's clock may be right. A large batch can take minutes to come."""
+        behind_s = now_s - self.batch.sent_s
+        return behind_s >= -TOLERANCE_S and (
+            behind_s <= BEHIND_S_MAX or behind_s <= BEHIND_S_MAX + stalled_s + monotonic_s() - self.read_s
+        )
 
     def fail(self, place: int, error: BaseException) -> None:
         if isinstance(error, RuledOut) and not self.current:
