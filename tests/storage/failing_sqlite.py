@@ -3,6 +3,7 @@
 import _sqlite3
 import contextlib
 import ctypes
+import gc
 from ctypes import CFUNCTYPE, c_char_p, c_int, c_int64, c_size_t, c_ssize_t, c_void_p
 
 import pytest
@@ -37,6 +38,7 @@ def failing_sqlite(disk):
     vfs = find(None).contents
     plain = {name: address for name in CALLS if (address := vfs.get_call(None, name))}
     hooks = {name: _hook(disk, address, *CALLS[name]) for name, address in plain.items()}
+    gc.disable()  # Within a hook, it could close a lost connection, and wait for a lock that SQLite holds.
     try:
         for name, hook in hooks.items():
             vfs.set_call(None, name, hook)
@@ -44,6 +46,7 @@ def failing_sqlite(disk):
     finally:
         for name, address in plain.items():
             vfs.set_call(None, name, address)
+        gc.enable()
 
 
 def _hook(disk, address, name, *signature):
