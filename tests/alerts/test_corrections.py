@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace as edit
 
-from tests.alerts.town import HEAT, NORTH, START, UNKNOWN, WARY, Cell, Disk, open_alerts
+from tests.alerts.town import HEAT, NORTH, START, UNKNOWN, WARY, Cell, Disk, open_alerts, town
 from vicinal.alerts.judging.corrections import corrected_verdicts
 from vicinal.alerts.judging.verdicts import Judge
 from vicinal.alerts.state import Correction, Level, Verdict, decode
@@ -335,3 +335,20 @@ def test_separate_spells_in_one_outage_are_told_apart_and_whole(order):
     assert spells(cell) == [(21, 60), (81, 90)]
     under = {w for first, last in spells(cell, Verdict.UNDER) for w in range(first, last + 1)}
     assert under.isdisjoint([*range(21, 61), *range(81, 91)])
+
+
+@pytest.mark.parametrize("later", [3, 400])
+def test_a_hazard_in_late_data_is_told_though_an_edit_has_since_renamed_its_district(later):
+    before = Cell()
+    before.run(4)
+    late = before.run(1, **VAGUE).window
+    after = Cell(layout=town(("harbour", "south")), window=before.run(4).window + 1)
+    after.evaluator = after.replica(
+        predecessors=[before], since=dict.fromkeys(("north", "south", "harbour"), 0)
+    )
+    after.run(later)
+    before.revise(late, mean=40)
+    after.run(20)
+    assert [(each.district, each.first, each.now.label) for each in corrections(after)] == [
+        ("north", late, "over")
+    ]

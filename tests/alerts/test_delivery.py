@@ -23,7 +23,7 @@ from tests.alerts.town import HEAT, NORTH, UNKNOWN, WARY, broken, open_alerts
 from tests.storage.contract import BASE, value_of
 from tests.storage.test_disk import use
 from vicinal.aio import monotonic_s
-from vicinal.alerts.notify import dispatcher
+from vicinal.alerts.notify import dispatcher, webhook
 from vicinal.alerts.notify.alertmanager import post_of, post_to
 from vicinal.alerts.notify.context import Intervals
 from vicinal.alerts.notify.dispatcher import Dispatcher, Host
@@ -31,6 +31,7 @@ from vicinal.alerts.notify.progress import SILENCE
 from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, proxy_for
 from vicinal.alerts.notify.test_message import send_test
 from vicinal.alerts.state import decode
+from vicinal.core.timing import Timing
 from vicinal.site.alerts_file import AlertSettings
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.storage.datadir import claim
@@ -748,3 +749,12 @@ async def test_a_webhook_behind_a_proxy_gets_its_messages(hook, nodes):
     with mock.patch.dict(os.environ, http_proxy=str(hook.server.make_url("")), no_proxy=""):
         [receiver] = await send_test(AlertSettings(webhooks=("http://pager.invalid/hook",)), "http://map/")
     assert receiver.error is None and hook.tries[0][0]["Host"] == "pager.invalid"
+
+
+@pytest.mark.parametrize("window_s", [10, 60])
+def test_a_node_that_is_cut_off_awaits_receipts_for_as_long_as_it_trusts_its_block(window_s, monkeypatch):
+    sender, item = object.__new__(webhook.WebhookSender), SimpleNamespace(key="opened", reopens=False)
+    sender._context, sender._owed_since_s = SimpleNamespace(intervals=Intervals()), {"opened": 0}
+    sender._is_restated = lambda *_: True
+    monkeypatch.setattr(webhook, "monotonic_s", lambda: 2 * window_s)
+    assert sender._awaits_receipts(item, SimpleNamespace(views=SimpleNamespace(timing=Timing(window_s))))

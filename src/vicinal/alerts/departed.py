@@ -1,4 +1,4 @@
-"""What late data has changed for districts that have since left the site, or been renamed.
+"""What late data has changed for districts that a recut has since left out.
 
 A correction rides on a later block that has its district, so these can get none.
 """

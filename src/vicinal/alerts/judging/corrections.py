@@ -217,7 +217,12 @@ class Reviewer:
         if table.others:
             keys = [*self._judge.keys, *sorted(table.others, key=repr)]
             table, end = yield from self._table(judge_of(self._judge.layout, keys), run, newest)
-        first = table.first
+        tables, first, left = [table], table.first, set(table.others)
+        for layout in self._layouts(run) if left else ():  # An edit has removed a district or its kind.
+            if (judge := judge_of(layout, sorted(left, key=repr))).keys:
+                table, its_end = yield from self._table(judge, run, newest)
+                tables, first, end = [*tables, table], min(first, table.first), max(end, its_end)
+                left = {key for key in left if (key[0].name, key[1]) not in judge.series_of}
         if resumable and self._disturbed < end:  # What it judged from there on is out of date.
             run.end = end = max(self._disturbed, first)
             if run.last >= end:
@@ -228,8 +233,12 @@ class Reviewer:
             if not whole or (finding.urgent and not run.urgent):
                 urgent = run.urgent or finding.urgent
                 self.touch(finding.correction.first, finding.correction.last, newest, urgent)
-        self._find(table, self._candidates(table), run, newest)
+        for each in tables:
+            self._find(each, self._candidates(each), run, newest)
         self._follow_up(run, newest)
+
+    def _layouts(self, run: _Run) -> list[Layout]:
+        return list(dict.fromkeys(layout for _, layout in self._history.summaries(run.first, run.last + 1)))
 
     def _widen(self, run: _Run, newest: int) -> None:
         """Takes in the recent findings that its review would cut, so that one block tells a whole spell."""

@@ -313,8 +313,12 @@ class WebhookSender:
         return [item for item in left if self._ours_s[item.key] <= monotonic_s()]
 
     def _awaits_receipts(self, item: _Item, snapshot: Snapshot) -> bool:
-        """A restated opening pages again, so silent peers get time to say that it has been told."""
-        patient = monotonic_s() < self._owed_since_s[item.key] + self._context.intervals.silence_s
+        """A restated opening pages again, so silent peers get time to say that it has been told.
+
+        That must outlast two windows, for which a node that is cut off still takes its block for the newest.
+        """
+        wait_s = self._context.intervals.silence_s * max(1, snapshot.views.timing.window_s / 10)
+        patient = monotonic_s() < self._owed_since_s[item.key] + wait_s
         return patient and not item.reopens and self._is_restated(item, snapshot)
 
     def _without_early_lists(self, items: list[_Item], owed: list[_Item]) -> list[_Item]:

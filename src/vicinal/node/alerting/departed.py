@@ -1,4 +1,4 @@
-"""Tells the operator of the corrections that cannot be issued, since their districts have gone."""
+"""Tells the operator of the corrections that cannot be issued, since a recut has removed their districts."""
 
 import asyncio
 import logging
@@ -6,7 +6,6 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
 from datetime import UTC, datetime
-from itertools import pairwise
 from pathlib import Path
 
 import msgspec
@@ -39,8 +38,6 @@ class Departed:
         self._path = data_dir / KEPT / "uncorrected.json"
         self._revised: dict[tuple[str, int], float] = {}
         """When each window of a cell was revised or filled in, by the monotonic clock."""
-        self._districts: dict[int, frozenset[str]] = {}
-        """Those of each list of sensors."""
         self._changes: dict[str, Change] = {}
         with suppress(OSError, msgspec.DecodeError):
             self._changes = msgspec.json.decode(self._path.read_bytes(), type=dict[str, Change])
@@ -67,13 +64,13 @@ class Departed:
             await self.review()
 
     async def review(self) -> None:
-        """Judges again the revised windows whose sensors have since been listed anew."""
+        """Judges again the revised windows whose cells have since been recut."""
         site, revised, self._revised = self._site, self._revised, {}
         now = site.settings.timing.window_at(now_s := self._now_s())
         runs: dict[tuple[str, int], list[int]] = defaultdict(list)
-        listed = site.due(now).listed_in
+        plan = site.plan_at(now).number
         for (cell, window), at_s in revised.items():
-            if site.due(window).listed_in != listed:
+            if site.plan_at(window).number != plan:
                 runs[cell, window // SPAN].append(window)
             elif monotonic_s() < at_s + PENDING_S:
                 self._revised[cell, window] = at_s
@@ -97,14 +94,16 @@ class Departed:
             self._record(changed_hazards(history, revised, gone), now_s)
 
     def _gone(self, first: int, now: int) -> frozenset[str]:
-        """The districts that have left the site since that window, even if they have returned."""
+        """The districts that a recut has left out since that window, even if they have returned."""
         site = self._site
-        chain = site.configurations[site.due(first).number - 1 : site.due(now).number]
-        for each in chain:
-            if each.listed_in not in self._districts:
-                self._districts[each.listed_in] = frozenset(each.sensors.district_ids)
-        lists = [self._districts[each.listed_in] for each in chain]
-        return frozenset().union(*(earlier - later for earlier, later in pairwise(lists)))
+        plans = [
+            plan
+            for plan in site.plans
+            if site.plan_at(first).number <= plan.number <= site.plan_at(now).number
+        ]
+        had = [{name for cell in plan.cells for name in site.cell(cell.id).districts} for plan in plans]
+        cut = [{name for cell in plan.cells for name in cell.districts} for plan in plans[1:]]
+        return frozenset().union(*(earlier - later for earlier, later in zip(had, cut, strict=False)))
 
     def _record(self, found: Iterable[tuple[str, int]], now_s: float) -> None:
         changes = {name: each for name, each in self._changes.items() if now_s < each.found_s + SHOWN_S}
