@@ -17,7 +17,7 @@ from tests.admin.editing import decide
 from tests.api.rig import START_S, Rig
 from tests.archive.past import configure, jobs_of, sql
 from tests.archive.test_answers import keyed
-from tests.publisher.town import make_layout, make_publisher, reports
+from tests.publisher.town import make_publisher, reports
 from vicinal.archive.archive import cells_of
 from vicinal.archive.progress import Progress
 from vicinal.client.export import Choice, Export, confirmed_cells
@@ -25,13 +25,14 @@ from vicinal.core.city import City
 from vicinal.core.kinds import DEFAULT_KINDS, KindSettings
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, SPAN, Timing, time_text
 from vicinal.core.traits import ReadingType, SensorRole, Traits
+from vicinal.replay.gateways import GatewayGroup, Shipment
 from vicinal.replication.store import Claim, Value
 from vicinal.report.calendar import Calendar, DayParts
 from vicinal.report.hours import HourReader
 from vicinal.report.tables import figures_table
 from vicinal.results import codec
 from vicinal.results.block import PeriodMeans
-from vicinal.results.rollup import Tally
+from vicinal.results.periods import windows_of
 from vicinal.results.selection import Selection
 
 TIMING, HOUR, ZONE = Timing(300, 60), 12, "Asia/Kolkata"
@@ -252,11 +253,28 @@ def test_sql_has_the_hours_of_the_api(day):
     assert {key: row for key, row in found.items() if key[0] >= time_text(MIDNIGHT_S)} == day.history("hour")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report has no mean of the readings alone")
-def test_no_estimate_of_a_gateway_is_measured():
-    layout, row = make_layout(), np.arange(1)
-    readings = np.tile(np.linspace(30, 48, 10, dtype=np.float32), (len(layout.city), 1))
-    readings[0, 7:9] = np.nan
-    block = make_publisher(layout).first(WINDOWS.start, reports(layout, readings, window=WINDOWS.start), [])
-    mean, _ = Tally.of_sensors(layout, [block.sensors], row).heard(layout.row_channel[row], 10)
-    assert mean == pytest.approx([np.nanmean(readings[0])])
+@pytest.mark.parametrize("timing", [Timing(1200, 100), Timing(3600, 300)])
+def test_no_estimate_of_a_gateway_is_measured(tmp_path, timing):
+    random, came = np.random.default_rng(0), []
+    with Rig(tmp_path / "site", timing=timing) as rig:
+        layout = rig.site.layout(rig.cell, None)
+        city, publisher = layout.city, make_publisher(layout)
+        gateways = GatewayGroup(
+            {at: city.roster(at) for at in range(len(city.members))}, timing, layout.kinds
+        )
+        for window in range(*windows_of(timing, (START_S, START_S + HOUR_S))):
+            came.append(readings := random.uniform(30, 45, (len(city), timing.readings)).astype(np.float32))
+            readings[::2, 3 : 4 + window % 3] = np.nan
+            shipped = [Shipment(at, window, 0.0, readings[own], {}) for at, own in enumerate(city.members)]
+            block = publisher.build(window, None, [each.body for each in gateways.close(shipped)], [])
+            rig.run(rig.commit(rig.cell, [Value(window, 1, b"", *block)], rig.names))
+        client, calendar = (
+            rig.client(timeout_s=120),
+            Calendar(START_S, START_S + HOUR_S, ZoneInfo("UTC"), DayParts()),
+        )
+        kinds = HourReader(client, confirmed_cells(client), calendar, 0.95).figures([], lambda: None)
+    every = np.hstack(came).astype(float)
+    leq = 10 * np.log10(np.nanmean(10 ** (every / 10), 1))
+    means = np.where(city.kind == layout.kinds.named("noise").code, leq, np.nanmean(every, 1))
+    found = {row["id"]: row["mean_measured"] for row in figures_table(kinds, "sensor").to_pylist()}
+    assert found == pytest.approx(dict(zip(city.sensor_ids, means, strict=True)), abs=1e-4)

@@ -89,9 +89,8 @@ def from_windows(run: Run, starts_s: list[int], confidence: float) -> Iterator[H
             if scope == "sensor":
                 observed = values.observed * (values.status != Status.UNKNOWN)
                 share = capture.shares(index.layout, rows[owner], observed).clip(0, 1)
-                draft.sums[capture.HEARD, hour, owner] = heard = capture.heard(
-                    values.mean, share, is_leq(channel)
-                )
+                mean = np.where(np.isnan(alone := run.alone(rows)), values.mean, alone)
+                draft.sums[capture.HEARD, hour, owner] = heard = capture.heard(mean, share, is_leq(channel))
                 if districts := drafts.get(("district", channel)):
                     districts.add_members(index, rows[owner], hour, heard)
     return (draft.table() for draft in drafts.values())

@@ -5,6 +5,7 @@ import multiprocessing
 import signal
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
+from dataclasses import replace
 from multiprocessing.connection import Connection
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator, Tallied
 from vicinal.gateway.windowing.arrivals import Arrivals
 from vicinal.gateway.windowing.means import MeanSensors
+from vicinal.gateway.windowing.sheet import Sheet, complete_rows
 from vicinal.recording.delivery import Shipment, deliveries
 from vicinal.recording.source import Frame, Source
 
@@ -71,6 +73,8 @@ class GatewayGroup:
                 np.isfinite(readings).sum(axis=1),
             )
             body = aggregator.amended(body, own, np.zeros(len(readings), bool), counts)
+        if body and not complete_rows(readings).all():
+            body = aggregator.with_parts(body, replace(Sheet.blank(readings.shape), values=readings))
         return aggregator.silence(window) if body is None and arrivals.any_in_touch(window) else body
 
 

@@ -5,6 +5,7 @@ import numpy as np
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.layout import Layout
 from vicinal.core.traits import mean_periods_s, periods_s
+from vicinal.results.block import Parts
 from vicinal.results.exact import decibels, energy
 from vicinal.results.rollup import GAP_SHARE_MAX
 
@@ -23,6 +24,20 @@ def shares(layout: Layout, rows: Ints, observed: Floats) -> Floats:
     traits = layout.city.traits[layout.row_sensor[rows]]
     between_s = periods_s(traits) - mean_periods_s(traits)
     return np.asarray(observed * np.maximum(between_s / layout.timing.period_s, 1))
+
+
+def readings_alone(layout: Layout, parts: Parts) -> tuple[Ints, Floats]:
+    """The rising rows of a block's part-filled sensors, and their means without what a gateway filled in."""
+    owned = parts.sensor < layout.owned
+    sensors, which = np.unique(parts.sensor[owned], return_inverse=True)
+    count = parts.count[owned].astype(np.float64)
+    mean, loudness = (
+        np.bincount(which, count * each[owned]) / np.bincount(which, count)
+        for each in (parts.mean, energy(parts.leq))
+    )
+    again = np.flatnonzero(np.isin(microphones := layout.row_sensor[layout.owned :], sensors))
+    leq = decibels(loudness[sensors.searchsorted(microphones[again])])
+    return np.append(sensors, layout.owned + again).astype(np.int32), np.append(mean, leq).astype(np.float32)
 
 
 def heard(mean: Floats, share: Floats, leq: bool) -> Floats:

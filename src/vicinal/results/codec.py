@@ -264,18 +264,23 @@ class PackedSensors:
             stored.sensors = stored.places or _pack_fields(SensorRows.unknown(0, Reason.FAILED))
             stored.overlays = {}
         self.means = _unpack_means(stored) if scope == "sensor" else None
+        self._parts = stored.parts if scope == "sensor" else None
         self._columns = {name: stored.sensors.pop(name) for name in SENSOR_COLUMNS}
         self._shared = _unpack_fields(stored.sensors)
         self._overlays, self.limits = stored.overlays, stored.sensors.get("limits")
         self.size = sum(len(column.planes) + len(column.unusual) for column in self._columns.values())
         self.size += sum(getattr(each, "nbytes", 0) for each in self._shared.values())
         self.size += len(msgspec.msgpack.encode(self._overlays)) + 400 * len(self._columns | self._shared)
+        self.size += sum(len(column.planes) + 400 for column in (self._parts or {}).values())
         """About how much memory it takes, with Python's own for each column."""
 
     @property
     def views(self) -> list[View]:
         """Those that differ from what was read."""
         return list(self._overlays)
+
+    def parts(self) -> Parts | None:
+        return Parts(**_unpack_fields(self._parts)) if self._parts else None
 
     def decode(self, rows: Ints | None, view: View = View.READ) -> SensorRows:
         """Decodes these rows in this order, or all of them."""

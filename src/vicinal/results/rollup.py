@@ -349,6 +349,19 @@ class Tally:
         ends = [end * np.rint(each.readings) for each in (held, rolled) for end in each.bound(confidence)]
         return rolled.mean * np.rint(held.readings), np.min(ends, 0), np.max(ends, 0)
 
+    def by_readings_alone(
+        self, at: Ints, mean: Floats, alone: Floats, share: Floats, channel: Ints
+    ) -> "Tally":
+        """Has `heard` take some part-filled windows by `alone`, in place of their `mean`.
+
+        Each has its row `at`, and that `share` of its readings.
+        """
+        filled = share * np.where(is_leq(channel), energy(mean) - energy(alone), mean.astype(float) - alone)
+        limbs = self.limbs.copy()
+        for limb, terms in zip(limbs, limbs_of(filled, np.abs(filled) < SMALL), strict=False):
+            np.add.at(limb[:, UNHEARD_TOTAL], at, terms)
+        return Tally(limbs, self.extremes)
+
     def heard(self, channel: Ints, readings: int) -> tuple[Floats, Floats]:
         """For rows of sensors: the mean of their windows, weighted by the readings received, and those."""
         sums = self.limbs[..., [KNOWN, TOTAL, UNHEARD, UNHEARD_TOTAL]].sum(0).T

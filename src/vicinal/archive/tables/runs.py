@@ -2,14 +2,16 @@
 
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Any
 
 import numpy as np
 
-from vicinal.core.arrays import Ints
+from vicinal.core.arrays import Floats, Ints
 from vicinal.core.configuration import Name
 from vicinal.replication.store import Value
 from vicinal.results.block import DistrictRows, PeriodMeans, SensorRows, View
+from vicinal.results.capture import readings_alone
 from vicinal.results.codec import PackedDistricts, PackedSensors
 from vicinal.results.index import Index
 
@@ -40,6 +42,20 @@ class Run:
     def means(self, scope: str) -> list[PeriodMeans | None]:
         """Each block's means over periods. Only sensors have any."""
         return [block.means if scope == "sensor" else None for block in self.blocks[scope]]
+
+    def alone(self, rows: Ints) -> Floats:
+        """In the order of `take`: each part-filled sensor's mean of its readings alone. NaN for the rest."""
+        means = np.full((len(self.serials), len(rows)), np.nan, np.float32)
+        for at, (held, values) in self._alone.items():
+            places = held.searchsorted(rows).clip(0, len(held) - 1)
+            means[at] = np.where(held[places] == rows, values[places], np.nan)
+        return means.ravel()
+
+    @cached_property
+    def _alone(self) -> dict[int, tuple[Ints, Floats]]:
+        every = enumerate(block.parts() for block in self.sensors)
+        found = ((at, readings_alone(self.index.layout, parts)) for at, parts in every if parts)
+        return {at: each for at, each in found if len(each[0])}
 
     def views(self, scope: str) -> list[View]:
         """What was read, and the views that may differ from it."""

@@ -23,8 +23,9 @@ from vicinal.archive.tables.runs import SLICE_VALUES, Run
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
+from vicinal.core.estimates import Reason
 from vicinal.replication.store import digest_of
-from vicinal.results.block import SENSOR_COLUMNS, DistrictRows, SensorRows, View
+from vicinal.results.block import SENSOR_COLUMNS, DistrictRows, Rows, SensorRows, View
 from vicinal.results.index import Index
 from vicinal.results.means import plus_means, views_of
 from vicinal.results.rollup import TALLY_TERMS, Samples, Tally
@@ -143,17 +144,36 @@ def _slices(run: Run, scope: str, places: list[Ints], chunk_rows: int) -> Iterat
     means = [
         (piece, by_window[at]) for piece, own in enumerate(places) for at in own.tolist() if by_window[at]
     ]
+    piece_of = np.arange(len(places)).repeat(list(map(len, places)))
     wide = whole_chunks(SLICE_VALUES // len(run.serials))
     step = whole_chunks(min(STEP_VALUES // len(run.serials), STEP_TALLIES // len(places)))
     for rows in (every[at : at + wide] for at in range(0, len(every), wide)):
         release_memory()
         taken = [run.take(scope, rows, view) for view in views]
+        alone = run.alone(rows).reshape(-1, len(rows)) if scope == "sensor" else None
         for some in (np.arange(at, min(at + step, len(rows))) for at in range(0, len(rows), step)):
             summed = _of_views(run, scope, taken, rows, some, places)
+            if alone is not None and np.isfinite(alone[:, some]).any():
+                summed = _by_readings_alone(summed, run.index, taken[0], alone, rows, some, piece_of)
             layout, pairs = run.index.layout, zip(summed, views, strict=True)
             yield Tally.concatenate(
                 [plus_means(tally, layout, rows[some], view, means) for tally, view in pairs]
             )
+
+
+def _by_readings_alone(
+    views: Iterator[Tally], index: Index, read: Rows, alone: Floats, rows: Ints, some: Ints, piece_of: Ints
+) -> Iterator[Tally]:
+    """Only what was read needs it. The other views get the same, so that they differ no more for it."""
+    window, row = np.nonzero(np.isfinite(alone[:, some]))
+    at = window * len(rows) + some[row]
+    known = read.reason[at] == Reason.KNOWN
+    at, into = at[known], (row * (piece_of[-1] + 1) + piece_of[window])[known]
+    share, channel = (
+        read.count[at] / index.layout.timing.readings,
+        index.channel["sensor"][rows[at % len(rows)]],
+    )
+    return (each.by_readings_alone(into, read.mean[at], alone.ravel()[at], share, channel) for each in views)
 
 
 def _views(run: Run, scope: str) -> list[View]:
