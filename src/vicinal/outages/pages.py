@@ -115,7 +115,8 @@ class PageReader:
             while not walk.failed and walk.end > max(first, self._site().span(walk.cell)[0]):
                 if record := await self._next(walk):
                     walk.records.append(record)
-                walk.end, walk.failed = record.first if record else 0, len(walk.records) >= PAGES_MAX
+                end = record.first if record else 0
+                walk.end, walk.failed = end, end >= walk.end or len(walk.records) >= PAGES_MAX
         except VicinalError:
             walk.failed = True
             if walk.end == FOREVER and walk.cell in self._newest:
