@@ -218,7 +218,7 @@ class Machine:
 def simulated(random):
     """While it is open, a `HeldCell` is given its `Machine` in place of a data folder and a pool."""
 
-    async def open_store(machine, cell):
+    async def open_store(machine, cell, *_):
         machine.stores.append(CheckedStore(machine, cell))
         return machine.stores[-1]
 
