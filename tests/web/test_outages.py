@@ -5,7 +5,9 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from tests.admin.editing import decide
 from tests.api.rig import START_S, Protocol, Rig, W
+from tests.api.test_recuts import WITHOUT_S9
 from tests.outages.grid import Town
 from tests.outages.test_labels import ADDRESS, contents_of, write_list
 from tests.web.town import Story, find, grid_city, visit
@@ -118,6 +120,7 @@ def test_the_time_control_steps_and_stays_while_new_windows_come(page, town):
     expect(page.locator("#districts a")).to_have_count(0)
     page.get_by_role("button", name="Back to live").click()
     expect(page.locator("#link")).to_contain_text(re.compile("^Live .*:40"))
+    expect(page.get_by_label("Earlier window")).to_be_focused()
 
 
 def test_a_resident_gets_a_spots_value_or_an_honest_unknown(page, town):
@@ -263,6 +266,8 @@ def test_an_open_outage_counts_only_the_gateways_that_are_still_out(page, town):
     [outage] = town.rig.get("/v1/outages")["open"]
     visit(page, town.rig)
     expect(page.locator("#outages")).to_contain_text("1 of 3 gateways out")
+    page.get_by_role("link", name="1 of 3 gateways out").click()
+    expect(page.locator("#map .rank")).to_have_text(["1"])
     town.publish()
     expect(page.locator("#outages")).to_contain_text("3 gateways back")
     page.goto(f"{town.rig.url('n1')}/#outage={outage['id']}&time={time_text(START_S + 10)}")
@@ -298,3 +303,21 @@ def test_a_spot_has_its_districts_alert_live_and_as_known_then(page, tmp_path, c
         expect(judged).to_have_count(0)
         page.goto(f"{rig.url('n1')}/#point=50.002,5.003&time={time_text(START_S + 80)}")
         expect(judged).to_contain_text(re.compile("smoke.*Open"))
+
+
+def test_part_of_a_gateways_id_finds_it(town):
+    matches = town.rig.get("/map/find?id=g3")["matches"]
+    assert [each["id"] for each in matches] == [f"g3{north}" for north in range(6)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a label matches only its first sensor")
+def test_a_label_that_many_sensors_share_finds_more_than_one(town):
+    assert len(town.rig.get("/map/find?id=F2")["matches"]) > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search goes by the newest sensor list")
+def test_a_retired_sensor_is_found_at_a_time_when_it_existed(tmp_path):
+    decide((rig := Rig(tmp_path / "site")).site, W + 1, WITHOUT_S9)
+    with rig:
+        rig.publish([W, W + 1])
+        assert rig.get(f"/map/find?id=s9&at={START_S + 10}")["found"]

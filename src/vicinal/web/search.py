@@ -79,6 +79,7 @@ def matches(shown: Configuration, text: str) -> list[Match]:
         names = {key: each.name or key for key, each in shown.districts.items()}
         yield from (Match("district", key, name) for key in districts if fits(name := names.get(key, key)))
         yield from (Match("place", name, name) for name in shown.places.ids if fits(name))
+        yield from (Match("gateway", name, name) for name in shown.sensors.gateway_ids if fits(name))
         seen = set[str]()
         for district in filter(lambda name: fits(shown.labels.text_of(name)), districts):
             for (sensor, _), labels in shown.labels.of_sensors(district).items():

@@ -14,7 +14,10 @@ export class TimeControl {
     const step = (windows) => this.#choose((state.time ?? city.closeS ?? city.nowS) + windows * city.site.window_s);
     byId("earlier").addEventListener("click", () => step(-1));
     byId("later").addEventListener("click", () => step(1));
-    byId("now").addEventListener("click", () => goTo(null));
+    byId("now").addEventListener("click", () => {
+      byId("earlier").focus(); // The one that was pressed is about to be hidden.
+      goTo(null);
+    });
     byId("when").addEventListener("change", ({ target }) => this.#choose(Date.parse(target.value) / 1000));
   }
 

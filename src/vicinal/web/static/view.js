@@ -197,7 +197,7 @@ export class View {
   #drawPointers() {
     const { choice, evidence, kind } = state, city = this.#city, gateway = choice?.scope === "gateway";
     this.#pointers.clearLayers();
-    for (const { rank, lat, lon } of state.repairs?.toReversed() ?? []) {
+    for (const { rank, lat, lon } of state.repairs?.filter((each) => each.rank || !each.end).toReversed() ?? []) {
       const icon = L.divIcon({ className: "rank", html: element("span", rank && String(rank)), iconSize: [20, 20] });
       this.#pointers.addLayer(L.marker([lat, lon], { icon, interactive: false, keyboard: false, zIndexOffset: 1000 }));
     }
