@@ -240,6 +240,22 @@ def test_nodes_that_restart_in_a_shared_jump_wait_for_the_clocks_or_the_operator
         assert node.hear(0, 0, 0, gateways=[0] * 3) == 0
 
 
+@pytest.mark.parametrize("running", [1, 2, 3])
+@pytest.mark.parametrize("jump_s", [-20, 30, 600, DAY_S])
+def test_a_gateway_that_restarted_in_a_shared_jump_does_not_bear_it_out(jump_s, running):
+    node = Node((-DAY_S, -5), gateways=4)
+    assert node.hear(*[jump_s] * 3, gateways=[jump_s], seconds=8) is None
+    for number in range(running):
+        node.clock.hear_gateway(f"running{number}", TRUE_S + node.at_s + jump_s, node.at_s, False, 0, jump_s)
+    assert node.hear(*[jump_s] * 3, gateways=[jump_s], seconds=20) is None
+
+
+@pytest.mark.parametrize(("steady", "wait_s"), [(True, 1), (False, 13)])
+def test_one_gateway_is_witness_enough_if_it_is_steady_or_the_others_are_silent(steady, wait_s):
+    node = Node((-9 * DAY_S, -DAY_S), gateways=4)
+    assert node.hear(0, 0, 0, gateways=[0.3], steady=steady, seconds=wait_s) == 0
+
+
 def test_after_a_long_shutdown_one_gateway_that_knows_the_time_is_enough():
     node = Node((-9 * DAY_S, -DAY_S))
     assert node.hear(0, 0, 0, gateways=[-TRUE_S] * 5, seconds=60) is None

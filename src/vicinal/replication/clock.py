@@ -257,8 +257,7 @@ class AgreedClock:
             if not self._may_be(middle, monotonic_s):
                 self.refused_s = monotonic_s + middle - self.last_s
             elif self._gateways.recent(monotonic_s).bear_out(middle):
-                before_s = self._unjumped.recent(monotonic_s).median_s
-                self.refused_s = 0.0 if before_s is None or _near(before_s, middle) else middle - before_s
+                self.refused_s = self._shared_jump_s(middle, monotonic_s)
         if _near(own, self._state.offset_s):
             self._kernel_before = self._kernel
         self._note(monotonic_s)
@@ -278,19 +277,43 @@ class AgreedClock:
         possible = gateways.at_least(earliest)  # The others have booted with a time that they saved.
         for offset in (voices if len(voices) > 1 else []) if middle is None else [middle, *voices]:
             witnesses = possible if offset >= earliest else gateways
-            if witnesses.bear_out(offset) and self._may_be(offset, monotonic_s):
+            doubted = not accepted and self._may_be_a_jump(offset, monotonic_s)
+            if witnesses.bear_out(offset) and self._may_be(offset, monotonic_s) and not doubted:
                 return offset
         unset = monotonic_s + max(voices) < max(last_s - STEP_S, EARLIEST_S)
         if unset and (len(voices) > 1 or self._alone()) and (theirs := gateways.median_s) is not None:
             agreed = gateways.have_a_time() and (gateways.agreeing(theirs) > 1 or self._has_one_gateway())
             return theirs if agreed and monotonic_s + theirs >= last_s else None
-        assert self._listening_s is not None
-        if middle is None or monotonic_s - self._listening_s < self._silence_s:
+        if middle is None or not self._has_listened(monotonic_s):
             return None
         contradicted = possible.at_least(last_s - monotonic_s).have_a_time()
         contradicted |= any(last_s - monotonic_s <= voice < middle - STEP_S for voice in voices)
+        contradicted |= not accepted and bool(self._shared_jump_s(middle, monotonic_s))
         follows_on = -STEP_S <= monotonic_s + middle - last_s <= FOLLOWS_ON_S
         return middle if follows_on and not contradicted else None
+
+    def _shared_jump_s(self, offset_s: float, monotonic_s: float) -> float:
+        """How far the gateways that have this time jumped to it, if at least half of them did."""
+        before = self._unjumped.recent(monotonic_s)
+        others = [each for each in before if not _near(each, offset_s)]
+        having = self._gateways.recent(monotonic_s).agreeing(offset_s)
+        return (
+            offset_s - median_low(others)
+            if others and having >= max(2 * before.agreeing(offset_s), 1)
+            else 0.0
+        )
+
+    def _may_be_a_jump(self, offset_s: float, monotonic_s: float) -> bool:
+        """A gateway that restarts in a jump knows nothing of it, so those that kept running must be heard."""
+        if self._shared_jump_s(offset_s, monotonic_s):
+            return True
+        heard, steady = (self._gateways.recent(monotonic_s, only_steady) for only_steady in (False, True))
+        if len(heard) > 1 or steady or not self.timeline.end_s:
+            return False
+        return not (self._has_one_gateway() or self._has_listened(monotonic_s))
+
+    def _has_listened(self, monotonic_s: float) -> bool:
+        return self._listening_s is not None and monotonic_s - self._listening_s >= self._silence_s
 
     def _run_on(self, present: float, middle: float, kept: list[float], monotonic_s: float) -> float | None:
         """The offset to go on with, or None for the same."""
