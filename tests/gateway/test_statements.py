@@ -298,3 +298,70 @@ def test_an_uptime_is_still_known_after_a_restart(receiver):
         taker = receiver(format="json")
         assert read(taker, {"id": "pier:dust", "pm25": 8, "timestamp": uptime_ms})[0]
         taker.keep_names()
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        {"temperature": 50, "temperature_unit": "F"},
+        {"pm25": 8, "unit": "AQI"},
+        {"pm25": 8, "timestamp": NOW - 1800},
+        {"pm25": 8, "log": [STORED]},
+        {"pm25": 8, "history": [STORED]},
+    ],
+)
+def test_values_in_an_object_of_their_own_are_read_just_as_at_the_top(receiver, values):
+    found, problems = read(receiver(format="json"), {"id": EUI} | values)
+    wrapped, named = read(receiver(format="json", values="data"), {"id": EUI, "data": values})
+    assert (wrapped, bool(named)) == (found, bool(problems)) and (found or problems)
+
+
+@pytest.mark.parametrize("key", ["time", "timestamp"])
+@pytest.mark.parametrize(
+    ("path", "values"),
+    [
+        ("pm25.value", lambda time_s: {"pm25": {"value": 8, "timestamp": time_s}}),
+        ("pm25", lambda time_s: {"pm25": 8, "measured_at": time_s}),
+        ("sensor.pm2.5", lambda time_s: {"sensor": {"last_seen": time_s, "pm2.5": 8}}),
+    ],
+)
+def test_the_time_of_sending_does_not_date_an_older_value(receiver, key, path, values):
+    taker = receiver(format="json", fields={path: "pm25"})
+    sent = {"id": "pier:dust", key: NOW, "last_rain_time": NOW - 9000}
+    assert read(taker, sent | values(NOW - 2)) == ([("pier:dust", "pm25", 0, 8)], "")
+    found, problems = read(taker, sent | values(NOW - 1800))
+    assert not found and "sent a time under" in problems
+
+
+@pytest.mark.parametrize(
+    ("path", "label", "other"),
+    [
+        ("measurementValue", "type", "Air Humidity"),
+        ("value", "value_type", "signal"),
+        ("average", "parameter", "o3"),
+        ("lastValue", "parameter", "o3"),
+    ],
+)
+def test_a_label_is_heeded_whatever_the_number_is_called(receiver, path, label, other):
+    taker, document = receiver(format="json", fields={path: "temperature"}), {"id": "pier:air", path: 8}
+    assert read(taker, document | {label: "Air Temperature"})[0]
+    found, problems = read(taker, document | {label: other})
+    assert not found and other in problems
+
+
+@pytest.mark.parametrize(
+    ("path", "values"),
+    [
+        ("pm.value", {"pm": {"value": 8, "unit": "µg\u22c5m⁻³"}}),
+        ("pm25.value", {"pm25": {"value": 8}, "hcho": {"value": 0.02, "unit": "mg/m3"}}),
+        ("pm25", {"pm25": 8, "config": {"interval": 60, "unit": "s"}}),
+        ("pm25", {"pm25": 8, "co2": 420, "unit": "ppm"}),
+        ("pm25", {"pm25": 8, "utc_offset": "+01:00"}),
+        ("pm25", {"pm25": 8, "date": "2027-01-15"}),
+        ("pm25", {"pm25": 8, "Data_time": "2027-01-15 08:00:00"}),
+        ("aqi_sensor.pm25", {"aqi_sensor": {"pm25": 8, "unit": "ug/m3"}}),
+    ],
+)
+def test_what_a_message_says_of_other_things_spoils_no_value(receiver, path, values):
+    found = read(receiver(format="json", fields={path: "pm25"}), {"id": "pier:dust"} | values)
+    assert found == ([("pier:dust", "pm25", 0, 8)], "")

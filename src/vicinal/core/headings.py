@@ -25,11 +25,12 @@ _LOOK_ALIKE = re.compile(r"dew|(?<!di)oxides?|nitric|feels|apparent|absolute|wet
 """Of other quantities, whose names may have a kind's in them."""
 _QUANTITY = re.compile(
     r"(air|relative)?(temp|temperature|hum|humidity|pressure)|rh|pm(1|10|25|4)|no[2x]?|o3|ozone|so2|co2?|bc|nh3"
-    r"|t?voc|noise|laeq|dewpoint|battery|wind(speed|direction)"
+    r"|t?voc|noise|laeq|dewpoint|battery|wind(speed|direction)|signal|rssi|snr|samples|interval|uptime"
 )
 _VAGUE_HEADING = re.compile(r"(type|name|label|key|measurement|formula|sensor|channel|series|field)$")
 VALUE_WORDS = frozenset({"value", "val", "v", "state", "result", "reading", "measurement", "concentration"})
 """These name a number, and not what it measures."""
+_STATISTICS = frozenset({"mean", "avg", "average", "median", "last", "latest", "current", "raw", "measured"})
 LABELS = frozenset({"name", "code", "symbol", "label", "text"})
 _FILLERS = {
     *("of", "de", "di", "measure", "measurement", "mesure", "medida", "misura"),
@@ -68,6 +69,11 @@ class UnitColumn(NamedTuple):
 
 def words_of(name: str) -> list[str]:
     return re.findall(r"[^\W_]+", folded(re.sub(r"(?<=[a-z0-9])(?=[A-Z][a-z])", " ", name)))
+
+
+def is_value_name(name: str) -> bool:
+    """Whether it names a number and not what that measures, as `lastValue` and `average` do."""
+    return all(word in VALUE_WORDS | _FILLERS | _STATISTICS for word in words_of(name))
 
 
 def unit_subject(name: str) -> list[str] | None:

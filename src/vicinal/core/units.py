@@ -54,7 +54,7 @@ _UNITS = {spelling: unit for unit, spellings in _SPELLINGS.items() for spelling 
 }
 """By `_plain` spelling. It has the units of SenML (RFC 8428 and 8798) too."""
 _SHORTENINGS = (
-    (r"^deg(rees?)?[-_]?|[\s°^.·*()\[\]]", ""),
+    (r"^deg(rees?)?[-_]?|[\s°^.·⋅∙•*()\[\]]", ""),
     (r"[-_]?per(?!cent)[-_]?", "/"),
     (r"cubic[-_]?met(er|re)s?", "m3"),
     (r"^(micro|mc)(?=g)", "u"),

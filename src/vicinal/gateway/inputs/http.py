@@ -64,7 +64,7 @@ class _Endpoint:
         receiver, intake = self._receiver, self._receiver.intake
         parsed = receiver.parse(message, self._shared)
         problems = parsed.problems + receiver.unlisted(parsed, self._shared)
-        if parsed.undated:
+        if parsed.undated and message.replayed:
             why = "inputs.toml asks for one" if self._withholds else "waited while the gateway was paused"
             problems.append(f"{len(parsed.undated):,} readings have no time, and {why}")
         counted = len(parsed.readings)

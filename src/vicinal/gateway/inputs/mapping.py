@@ -236,7 +236,7 @@ class MappedParser:
         ids = [found[0] for path in paths.ids if (found := find(document, path))]
         # The rest of a network's message is about its radios.
         scope = (values, start) if paths.port else (document, ())
-        leaves = self._heeded(leaves_of(*scope, without=[(*start, *inner), *ids]))
+        leaves = self._heeded(leaves_of(*scope, without=[(*start, *inner), *ids] if inner else ids))
         units = StatedUnits(leaves, device)
         present = _Entry(start, values, leaves, units, self._stamp(parsed, device, document, message))
         places: Leaves = {(*start, *inner): history} if isinstance(history, dict) else {}
@@ -257,8 +257,10 @@ class MappedParser:
 
     def _by_other_times(self, device: str, entry: _Entry, came_s: float) -> _Entry:
         """Unless the settings say where the time is, one in another place is either used or a doubt."""
-        if self._names_time or (entry.stamp is not None and not self._paths.port):
+        if self._names_time:
             return entry
+        if entry.stamp is not None and not self._paths.port:
+            return self._by_own_times(entry, came_s)
         times = unread.times_in(self._counters.without(device, entry.leaves), came_s)
         times = {keys: each for keys, each in times.items() if not self._dates_other_values(entry, keys)}
         times_s = {keys: unread.recent_time(each, came_s) for keys, each in times.items()}
@@ -266,11 +268,24 @@ class MappedParser:
         if self._paths.port:
             due_s, slack_s = time_in(entry.stamp), max(self._period_s, NETWORK_SLACK_S)
         elif len(stamps_s) == 1 and None not in stamps_s:
-            return entry._replace(stamp=stamps_s.pop())
+            return self._by_own_times(entry._replace(stamp=stamps_s.pop()), came_s)
         else:
             due_s, slack_s = came_s, ARRIVAL_SLACK_S
-        others = (keys for keys, each in times_s.items() if abs((each or 0) - (due_s or 0)) > slack_s)
+        others = (keys for keys, each in times.items() if not unread.agrees(each, due_s or 0, slack_s))
         return entry._replace(other_time=path_of(next(others, ())))
+
+    def _by_own_times(self, entry: _Entry, came_s: float) -> _Entry:
+        """The stamp may be that of the sending, if a value has an earlier time of its own."""
+        fields = filter(None, (find(entry.values, path) for path in self._fields))
+        objects = {(*entry.keys, *keys[:-1]) for keys, _ in fields if len(keys) > 1}
+        near = {
+            k: each for k, each in entry.leaves.items() if k[:-1] in objects or unread.says_measured(k[-1])
+        }
+        sent_s = (time_in(entry.stamp) or 0) - max(self._period_s, NETWORK_SLACK_S)
+        for keys, each in unread.times_in(near, came_s).items():
+            if (time_in(each) or sent_s) < sent_s and not self._dates_other_values(entry, keys):
+                return entry._replace(other_time=path_of(keys))
+        return entry
 
     def _dates_other_values(self, entry: _Entry, keys: Keys) -> bool:
         """Whether this time is in an array, or beside a kind's field, apart from the present values."""

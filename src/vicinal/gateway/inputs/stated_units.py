@@ -22,6 +22,7 @@ _NO_UNIT = re.compile(
 """Says nothing, or names a device, which is called a unit too."""
 _VAGUE = frozenset({"name", "code", "label", "type", "sensor", "engineering", "eng"})
 """Words that may stand beside "unit" without saying whose it is. The text may then be no unit at all."""
+_DURATION = re.compile(r"m?s|h|(sec|second|min|minute|hour|day)s?", re.I)
 _NOT_MEASURED = re.compile(r"display|convert|cpu|chip|board")
 _COMMON_CODES = {"GQ": "µg/m³", "GP": "mg/m³", "59": "ppm", "61": "ppb", "P1": "%", "2N": "dB"}
 """Of UN/CEFACT, which NGSI uses."""
@@ -80,6 +81,12 @@ class StatedUnits:
         )
         self._fields = {_squashed(key) for keys in numbers for key in keys}
         self._measurements = {keys[:-1] for keys in numbers}
+        self._valued = {keys[:-1] for keys in numbers if headings.is_value_name(str(keys[-1]))}
+        """The objects that are one measurement, whose unit is its own."""
+        self._unshipped = {
+            keys[:-1] for keys in numbers if headings.OTHER_QUANTITY.search(_squashed(keys[-1]))
+        }
+        """Those that have a quantity of no shipped kind."""
         self._shipped = [
             kind for kind in DEFAULT_KINDS if any(headings.stands_for(kind.name, f) for f in self._fields)
         ]
@@ -95,7 +102,8 @@ class StatedUnits:
             for each in part._units
             if (claim := part._claim(each, keys, kind, beside))
         ]
-        if own := _in_names(kind, *names_in(keys)):
+        own = _in_names(kind, *(names := names_in(keys)))
+        if own and (fits(kind, own) or not claims or _in_names(kind, *names[-1:])):
             # A unit in its own name goes before any but one that is stated for this very field.
             claims = [((_Claim.NAMED, 0), each) for _, each in claims if each.subject == _squashed(keys[-1])]
             claims.append(((_Claim.NAMED, 0), _Statement(keys, own, 0, "", sure=True)))
@@ -127,19 +135,29 @@ class StatedUnits:
                 return _Claim.NAMED, distance
             is_others = unit.subject in self._fields or _NOT_MEASURED.search(unit.subject)
             return None if is_others or headings.is_other_quantity(kind.name, unit.subject) else doubt
+        holder = unit.keys[: unit.depth]
         if within and not _DESCRIPTION.match(name := _squashed(within[-1])):
             if isinstance(within[-1], str) and self._is_about(name, own, kind):
                 return _Claim.NAMED, distance
             if headings.is_other_quantity(kind.name, name) or not all(isinstance(k, str) for k in within):
                 return None
-            if name in self._fields or unit.keys[: unit.depth] in self._measurements:
-                return doubt
+            if name in self._fields or holder in self._measurements:
+                return None if holder in self._valued else doubt
             if not is_unit(unit.text):
                 return None
-        if not fitting and any(fits(other, unit.text) for other in beside):
+        if not fitting and self._is_anothers(unit, bool(within), beside):
             return None
         # That of a stored reading's own entry goes before any that the rest of the message names.
         return (_Claim.NAMED if self._outer else _Claim.SHARED), distance + bool(self._outer)
+
+    def _is_anothers(self, unit: _Statement, apart: bool, beside: Sequence[KindSpec]) -> bool:
+        """For a unit that does not fit the value: whether another quantity, or a setting, accounts for it."""
+        holder = unit.keys[: unit.depth]
+        if any(fits(other, unit.text) for other in beside):
+            return True
+        if is_unit(unit.text):
+            return holder in self._unshipped
+        return apart and holder in self._measurements and bool(_DURATION.fullmatch(unit.text))
 
     def _is_about(self, subject: str, own: list[str], kind: KindSpec) -> bool:
         """A short name, such as `temp` or `pm`, stands for a field unless another field has just that."""
@@ -150,7 +168,7 @@ class StatedUnits:
 
     def _check_quantity(self, keys: Keys, kind: KindSpec) -> None:
         """A field such as `value` may hold another quantity in each message."""
-        if _squashed(keys[-1]) not in headings.VALUE_WORDS:
+        if not headings.is_value_name(str(keys[-1])):
             return
         for at, text in self._texts.items():
             name = path_of(at[len(keys) - 1 :]) if at[: len(keys) - 1] == keys[:-1] else ""

@@ -3,10 +3,12 @@
 import math
 import re
 from collections.abc import Collection, Iterator
+from datetime import UTC
 from functools import lru_cache
 from typing import Any
 
 from vicinal.core.headings import VALUE_WORDS, words_of
+from vicinal.core.iso_time import parse_iso
 from vicinal.core.timing import DAY_S
 from vicinal.gateway.inputs.documents import Keys, Leaves, names_in, path_of, time_in
 from vicinal.gateway.inputs.readings import number_in
@@ -23,11 +25,12 @@ _DATE_AND_HOUR = re.compile(r"(\d+[-/.]\d+[-/.]\d+|[A-Z][a-z]{2} (\d\d?,? )?\d{1
 _RUN_TOGETHER = re.compile(r"20\d\d[01]\d[0-3]\d([0-5]\d){1,3}")
 _STAMP = re.compile(r"(unix|utc)?(time|timestamp|ts|datetime|epoch)(utc|s|ms)?")
 _TIMELY = re.compile(
-    r"(?<!up)time|date|stamp|epoch|zeit|fecha|heure|(?<![a-z])(t|ts|dt|at|utc|when)(?![a-z])"
+    r"(?<!up)time|date|stamp|epoch|zeit|fecha|heure|(?<![a-z])(t|ts|dt|at|utc|when|hour)(?![a-z])"
 )
+_MEASURED = re.compile(r"measur|observ|sampl|reading|record|taken|phenomenon")
 _OTHER_EVENT = re.compile(
     r"boot|uptime|runtime|time_?zone|started|maint|servic|manufact|install|calibr|firmware|build|version|expir|next|sunrise|sunset|sync|serial"
-    r"|(?<![a-z])(id|sn|fw|bytes|count|counter)(?![a-z])"
+    r"|(?<![a-z])(id|sn|fw|bytes|count|counter|offset)(?![a-z])"
 )
 
 
@@ -39,6 +42,11 @@ def _plain(name: str) -> str:
 def is_stamp_name(key: str | int) -> bool:
     """Whether a field of this name can only be the time of the values beside it."""
     return bool(_STAMP.fullmatch(_plain(str(key)).replace("_", "")))
+
+
+def says_measured(key: str | int) -> bool:
+    """Whether a time under this name is that of a measurement, and not of its sending."""
+    return bool(_MEASURED.search(_plain(str(key))))
 
 
 def _is_time(name: str, value: Any, now_s: float) -> bool:
@@ -57,6 +65,17 @@ def recent_time(value: Any, now_s: float) -> float | None:
     if (number := number_in(value)) is None:
         return time_in(value)
     return next((number / each for each in _PER_S if -RECENT_S <= number / each - now_s <= DAY_S), None)
+
+
+def agrees(value: Any, due_s: float, slack_s: float) -> bool:
+    """Whether a field gives just that time. One with no zone must do so in UTC, as must a date alone."""
+    if (time_s := recent_time(value, due_s)) is not None:
+        return abs(time_s - due_s) <= slack_s
+    try:
+        ahead_s = parse_iso(value).replace(tzinfo=UTC).timestamp() - due_s
+    except (ValueError, TypeError, OverflowError):
+        return False
+    return -DAY_S < ahead_s <= 0 if len(value) == len("2000-01-01") else abs(ahead_s) <= slack_s
 
 
 class Counters:
