@@ -79,9 +79,9 @@ def sql(site, query):
     return list(csv.DictReader(io.StringIO(done.stdout)))
 
 
-def jobs_of(site, cell, node="n1"):
+def jobs_of(site, cell, node="n1", retractions=()):
     catalog = Catalog(site, site.data_dir(node), reads_archive=True)
-    about = cell, catalog.blocks(cell), partial(catalog.index, cell), cells_of(site)
+    about = cell, catalog.blocks(cell), partial(catalog.index, cell), cells_of(site), retractions
     return CellJobs(catalog.archive, site.settings.archive, catalog.data_dir, *about)
 
 
@@ -104,8 +104,8 @@ class Past(Rig):
         for name in nodes:
             await self.stores[name, cell].commit(values)
 
-    def jobs(self, node="n1"):
-        return jobs_of(self.site, self.cell, node)
+    def jobs(self, node="n1", retractions=()):
+        return jobs_of(self.site, self.cell, node, retractions)
 
     def claim(self, span):
         first, end = span * SPAN, (span + 1) * SPAN

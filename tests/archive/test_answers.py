@@ -101,7 +101,7 @@ def test_a_revision_of_an_evicted_span_is_served_at_once_and_is_in_sql_only_once
     with Past(tmp_path, SPAN + 9) as past:
         window = past.windows[7]
         other = value_at(window, shift=20)
-        revision = Value(window, 50, b"", other.summary, other.detail)
+        revision = Value(window, 50, other.used * 2, other.summary, other.detail)
         count = "SELECT count(*) AS rows, count(DISTINCT (window_start, id, kind, stat)) AS keys FROM windows"
         past.evict(summaries=True)
         (before,), stale = sql(past.site, count), answers(past, ["step=window", "step=hour"])
@@ -116,6 +116,14 @@ def test_a_revision_of_an_evicted_span_is_served_at_once_and_is_in_sql_only_once
         assert len(list(past.store.rglob("*.manifest.json"))) == 2
         assert answers(past, ["step=window", "step=hour"]) == mixed
         assert past.jobs().blocks.value(window) == revision
+
+
+def test_a_window_that_was_read_before_it_expired_is_gone_too(tmp_path):
+    with Past(tmp_path, SPAN + 1) as past:
+        path = f"/v1/sensors/{replayed()[0].sensor_ids[0]}?at={MIDNIGHT_S}"
+        assert past.raw(path)[0] == 200
+        past.evict(expired=True)
+        assert past.raw(path)[0] == 404
 
 
 def test_sql_says_how_far_it_reaches_joins_sensors_and_names_mistakes(tmp_path):

@@ -83,7 +83,9 @@ def test_a_compacted_day_gives_way_to_damage_late_data_and_retention(past):
     assert all(path.read_bytes() == data for path, data in sound.items() if path.suffix == ".hours")
 
     other = value_at(window := past.windows[900], shift=20)
-    past.run(past.commit(past.cell, [Value(window, 50, b"", other.summary, other.detail)], past.names))
+    past.run(
+        past.commit(past.cell, [Value(window, 50, other.used * 2, other.summary, other.detail)], past.names)
+    )
     revised = everything(past)
     assert revised[0] != before[0] and revised[1] != before[1]
     past.evict()

@@ -119,7 +119,7 @@ def test_objects_with_the_same_serials_but_other_blocks_are_not_taken_for_a_repl
         past.run(
             past.commit(
                 past.cell,
-                [type(other)(window, value_at(window).serial, b"", other.summary, other.detail)],
+                [type(other)(window, value_at(window).serial, other.used, other.summary, other.detail)],
                 ["n2"],
             )
         )

@@ -50,7 +50,7 @@ def test_one_command_rebuilds_the_cell_and_gateways_bring_back_what_the_survivor
     exact_throughout(tier.client("n4"), sensor, began, now() + 2)
 
 
-def test_no_version_goes_back_in_reads_or_the_archive_when_a_revision_is_lost_for_good(tmp_path, request):
+def test_no_version_goes_back_in_reads_or_the_archive_when_only_the_archive_has_a_revision(tmp_path, request):
     tier = Tier(tmp_path / "site", nodes=5, spares=2, gateways=4)
     request.addfinalizer(tier.kill)
     site = configure(tier.site, url=str(tmp_path / "archive"), quiet_s=0.5)
@@ -81,6 +81,8 @@ def test_no_version_goes_back_in_reads_or_the_archive_when_a_revision_is_lost_fo
     tier.start("n3")
     command = "rebuild", site.path, "--lost", "n1", "--lost", "n2"
     until(lambda: "is rebuilt from n3" in vicinal(*command, code=None))
-    after = until(lambda: served(3))
-    assert after[50] == SERIAL_GAP + 1 and min(after) > max(before)
+    assert min(until(lambda: served(3))) > max(before)
+    until(lambda: served(3)[50] == SERIAL_GAP + 2)
+    tier.deliver("n3", gateway, tier.report(gateway, first + 51))
+    after = until(lambda: tier.holds("n3", gateway, first + 51) and served(3))
     until(lambda: archived() == served(4) == after)

@@ -16,6 +16,7 @@ from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import EPOCH_S, TIMING, Host, World
 from vicinal.aio import monotonic_s
 from vicinal.archive.archiver import Archiver, Horizons, Uploaded
+from vicinal.archive.take_up import TakeUp
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication.store import SPAN, NotOnDisk, Pointer, StoredReport, Stub, digest_of
 
@@ -135,7 +136,9 @@ class ArchivingHost(Host):
         def horizons():
             return Horizons(blocks=replica.state.newest_window, summaries=replica.state.newest_window)
 
-        self.archiver = Archiver(replica, replica.confirm, self, horizons, self.world.quiet_s)
+        quiet_s = self.world.quiet_s
+        take_up = TakeUp(replica, lambda: EPOCH_S + monotonic_s(), lambda: quiet_s)
+        self.archiver = Archiver(replica, replica.confirm, self, horizons, quiet_s, take_up)
         self.tasks.spawn(self.archiver.run())
         await super()._run(replica)
 
@@ -178,6 +181,21 @@ class ArchivingHost(Host):
             raise Damaged("the object is lost")
         return [objects[stub.pointer.generation].values[window] for window in windows]
 
+    async def spans_ahead(self, first, end):
+        return sorted({value.window // SPAN for value in await self.values_to_take(first, end)}, reverse=True)
+
+    async def successor(self, span):
+        return None
+
+    async def values_to_take(self, first, end):
+        objects, own = await self._objects(), self.platter.values
+        newest = objects.get(max(objects, default=None))
+        return [
+            value
+            for window, value in sorted(newest.values.items() if newest and newest.sound else ())
+            if first <= window < end and (window not in own or own[window].serial < value.serial)
+        ]
+
     async def delete_superseded(self, span, newest, kept):
         await self.stub(span, newest, False, False)
         for name in [name for name in self.world.objects if name < newest.generation and name not in kept]:
@@ -186,7 +204,7 @@ class ArchivingHost(Host):
     async def is_safe(self):
         return True
 
-    async def publish(self, progress):
+    async def publish(self, view, uploaded):
         await self._objects()
 
 

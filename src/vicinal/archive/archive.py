@@ -7,12 +7,13 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.archive import documents, manifest
+from vicinal.archive import documents, manifest, progress
 from vicinal.archive.copies import Copies
 from vicinal.archive.encoding import Upload
 from vicinal.archive.manifest import HOURS_MANIFEST, MANIFEST, Generation, parse_object
+from vicinal.archive.progress import CellProgress
 from vicinal.archive.span import ArchivedSpan, check_sha256
-from vicinal.archive.store import PATIENT, ObjectStore, RetryPolicy, open_stores
+from vicinal.archive.store import PATIENT, Missing, ObjectStore, RetryPolicy, open_stores
 from vicinal.archive.tables import layouts
 from vicinal.archive.tables.blocks import Fingerprint
 from vicinal.archive.tables.parquet import release_memory
@@ -77,6 +78,41 @@ class Archive:
             if all(generation in other for other in others)
         ]
 
+    def progress(self, cell: str) -> CellProgress | None:
+        """None if the archive has nothing of the cell."""
+        name = progress.name_of(cell)
+
+        def checked(store: ObjectStore) -> CellProgress:
+            found = documents.decode(store.get(name), CellProgress, name, progress.FORMAT)
+            if found.site != self.site:
+                raise InputError(f"{store.url} is the archive of another site")
+            if found.cell != cell:
+                raise Damaged(f"{name} belongs elsewhere")
+            return found
+
+        try:
+            return self.copies.read(checked)
+        except Missing:
+            if self.spans(cell):
+                raise
+            return None
+
+    def in_any_store(self, cell: str, span: int) -> list[ArchivedSpan]:
+        """Newest first."""
+        found = dict[Generation, bool]()
+        for listed in self.copies.read_each(lambda store: self.generations(store, cell, span)):
+            found |= {
+                generation: whole or found.get(generation, False) for generation, whole in listed.items()
+            }
+        newest_first = sorted(found.items(), key=lambda each: -each[0].number)
+        return [self.open(cell, span, *each) for each in newest_first]
+
+    def spans(self, cell: str) -> set[int]:
+        """Those that have a folder in any store."""
+        listings = self.copies.read_each(lambda store: store.list(manifest.cell_folder(cell)))
+        named = (manifest.span_named(name, self.timing) for listed in listings for name in listed)
+        return {span for span in named if span is not None}
+
     def upload(self, upload: Upload) -> ArchivedSpan:
         """The manifest goes last, once each file has been read back and the blocks come out as they went in.
 
@@ -133,6 +169,12 @@ class Archive:
             self.mend(span)
         for store, name in sorted(doomed, key=lambda each: not each[1].endswith(".json")):
             store.delete(f"{folder}/{name}")
+
+    def delete(self, span: ArchivedSpan) -> None:
+        """Deletes one generation, the manifests first."""
+        for store in self.copies.stores:
+            for file in (MANIFEST, HOURS_MANIFEST, *span.manifest.files):
+                store.delete(span.name_of(file))
 
     def delete_before(self, cell: str, span: int) -> None:
         folder, first_kept = manifest.cell_folder(cell), manifest.span_folder(cell, span, self.timing)

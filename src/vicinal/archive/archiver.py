@@ -8,6 +8,8 @@ Safety rests on these rules:
    still has those serials when the stub is written.
 3. Delete an object only when every replica has answered that it holds a later state, and has no stub that
    names the object. A disk only moves forward, so none will come to need it.
+4. Write a generation only if it has all that the span's others have. See `lineage`, and `take_up` for a cell
+   whose disks have all gone back.
 """
 
 import asyncio
@@ -16,7 +18,9 @@ from contextlib import suppress
 from typing import NamedTuple, Protocol
 
 from vicinal.aio import Signal, monotonic_s
+from vicinal.archive.manifest import number_of
 from vicinal.archive.progress import Progress
+from vicinal.archive.take_up import Forked, TakeUp, TakeUpJobs
 from vicinal.core.errors import Damaged, Unavailable, VicinalError
 from vicinal.core.intervals import joined
 from vicinal.core.timing import DAY_S, HOUR_S, SPAN, time_text
@@ -50,11 +54,9 @@ class Uploaded(NamedTuple):
     pointer: Pointer
     end: int
     """It has the span's windows before this one."""
-    superseded: bool = False
-    """Whether the stores have a later generation."""
 
 
-class Jobs(Protocol):
+class Jobs(TakeUpJobs, Protocol):
     """One cell's work on the stores. Each raises `Unavailable`, or `Damaged` for a lost object."""
 
     async def survey(self, claims: Sequence[Claim]) -> dict[int, Uploaded]:
@@ -63,7 +65,7 @@ class Jobs(Protocol):
     async def upload(self, claim: Claim) -> Pointer | None:
         """Matches the stores' objects to this replica's blocks, and writes what is lacking or wrong.
 
-        Returns None if the blocks have changed since the claim.
+        Returns None if the blocks have changed since the claim. Raises `Forked` rather than break rule 4.
         """
 
     async def stub(self, span: int, pointer: Pointer | None, summaries: bool, expired: bool) -> Stub:
@@ -71,6 +73,9 @@ class Jobs(Protocol):
 
         A span does not expire while a load that was stopped has yet to fill it.
         """
+
+    async def successor(self, span: int) -> Pointer | None:
+        """The newest generation, if its stub would give this replica all that it lacks of the span."""
 
     async def is_safe(self) -> bool:
         """Whether the stores may hold the only copies."""
@@ -82,7 +87,8 @@ class Jobs(Protocol):
 
     async def delete_before(self, span: int) -> None: ...
 
-    async def publish(self, progress: Progress) -> None: ...
+    async def publish(self, view: Progress, uploaded: Collection[int]) -> None:
+        """Merges it into the stores' progress. This replica has just `uploaded` those spans."""
 
 
 class Archiver:
@@ -93,12 +99,15 @@ class Archiver:
         jobs: Jobs,
         horizons: Callable[[], Horizons | None],
         quiet_s: float,
+        take_up: TakeUp,
     ) -> None:
         """`horizons` gives None while the time is in doubt."""
         self._replica, self._state, self._config = replica, replica.state, replica.config
         self._confirm, self._jobs, self._quiet_s = confirm, jobs, quiet_s
         self._find_horizons, self._horizons = horizons, Horizons()
+        self._take_up = take_up
         self._uploaded: dict[int, Uploaded | None] = {}
+        self._just_uploaded: set[int] = set()
         self._unchanged: dict[int, tuple[Claim, float]] = {}
         """For each span that is not settled: its state, and since when."""
         self._untidy: dict[int, float] = {}
@@ -144,16 +153,24 @@ class Archiver:
         tick_s = min(max(self._quiet_s / 4, TICK_S_MIN), TICK_S_MAX)
         while True:
             await asyncio.sleep(TICK_S_MIN / 4)
-            if not self._replica.voting.caught_up or (horizons := self._find_horizons()) is None:
+            voting = self._replica.voting
+            is_trusted = voting.caught_up or voting.regained.ranges
+            if not is_trusted or (horizons := self._find_horizons()) is None:
                 continue
-            self._horizons = horizons
             try:
-                busy = await self._round()
+                busy = await self.step(horizons)
                 self.failure = ""
             except VicinalError as error:
                 busy, self.failure = False, str(error)
             if self.failure or not (busy or self._wanted or self._suspects):
                 await self._asked.wait(tick_s)
+
+    async def step(self, horizons: Horizons) -> bool:
+        """One round, after a look at what the archive has beyond the replica. Returns as `_round` does."""
+        self._horizons = horizons
+        if self._take_up.is_due:
+            await self._take_up.run(self._jobs, self._take)
+        return self._replica.voting.caught_up and await self._round()
 
     async def _round(self) -> bool:
         """Does what is due. Returns whether it left some of that for the next round."""
@@ -231,8 +248,6 @@ class Archiver:
 
     def _is_uploaded(self, span: int) -> bool:
         uploaded = self._uploaded.get(span)
-        if uploaded and uploaded.superseded and self._replica.services.serial_floor(span * SPAN):
-            return False  # Lost replicas may have written the later one, which readers would prefer.
         return uploaded is not None and uploaded.pointer.digest == self._unchanged[span][0].digest
 
     def _is_to_upload(self, span: int) -> bool:
@@ -240,6 +255,7 @@ class Archiver:
             not self._is_uploaded(span)
             and self._is_quiet(span, self._turn(span))
             and span not in self.damaged
+            and span not in self._take_up.forks
         )
 
     def _is_to_evict(self, span: int) -> bool:
@@ -263,6 +279,7 @@ class Archiver:
         return (
             span in self._replica.repair.disputed
             or span in self.damaged
+            or span in self._take_up.forks
             or any(w in state.waiting or w in state.votes for w in range(span * SPAN, (span + 1) * SPAN))
         )
 
@@ -294,11 +311,30 @@ class Archiver:
                 await replica.proposer.raise_above_floors(claim.first, claim.end, replica.scheduler.give_way)
             except Unavailable:  # Evicted blocks are being brought back, or the cell has no majority.
                 return None
-        pointer = await self._jobs.upload(claim) if await self._confirmed(claim) else None
+        try:
+            pointer = await self._jobs.upload(claim) if await self._confirmed(claim) else None
+        except Forked:
+            await self._take(span)
+            return None
         if pointer:
+            self._just_uploaded.add(span)
             self._uploaded[span] = Uploaded(pointer, claim.end)
             self._tidy_later(span)
         return pointer
+
+    async def _take(self, span: int) -> None:
+        """Takes up what only the archive has of a span: as a stub if that is its due, or else as blocks."""
+        end, horizons, state = (span + 1) * SPAN, self._horizons, self._state
+        with suppress(Damaged):  # Those objects are as lost as the disks.
+            if (pointer := await self._jobs.successor(span)) and (
+                pointer.expired
+                or span in state.store.pointers
+                or (end <= horizons.blocks and await self._is_safe())
+            ):
+                await state.adopt_stubs(
+                    [await self._jobs.stub(span, pointer, end > horizons.summaries, False)]
+                )
+            await self._take_up.take_values(self._jobs, span)
 
     async def _evict(self, span: int) -> None:
         if not await self._is_safe():
@@ -378,11 +414,13 @@ class Archiver:
             return []
         self._scrubbed, self._republish = (place + 1, monotonic_s()), True
         offset = self._turn(0) * len(spans) // len(self._config.replicas)
-        return [*self.damaged, list(spans)[(place + offset) % len(spans)]]
+        return [*self.damaged, *self._take_up.forks, list(spans)[(place + offset) % len(spans)]]
 
     async def _check(self, span: int) -> None:
         """Mends a span's objects: from the other store, from the blocks here, or by a later generation."""
         try:
+            if span in self._take_up.forks:
+                await self._take(span)
             if pointer := self._state.store.pointers.get(span):
                 await self._check_stub(span, pointer)
             elif span in self._unchanged and self._is_uploaded(span):
@@ -406,26 +444,33 @@ class Archiver:
                 raise
         self._tidy_later(span)
 
+    async def _view(self, spans: Collection[int]) -> Progress:
+        """The progress, as far as this replica knows it."""
+        config, state, deleted_before = self._config, self._state, self._horizons.hours
+        waiting = [((max(spans, default=-1) + 1) * SPAN, config.end_window), *await self._replica.unfilled()]
+        current = {}
+        for span in spans:
+            pointer, end = state.store.pointers.get(span), (span + 1) * SPAN
+            archived_before = end if pointer else span * SPAN
+            if uploaded := self._uploaded.get(span):
+                pointer, claimed = uploaded.pointer, max(self._unchanged[span][0].end, uploaded.end)
+                has_grown = state.digest(uploaded.end, claimed)
+                archived_before = max(archived_before, uploaded.end if has_grown else claimed)
+            if pointer:
+                current[span] = number_of(pointer.generation)
+            waiting.append((archived_before, end))
+        kept = max(config.first_window, deleted_before)
+        waiting = joined((max(first, kept), min(end, config.end_window)) for first, end in waiting)
+        return Progress([], waiting, deleted_before=deleted_before).listing(current)
+
     async def _publish(self, spans: Collection[int], again: bool = False) -> bool:
         """Returns whether the stores have this replica's view of the progress."""
-        config, ends = self._config, dict.fromkeys(self._state.store.pointers, SPAN)
-        for span, uploaded in self._uploaded.items():
-            if uploaded and span not in ends:
-                ends[span] = (
-                    self._unchanged[span][0].end if self._is_uploaded(span) else uploaded.end
-                ) - span * SPAN
-        waiting = [
-            (span * SPAN + ends.get(span, 0), (span + 1) * SPAN) for span in spans if ends.get(span) != SPAN
-        ]
-        waiting.append(((max(spans, default=-1) + 1) * SPAN, config.end_window))
-        progress = Progress(
-            joined((span, span + 1) for span in spans if span in ends),
-            joined((max(first, config.first_window), min(end, config.end_window)) for first, end in waiting),
-        )
-        if again or self._republish or progress != self.progress:
+        config, progress = self._config, await self._view(spans)
+        if again or self._republish or self._just_uploaded or progress != self.progress:
             if not await self._confirmed(Claim(config.cell, 0, 1, 0)):
                 return False
-            await self._jobs.publish(progress)
+            await self._jobs.publish(progress, self._just_uploaded)
+            self._just_uploaded = set()
             self.unsafe = self.unsafe and not await self._jobs.is_safe()
             self.progress, self._republish = progress, False
         return True

@@ -28,6 +28,18 @@ class Copies:
                 failures.append(failure)
         raise max(failures, key=lambda each: isinstance(each, Unavailable))
 
+    def read_each(self, read: Callable[[ObjectStore], T]) -> list[T]:
+        """What each store that answers has. Raises `Unavailable` if one fails and the rest have none."""
+        found, failure = [], None
+        for store in self.stores:
+            try:
+                found.append(read(store))
+            except Unavailable as error:
+                failure = error
+        if failure and not any(found):
+            raise failure
+        return found
+
     def keep(self, name: str, data: bytes) -> None:
         """Afterwards, each store has been seen to hold these bytes. A sound copy is not written again."""
         for store in self.stores:

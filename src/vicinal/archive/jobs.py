@@ -1,24 +1,30 @@
 """What `archiver.Jobs` asks for, on real stores and one replica's files. Every call blocks."""
 
+import itertools
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from vicinal.archive import documents, encoding, manifest, progress
+from msgspec.structs import replace
+
+from vicinal.archive import encoding, manifest, progress
 from vicinal.archive.archive import Archive
 from vicinal.archive.archiver import Uploaded
+from vicinal.archive.lineage import Lineage
 from vicinal.archive.manifest import Generation
 from vicinal.archive.progress import CellProgress, Progress
 from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.tables.blocks import Fingerprint
+from vicinal.core import levels
 from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
 from vicinal.core.intervals import Interval
 from vicinal.core.timing import SPAN
 from vicinal.replication.store import Claim, Pointer, Stub, Value, digest_of
+from vicinal.replication.timeline import Retraction
 from vicinal.results.index import Index
 from vicinal.storage.database import FileDamaged
 from vicinal.storage.reader import BlockReader
@@ -40,15 +46,19 @@ class CellJobs:
     blocks: BlockReader
     index_of: Callable[[Name | None], Index]
     cells: Mapping[str, Interval]
+    retractions: Sequence[Retraction] = ()
+    level: int = levels.NEWEST
+
+    @property
+    def _lineage(self) -> Lineage:
+        return Lineage(self.archive, self.cell, self.blocks, self.index_of, self.retractions)
 
     def survey(self, claims: Sequence[Claim]) -> dict[int, Uploaded]:
         def look(claim: Claim) -> Uploaded | None:
-            found = self.archive.in_all_stores(self.cell, claim.first // SPAN)
+            found = self._standing(claim.first // SPAN)
             for span in found:
                 if span.generation.digest == claim.digest:
-                    return Uploaded(
-                        _pointer_to(span), claim.end, span.generation.number < found[0].generation.number
-                    )
+                    return Uploaded(_pointer_to(span), claim.end)
             for span in found:
                 with suppress(Damaged):
                     return Uploaded(_pointer_to(span), max(span.manifest.serials) + 1)
@@ -63,6 +73,7 @@ class CellJobs:
         self.archive.claim()
         try:
             if not (span := self._matching(claim)):
+                self._lineage.require_descent(claim.first // SPAN)
                 values, zone = self._own_values(claim), self.settings.time_zone
                 span = self.archive.upload(
                     encoding.encode(self.archive.site, self.cell, values, self.index_of, zone)
@@ -72,7 +83,7 @@ class CellJobs:
         return _pointer_to(span)
 
     def stub(self, span: int, pointer: Pointer | None, summaries: bool, expired: bool) -> Stub:
-        found = [self._open(span, pointer)] if pointer else self.archive.in_all_stores(self.cell, span)
+        found = [self._open(span, pointer)] if pointer else self._standing(span)
         if not found:
             raise Damaged(f"{self._folder(span)} has no manifest")
         self.archive.mend(opened := found[0])
@@ -86,27 +97,72 @@ class CellJobs:
         return counts[0] and (self.settings.durable or sum(counts) > 1)
 
     def values(self, first: int, end: int) -> list[Value]:
-        page, size = list[Value](), 0
-        for held in self.blocks.held(first, end):
-            for window in held.span.serials(first, end):
-                if size < PAGE_BYTES and not held.is_on_disk(window) and (value := self.blocks.value(window)):
-                    page.append(value)
-                    size += len(value.summary) + len(value.detail)
+        spans = self.blocks.held(first, end)
+        evicted = (w for held in spans for w in held.span.serials(first, end) if not held.is_on_disk(w))
+        return _page(filter(None, map(self.blocks.value, evicted)))
+
+    def spans_ahead(self, first: int, end: int) -> list[int]:
+        return self._lineage.spans_ahead(self._stored_progress(), first, end)
+
+    def successor(self, span: int) -> Pointer | None:
+        return _pointer_to(found) if (found := self._lineage.successor(span)) else None
+
+    def values_to_take(self, first: int, end: int) -> list[Value]:
+        if not (page := _page(self._lineage.values_to_take(first)) if first < end else []):
+            self._lineage.require_descent((end - 1) // SPAN)
         return page
 
     def delete_superseded(self, span: int, newest: Pointer, kept: Collection[str]) -> None:
         self.archive.claim()
         self.archive.delete_superseded(self._open(span, newest), self._folder(span), kept)
+        for void in self._lineage.void(span):
+            if str(void.generation) not in (*kept, newest.generation):
+                self.archive.mend(self._open(span, newest))
+                self.archive.delete(void)
 
     def delete_before(self, span: int) -> None:
         self.archive.claim()
         self.archive.delete_before(self.cell, span)
 
-    def publish(self, reached: Progress) -> None:
+    def publish(self, view: Progress, uploaded: Collection[int] = ()) -> None:
         self.archive.claim()
-        document = CellProgress(self.archive.site, self.cell, self.archive.timing, dict(self.cells), reached)
-        for store in self.archive.copies.stores:
-            store.put(progress.name_of(self.cell), documents.encode(document))
+        archive, lineage, stored = self.archive, self._lineage, self._stored_progress()
+        own, listed = view.current, stored.current
+        void = {span: lineage.void(span) for span in own | listed}
+
+        def is_void(span: int, number: int) -> bool:
+            if void[span] and not number:
+                return not self._standing(span)
+            return any(each.generation.number == number for each in void[span])
+
+        def is_withdrawn(span: int, number: int) -> bool:
+            """Whether it is gone, and was not of the history that a majority now has."""
+            if not (span in uploaded and number > own.get(span, number)):
+                return False
+            return all(each.generation.number < number for each in archive.in_any_store(self.cell, span))
+
+        view = view.without([span for span in own if is_void(span, own[span])])
+        stored = stored.without([n for n in listed if is_void(n, listed[n]) or is_withdrawn(n, listed[n])])
+        merged = view.merged(stored, archive.timing)
+        document = CellProgress(archive.site, self.cell, archive.timing, dict(self.cells), merged)
+        for store in archive.copies.stores:
+            store.put(progress.name_of(self.cell), progress.encode(document, self.level))
+        for generation in itertools.chain(*void.values()):
+            if not lineage.standing(generation):
+                archive.delete(generation)
+
+    def _stored_progress(self) -> Progress:
+        """A floor among retracted windows was set by the wrong clocks, and is dropped."""
+        with suppress(Damaged):
+            if found := self.archive.progress(self.cell):
+                misdated = any(each.covers(found.progress.deleted_before) for each in self.retractions)
+                return replace(found.progress, deleted_before=0) if misdated else found.progress
+        return Progress([], [])
+
+    def _standing(self, span: int) -> list[ArchivedSpan]:
+        """The generations that every store has, and that are not void. Newest first."""
+        void = {each.generation for each in self._lineage.void(span)}
+        return [each for each in self.archive.in_all_stores(self.cell, span) if each.generation not in void]
 
     def _matching(self, claim: Claim) -> ArchivedSpan | None:
         """A generation that every store holds whole, and from which this replica's own blocks come back."""
@@ -135,6 +191,14 @@ class CellJobs:
 
     def _folder(self, span: int) -> str:
         return manifest.span_folder(self.cell, span, self.archive.timing)
+
+
+def _page(values: Iterator[Value]) -> list[Value]:
+    page, size = list[Value](), 0
+    while size < PAGE_BYTES and (value := next(values, None)):
+        page.append(value)
+        size += len(value.summary) + len(value.detail)
+    return page
 
 
 def _pointer_to(span: ArchivedSpan, summaries: bool = False) -> Pointer:

@@ -49,6 +49,10 @@ class Generation(NamedTuple):
         return cls(int(number), int(digest, 16), tag)
 
 
+def number_of(generation: str) -> int:
+    return int(generation.partition("-")[0])
+
+
 def parse_object(name: str) -> tuple[Generation, str] | None:
     """The generation and the file that an object in a span's folder is, if it is one."""
     found = _OBJECT.fullmatch(name)
@@ -63,13 +67,21 @@ def span_folder(cell: str, span: int, timing: Timing) -> str:
     return f"{cell_folder(cell)}/{stamp(timing.start_s(span * SPAN))}"
 
 
+def span_named(name: str, timing: Timing) -> int | None:
+    """The span that has this folder within its cell's, if any has."""
+    try:
+        return timing.window_at(datetime.fromisoformat(name).timestamp()) // SPAN
+    except ValueError:
+        return None
+
+
 def days_folder(cell: str) -> str:
     return f"days/{cell}"
 
 
 def day_object(start_s: int, generations: Sequence[str], table: str) -> str:
     """A file of a compacted day, whose spans have these generations. Later ones give a higher name."""
-    number = sum(int(each.partition("-")[0]) for each in generations)
+    number = sum(map(number_of, generations))
     tag = hashlib.sha256("".join(generations).encode()).hexdigest()[:24]
     return f"{stamp(start_s)}.{number:010}-{tag}.{table}"
 

@@ -23,6 +23,15 @@ _rebuilt: LRUCache[tuple[str, str, int], Value] = LRUCache(
 _records: LRUCache[tuple[str, str], dict[int, WindowRecords]] = LRUCache(8)
 
 
+def rebuilt(cell: str, span: ArchivedSpan, window: int) -> Value:
+    whose = cell, str(span.generation)
+    if (value := _rebuilt.get((*whose, window))) is None:
+        batch = {(*whose, each.window): each for each in next(span.values(window))}
+        _rebuilt.update(batch)
+        value = batch[*whose, window]
+    return value
+
+
 class ArchiveReader(BlockReader):
     """Reads evicted blocks too. It waits for the store, so nothing urgent may depend on its process."""
 
@@ -44,12 +53,7 @@ class ArchiveReader(BlockReader):
         return _records[key].get(window)
 
     def _archived_value(self, evicted: Evicted, window: int) -> Value:
-        whose = self._cell, evicted.pointer.generation
-        if (value := _rebuilt.get((*whose, window))) is None:
-            batch = {(*whose, each.window): each for each in next(self.open(evicted).values(window))}
-            _rebuilt.update(batch)
-            value = batch[*whose, window]
-        return value
+        return rebuilt(self._cell, self.open(evicted), window)
 
     def _archived_summaries(self, evicted: Evicted, first: int, end: int) -> dict[int, bytes]:
         return self.open(evicted).summaries(first, end)

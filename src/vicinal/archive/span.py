@@ -17,7 +17,7 @@ from vicinal.archive.tables.series import SensorSeries
 from vicinal.archive.tables.windows import Columns
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import Damaged
-from vicinal.replication.store import MORE_TO_LOAD, SPAN, Value
+from vicinal.replication.store import FOREVER, MORE_TO_LOAD, SPAN, Value
 from vicinal.results.block import SENSOR_COLUMNS, View
 from vicinal.results.codec import decode_overlay
 from vicinal.results.index import Index
@@ -105,6 +105,10 @@ class ArchivedSpan:
 
     def summaries(self, first: int, end: int) -> dict[int, bytes]:
         return {w: blocks.compressed(row[0]) for w, row in self._bytes(manifest.SUMMARIES, first, end)}
+
+    def used(self) -> dict[int, bytes]:
+        """Each block's `Value.used`."""
+        return {window: used for window, (used, _) in self._bytes(manifest.BLOCKS, 0, FOREVER)}
 
     def is_half_loaded(self) -> bool:
         """Whether a load was stopped in the middle of the span."""

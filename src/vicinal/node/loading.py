@@ -70,6 +70,7 @@ async def _offer(replica: Replica, value: Value, first_kept: int) -> Outcome:
         return Outcome.DELETED
     if window > state.newest_window:
         return Outcome.TOO_NEW
+    replica.proposer.require_unheld(window)
     previous = await state.read(state.store.value(window))
     if window in state.waiting or (previous.used if previous else b"") != value.used[:-ID_BYTES]:
         return Outcome.PUBLISHED

@@ -63,10 +63,16 @@ class Proposer:
         self._round = 0
         self._prepared: dict[tuple[int, int], tuple[Ballot, asyncio.Task[list[Reply]]]] = {}
         """By window and serial. Each is taken out for its one accept phase."""
+        self.held_before: Callable[[], int] = lambda: 0
+        """No block is built for an earlier window, since the archive may have one that the cell has lost."""
 
     def check(self, window: int) -> None:
         """Raises `Unavailable` if this replica may not vote on the window."""
         self._permissions.require(VOTE, window)
+
+    def require_unheld(self, window: int) -> None:
+        if window < self.held_before():
+            raise Unavailable(f"{self._config.node} has yet to see what the archive has of that time")
 
     def prepare(self, window: int) -> None:
         """Begins the prepare phase for a window's first block, so that it is over when the block is built."""
@@ -128,6 +134,7 @@ class Proposer:
         """
         state = self._state
         self.check(window)
+        self.require_unheld(window)
         previous = await state.read(state.store.value(window))
         used = previous.used_ids() if previous else set()
         by_id = {one.id: one for one in arrived}

@@ -39,7 +39,7 @@ from vicinal.replication.peers import IDLE_S, Peers
 from vicinal.replication.permissions import SERVE, STORE, VOTE, ReplicaPermissions
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery import anti_entropy
-from vicinal.replication.recovery.gaps import RebuildGaps
+from vicinal.replication.recovery.gaps import RebuildGaps, missing_windows
 from vicinal.replication.recovery.loss import LossFinder
 from vicinal.replication.recovery.outage import OutageFinder
 from vicinal.replication.recovery.tokens import PartlyAcknowledged, StopTokens
@@ -170,6 +170,12 @@ class Replica:
         open_ = [*self.state.waiting, *self.state.votes, *self._backfill.gaps]
         floor = self.voting.floor()
         return self.voting.caught_up and not any(floor <= window < self.config.end_window for window in open_)
+
+    async def unfilled(self) -> list[tuple[int, int]]:
+        """Ranges around the missed windows, before the newest, that are yet to be filled in."""
+        present, among = self.state.newest_window + 1, Windows().and_from(self.voting.floor())
+        found = missing_windows(self.config, self._clock, self.state, among, present)
+        return [(windows[0], windows[-1] + 1) async for windows in found if windows]
 
     def majority(self) -> bool:
         """Whether this replica and a reachable peer may both vote on the current window."""

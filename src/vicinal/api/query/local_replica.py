@@ -175,19 +175,25 @@ class LocalReplica:
         stored = Stored(*have) if have else None
         # The common read needs no disk: what the asker has probably still stands.
         reload = have is None or (window is None and have < self._newest)
+        if have and window is not None and await self._has_expired(window):
+            return None
         async for _ in self.attempts():
             if reload:
                 stored = await self._reload(request, stored)
             reload = True
             if stored is None:
-                expired = window is not None and await self.read(
-                    lambda reader: bool(reader.expired(first, end))
-                )
+                expired = window is not None and await self._has_expired(window)
                 if expired or await self.confirm(first, end, 0):
                     return None
             elif await self.confirm(stored.window, end, digest_of([(stored.window, stored.serial)])):
                 return stored
         raise AssertionError
+
+    async def _has_expired(self, window: int) -> bool:
+        """An expired window keeps its serial, so no claim shows this. The newest span needs no look."""
+        if window // SPAN == self._newest[0] // SPAN and self._catalog.site.span(self.cell)[1] == FOREVER:
+            return False
+        return await self.read(lambda reader: bool(reader.expired(window, window + 1)))
 
     async def _reload(self, request: Fetch, held: Stored | None) -> Stored | None:
         def load(reader: BlockReader) -> Stored | None:

@@ -4,15 +4,16 @@ from collections.abc import Mapping
 from functools import partial
 from typing import NamedTuple
 
-from vicinal.archive import documents, manifest, progress
+from vicinal.archive import manifest
 from vicinal.archive.archive import Archive
-from vicinal.archive.progress import CellProgress, Progress
+from vicinal.archive.progress import Progress
 from vicinal.archive.span import ArchivedSpan
-from vicinal.archive.store import Missing, ObjectStore
+from vicinal.archive.store import ObjectStore
 from vicinal.core.errors import Damaged, InputError
 from vicinal.core.intervals import Interval, joined
 from vicinal.core.threads import ahead
 from vicinal.core.timing import FOREVER, SPAN
+from vicinal.replication.trust import Windows
 
 
 class CellSpan(NamedTuple):
@@ -27,19 +28,20 @@ class Contents:
         self._found: dict[str, Progress | None] = {}
         self._generations: dict[CellSpan, tuple[manifest.Generation, bool]] = {}
         while unread := sorted(self.cells.keys() - self._found.keys()):
-            reads = (partial(archive.copies.read, partial(self._read_progress, cell)) for cell in unread)
+            reads = (partial(archive.progress, cell) for cell in unread)
             for cell, found in zip(unread, ahead(reads), strict=True):
                 self._found[cell] = found.progress if found else None
                 for other, (first, end) in found.cells.items() if found else ():
                     self.cells[other] = first, min(end, self.cells.get(other, (0, FOREVER))[1])
+        self._current = {cell: found.current for cell, found in self._found.items() if found}
+        self._unfinished: dict[str, list[Interval]] = {}
 
     def spans(self) -> list[CellSpan]:
         """Oldest first. Nodes note their progress as they start, so a store with none is the wrong one."""
         if not any(self._found.values()):
             url = self.archive.copies.stores[0].url
             raise InputError(f"no node has written to {url}; check the url, and see `vicinal status`")
-        listed = ((cell, each) for cell, found in self._found.items() if found for each in found.spans)
-        return sorted(CellSpan(span, cell) for cell, interval in listed for span in range(*interval))
+        return sorted(CellSpan(span, cell) for cell, current in self._current.items() for span in current)
 
     def waiting(self, cell: str) -> list[Interval]:
         """The cell's windows that the archive may yet get."""
@@ -58,28 +60,25 @@ class Contents:
             self.archive.timing.start_s(window) if min(firsts, default=FOREVER) < window < FOREVER else None
         )
 
-    def open(self, place: CellSpan) -> ArchivedSpan:
-        """The newest generation. All scans of the query get the same."""
+    def is_whole(self, cell: str, first: int, end: int) -> bool:
+        """Whether the cell's part of these windows can be summed: it is all archived, and none is deleted."""
+        if cell not in self._unfinished:
+            found = self._found[cell] or Progress([], [])
+            waiting = Windows.of(self.waiting(cell)) - Windows.of(found.reached)
+            self._unfinished[cell] = [(0, found.deleted_before), *waiting.ranges]
+        return not any(low < end and first < high for low, high in self._unfinished[cell])
 
-        def newest(store: ObjectStore) -> tuple[manifest.Generation, bool]:
-            for found in self.archive.generations(store, place.cell, place.span).items():
-                return found
+    def open(self, place: CellSpan) -> ArchivedSpan:
+        """The generation that the progress names, or else a later one. All of a query's scans agree."""
+        number = self._current[place.cell][place.span]
+
+        def current(store: ObjectStore) -> tuple[manifest.Generation, bool]:
+            listed = self.archive.generations(store, place.cell, place.span).items()
+            for found in sorted(listed, key=lambda each: each[0].number != number):
+                if found[0].number >= number:
+                    return found
             folder = manifest.span_folder(place.cell, place.span, self.archive.timing)
             raise Damaged(f"{store.url} has lost the manifest in {folder}")
 
-        found = self._generations.get(place) or self.archive.copies.read(newest)
+        found = self._generations.get(place) or self.archive.copies.read(current)
         return self.archive.open(place.cell, place.span, *self._generations.setdefault(place, found))
-
-    def _read_progress(self, cell: str, store: ObjectStore) -> CellProgress | None:
-        name = progress.name_of(cell)
-        try:
-            found = documents.decode(store.get(name), CellProgress, name)
-        except Missing:
-            if any(each.list(manifest.cell_folder(cell)) for each in self.archive.copies.stores):
-                raise
-            return None
-        if found.site != self.archive.site:
-            raise InputError(f"{store.url} is the archive of another site")
-        if found.cell != cell:
-            raise Damaged(f"{name} belongs elsewhere")
-        return found

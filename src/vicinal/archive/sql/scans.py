@@ -59,12 +59,10 @@ def scan_hours(contents: Contents, wanted: Wanted) -> Iterator[pa.Table]:
             if hour_s not in range(*span.manifest.hours_s):
                 first, end = windows_of(timing, (hour_s, hour_s + HOUR_S))
                 recut = any(first < each < end for each in recuts)
-                waiting = (
-                    each
+                if all(
+                    contents.is_whole(cell, first, end)
                     for cell in (contents.cells if recut else [place.cell])
-                    for each in contents.waiting(cell)
-                )
-                if not any(low < end and first < high for low, high in waiting):
+                ):
                     sharing[hour_s, "" if recut else place.cell].append(place)
         return _stored(span, manifest.HOURS, wanted)
 

@@ -10,6 +10,7 @@ from typing import Any
 
 from vicinal.aio import monotonic_s, together, until_tick_s
 from vicinal.archive.archiver import Archiver, Horizons
+from vicinal.archive.take_up import TakeUp
 from vicinal.core import levels
 from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.errors import InputError, Unavailable
@@ -55,6 +56,7 @@ class Archiving:
         self._used_s = 0.0
         self._stores: dict[str, SqliteStore] = {}
         self._archivers: dict[str, Archiver] = {}
+        self._take_ups: dict[str, TakeUp] = {}
 
     async def run(self) -> None:
         try:
@@ -78,6 +80,11 @@ class Archiving:
                 await asyncio.sleep(until_tick_s(LOOK_S))
 
         self._stores[cell] = store
+        self._take_ups[cell] = take_up = TakeUp(
+            replica,
+            lambda: self._node.clock.now_s(monotonic_s()),
+            lambda: site.archive.quiet_s if site.archive else None,
+        )
         try:
             self._note_expired(store)
             while True:
@@ -85,14 +92,14 @@ class Archiving:
                 if settings and site.level >= LEVEL:
                     horizons = partial(self._horizons, settings, store, replica)
                     self._archivers[cell] = archiver = Archiver(
-                        replica, confirm, jobs, horizons, settings.quiet_s
+                        replica, confirm, jobs, horizons, settings.quiet_s, take_up
                     )
                     store.bring_back = archiver.want
                     loops.append(archiver.run())
                 await together(*loops)
                 self._archivers.pop(cell, None)
         finally:
-            del self._stores[cell]
+            del self._stores[cell], self._take_ups[cell]
             self._archivers.pop(cell, None)
 
     def suspect(self, cell: str, window: int) -> None:
@@ -106,6 +113,7 @@ class Archiving:
 
     def problems(self) -> list[str]:
         found = [f"cell {cell}: {each.damage()}" for cell, each in self._archivers.items() if each.damaged]
+        found += [f"cell {cell}: {each.problem()}" for cell, each in self._take_ups.items() if each.forks]
         for failure in {each.failure for each in self._archivers.values()} - {""}:
             free_gib = shutil.disk_usage(self._node.data_dir).free / 2**30
             found.append(

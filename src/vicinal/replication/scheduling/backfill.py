@@ -19,7 +19,7 @@ from vicinal.replication.recovery.gaps import missing_windows
 from vicinal.replication.recovery.voting_floor import VotingFloor
 from vicinal.replication.scheduling.gathering import Gatherer
 from vicinal.replication.scheduling.live import LiveScheduler
-from vicinal.replication.store import NotOnDisk
+from vicinal.replication.store import FOREVER, NotOnDisk
 from vicinal.replication.trust import Windows
 
 log = logging.getLogger(__name__)
@@ -108,6 +108,7 @@ class Backfill:
     def agenda(self, windows: list[int]) -> dict[int, int]:
         """The windows among these that backfill is going to build, with their reports' counts."""
         waiting, open_ = self._state.waiting, self._voting.trusted & self._peers.trusted()
+        open_ = open_.between(self._proposer.held_before(), FOREVER)
         return {
             window: len(waiting[window].ids) if window in waiting else 0
             for window in windows
@@ -147,7 +148,8 @@ class Backfill:
         open_ = (self._voting.trusted & self._peers.trusted()).between(self._voting.floor(), end)
         if monotonic_s() - self._scanned_s > GAP_SCAN_S:
             await self._find_gaps(open_, end)
-        windows = [] if self.idle else self._due(open_.between(self._held_before(end), end), end)
+        first = max(self._held_before(end), self._proposer.held_before())
+        windows = [] if self.idle else self._due(open_.between(first, end), end)
         if paused := monotonic_s() - self._shifted_s < self._pause_s():
             windows = [
                 window for window in windows if window in self._gaps and window >= end - RECENT_WINDOWS

@@ -1,0 +1,142 @@
+"""How the archive's generations relate to one replica's blocks. Every call blocks.
+
+Serials order two blocks only within one history, and nodes that have all lost their disks begin another. So a
+block *covers* another if it has absorbed every report that the other has, and only such a block may take the
+other's place, on a disk or in the archive. A generation that has a retracted block is *void*.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+
+from vicinal.archive import manifest
+from vicinal.archive.archive import Archive
+from vicinal.archive.progress import Progress
+from vicinal.archive.reader import rebuilt
+from vicinal.archive.span import ArchivedSpan
+from vicinal.archive.take_up import Forked
+from vicinal.core.configuration import Name
+from vicinal.core.errors import Damaged, Unavailable
+from vicinal.core.threads import ahead
+from vicinal.core.timing import FOREVER, SPAN
+from vicinal.replication.store import Value, split_ids
+from vicinal.replication.timeline import Retraction
+from vicinal.results.index import Index
+from vicinal.storage.reader import BlockReader
+
+
+@dataclass(frozen=True)
+class Lineage:
+    archive: Archive
+    cell: str
+    blocks: BlockReader
+    index_of: Callable[[Name | None], Index]
+    retractions: Sequence[Retraction]
+
+    def is_retracted(self, span: int) -> bool:
+        """Whether any of its windows ever was."""
+        return any(each.first < (span + 1) * SPAN and span * SPAN < each.end for each in self.retractions)
+
+    def standing(self, found: ArchivedSpan) -> dict[int, int]:
+        """The serials of its blocks that are not retracted."""
+        serials = found.manifest.serials.items()
+        return {w: s for w, s in serials if not any(each.voids(w, s) for each in self.retractions)}
+
+    def void(self, span: int) -> list[ArchivedSpan]:
+        generations = []
+        for found in self.archive.in_any_store(self.cell, span) if self.is_retracted(span) else ():
+            with suppress(Damaged):
+                generations += [found] * (self.standing(found) != found.manifest.serials)
+        return generations
+
+    def spans_ahead(self, listed: Progress, first: int, end: int) -> list[int]:
+        """The spans among these windows of which the archive may have more than the replica, newest first."""
+        own, numbers, current = {}, {}, listed.current
+        for held in self.blocks.held(0, FOREVER):
+            own[held.span.number] = held.span
+            numbers[held.span.number] = (
+                manifest.number_of(held.evicted.pointer.generation)
+                if held.evicted and held.evicted.pointer.digest == held.span.digest
+                else sum(held.span.serials().values())
+            )
+
+        def is_ahead(span: int) -> bool:
+            for found in self.archive.in_any_store(self.cell, span):
+                if span in own and found.generation.digest == own[span].digest:
+                    return False
+                with suppress(Damaged):
+                    return any(
+                        span not in own or s > own[span].serial(w) for w, s in self.standing(found).items()
+                    )
+            return False
+
+        spans = [
+            span
+            for span in sorted(self.archive.spans(self.cell), reverse=True)
+            if first < (span + 1) * SPAN and span * SPAN < end and current.get(span) != numbers.get(span, -1)
+        ]
+        looks = ahead(partial(is_ahead, span) for span in spans)
+        return [span for span, later in zip(spans, looks, strict=True) if later]
+
+    def successor(self, span: int) -> ArchivedSpan | None:
+        """The newest generation, if the replica lacks some of it, and a stub could bring all of that."""
+        for found in self.archive.in_any_store(self.cell, span)[:1]:
+            lacking, own = self._lacking(found), self._serials(span)
+            serials = self.standing(found)
+            if lacking and serials == found.manifest.serials:
+                fits = all(may and serials[w] > own.get(w, 0) for w, may in lacking.items())
+                return found if fits else None
+        return None
+
+    def values_to_take(self, first: int) -> Iterator[Value]:
+        """From here to the span's end: the archive's blocks that cover the replica's, and have more."""
+        for found in self.archive.in_any_store(self.cell, first // SPAN)[:1]:
+            for window, may in self._lacking(found, first).items() if found.has_windows else ():
+                if may:
+                    yield rebuilt(self.cell, found, window)
+
+    def require_descent(self, span: int) -> None:
+        """Raises `Forked` if the archive has something of the span that the replica lacks."""
+        for found in self.archive.in_any_store(self.cell, span):
+            with suppress(Damaged):  # What cannot be read can only be mended by replacing it.
+                if self._lacking(found):
+                    raise Forked(manifest.span_folder(self.cell, span, self.archive.timing))
+
+    def _serials(self, span: int) -> dict[int, int]:
+        return self.blocks.serials(span * SPAN, (span + 1) * SPAN)
+
+    def _lacking(self, found: ArchivedSpan, first: int = 0) -> dict[int, bool]:
+        """The windows of which it has more than the replica, and whether its block may take their place."""
+        span, lacking = found.manifest.span, {}
+        serials, own = self.standing(found), self._serials(span)
+        theirs, ours = found.used() if found.has_windows else {}, self._used(span, first)
+        for part in found.manifest.parts:
+            is_readable = self._knows(part.configuration)
+            for window in (w for w in part.windows if w >= first and w in serials):
+                there, here = (set(split_ids(each.get(window, b""))) for each in (theirs, ours))
+                if serials[window] > own.get(window, 0) or (window in ours and not there <= here):
+                    lacking[window] = is_readable and (window not in theirs or here <= there)
+        return lacking
+
+    def _used(self, span: int, first: int) -> dict[int, bytes]:
+        """Of the replica's blocks. Those of a stub whose generation is gone are left out."""
+        used = {}
+        for held in self.blocks.held(span * SPAN, (span + 1) * SPAN):
+            if held.evicted and not held.evicted.pointer.expired:
+                with suppress(Damaged):
+                    generation = manifest.Generation.parse(held.evicted.pointer.generation)
+                    stubbed = self.archive.open(self.cell, span, generation).used()
+                    used = {window: stubbed[window] for window in held.evicted.span.serials()}
+            for window, serial in held.local.serials(first).items():
+                if held.is_on_disk(window) and (value := self.blocks.value(window, serial)):
+                    used[window] = value.used
+        return used
+
+    def _knows(self, configuration: Name | None) -> bool:
+        """Blocks that were built under a change which has been written off cannot be read."""
+        try:
+            self.index_of(configuration)
+        except Unavailable:
+            return False
+        return True

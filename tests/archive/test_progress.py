@@ -1,0 +1,99 @@
+"""SQL gives each span's current generation, whole hours only, and says truly how far it reaches."""
+
+import json
+from dataclasses import replace
+
+import pytest
+
+from tests.archive.lone import Lone, block, queried
+from tests.archive.past import MIDNIGHT_S, Past
+from vicinal.archive.archiver import Archiver, Horizons
+from vicinal.archive.progress import Progress
+from vicinal.core.errors import Damaged
+from vicinal.core.timing import FOREVER, HOUR_S, SPAN, Timing
+from vicinal.replication.timeline import Retraction
+
+W = MIDNIGHT_S
+"""Windows last a second, so that ten spans share an hour."""
+NOW = W + 3 * HOUR_S
+WINDOWS = "SELECT DISTINCT epoch(window_start)::BIGINT FROM windows ORDER BY 1"
+HOURS = "SELECT epoch(window_start)::BIGINT, sum(version) FROM hours GROUP BY 1 ORDER BY 1"
+
+
+@pytest.fixture
+def past(tmp_path):
+    with Past(tmp_path, 1, Timing(1, 1)) as past:
+        yield past
+
+
+def complete_until(past):
+    return queried(past.site, "SELECT epoch(complete_until)::BIGINT FROM archive")[0][0]
+
+
+def windows(past):
+    return [window for (window,) in queried(past.site, WINDOWS)]
+
+
+def test_windows_that_were_missed_in_a_shutdown_are_waited_for(past):
+    Lone(past, "n1", NOW, began=W).commit([block(NOW - 1)]).archive()
+    assert complete_until(past) == W + 1
+
+
+def test_a_lost_manifest_never_brings_back_the_generation_before(past):
+    Lone(past, "n1", NOW).commit([block(NOW - 1)]).archive().commit([block(W, 9, shift=20)]).archive()
+    max((past.store / "spans").glob("*/*T000000Z/*.manifest.json")).unlink()
+    past.jobs("n2").publish(Progress([], [(W + SPAN, FOREVER)]).listing({W // SPAN: 1}))
+    with pytest.raises(Damaged, match="has lost the manifest"):
+        windows(past)
+
+
+def test_a_replica_that_lags_takes_nothing_out_of_the_progress(past):
+    Lone(past, "n1", NOW).commit([block(NOW - 1)]).archive()
+    before = queried(past.site, HOURS)
+    past.jobs("n2").publish(Progress([], [(W, W + SPAN), (NOW - SPAN, FOREVER)]))
+    assert (queried(past.site, HOURS), complete_until(past)) == (before, NOW)
+
+
+def test_a_cell_whose_last_span_retention_has_deleted_waits_for_nothing(past):
+    ended = Lone(past, "n1", NOW, end=W + 1).archive()
+    ended.horizons = Horizons(hours=W + SPAN)
+    assert ended.archive().archiver.progress.waiting == []
+
+
+def test_an_hour_that_retention_has_cut_into_has_no_row(past):
+    lone = Lone(past, "n1", NOW).commit(map(block, (W + SPAN, NOW - 1))).archive()
+    cut, kept = queried(past.site, HOURS)
+    lone.horizons = Horizons(hours=W + SPAN)
+    lone.archive()
+    assert cut[0] == W and queried(past.site, HOURS) == [kept]
+
+
+@pytest.mark.parametrize("added", [W, W + 5, W + SPAN])
+def test_an_hour_keeps_its_row_while_late_data_or_a_load_waits_to_be_archived(past, monkeypatch, added):
+    lone = Lone(past, "n1", NOW).commit([block(NOW - 1)]).archive()
+    before = queried(past.site, HOURS)
+    with monkeypatch.context() as patch:
+        patch.setattr(Archiver, "_is_quiet", lambda *_: False)
+        lone.commit([block(added, 9)])
+        Lone(past, "n1", NOW).archive()
+    assert queried(past.site, HOURS) == before
+    assert (complete_until(past) == NOW) == (added == W)
+
+
+def test_retracted_results_stay_out_of_sql_when_their_time_comes(past):
+    """`n1` has the disk from before the retraction, and `n2` the one after."""
+    Lone(past, "n1", NOW).commit(map(block, (W + 5, W + 6, W + SPAN + 5, NOW - 1))).archive()
+    retraction = Retraction(W + 5, NOW, 1000)
+    lone = Lone(past, "n2", W + 2 * SPAN, retractions=[retraction])
+    lone.commit(block(window, 1001) for window in (W + 5, W + SPAN)).archive()
+    assert (windows(past), queried(past.site, HOURS), complete_until(past)) == ([W, W + 5], [], W + SPAN)
+    assert len({path.parent for path in past.store.rglob("*.manifest.json")}) == 1
+    again = [block(window, 1001) for window in (NOW - 1, NOW)]
+    Lone(past, "n2", NOW + 1, retractions=[retraction]).commit(again).archive()
+    assert windows(past) == [W, W + 5, W + SPAN, NOW - 1]
+
+
+def test_below_level_3_the_progress_has_the_format_of_the_release_before(past):
+    replace(past.jobs(), level=2).publish(Progress([], [(W, FOREVER)], deleted_before=5).listing({7: 360}))
+    written = json.loads((past.store / "progress" / f"{past.cell}.json").read_text())
+    assert (written["format"], written["progress"]) == (1, {"spans": [[7, 8]], "waiting": [[W, FOREVER]]})
