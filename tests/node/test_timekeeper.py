@@ -8,17 +8,23 @@ import msgspec
 import pytest
 
 from tests.site.cities import grid_city
+from tests.storage.test_disk import use
 from vicinal.admin.clocks import header_of
 from vicinal.core.configuration import TimeEntry
 from vicinal.core.timing import FOREVER, time_text
 from vicinal.node.timekeeper import Restart, Timekeeper
-from vicinal.replication.store import Value
+from vicinal.replication.store import StoredReport, Value
 from vicinal.replication.timeline import Retraction, Stretch, Timeline
+from vicinal.site import paths
 from vicinal.site.files import wrap
 from vicinal.site.plan import Contents, read_configurations, write_configuration
 from vicinal.site.provisioning.create import create_site
+from vicinal.site.site import Site
+from vicinal.storage.datadir import claim
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
+from vicinal.storage.maintenance.backup import back_up
+from vicinal.storage.maintenance.restore import restore
 from vicinal.storage.reader import BlockReader
 
 CELL = "p1-c1"
@@ -70,6 +76,31 @@ def test_a_retraction_in_the_chain_takes_out_only_what_it_voids(site, tmp_path, 
     if loses_the_file:
         (tmp_path / "timeline").unlink()
     assert not start(site, tmp_path).clock.restart_due and serials(tmp_path) == {9: 1, 10: 2001, 20: 1}
+
+
+def test_a_backup_across_a_retraction_brings_nothing_of_it_back(site, tmp_path):
+    def retracting(spans, _):
+        """The reports are copied by now."""
+        learned = data / paths.LEARNED
+        write_configuration(learned, header_of(site, TimeEntry(time.time(), 0, (10, 20), 2000)), Contents())
+        start(Site.open(site.path, data), data)
+        return spans
+
+    claim(data := tmp_path / "data", site.id, "n1").close()
+    publish(data, 9, 10)
+    use(data, lambda store: store.add_reports([StoredReport.of(11, b"misdated")]))
+    back_up(Site.open(site.path, data), "n1", data, tmp_path / "backup", progress=retracting)
+    restore(site, "n1", tmp_path / "backup", restored := tmp_path / "restored")
+    start(Site.open(site.path, restored), restored)
+    assert serials(restored) == {9: 1} and not BlockReader(restored, CELL).reports(11)
+
+
+def test_windows_that_a_torn_backup_calls_retracted_are_taken_out(site, tmp_path):
+    record(site, TimeEntry(time.time(), 0, (10, 20), 2000))
+    start(site, tmp_path)
+    publish(tmp_path, 9, 10)
+    start(site, tmp_path)
+    assert serials(tmp_path) == {9: 1}
 
 
 @pytest.mark.parametrize("restarted", [False, True])

@@ -1,6 +1,8 @@
 """A backup has the configurations and the settings that its history was made under."""
 
 import shutil
+import subprocess
+import sys
 
 import pytest
 from msgspec.structs import replace
@@ -9,7 +11,7 @@ from tests.admin.editing import decide
 from tests.site.cities import grid_city, vicinal
 from tests.storage.contract import BASE, value_of
 from tests.storage.test_disk import use
-from vicinal.core.errors import Damaged
+from vicinal.core.errors import Damaged, InputError
 from vicinal.site import paths
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.settings import write_settings
@@ -52,7 +54,7 @@ def test_a_restored_node_has_the_settings_that_it_first_started_with(site, tmp_p
     assert Site.start(site.path, site.data_dir("n2")).founding == site.founding
 
 
-@pytest.mark.parametrize("name", ["000002.plan", "000002.city"])
+@pytest.mark.parametrize("name", ["000002.plan", "000002.city", "000003.plan"])
 def test_a_restore_names_a_configurations_missing_file(site, tmp_path, name):
     data, backup = site.data_dir("n1"), tmp_path / "backup"
     for first_window in (5, 6):
@@ -61,3 +63,27 @@ def test_a_restore_names_a_configurations_missing_file(site, tmp_path, name):
     (backup / paths.LEARNED / paths.PLANS / name).unlink()
     [loss] = restore(Site.start(site.path, backup), "n2", backup, tmp_path / "restored").losses
     assert f"{name} is damaged or missing" in loss
+
+
+@pytest.mark.parametrize("name", ["timeline", "site/settings"])
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_restore_names_a_lost_or_damaged_record(site, tmp_path, name, is_lost):
+    (site.data_dir("n1") / "timeline").write_bytes(b"when the site ran")
+    back_up(site, "n1", site.data_dir("n1"), backup := tmp_path / "backup")
+    (backup / name).unlink() if is_lost else (backup / name).write_bytes(b"?")
+    [loss] = restore(site, "n2", backup, tmp_path / "restored").losses
+    assert f"{name} is damaged or missing" in loss
+
+
+def test_a_restore_that_was_killed_can_be_run_again_but_not_one_that_still_runs(site, tmp_path):
+    back_up(site, "n1", site.data_dir("n1"), backup := tmp_path / "backup")
+    (data := tmp_path / "restored").mkdir()
+    stalled = "with new_folder(Path(sys.argv[1])) as draft: print(draft, flush=True); input()"
+    program = f"import sys; from vicinal.site.files import Path, new_folder\n{stalled}"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", program, data], **pipes) as first:
+        first.stdout.readline()
+        with pytest.raises(InputError, match="not an empty folder"):
+            restore(site, "n1", backup, data)
+        first.kill()
+    assert restore(site, "n1", backup, data).windows == {"p1-c1": 1} and not list(data.glob(".*"))

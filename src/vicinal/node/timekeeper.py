@@ -22,7 +22,7 @@ from vicinal.site.files import unwrap, wrap, write_atomic
 from vicinal.site.site import Site
 from vicinal.storage.datadir import TIMELINE
 from vicinal.storage.files import CellFiles
-from vicinal.storage.maintenance.retraction import FOLDER, retract
+from vicinal.storage.maintenance.retraction import FOLDER, holds_void, retract
 from vicinal.storage.reader import BlockReader
 
 FORMAT = 4
@@ -181,6 +181,13 @@ class Timekeeper:
             self.clock.timeline = self.clock.timeline.extended(*past)
 
     def _apply_retractions(self) -> None:
+        """A backup by release 0.4.0.dev1 may call one applied, and yet have its windows."""
+        done = tuple(
+            each
+            for each in self._saved.applied
+            if not (each.entry and any(holds_void(files, each) for files in self._cells))
+        )
+        self._saved = msgspec.structs.replace(self._saved, applied=done)
         for due in self.clock.timeline.due(self._saved.applied):
             applied = self._saved.applied
             for files in self._cells:

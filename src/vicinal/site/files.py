@@ -9,7 +9,7 @@ import struct
 import zlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from vicinal.core.errors import Damaged, InputError, TooNew
@@ -71,10 +71,16 @@ def write_atomic(path: Path, data: bytes, mode: int = PUBLIC) -> None:
 
 @contextmanager
 def new_folder(path: Path) -> Iterator[Path]:
-    """Yields a draft that becomes `path`, synced, only if the block ends well. Never overwrites."""
+    """Yields a draft that becomes `path`, synced, only if the block ends well. Never overwrites.
+
+    It first removes the drafts that killed processes have left.
+    """
     import shutil  # It loads three compressors, which a gateway has no memory to spare for.
 
     path = path.resolve()
+    for left in (*_drafts_of(path), *_drafts_of(path / "new")):
+        with suppress(OSError), _held(left):
+            shutil.rmtree(left)
     if path.exists() and (not path.is_dir() or any(part.name != "lost+found" for part in path.iterdir())):
         raise InputError(f"{path} already exists and is not an empty folder; move it or choose another")
     make_folder(path.parent)
@@ -82,17 +88,32 @@ def new_folder(path: Path) -> Iterator[Path]:
     filling = path.exists()
     draft = _draft_of(path / "new" if filling else path)
     draft.mkdir()
-    try:
+    with ExitStack() as stack:
+        with suppress(OSError):  # Where folders cannot be locked, no draft is taken for a dead one.
+            stack.enter_context(_held(draft))
+        stack.callback(shutil.rmtree, draft, ignore_errors=True)
         yield draft
         _sync_tree(draft)
         if filling:
-            for part in sorted(draft.iterdir()):
+            # Folders go last, so that data never stands without the files that say what it is.
+            for part in sorted(draft.iterdir(), key=Path.is_dir):
                 part.rename(path / part.name)
         else:
             draft.rename(path)
         sync(path if filling else path.parent)
+
+
+@contextmanager
+def _held(folder: Path) -> Iterator[None]:
+    """Locks a folder for as long as this process lives. Raises `OSError` if another has it."""
+    import fcntl
+
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        yield
     finally:
-        shutil.rmtree(draft, ignore_errors=True)
+        os.close(descriptor)
 
 
 def _sync_tree(folder: Path) -> None:
@@ -116,8 +137,13 @@ def _sync_file_system(folder: Path) -> bool:
 
 def discard_drafts(path: Path) -> None:
     """Removes what `write_atomic` left when its process was killed."""
-    for draft in path.parent.glob(f".{path.name}.*.draft"):
+    for draft in _drafts_of(path):
         draft.unlink(missing_ok=True)
+
+
+def _drafts_of(path: Path) -> list[Path]:
+    own = re.compile(rf"\.{re.escape(path.name)}\.[^.]+\.draft")
+    return [draft for draft in path.parent.glob(".*.draft") if own.fullmatch(draft.name)]
 
 
 def _draft_of(path: Path) -> Path:

@@ -36,6 +36,7 @@ from vicinal.storage.maintenance.copying import (
     sha256_of,
 )
 from vicinal.storage.maintenance.manifest import (
+    RECORDS_LEVEL,
     Manifest,
     SavedCell,
     SavedSpan,
@@ -66,17 +67,24 @@ def back_up(
     earlier = read_manifest(link_to, site).cells if link_to else {}
     manifest = Manifest(stamp, time.time(), {}, Access(site.path, data_dir).data)
     with new_folder(out) as draft:
+        # The timeline goes first, so that it calls no retraction applied which a copied cell may lack.
+        copy_timeline(data_dir, draft)
         for cell in site.membership.replicas:
             source, target = CellFiles(data_dir, cell), CellFiles(draft, cell)
             spans = earlier[cell].spans if cell in earlier else {}
             linkable = _Linkable(CellFiles(link_to or draft, cell), spans)
             if source.folder.exists() and (saved := _unless_erased(source, target, linkable, progress)):
                 manifest.cells[cell] = saved
+        # The chain goes last, so that it has every retraction since, and each change that a block names.
+        site.extend(site.unread())
         keep_configurations(site.configurations, draft)
         copy_started(data_dir, draft)
-        copy_timeline(data_dir, draft)
-        copy_receipts(data_dir, draft)
         write_floor(draft, read_floor(data_dir))
+        if site.level >= RECORDS_LEVEL:
+            records = filter(Path.is_file, [*draft.iterdir(), *(draft / paths.LEARNED).rglob("*")])
+            hashes = {str(path.relative_to(draft)): sha256_of(path) for path in records}
+            manifest = msgspec.structs.replace(manifest, records=hashes)
+        copy_receipts(data_dir, draft)
         write_manifest(draft, manifest)
     return manifest
 

@@ -9,8 +9,8 @@ from vicinal.site.files import SECRET, unwrap, wrap, write_new
 from vicinal.site.site import Site
 from vicinal.storage.datadir import CELLS, STAMP, Stamp
 
-FORMAT = 3
-"""One with no stubs is still written as format 2, which the release before can restore."""
+FORMAT, RECORDS_LEVEL = 4, 3
+"""One with no `records` is written as format 3, or with no stubs either as 2, for the releases before."""
 MANIFEST = "manifest"
 _MAGIC = b"VICIBACK"
 
@@ -40,6 +40,8 @@ class Manifest(msgspec.Struct, frozen=True):
     cells: dict[str, SavedCell]
     credentials: bytes = b""
     """The list in force, which may be newer than the bundle of the node that is restored. From format 2."""
+    records: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
+    """The SHA-256 of the timeline, the floor of retention, the settings and the changes, by their paths."""
 
 
 def read_manifest(backup: Path, site: Site) -> Manifest:
@@ -57,5 +59,6 @@ def read_manifest(backup: Path, site: Site) -> Manifest:
 
 
 def write_manifest(backup: Path, manifest: Manifest) -> None:
-    format_ = FORMAT if any(cell.stubs_sha256 for cell in manifest.cells.values()) else FORMAT - 1
+    has_stubs = any(cell.stubs_sha256 for cell in manifest.cells.values())
+    format_ = FORMAT if manifest.records is not msgspec.UNSET else 3 if has_stubs else 2
     write_new(backup / MANIFEST, wrap(_MAGIC, format_, msgspec.json.encode(manifest)), SECRET)

@@ -31,6 +31,7 @@ from vicinal.storage.maintenance.copying import (
     finish_copy,
     no_progress,
     salvage,
+    sha256_of,
 )
 from vicinal.storage.maintenance.manifest import (
     Manifest,
@@ -83,11 +84,19 @@ def restore(
                 losses += [_loss(site, source, disk.spans[number], saved.spans[number]) for number in unsound]
             shutil.rmtree(target.folder / damage.FOLDER, ignore_errors=True)  # The backup keeps them.
         keep_configurations(read_configurations(site.path), draft)
-        losses += [f"{path} is damaged or missing: {CHAIN_REMEDY}" for path in copy_learned(backup, draft)]
+        changes = copy_learned(backup, draft)
+        losses += [f"{path} is damaged or missing: {CHAIN_REMEDY}" for path in changes]
         copy_started(backup, draft)
         copy_timeline(backup, draft)
         copy_receipts(backup / paths.EARLIER_RECEIPTS, draft)
         write_floor(draft, read_floor(backup))
+        for name, sha256 in (manifest.records or {}).items():
+            if backup / name not in changes and not (
+                (draft / name).exists() and sha256_of(draft / name) == sha256
+            ):
+                losses.append(
+                    f"{backup / name} is damaged or missing: only a peer can give back what it held"
+                )
         note_restoration(draft, manifest.taken_s)
         if manifest.credentials:
             access = Access(site.path, draft)

@@ -2,14 +2,16 @@
 
 import shutil
 from collections.abc import Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 
+from vicinal.core.errors import VicinalError
 from vicinal.replication.store import SPAN, Stub
 from vicinal.replication.timeline import Retraction
 from vicinal.storage import damage
 from vicinal.storage.database import Row
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
+from vicinal.storage.reader import BlockReader
 
 FOLDER = "retracted"
 
@@ -44,6 +46,15 @@ def retract(files: CellFiles, retractions: Sequence[Retraction], applied: Sequen
         disk.put_stubs(
             [each for each in stubs if each.serials], [each.span for each in stubs if not each.serials]
         )
+
+
+def holds_void(files: CellFiles, retraction: Retraction) -> bool:
+    """Whether the cell's index lists a window that the retraction has taken back."""
+    with suppress(VicinalError), closing(BlockReader(files.data_dir, files.cell)) as reader:
+        return any(
+            serial <= retraction.void for serial in reader.serials(retraction.first, retraction.end).values()
+        )
+    return False
 
 
 def _without(stub: Stub, retractions: Sequence[Retraction]) -> Stub:
