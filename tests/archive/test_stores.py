@@ -173,6 +173,16 @@ def test_the_s3_client_is_told_everything_even_if_the_operator_gave_nothing(tmp_
     assert "hidden" not in str(refusal.value)
 
 
+def test_keys_are_taken_up_as_they_come_and_are_renewed(tmp_path, monkeypatch):
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID", raising=False)
+    monkeypatch.setattr(store.pyarrow.fs, "S3FileSystem", dict)
+    bucket = store.Bucket("s3://a", "", "", tmp_path / "keys", "default")
+    assert bucket._files["anonymous"]
+    for secret in ("old", "new"):
+        (tmp_path / "keys").write_text(f"[default]\naws_access_key_id = k\naws_secret_access_key = {secret}")
+        assert bucket._files["secret_key"] == secret
+
+
 def test_on_s3_a_stopped_server_refuses_evicted_reads_and_holds_up_no_other(tmp_path, minio):
     with Past(tmp_path, SPAN + 9, url=minio.url, endpoint=minio.endpoint) as past:
         minio.write_keys(past.site.path)

@@ -9,11 +9,11 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.admin import confirmation, interrupted, moves
+from vicinal.admin import confirmation, interrupted, merging, moves
 from vicinal.admin.changes import Change
 from vicinal.admin.client import CONNECT_S, PATIENT_CONNECT_S, AdminClient, connected
 from vicinal.admin.dating import check_plan_begun, dated_header, start_text, work_out_in_time
-from vicinal.admin.differences import describe_settings, districts_concerned
+from vicinal.admin.differences import describe_settings, districts_concerned, some
 from vicinal.admin.exchange import (
     Overtaken,
     Say,
@@ -201,23 +201,22 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
     in_force = site.shared
     now_s = agreed_now_s(news) if any(each.now_s for each in news.values()) else 0.0
     in_force = msgspec.structs.replace(in_force, mutes=tuple(m for m in in_force.mutes if m.end_s > now_s))
+    wanted, files = _wanted(site, request, archiving := _with_nodes_table(site, in_force, news), say)
+    change = work_out_in_time(site, request, archiving, wanted, now_s or time.time())
     if request.mute:
-        wanted = msgspec.structs.replace(in_force, mutes=request.mute(site, in_force.mutes))
-    else:
-        wanted = wanted_settings(site.path, site.settings, in_force)
-        if site.settings.archive:
-            levels.require(site.level, 2, f"the [archive] table in {paths.SETTINGS}")
-            wanted = msgspec.structs.replace(wanted, archive=site.settings.archive)
-    change = replace(
-        work_out_in_time(site, request, in_force, wanted, now_s or time.time()), founding=founding
-    )
+        wanted = msgspec.structs.replace(wanted, archive=in_force.archive)
+    change = replace(change, settings=wanted, founding=founding)
     differences = change.lines + [
         f"On {name}, which has settings of its own: {line}"
         for name, theirs in ({} if signed else held).items()
         for line in describe_settings(theirs, in_force)
     ]
+    if wanted.archive == archiving.archive:
+        differences += describe_settings(in_force, archiving)
     if signed and founding:
         differences.append("The settings that the site began with are recorded, for nodes that you replace.")
+    if files and not request.dry_run:
+        merging.note_applied(site, files, site.newest.number + bool(differences), wanted)
     if not differences:
         say(f"Nothing to change: {title(site.newest).lower()} already has these sensors, nodes and settings.")
         return None
@@ -229,6 +228,36 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
         say("This is an edit. The cells stay as they are.")
     check_plan_begun(site, change, now_s or time.time())
     return change
+
+
+def _with_nodes_table(site: Site, settings: SharedSettings, news: dict[str, News]) -> SharedSettings:
+    """Until an `[archive]` table is signed, the one in force is in the nodes' own files."""
+    tables = [each.archive for each in news.values() if each.archive]
+    if not tables or site.first_to_sign_archive or site.level < 3:
+        return settings
+    return msgspec.structs.replace(settings, archive=max(tables, key=tables.count))
+
+
+def _wanted(
+    site: Site, request: Request, in_force: SharedSettings, say: Say
+) -> tuple[SharedSettings, SharedSettings | None]:
+    """The settings to sign, and what the folder's files are to be compared with next time."""
+    if request.mute:
+        muted = msgspec.structs.replace(in_force, mutes=request.mute(site, in_force.mutes))
+        return muted, None if site.newest.signed_settings else in_force
+    if site.settings.archive:
+        levels.require(site.level, 2, f"the [archive] table in {paths.SETTINGS}")
+    wanted = files = wanted_settings(site.path, site.settings, in_force)
+    if not request.overrule:
+        wanted, outdated = merging.merged(site, files, request.is_bare())
+        if outdated:
+            say(
+                f"Left as another copy of the folder set them, whatever these files say: {some(outdated)}. "
+                "--overrule goes by the files."
+            )
+    if in_force.archive and not (wanted.archive or site.first_to_sign_archive):
+        wanted = msgspec.structs.replace(wanted, archive=None)
+    return wanted, files
 
 
 def _founding(site: Site, held: dict[str, SharedSettings]) -> SharedSettings | None:

@@ -240,7 +240,10 @@ def _check_settings(site: Site, request: Request, old: SharedSettings, new: Shar
                 f"the unit and averaging of {before.name} cannot change once sensors have had it; "
                 "define a new kind instead"
             )
-    if (new.retention_days or math.inf) < (old.retention_days or math.inf) and not request.is_bare():
+    periods: list[tuple[float | None, float | None]] = [(old.retention_days, new.retention_days)]
+    if old.archive and new.archive:
+        periods.append((old.archive.window_days, new.archive.window_days))
+    if any((days or math.inf) < (was or math.inf) for was, days in periods) and not request.is_bare():
         raise InputError(
             f"{site.path / paths.SETTINGS} shortens the retention, which deletes history; "
             "if that is meant, first run `vicinal apply` with no other change"

@@ -116,9 +116,8 @@ def describe_settings(old: SharedSettings, new: SharedSettings) -> list[str]:
         before, after = (msgspec.json.encode(getattr(each, name)).decode() for each in (old, new))
         if before != after:
             lines.append(f"{name}: {after}, in place of {before}".replace("null", "unset"))
-    if old.archive != new.archive:
-        told = msgspec.json.encode(new.archive).decode() if new.archive else "as in each node's bundle"
-        lines.append(f"archive: {told}")
+    if (old.archive or None) != (new.archive or None):
+        lines.append(f"archive: {msgspec.json.encode(new.archive).decode() if new.archive else 'none'}")
     return lines
 
 

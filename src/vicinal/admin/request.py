@@ -31,6 +31,8 @@ class Request:
     """Changes the mutes. The settings in the site's files are then left for `apply`."""
     accept_loss: bool = False
     """Go on without a change that gateways know of, but neither the folder nor any node has."""
+    overrule: bool = False
+    """Take the rules and settings as the files have them, whatever another copy of the folder has changed."""
     lead_s: int | None = None
     dry_run: bool = False
     zones: tuple[str, ...] = ()
@@ -48,5 +50,9 @@ class Request:
     def is_bare(self) -> bool:
         """Whether it asks only for the settings in the site's files."""
         return self == Request(
-            accept_loss=self.accept_loss, lead_s=self.lead_s, dry_run=self.dry_run, absent=self.absent
+            accept_loss=self.accept_loss,
+            overrule=self.overrule,
+            lead_s=self.lead_s,
+            dry_run=self.dry_run,
+            absent=self.absent,
         )

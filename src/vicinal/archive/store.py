@@ -5,14 +5,14 @@ import os
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from functools import cached_property
+from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
 import psutil
 import pyarrow.fs
 
-from vicinal.core.archive_settings import S3, ArchiveSettings
+from vicinal.core.archive_settings import S3, Address, ArchiveSettings
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.site.files import make_folder, write_atomic
 from vicinal.site.paths import ARCHIVE_KEYS
@@ -120,13 +120,22 @@ class Bucket(ObjectStore):
         self._region = region or os.getenv("AWS_REGION") or os.getenv("AWS_DEFAULT_REGION") or "us-east-1"
         self._endpoint = endpoint or os.getenv("AWS_ENDPOINT_URL") or f"s3.{self._region}.amazonaws.com"
         self._keys, self._profile, self._retries = keys, profile, retries
+        self._client_for = lru_cache(1)(self._client)
 
-    @cached_property
+    @property
     def _files(self) -> pyarrow.fs.FileSystem:
+        """The keys can be renewed at any time."""
+        try:
+            keys = self._keys.read_bytes()
+        except FileNotFoundError:
+            keys = None
+        return self._client_for(keys)
+
+    def _client(self, keys: bytes | None) -> pyarrow.fs.FileSystem:
         """The client is told everything, since it would ask a metadata service for what it lacks."""
         os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
         return pyarrow.fs.S3FileSystem(
-            **self._credentials(),
+            **self._credentials(keys),
             region=self._region,
             endpoint_override=self._endpoint.rstrip("/"),
             connect_timeout=self._retries.silence_s,
@@ -135,35 +144,32 @@ class Bucket(ObjectStore):
             background_writes=False,
         )
 
-    def _credentials(self) -> dict[str, object]:
+    def _credentials(self, keys: bytes | None) -> dict[str, object]:
         """From the site's file of keys, which is like `~/.aws/credentials`, or else from the environment."""
         names = ("aws_access_key_id", "aws_secret_access_key", "aws_session_token")
         file = configparser.ConfigParser(default_section="default", interpolation=None)
-        try:
-            file.read_string(self._keys.read_text(encoding="utf-8-sig"))
-            section = file[self._profile if self._profile in file else "default"]
-            key, secret, token = (section.get(name) for name in names)
-        except FileNotFoundError:
+        key = secret = token = None
+        if keys is None:
             key, secret, token = (os.getenv(name.upper()) for name in names)
             if not (key and secret):
                 return {"anonymous": True}
-        except (configparser.Error, UnicodeError):  # Their messages would quote the secret.
-            key = secret = token = None
+        else:
+            with suppress(configparser.Error, UnicodeError):  # Their messages would quote the secret.
+                file.read_string(keys.decode("utf-8-sig"))
+                section = file[self._profile if self._profile in file else "default"]
+                key, secret, token = (section.get(name) for name in names)
         if not (key and secret):
             raise OSError(f"{self._keys} needs a line [default], and under it {names[0]} and {names[1]}")
         return {"access_key": key, "secret_key": secret, "session_token": token}
 
 
+def open_store(address: Address, site_path: Path, retries: RetryPolicy) -> ObjectStore:
+    """Nothing is contacted yet."""
+    url, endpoint, region, profile = address
+    if url.startswith(S3):
+        return Bucket(url, endpoint, region, site_path / ARCHIVE_KEYS, profile, retries)
+    return Folder(site_path / Path(url.removeprefix("file://")).expanduser())
+
+
 def open_stores(settings: ArchiveSettings, site_path: Path, retries: RetryPolicy) -> list[ObjectStore]:
-    """The store at `url`, and then the mirror. Nothing is contacted yet."""
-
-    def store(url: str, endpoint: str, region: str, profile: str) -> ObjectStore:
-        if url.startswith(S3):
-            return Bucket(url, endpoint, region, site_path / ARCHIVE_KEYS, profile, retries)
-        return Folder(site_path / Path(url.removeprefix("file://")).expanduser())
-
-    stores = [store(settings.url, settings.endpoint, settings.region, "default")]
-    if settings.mirror_url:
-        server = settings.mirror_endpoint or settings.endpoint, settings.mirror_region or settings.region
-        stores.append(store(settings.mirror_url, *server, "mirror"))
-    return stores
+    return [open_store(each, site_path, retries) for each in settings.stores]

@@ -2,6 +2,7 @@
 
 import math
 from pathlib import PurePath
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 import msgspec
@@ -9,6 +10,16 @@ import msgspec
 from vicinal.core.errors import InputError
 
 S3 = "s3://"
+
+
+class Address(NamedTuple):
+    """Where a store is."""
+
+    url: str
+    endpoint: str
+    region: str
+    profile: str
+    """Its section in `archive.keys`."""
 
 
 class ArchiveSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -46,6 +57,13 @@ class ArchiveSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, o
             raise InputError("window_days must be more than hot_days, which must be set too")
         if self.time_zone:
             self._check_time_zone()
+
+    @property
+    def stores(self) -> list[Address]:
+        """The store at `url`, and then the mirror."""
+        server = self.mirror_endpoint or self.endpoint, self.mirror_region or self.region
+        mirror = [Address(self.mirror_url, *server, "mirror")] if self.mirror_url else []
+        return [Address(self.url, self.endpoint, self.region, "default"), *mirror]
 
     def _check_time_zone(self) -> None:
         from zoneinfo import (  # Gateways import this module, and need no zones.

@@ -95,8 +95,10 @@ class SharedSettings(msgspec.Struct, frozen=True):
     retention_days: int | None = None
     simulated: bool = False
     mutes: tuple[Mute, ...] = ()
-    archive: ArchiveSettings | msgspec.UnsetType = msgspec.UNSET
-    """Only `apply` sets it, from level 2. Until then it is not encoded, and each node goes by its file."""
+    archive: ArchiveSettings | msgspec.UnsetType | None = msgspec.UNSET
+    """Only `apply` sets it, from level 2. Until it has, each node goes by its file, and afterwards unset
+    means no archive. None, from level 3, ends one that only the nodes' files had.
+    """
 
 
 @dataclass(frozen=True, eq=False)

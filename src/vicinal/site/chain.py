@@ -1,7 +1,6 @@
 """The chain of a site's configurations: which one holds for a window, a cell or a block."""
 
 import dataclasses
-import math
 from bisect import bisect_right
 from collections.abc import Callable, Collection
 from functools import cached_property
@@ -67,7 +66,7 @@ class Chain:
         self.configurations, self.plans, self._cells, self.epochs = chain, plans, cells, epochs
         self.membership = Membership(nodes, epochs.replicas, tuple(c.id for c in newest.cells), newest.pool)
         self.gone = epochs.nodes - self.membership.needed()
-        for derived in ("listing", "last_to_alter_results", "longest_lateness_days"):
+        for derived in ("listing", "last_to_alter_results", "longest_lateness_days", "first_to_sign_archive"):
             vars(self).pop(derived, None)
 
     def take_up_edits(self) -> None:
@@ -141,17 +140,11 @@ class Chain:
         """How far back any configuration has let late data reach."""
         return max(self.shared_settings(each).lateness_days for each in self.configurations)
 
-    def lateness_days(self, now_s: float) -> int:
-        return max(each.lateness_days for each in self._settings_from(now_s))
-
-    def retention_days(self, now_s: float) -> float:
-        """The longest retention in force or scheduled. It is infinite if all history is kept."""
-        return max(each.retention_days or math.inf for each in self._settings_from(now_s))
-
-    def _settings_from(self, now_s: float) -> list[SharedSettings]:
-        """The settings in force and to come. So a change keeps less from its date, but more at once."""
-        due = self.due(self.timing.window_at(now_s))
-        return [self.shared_settings(each) for each in self.configurations[due.number - 1 :]]
+    @cached_property
+    def first_to_sign_archive(self) -> int | None:
+        """The number of the configuration from which nodes' own `[archive]` tables no longer count."""
+        signed = ((each.number, each.signed_settings) for each in self.configurations)
+        return next((number for number, each in signed if each and each.archive is not msgspec.UNSET), None)
 
     def linked_plan(self, now_s: float) -> Plan:
         """The plan whose nodes gateways need besides the newest one's."""

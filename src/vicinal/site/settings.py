@@ -85,19 +85,7 @@ class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=Tru
             self.reader_certificate and not self.reader_tls
         ):
             raise InputError("reader_key needs reader_certificate, which needs reader_tls = true")
-        if self.lateness_days < 1:
-            raise InputError("lateness_days must be at least 1")
-        if self.retention_days is not None and self.retention_days <= self.lateness_days:
-            raise InputError(
-                f"retention_days must be more than lateness_days ({self.lateness_days}), "
-                "or late data could bring back a deleted window"
-            )
-        if self.archive and (self.archive.window_days or math.inf) <= self.lateness_days:
-            raise InputError(
-                f"window_days must be more than lateness_days ({self.lateness_days}), "
-                "since late data revises windows"
-            )
-
+        check_periods(self.lateness_days, self.retention_days, self.archive)
         _ = self.kind_table
 
     def kinds_after(self, old: Kinds) -> Kinds:
@@ -127,6 +115,20 @@ class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=Tru
     def reader_urls(self) -> list[str]:
         scheme = "https" if self.reader_tls else "http"
         return [f"{scheme}://{authority(node.host, node.port)}" for node in self.nodes]
+
+
+def check_periods(lateness_days: int, retention_days: int | None, archive: ArchiveSettings | None) -> None:
+    if lateness_days < 1:
+        raise InputError("lateness_days must be at least 1")
+    if retention_days is not None and retention_days <= lateness_days:
+        raise InputError(
+            f"retention_days must be more than lateness_days ({lateness_days}), "
+            "or late data could bring back a deleted window"
+        )
+    if archive and (archive.window_days or math.inf) <= lateness_days:
+        raise InputError(
+            f"window_days must be more than lateness_days ({lateness_days}), since late data revises windows"
+        )
 
 
 def ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:

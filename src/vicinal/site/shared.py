@@ -55,7 +55,7 @@ def wanted_settings(site_path: Path, settings: Settings, old: SharedSettings) ->
         retention_days=settings.retention_days,
         simulated=settings.simulated,
         mutes=old.mutes,
-        archive=old.archive and (settings.archive or msgspec.UNSET),
+        archive=settings.archive or msgspec.UNSET,
     )
 
 

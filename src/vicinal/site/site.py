@@ -1,10 +1,11 @@
 """Opens a site's folder: its settings, its chain of configurations and its cells' sensor lists."""
 
+import time
 from pathlib import Path
 
 import msgspec
 
-from vicinal.core.archive_settings import ArchiveSettings
+from vicinal.core.archive_settings import Address, ArchiveSettings
 from vicinal.core.configuration import CellConfiguration, Name, SharedSettings
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS
@@ -13,6 +14,7 @@ from vicinal.core.rules import check_derived, check_districts, check_places, che
 from vicinal.site import paths
 from vicinal.site.cell_lists import CellLists
 from vicinal.site.chain import Chain
+from vicinal.site.keeping import Keeping, keeping
 from vicinal.site.plan import Configuration, read_configurations
 from vicinal.site.settings import Node, Settings, read_settings
 from vicinal.site.shared import (
@@ -119,11 +121,37 @@ class Site(Chain):
         """The order of the rows in a block of this cell, given the block's `Summary.configuration`."""
         return self.of_cell(cell_id, name).layout
 
+    def keeping(self, now_s: float) -> Keeping:
+        """The table in `site.toml` counts until a signed one is due, and removes nothing once one is made."""
+        chain = self.configurations[self.due(self.timing.window_at(now_s)).number - 1 :]
+        own, signed_from = self.settings.archive, self.first_to_sign_archive
+        if own and signed_from:
+            own = msgspec.structs.replace(own, hot_days=None, window_days=None)
+        return keeping(
+            [
+                self.shared_settings(each)
+                if signed_from and each.number >= signed_from
+                else msgspec.structs.replace(self.shared_settings(each), archive=own)
+                for each in chain
+            ]
+        )
+
+    def lateness_days(self, now_s: float) -> int:
+        return self.keeping(now_s).lateness_days
+
+    def retention_days(self, now_s: float) -> float:
+        return self.keeping(now_s).retention_days
+
     @property
     def archive(self) -> ArchiveSettings | None:
-        """As `apply` has sent it, or else as in `site.toml`."""
-        signed = self.newest.signed_settings
-        return (signed and signed.archive) or self.settings.archive
+        """The table in force by this machine's clock, for those that only read."""
+        return self.keeping(time.time()).archive if self.first_to_sign_archive else self.settings.archive
+
+    def archive_stores(self) -> list[Address]:
+        """Every store that a table has named, newest first."""
+        signed = (each.signed_settings for each in reversed(self.configurations))
+        tables = [*(each.archive for each in signed if each), self.settings.archive]
+        return list(dict.fromkeys(store for table in tables if table for store in table.stores))
 
     def _settings_in_files(self) -> SharedSettings:
         made_with = SharedSettings(self.configurations[0].kinds or DEFAULT_KINDS)
@@ -133,7 +161,7 @@ class Site(Chain):
         check_timing(wanted.rules, self.timing)
         check_level(wanted, self.level)
         check_derived(wanted.rules, wanted.kinds, lambda: self.newest.city)
-        return wanted
+        return msgspec.structs.replace(wanted, archive=msgspec.UNSET)
 
     def placed_on(self) -> list[Node]:
         """The nodes that the newest plan may give cells to."""

@@ -78,6 +78,10 @@ def command(
         bool,
         typer.Option("--accept-loss", help="Go on without a change that no node or copy of SITE still has."),
     ] = False,
+    overrule: Annotated[
+        bool,
+        typer.Option("--overrule", help="Undo other copies' changes of rules and settings that SITE lacks."),
+    ] = False,
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Only print what would change, and what that needs.")
     ] = False,
@@ -129,6 +133,7 @@ def command(
         recut=recut,
         retire_most=retire_most,
         accept_loss=accept_loss,
+        overrule=overrule,
         lead_s=in_seconds,
         dry_run=dry_run,
     )

@@ -1,5 +1,7 @@
 """Tells the operator when the files in a node's site folder no longer say what the node goes by."""
 
+from msgspec.structs import replace
+
 from vicinal.core.errors import InputError
 from vicinal.site import paths
 from vicinal.site.auth.ca import is_too_old
@@ -41,10 +43,7 @@ def file_warnings(site: Site, node: str) -> list[str]:
                 "Firefox and rustls reject this node's certificate, which is dated 1969; run "
                 f"`vicinal credentials rotate SITE --node {node}`, and renew its bundle"
             )
-        if (
-            _edited_since(site)
-            and wanted_settings(site.path, read_settings(site.path), site.shared) != site.shared
-        ):
+        if _edited_since(site) and _files_differ(site):
             found.append(
                 f"the rules or shared settings in {site.path} are not those in force; "
                 "change them in the operator's folder, and run `vicinal apply`"
@@ -59,6 +58,14 @@ def _is_alone_by_its_bundle(site: Site, node: str) -> bool:
         return False
     bundled = [plan for plan in site.plans if paths.plan_file(site.path, plan.number).exists()]
     return bool(bundled) and bundled[-1].signed_cells[0].replicas == (node,)
+
+
+def _files_differ(site: Site) -> bool:
+    in_force = site.shared
+    wanted = wanted_settings(site.path, read_settings(site.path), in_force)
+    if site.first_to_sign_archive and (wanted.archive or None) != (in_force.archive or None):
+        return True
+    return replace(wanted, archive=in_force.archive) != in_force
 
 
 def _edited_since(site: Site) -> bool:

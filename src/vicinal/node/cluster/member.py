@@ -170,6 +170,7 @@ class Member:
             running_s=self.node.running_s(),
             outdated=self._start_read.is_outdated(),
             configuration=site.newest.number,
+            archive=site.settings.archive if for_operator and not site.first_to_sign_archive else None,
         )
 
     def caught_up(self) -> tuple[str, ...]:

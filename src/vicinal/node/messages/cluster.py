@@ -2,6 +2,7 @@
 
 import math
 
+from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.configuration import Name, SharedSettings
 from vicinal.core.report import Withheld
 from vicinal.replication.messages import Message
@@ -51,6 +52,8 @@ class News(Message, frozen=True, tag="News"):
     """Whether `lacking` has stopped it."""
     configuration: int = 0
     """The number of its newest."""
+    archive: ArchiveSettings | None = None
+    """The table in its own file, until one is signed. Only the operator is told."""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):
