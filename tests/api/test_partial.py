@@ -1,6 +1,7 @@
 """Two cells on six nodes. The first loses its majority, and `partial=true` still reads the second."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -9,6 +10,7 @@ from tests.api.rig import DARK, Rig, Stream, W, small_city, until
 from tests.api.test_degraded import at
 from vicinal.api.feed import sse
 from vicinal.api.query import coordinator
+from vicinal.api.routes import windows
 from vicinal.client import Unavailable, unavailable
 
 LOST, KEPT = ["d/0", "d/1"], {"d/2", "d/3"}
@@ -127,3 +129,43 @@ def test_a_stream_goes_on_without_a_cell_and_then_sends_all_that_it_missed(rig, 
         follow(stream, seen, lambda event: owed.items() <= seen.items() and event["unavailable"] == [])
         rig.cut.add("n4" if subscribed != "resumed" else "n5")
         until(lambda: stream.event()[0] == "unavailable")
+
+
+@pytest.mark.parametrize("missed", [1, 4])
+def test_the_latest_window_does_not_go_back_when_a_cell_returns(rig, monkeypatch, missed):
+    def latest(node):
+        answer = rig.get("/v1/windows/latest?scope=district&partial=true", node)
+        return {row["window_start"] for row in answer["results"]}, answer["unavailable"]
+
+    monkeypatch.setattr(windows, "STRAGGLER_S", 0.1)
+    lose(rig)
+    rig.publish(range(W + 2, top := W + 2 + missed), cell="p1-c2")
+    assert latest("n4") == ({at(top - 1)}, LOST)
+    rig.cut.clear()
+    assert latest("n5") == ({at(top - 1)}, LOST)
+    rig.publish(top - 1, cell="p1-c1")
+    assert latest("n5") == ({at(top - 1)}, [])
+
+
+def test_a_partial_read_waits_for_a_cell_that_is_a_moment_behind(rig, monkeypatch):
+    monkeypatch.setattr(windows, "STRAGGLER_S", 60)
+    rig.publish(W + 2, cell="p1-c2")
+    with ThreadPoolExecutor() as pool:
+        read = pool.submit(rig.get, "/v1/windows/latest?scope=district&partial=true", "n4")
+        until(lambda: rig.protocols["n4"].handler.args[0].limits.waiters.inside)
+        rig.publish(W + 2, cell="p1-c1")
+        assert (ids(read.result()["results"]), read.result()["unavailable"]) == ({*LOST, *KEPT}, [])
+
+
+def test_no_partial_read_goes_back_to_the_plan_before(tmp_path, monkeypatch):
+    monkeypatch.setattr(windows, "STRAGGLER_S", 0.1)
+    rig = Rig(tmp_path / "site", nodes=6, city=small_city(8))
+    decide(rig.site, W + 1, sensors_max=24)
+    with rig:
+        rig.publish(W)
+        rig.publish(W + 1, cell="p2-c2")
+        pointer = rig.get("/v1/latest?partial=true")
+        assert (pointer["plan"], pointer["unavailable"]) == (2, LOST)
+        rig.cut.update({"n4", "n5"})
+        status, body = rig.raw("/v1/windows/latest?partial=true")
+        assert status == 503, body

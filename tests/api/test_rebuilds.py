@@ -104,6 +104,14 @@ def test_the_feed_and_exports_show_the_raised_versions(diverged, tmp_path):
     assert set(exported["version"].to_pylist()) == {FLOOR + 1}
 
 
+def test_a_subscriber_is_sent_a_window_whose_revision_was_lost(diverged):
+    with Stream(rig := diverged, "form=notice") as stream:
+        assert stream.results()["serial"] == 2
+    rebuild(rig)
+    with Stream(rig, "form=notice", "n3", stream.cursor) as stream:
+        assert [stream.results()["serial"] for _ in range(3)] == [FLOOR] * 3
+
+
 def test_an_evicted_hours_version_is_still_the_sum_of_its_windows(tmp_path):
     with Past(tmp_path, SPAN + 5) as past:
         past.evict()

@@ -1,5 +1,6 @@
 """The client finds a node that answers."""
 
+import itertools
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
@@ -7,6 +8,7 @@ from datetime import datetime
 import pytest
 
 from tests.api.rig import START_S, Rig, W
+from vicinal.api.feed.subscription import Subscription
 from vicinal.client import Client, InputError, NotFound, NotPublished, Unauthorized, Unavailable
 
 
@@ -76,3 +78,16 @@ def test_changes_carry_on_from_node_to_node(rig):
     rig.stop("n2")
     rig.publish(W + 2)
     assert mark() == (20, 1)
+
+
+def test_changes_pause_and_give_up_if_every_stream_ends_as_it_begins(rig, monkeypatch):
+    streams = itertools.count()
+
+    async def fail(_):
+        if next(streams) > 30:
+            monkeypatch.undo()
+        raise Unavailable("the archive does not answer")
+
+    monkeypatch.setattr(Subscription, "next", fail)
+    with pytest.raises(Unavailable, match="no node can answer"):
+        next(rig.client(timeout_s=0.3).changes())

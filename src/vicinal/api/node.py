@@ -15,6 +15,7 @@ from cachetools import LRUCache
 
 from vicinal.aio import Background
 from vicinal.api.feed.watcher import Watchers
+from vicinal.api.history.missed import MissedWindows
 from vicinal.api.http.admission import Limits
 from vicinal.api.http.certificate import CityCertificate
 from vicinal.api.http.request_metrics import Traffic
@@ -62,6 +63,7 @@ class ReadNode:
         self.workers = Workers(site.path, data_dir)
         self.reads = Coordinator(name, self.catalog, self.replica, upstream, self.limits)
         self.watchers = Watchers(self.reads, self.catalog)
+        self.missed = MissedWindows(site, self.reads)
         self.background = Background()
         self.rendered: LRUCache[Hashable, bytes] = LRUCache(RENDERED_BYTES_MAX, _size_of_fragment)
         """Fragments of answers. A key names a serial, so what it holds is never out of date."""

@@ -17,12 +17,13 @@ import numpy as np
 import pyarrow as pa
 from cachetools import LRUCache
 
-from vicinal.client.transport import Refusals, Transport
+from vicinal.client.transport import Answer, Refusals, Transport
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.results.table import LIKELY, schema_of
 from vicinal.schema.arrow import gaps, naming_unavailable, table_of, unavailable
 from vicinal.schema.directory import GATEWAY_COLUMNS, SENSOR_COLUMNS
 from vicinal.schema.errors import NotFound, NotPublished, Superseded
+from vicinal.schema.gaps import unfilled
 from vicinal.schema.limits import LISTED_MAX, WAIT_S_MAX
 from vicinal.schema.pointer import Newest, Pointer
 from vicinal.site import paths
@@ -51,7 +52,7 @@ class Filters(TypedDict, total=False):
 
 
 class IncompleteHistory(UserWarning):
-    """A history with no `start` has skipped a period that cannot be confirmed yet."""
+    """A history with no `start` lacks a period that cannot be confirmed, or is not filled in, yet."""
 
 
 class _Event(msgspec.Struct):
@@ -271,17 +272,19 @@ class Client:
     ) -> pa.Table:
         """The results of these ids, or of every district, over a range of time."""
         query = {"from": start, "to": end, "step": step, "tz": tz, "partial": partial or None, **filters}
-        pages = list(self.history_pages(scope, ids, **query))
+        pages = list(self.history_pages(scope, ids, whole=start is not None, **query))
         rows = _joined(pages, filters).combine_chunks()
         if skipped := " and ".join(dict.fromkeys(str(gap) for page in pages for gap in gaps(page))):
             warnings.warn(f"this history lacks {skipped}, for now", IncompleteHistory, stacklevel=2)
         lost = sorted({district for page in pages for district in unavailable(page)})
         return naming_unavailable(rows, lost if partial else None)
 
-    def history_pages(self, scope: str, ids: Sequence[str], **parameters: Any) -> Iterator[pa.Table]:
+    def history_pages(
+        self, scope: str, ids: Sequence[str], whole: bool = False, **parameters: Any
+    ) -> Iterator[pa.Table]:
         path: str | None = path_with("/v1/history", scope=scope, format="arrow", **parameters) + named(ids)
         while path:
-            answer = self.transport.get(path)
+            answer = self.transport.get(path, _check_whole) if whole else self.transport.get(path)
             yield pa.ipc.open_stream(answer.body).read_all()
             path = answer.next
 
@@ -393,11 +396,12 @@ class Client:
             )
             try:
                 with self.transport.open(url, path + named(ids), patience_s, SILENCE_S) as response:
-                    for event in _events(response):
+                    for number, event in enumerate(_events(response)):
                         if event["event"] == b"unavailable":
                             raise Unavailable(msgspec.json.decode(event["data"])["detail"])
-                        cursor, turns = event["id"].decode(), self.transport.turns(failures)
-                        refusals = Refusals(self.transport.urls)
+                        cursor = event["id"].decode()
+                        if number:  # Even a stream that cannot go on begins with a heartbeat.
+                            turns, refusals = self.transport.turns(failures), Refusals(self.transport.urls)
                         if event["event"] == b"results":
                             yield _change(cursor, event["data"], bool(filters.get("likely")))
             except (Unavailable, InputError) as error:
@@ -426,6 +430,11 @@ class Client:
             with self._lock:
                 self._blocks[path] = body
         return pa.ipc.open_stream(body).read_all()
+
+
+def _check_whole(answer: Answer) -> None:
+    if lacking := gaps(pa.ipc.open_stream(answer.body).schema.empty_table()):
+        raise Unavailable(unfilled(lacking))
 
 
 def _joined(tables: list[pa.Table], filters: Filters) -> pa.Table:

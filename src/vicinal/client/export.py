@@ -14,7 +14,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import cache, partial
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -255,7 +255,7 @@ class Export:
         """The windows of one span fit one page."""
         choice, scope = self._choice, parts[0].scope
         kinds, stats = choice.selection.kinds or None, choice.selection.stats
-        query: dict[str, object] = {
+        query: dict[str, Any] = {
             "from": start_s,
             "to": end_s,
             "step": choice.step,

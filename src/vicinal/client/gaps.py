@@ -20,7 +20,7 @@ def ranges_between_gaps(client: Client, end_s: float | None, step: Step, zone: t
     ranges, start_s, gaps = list[Range](), None, Gaps([])
     with suppress(NotFound):  # Release 0.3 has no such route.
         gaps = msgspec.json.decode(client.transport.get("/v1/gaps").body, type=Gaps)
-    for gap in gaps.gaps:
+    for gap in (each for each in gaps.gaps if not each.missed):  # An export counts missed windows itself.
         if (before_s := gap.start.timestamp() - PERIOD_S_MAX[step]) >= (end_s or math.inf):
             break
         if start_s is None or start_s < before_s:

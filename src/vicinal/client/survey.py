@@ -6,6 +6,7 @@ import msgspec
 
 from vicinal.client.transport import Transport
 from vicinal.core.errors import Unavailable, VicinalError
+from vicinal.core.timing import DEADLINE_S
 from vicinal.schema.health import Coverage, SilentGateway, Status, coverage_of
 from vicinal.schema.outages import Outage, Outages
 from vicinal.schema.upstream import CellStatus, GatewayStatus
@@ -13,8 +14,6 @@ from vicinal.site.membership import under_replicated
 
 PATIENCE_S = 2.0
 NODES_AT_ONCE = 64
-DEADLINE_S = 15.0
-"""Every window is due this long after its close."""
 
 
 class NodeView(msgspec.Struct):

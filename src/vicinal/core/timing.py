@@ -9,6 +9,8 @@ from vicinal.core.errors import InputError
 
 NOTICE_S = 3.0
 """Whoever answers reads must know of a plan this long before its first window closes."""
+DEADLINE_S = 15.0
+"""A window is readable this long after its close."""
 HOUR_S, DAY_S = 3600, 86_400
 READINGS_MAX = 3600
 TIME_S_MAX = 10**11

@@ -101,7 +101,9 @@ class HourReader:
             query |= {"tz": self._calendar.zone.key, "confidence": self._confidence}
             batches = (ids[at : at + IDS_MAX] for at in range(0, len(ids), IDS_MAX))
             rows = pa.concat_tables(
-                page for batch in batches for page in self._client.history_pages(scope, batch, **query)
+                page
+                for batch in batches
+                for page in self._client.history_pages(scope, batch, whole=False, **query)
             )
             for kind in self._site.kinds:
                 stat = "leq" if kind.has_leq else "avg"

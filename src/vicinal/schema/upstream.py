@@ -101,6 +101,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """The site's cells with under three replicas that it hears, and that have caught up."""
     archived_before: dict[str, int] = {}
     """By cell, the first window that the archive still waits for."""
+    began_s: int | None = None
+    """When the site first ran. Windows that are missed from then on are filled in."""
 
 
 class Upstream(Protocol):

@@ -29,7 +29,7 @@ from vicinal.api.feed.cursor import (
     state_of,
     states_at,
 )
-from vicinal.api.feed.watcher import Watcher, unseen
+from vicinal.api.feed.watcher import Watcher
 from vicinal.api.query.coordinator import Coordinator
 from vicinal.api.query.requests import Serials, Spans
 from vicinal.core.errors import InputError, Unavailable
@@ -161,8 +161,9 @@ class Subscription:
                         self._positions[cell] = self._positions[cell].aiming_at(watcher.snapshot())
             self._swept = max(self._swept or START, (owed.first, owed.cell if owed.listed else ""))
         if not owed.listed:
-            serials = await self._watchers[owed.cell].serials(owed.first, owed.end)
-            self._owe_windows(owed.cell, unseen(serials, owed.filled))
+            watcher = self._watchers[owed.cell]
+            serials = await watcher.serials(owed.first, owed.end)
+            self._owe_windows(owed.cell, watcher.unseen(serials, owed.filled))
             return None
         if owed.turn == NEW:
             self._positions[owed.cell] = self._positions[owed.cell].reaching(owed.end)
@@ -216,10 +217,8 @@ class Subscription:
         self, watcher: Watcher, old: Snapshot, reached: int
     ) -> list[tuple[int, int, bool]]:
         """The ranges that have changed since a snapshot, each with whether a gap was filled."""
-        if old.states is None:
-            # Any revision may be news. So may any window of the outage that came just before.
-            recent, oldest = max(old.edge - SPAN, 0), old.edge - watcher.reach_spans * SPAN
-            return [(max(oldest, 0), recent, False), (recent, reached, True)]
+        if old.states is None:  # Any window may have been revised or filled in since.
+            return [(max(old.edge - watcher.reach_spans * SPAN, 0), reached, True)]
         bounds = [(old.edge, reached), *ranges(old.edge, watcher.reach_spans)]
         now = [await self._state_now(watcher, old.edge, reached), *await self._states_now(watcher, old.edge)]
         before, after = (

@@ -28,11 +28,6 @@ class Listener(Protocol):
     def note_failure(self, error: Exception) -> None: ...
 
 
-def unseen(serials: Mapping[int, int], filled: bool) -> list[int]:
-    """The windows that may differ, in a range that does. If none was filled in, only revised ones can."""
-    return [window for window, serial in serials.items() if filled or serial > 1]
-
-
 class Watcher:
     """Every change to `spans` is told to the listeners in the same step, so a snapshot never runs ahead."""
 
@@ -64,6 +59,14 @@ class Watcher:
     async def serials(self, first: int, end: int) -> dict[int, int]:
         first = max(first, self.floor)
         return await self._reads.serials(self.cell, first, end) if first < end else {}
+
+    def unseen(self, serials: Mapping[int, int], filled: bool) -> list[int]:
+        """The windows that may differ, in a range that does.
+
+        If none was filled in, those are the revised ones, and any whose revision a rebuild may have lost.
+        """
+        rebuilt = self._reads.rebuilt_before(self.cell)
+        return [window for window, serial in serials.items() if filled or serial > 1 or window < rebuilt]
 
     def snapshot(self) -> Snapshot:
         if self._snapshot is None:
@@ -126,7 +129,7 @@ class Watcher:
         if known is not None:
             changed = [window for window, serial in serials.items() if known.get(window) != serial]
         else:
-            changed = unseen(serials, filled=len(serials) != self.spans.get(span, EMPTY)[0])
+            changed = self.unseen(serials, filled=len(serials) != self.spans.get(span, EMPTY)[0])
         self._serials[span] = serials
         self.spans[span] = state_of(serials.items())
         if span >= (self.edge - 1) // SPAN:

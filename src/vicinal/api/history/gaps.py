@@ -1,4 +1,4 @@
-"""Which windows of a cell can be confirmed, and the gaps that clean restarts have left between them."""
+"""Which windows of a cell can be confirmed, and the gaps that restarts and outages have left."""
 
 from collections.abc import Iterable
 from contextlib import suppress
@@ -33,7 +33,25 @@ async def gaps_in(node: ReadNode, cells: Iterable[str]) -> Windows:
     return Windows.of(each for gaps in await gather(map(of, cells)) for each in gaps.ranges)
 
 
-def in_time(timing: Timing, gaps: Windows) -> list[Gap]:
-    return [
-        Gap(*(datetime.fromtimestamp(timing.start_s(edge), UTC) for edge in each)) for each in gaps.ranges
-    ]
+async def missed_in(node: ReadNode, cells: Iterable[str]) -> Windows:
+    """The windows that any of these cells has yet to fill in, as far as that can be confirmed."""
+
+    async def of(cell: str) -> Windows:
+        with suppress(Unavailable):
+            newest = await node.reads.newest(cell)
+            return await node.missed.among(
+                cell, await readable(node, cell), newest.window + 1 if newest else 0
+            )
+        return Windows()
+
+    return Windows.of(each for missed in await gather(map(of, cells)) for each in missed.ranges)
+
+
+def in_time(timing: Timing, unconfirmed: Windows, missed: Windows) -> list[Gap]:
+    def start_of(window: int) -> datetime:
+        return datetime.fromtimestamp(timing.start_s(window), UTC)
+
+    both = sorted(
+        [*((*each, False) for each in unconfirmed.ranges), *((*each, True) for each in missed.ranges)]
+    )
+    return [Gap(start_of(first), start_of(end), is_missed) for first, end, is_missed in both]

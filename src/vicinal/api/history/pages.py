@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from datetime import UTC, tzinfo
@@ -37,6 +38,8 @@ PAGE_PIECES = 15_000
 """Ids times windows, or times hours, that a page covers. A page has at least one period."""
 BATCH_HOURS = 75_000
 """Ids times hours that are summed at once. Only a page of one long period has more."""
+SEARCH_S = 5.0
+"""How long one request looks for a first row, which may lie years into the range."""
 
 
 @dataclass(frozen=True)
@@ -88,6 +91,14 @@ def periods_from(node: ReadNode, step: str, zone: ZoneInfo, start_s: float) -> I
 
 async def page(node: ReadNode, query: Query) -> tuple[bytes, int | None]:
     """The first rows of the range as a fragment, and where the rest begins."""
+    until_s = time.monotonic() + SEARCH_S
+    rows, rest_s = await _first_periods(node, query)
+    while not rows and rest_s is not None and time.monotonic() < until_s:
+        rows, rest_s = await _first_periods(node, replace(query, start_s=rest_s))
+    return rows, rest_s
+
+
+async def _first_periods(node: ReadNode, query: Query) -> tuple[bytes, int | None]:
     subject, step, start_s = query.subject, query.step, query.start_s
     if start_s >= query.end_s:
         return b"", None
@@ -127,6 +138,27 @@ async def check_confirmable(node: ReadNode, query: Query) -> None:
         raise Unconfirmed(
             f"until more replicas have caught up, this can begin no earlier than {text}{other}", text
         )
+
+
+async def missed_rows(node: ReadNode, query: Query) -> Windows:
+    """The missed windows for which the answer lacks a row. A period with some windows has one."""
+    timing, published = node.site.timing, node.site.timing.window_at(query.published_s)
+    wanted = Windows.of([windows_read(node, query)]) - query.gaps
+    found = await gather(node.missed.among(cell, wanted, published) for cell in query.subject.homes)
+
+    def holds_a_period(first: int, end: int) -> bool:
+        coming = periods_from(node, query.step, query.zone, timing.start_s(first))
+        low, high = next(each for each in map(partial(windows_of, timing), coming) if each[0] >= first)
+        return high <= end or (low < end and end >= published)
+
+    missed = Windows.of(each for of_cell in found for each in of_cell.ranges)
+    return Windows.of(each for each in missed.ranges if holds_a_period(*each))
+
+
+def windows_read(node: ReadNode, query: Query) -> tuple[int, int]:
+    """Those of every period that overlaps the range."""
+    last_s = next(periods_from(node, query.step, query.zone, max(query.end_s - 0.001, 0)))[1]
+    return windows_of(node.site.timing, (int(query.start_s), last_s))
 
 
 async def _reach(node: ReadNode, cell: str, first: int) -> int:

@@ -224,6 +224,9 @@ class Coordinator:
         )
         return kept
 
+    def rebuilt_before(self, cell: str) -> int:
+        return self._catalog.site.rebuilt_before(cell)
+
     def remembered(self, cell: str, window: int, detail: bool) -> Entry | None:
         """An entry that was confirmed earlier. It may have been revised since."""
         return self._entries.get((cell, window, True)) or self._entries.get((cell, window, detail))
@@ -314,7 +317,8 @@ class Coordinator:
         if not isinstance(request, Pulse):
             if not await self._may_have_begun(cell):
                 return request.before_any()
-            await self._breaker(cell).check()
+            if not getattr(request, "hint", False):  # One replica can give that.
+                await self._breaker(cell).check()
         if isinstance(request, Heavy):
             await self.floor(cell)
         return await self._ask_replicas(cell, request, turn)

@@ -239,9 +239,9 @@ class LocalReplica:
     async def _readable(self, _: Readable) -> Windows:
         return await self._upstream.decidable(self.cell)
 
-    async def _require_caught_up(self) -> None:
-        if (await self._upstream.trusted_from()).get(self.cell, [FOREVER])[0]:
-            raise Unavailable(f"this replica of cell {self.cell} is still catching up")
+    async def _require_history(self) -> None:
+        if any(each.blank for each in (await self._upstream.status()).cells if each.cell == self.cell):
+            raise Unavailable(f"this replica of cell {self.cell} is still fetching its history")
 
     async def _pulse(self, request: Pulse) -> Mark:
         if request.heavy:
@@ -298,7 +298,7 @@ class LocalReplica:
 
     async def _serials(self, request: Serials) -> dict[int, int]:
         if request.hint:
-            await self._require_caught_up()
+            await self._require_history()
             return await self.read(lambda reader: reader.serials(request.first, request.end))
         held = await self._each(request.first, request.end, None)
         return {window: serial for window, (serial, _) in held.items()}
@@ -377,7 +377,7 @@ class LocalReplica:
         """Spans that are changing are claimed alone, and if need be window by window."""
         first_span, end_span, alone = request.first_span, request.end_span, set[int]()
         if request.hint:
-            await self._require_caught_up()
+            await self._require_history()
             return {s: state for s, state in (await self.read(BlockReader.spans)).items() if s >= first_span}
         async for _ in self.attempts():
             before, self._spans = self._spans, await self.read(lambda reader: reader.spans())

@@ -9,28 +9,31 @@ from urllib.parse import urlencode
 import msgspec
 from aiohttp import web
 
-from vicinal.api.history.gaps import gaps_in, in_time
+from vicinal.api.history.gaps import gaps_in, in_time, missed_in
 from vicinal.api.history.pages import (
     Query,
     check_confirmable,
     confirmable_part,
     floors_of,
+    missed_rows,
     page,
     periods_from,
     published_until,
     subject_of,
+    windows_read,
 )
 from vicinal.api.http.params import PARTIAL, SELECTION, STAT, flag_of, format_of, omissions_of, selection_of
 from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice, json_response
 from vicinal.api.http.streaming import send, stream
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.coordinator import gather
 from vicinal.api.query.partial import Omissions
 from vicinal.api.rollups.periods import check_length
 from vicinal.api.routes.excerpts import assemble, format_param, in_part
 from vicinal.api.rows import CityResults
 from vicinal.core import levels
-from vicinal.core.errors import InputError
+from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S
 from vicinal.core.zones import zone_of
 from vicinal.replication.trust import Windows
@@ -39,7 +42,7 @@ from vicinal.results.selection import HISTORY_STATS, Selection
 from vicinal.results.table import schema_of
 from vicinal.schema.arrow import arrow_fragment, naming_gaps, table_of_fragment, table_of_json
 from vicinal.schema.csv import csv_head, csv_rows
-from vicinal.schema.gaps import Gap, Gaps
+from vicinal.schema.gaps import Gap, Gaps, unfilled
 from vicinal.schema.limits import EXTREME_HOURS_MAX, IDS_MAX, MINIMAL, REST
 from vicinal.schema.text import one_of, time_s
 
@@ -55,7 +58,7 @@ class Page(CityResults):
     next: str | None
     """The path of the rest, if the range was too long for one answer."""
     gaps: list[Gap] = msgspec.field(default_factory=list)
-    """The periods that were skipped, since they cannot be confirmed yet."""
+    """The periods that it lacks for now."""
 
 
 async def history(scope: str | None, node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -63,13 +66,15 @@ async def history(scope: str | None, node: ReadNode, request: web.Request) -> we
     form = format_of(request, ("json", "arrow", "csv"))
     query, unavailable = await _query_of(node, request, scope, form, omissions_of(node, request, form))
     query = replace(query, gaps=await _gaps_to_skip(node, request, query, form))
-    skipped = in_time(node.site.timing, query.gaps)
     await check_confirmable(node, query)
+    skipped = in_time(node.site.timing, query.gaps, await missed_rows(node, query))
+    if skipped and (form == "csv" or request.query.get("gaps") == "refuse"):
+        raise Unavailable(unfilled(skipped))
     rows, rest_s = await page(node, query)
     if form == "csv" and rest_s is not None:
         return await stream(request, CSV, _csv_pages(node, query, rows, rest_s))
     bounds: dict[str, int | str] = {"from": rest_s or 0, "to": math.ceil(query.end_s)}
-    bounds |= {"gaps": "skip"} if skipped else {}
+    bounds |= {"gaps": "skip"} if query.gaps.ranges else {}
     rest = None if rest_s is None else request.rel_url.update_query(bounds).raw_path_qs
     if form == "json":
         more = msgspec.json.encode(
@@ -90,8 +95,9 @@ async def history(scope: str | None, node: ReadNode, request: web.Request) -> we
 
 
 async def gaps(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    cells = (cell for cell, _, _ in node.catalog.cells_over(0, FOREVER))
-    return json_response(Gaps(in_time(node.site.timing, await gaps_in(node, cells))))
+    cells = [cell for cell, _, _ in node.catalog.cells_over(0, FOREVER)]
+    unconfirmed, missed = await gather([gaps_in(node, cells), missed_in(node, cells)])
+    return json_response(Gaps(in_time(node.site.timing, unconfirmed, missed)))
 
 
 async def _gaps_to_skip(node: ReadNode, request: web.Request, query: Query, form: str) -> Windows:
@@ -101,9 +107,7 @@ async def _gaps_to_skip(node: ReadNode, request: web.Request, query: Query, form
         return Windows()
     if form == "csv":
         raise InputError("CSV cannot name the gaps that it skips; ask for json or arrow")
-    last_s = next(periods_from(node, query.step, query.zone, max(query.end_s - 0.001, 0)))[1]
-    found = await gaps_in(node, query.subject.homes)
-    return found.between(*windows_of(node.site.timing, (int(query.start_s), last_s)))
+    return (await gaps_in(node, query.subject.homes)).between(*windows_read(node, query))
 
 
 async def _query_of(
@@ -198,7 +202,12 @@ HISTORY = (
     format_param("json", "arrow", "csv"),
 )
 ROUTES = [
-    Route("/v1/gaps", gaps, "The periods that wait for a dead node, after a restart beside it", answer=Gaps),
+    Route(
+        "/v1/gaps",
+        gaps,
+        "The periods that are yet to be filled in, or that wait for a dead node",
+        answer=Gaps,
+    ),
     Route(
         "/v1/history",
         partial(history, None),

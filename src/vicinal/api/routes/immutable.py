@@ -16,6 +16,7 @@ from vicinal.api.node import ReadNode
 from vicinal.api.query.entry import Entry
 from vicinal.api.query.partial import Omissions
 from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment
+from vicinal.api.routes.windows import caught_up
 from vicinal.api.rows import Results
 from vicinal.core.timing import time_text
 from vicinal.schema.errors import NotFound, NotPublished, Superseded
@@ -64,10 +65,13 @@ async def block(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 async def _newest_of_one_plan(node: ReadNode, omissions: Omissions) -> tuple[Plan, list[Entry]]:
-    """The newest entries of the last plan whose cells have all published."""
+    """The last plan whose cells have all published, and their newest entries. If partial, one is enough."""
     for plan in reversed(node.site.plans):
-        if all(entries := (await omissions.newest_of([cell.id for cell in plan.cells])).values()):
-            return plan, list(filter(None, entries))
+        newest = await omissions.newest_of([cell.id for cell in plan.cells])
+        if all(newest.values()):
+            return plan, list(filter(None, newest.values()))
+        if omissions.allowed and (any(newest.values()) or len(newest) < len(plan.cells)):
+            return plan, await caught_up(node, omissions, newest, plan.first_window)
     raise NotPublished("no window has been published yet")
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 
 from aiohttp import web
@@ -27,12 +27,15 @@ from vicinal.api.query.entry import Entry
 from vicinal.api.query.partial import Omissions
 from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment, format_param, in_part
 from vicinal.api.rows import CityResults
-from vicinal.core.errors import InputError
-from vicinal.core.timing import SPAN, time_text
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.timing import DEADLINE_S, SPAN, time_text
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.limits import WAIT_S_MAX
 from vicinal.schema.text import number, time_s
 from vicinal.site.plan import Plan
+
+STRAGGLER_S = 5.0
+"""How long a partial read waits for a cell to publish a window that another cell has."""
 
 
 class _Wait:
@@ -111,23 +114,49 @@ def _window_at(node: ReadNode, start: str) -> int:
 async def _latest(
     node: ReadNode, omissions: Omissions, cells_of: Callable[[Plan], list[str]], detail: bool
 ) -> tuple[int, list[Entry]]:
-    """The newest window that all the chosen cells of a plan have, and each one's newest entry."""
+    """The window to serve as the latest, and those of its entries that are at hand.
+
+    A whole answer has the newest that all the chosen cells have. A partial one has the newest that any has,
+    since a reader may have been given that while the others were left out.
+    """
     for plan in reversed(node.site.plans):
-        newest = await omissions.newest_of(chosen := cells_of(plan), detail)
-        if chosen and not newest:  # Any of its windows gives the same empty answer.
-            return plan.first_window, []
-        if (cells := list(newest)) and len(entries := list(filter(None, newest.values()))) == len(cells):
-            least = min(entry.window for entry in entries)
-            ahead = [entry.cell for entry in entries if entry.window > least]
-            if all(await gather(node.reads.window(cell, least, detail) for cell in ahead)):
-                return least, entries
-            if (shared := await _newest_shared(node, cells)) is not None:
-                return shared, entries
+        newest = await omissions.newest_of(cells := cells_of(plan), detail)
+        entries = list(filter(None, newest.values()))
+        if omissions.allowed and (entries or len(newest) < len(cells)):
+            top = max([plan.first_window, *(entry.window for entry in entries)])
+            return top, await caught_up(node, omissions, newest, top, detail)
+        if cells and len(entries) == len(cells) and (shared := await _newest_shared(node, entries, detail)):
+            return shared, entries
     raise NotPublished("no window has been published yet")
 
 
-async def _newest_shared(node: ReadNode, cells: list[str]) -> int | None:
+async def caught_up(
+    node: ReadNode, omissions: Omissions, newest: dict[str, Entry | None], window: int, detail: bool = False
+) -> list[Entry]:
+    """Each cell's entry of this window or a later one. A cell that has none soon is left out."""
+    wait = _Wait(node.limits.waiters, time.monotonic() + STRAGGLER_S)
+
+    async def entry_of(cell: str) -> Entry:
+        if (entry := newest[cell]) and entry.window >= window:
+            return entry
+        due = entry.window + 1 if entry else node.site.span(cell)[0]
+        if (window - due) * node.site.timing.window_s < DEADLINE_S:
+            with suppress(NotPublished):
+                if entry := await _published(node, cell, window, detail, wait):
+                    return entry
+        start = time_text(node.site.timing.start_s(window))
+        raise Unavailable(f"cell {cell} has yet to publish the window at {start}")
+
+    return list((await omissions.each(newest, entry_of)).values())
+
+
+async def _newest_shared(node: ReadNode, newest: list[Entry], detail: bool) -> int | None:
     """The newest window that all these cells have. After an outage, one may have yet to fill its gap."""
+    least, cells = min(entry.window for entry in newest), [entry.cell for entry in newest]
+    if all(
+        await gather(node.reads.window(each.cell, least, detail) for each in newest if each.window > least)
+    ):
+        return least
     spans = await gather(map(node.reads.spans, cells))
     for span in sorted(set(spans[0]).intersection(*spans), reverse=True):
         held = await gather(node.reads.serials(cell, span * SPAN, (span + 1) * SPAN) for cell in cells)

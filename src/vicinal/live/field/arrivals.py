@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
 
 import numpy as np
+import pyarrow as pa
 
 from vicinal.client.client import Client
 from vicinal.core.arrays import Floats
@@ -69,7 +70,8 @@ class Arrivals:
     def _strike_off(self, client: Client) -> bool:
         before, first_s = len(self._awaited), min(start_s for _, _, start_s in self._awaited)
         names = list(islice(dict.fromkeys(name for name, _, _ in self._awaited), IDS_MAX))
-        rows = client.history("sensor", names, first_s, self._timing.close_s(self._last), stat="avg")
+        query = {"from": first_s, "to": self._timing.close_s(self._last), "stat": "avg"}
+        rows = pa.concat_tables(client.history_pages("sensor", names, whole=False, **query))
         for row in rows.select(["id", "kind", "window_start", "observed"]).to_pylist():
             key = row["id"], row["kind"], int(row["window_start"].timestamp())
             if row["observed"] > self._awaited.get(key, np.inf) - 1e-4:
