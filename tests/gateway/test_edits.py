@@ -114,6 +114,27 @@ def test_a_gateway_that_hears_of_an_edit_late_reports_what_one_that_knew_it_does
     assert results[0] and results[1] == results[0]
 
 
+@pytest.mark.parametrize("old", MEANS[2:4])
+@pytest.mark.parametrize("new", [SAMPLE, *MEANS[:4]])
+def test_readings_that_were_withheld_over_an_unheard_edit_go_by_it(edited, old, new):
+    terms, results = (term(-3600, old), term(60, new, high=100)), []
+    for is_late in (False, True):
+        pole = edited(*terms[: 2 - is_late], name=str(is_late))
+        pole.run(30)
+        pole.cut_power()
+        for at_s, stamp_s in stream(new, 100, 200):
+            pole.run(START + at_s + 21 - pole.true_s, online=False)
+            if at_s % 20 == 10 * (new == MEANS[0]):
+                pole.publish({"t": START + stamp_s, "v": at_s - 80})
+        pole.stop()
+        pole.cut_power()
+        pole.hear(*terms)
+        pole.prove()
+        pole.place_withheld()
+        results.append(pole.results())
+    assert len(results[0]) > 2 and results[1] == results[0]
+
+
 def test_a_mean_across_a_change_of_its_period_is_kept_by_name_and_overlaps_no_other(edited):
     pole = edited(
         term(-3600, Traits(20, ReadingType.MEAN_START)), term(50, Traits(60, ReadingType.MEAN_START))

@@ -8,6 +8,7 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from itertools import groupby
+from typing import NamedTuple
 
 import numpy as np
 
@@ -35,6 +36,14 @@ POSSIBLE_S = 1_577_836_800, 4_102_444_800
 PIECE_WORK = 5
 WINDOW_WORK = 150
 """What opening and reporting one more window takes, in the units of `FairQueue`."""
+
+
+class _Spot(NamedTuple):
+    """Where a reading is on a sheet, and what `Sheet.means` says of it."""
+
+    window: int
+    stamp: int
+    mean: tuple[int, int] | None
 
 
 def _list_at(lists: list[OpenWindows], window: int) -> OpenWindows:
@@ -225,21 +234,41 @@ class Filing:
                 if stamp == UNDATED:
                     continue
                 onward, moved = divmod(stamp + round(1000 * shift_s), window_ms) if shift_s else (0, stamp)
-                buffer = self.windows_at(to := window + onward).buffer
+                spot = _Spot(window + onward, moved, (sheet.means or {}).get(row, {}).get(stamp))
+                if not (due := spot if sheet.means is None else self._by_present_terms(name, spot, value)):
+                    continue
+                to, moved, mean = due
+                buffer = self.windows_at(to).buffer
                 if to not in allowed:
                     self.tally.add("too_old" if to < allowed.start else "too_early", name)
                 elif (place := buffer.full_rows.get(name)) is None:
                     self.tally.add("unknown_sensor", name)
                 else:
                     buffer.stamper = sheet.stampers.item(row)
-                    buffer.file(place, to, moved, value, now_s, sheet.simulated)
-                    buffer.note_mean(place, to, moved, (sheet.means or {}).get(row, {}).get(stamp))
+                    buffer.file(place, to, moved, buffer.in_range(place, value), now_s, sheet.simulated)
+                    buffer.note_mean(place, to, moved, mean)
                     if sheet.means is None and to in buffer.sheets:
                         buffer.sheets[to].means = None
                     if row in sheet.doubtful and to in buffer.sheets:
                         buffer.sheets[to].doubtful.add(place)
                     windows.add(to)
         return windows
+
+    def _by_present_terms(self, name: str, spot: _Spot, value: float) -> _Spot | None:
+        """Where a reading belongs that may have been filed before an edit was heard of. None if nowhere."""
+        if name not in self.dating.changed_s:
+            return spot
+        start_s, (later_ms, period_s) = self.timing.start_s(spot.window), spot.mean or (0, 0)
+        whole = self.dating.meanings(name, stamp_s := start_s + (spot.stamp + later_ms) / 1000).whole
+        if (spot.stamp, period_s) in [each.counted_from(start_s) for each in whole]:
+            return spot
+        if not (place := self._place_of(name, stamp_s, value, math.inf)[0]):
+            self.spool.keep_uncounted(name, stamp_s, value)
+            self.tally.add("across", name)
+            return None
+        window, stamp = divmod(round(1000 * place.filed_s), 1000 * self.timing.window_s)
+        mean = round(1000 * (stamp_s - place.filed_s)), place.period_s
+        return _Spot(window, stamp, mean if place.period_s else None)
 
     def has_place_for(
         self, name: str, window: int, stamps: Iterable[int], shift_s: float, now_s: float
@@ -377,23 +406,30 @@ class Filing:
             self.on_refusal(message, job.basis or self.clock.basis)
 
     def _file_mean(self, piece: Datagram, job: Job) -> int:
-        """Files one reading of a sensor that has given means. A stamp that may stand for two is refused."""
+        """Files one reading of a sensor that has given means."""
         name, stamp_s = self._full_name(piece.sensors[0], piece.qualified, piece.time_s), piece.time_s
-        places, cause = self._places(name, stamp_s, math.inf if job.basis else job.came_s)
-        if places and (cause or len(places) > 1):
-            held = {each: self._buffer_at(each.filed_s).held_at(name, each.filed_s) for each in places}
-            if repeated := [each for each in places if held[each] == piece.values.item()]:
-                places, cause = repeated, ""
-            elif len(places := [each for each in places if held[each] is None]) != 1:
-                cause = "across"
-        if cause:
+        place, cause = self._place_of(
+            name, stamp_s, piece.values.item(), math.inf if job.basis else job.came_s
+        )
+        if not place:
             if cause == "across":
                 self.spool.keep_uncounted(name, stamp_s, piece.values.item())
             self.tally.add(cause, piece.sensors[0])
             job.drops.setdefault((piece.sensors[0], cause), stamp_s)
             return PIECE_WORK
-        mean = (stamp_s, places[0].period_s) if places[0].period_s else None
-        return self._file_readings(replace(piece, time_s=places[0].filed_s, mean=mean), job, stamp_s)
+        mean = (stamp_s, place.period_s) if place.period_s else None
+        return self._file_readings(replace(piece, time_s=place.filed_s, mean=mean), job, stamp_s)
+
+    def _place_of(self, name: str, stamp_s: float, value: float, came_s: float) -> tuple[Place | None, str]:
+        """Its one place, or else why it has none. A stamp that may stand for two is refused."""
+        places, cause = self._places(name, stamp_s, came_s)
+        if places and (cause or len(places) > 1):
+            held = {each: self._buffer_at(each.filed_s).held_at(name, each.filed_s) for each in places}
+            if repeated := [each for each in places if held[each] == value]:
+                places, cause = repeated, ""
+            elif len(places := [each for each in places if held[each] is None]) != 1:
+                cause = "across"
+        return None if cause else places[0], cause
 
     def _buffer_at(self, time_s: float) -> ReadingBuffer:
         return self.windows_at(self.timing.window_at(time_s)).buffer

@@ -85,7 +85,7 @@ def _strays(
         for stamp, value in sheet.readings(row):
             later_ms, period_s = (sheet.means or {}).get(row, {}).get(stamp, (0, 0))
             whole = filing.dating.meanings(name, stamp_s := start_s + (stamp + later_ms) / 1000).whole
-            placed = (stamp, period_s) in [(round(1000 * (at_s - start_s)), over_s) for at_s, over_s in whole]
+            placed = (stamp, period_s) in [each.counted_from(start_s) for each in whole]
             if (
                 sheet.means is not None
                 and stamp != UNDATED

@@ -97,9 +97,7 @@ class ReadingBuffer:
         elif piece.values.size == 1 and (row := rows.get(piece.sensors[0])) is not None:
             if not math.isnan(value := piece.values.item()):
                 self.arrivals.note(row, *(piece.span_s or (piece.time_s, piece.time_s)), now_s)
-                if not self._low.item(row) <= value <= self._high.item(row):
-                    self._tally.add("impossible", piece.sensors[0])
-                    value = math.inf
+                value = self.in_range(row, value)
                 if piece.distinct:
                     self.sheets[window] = sheet = self.sheet(window)
                     sheet.bursting.add(row)
@@ -114,6 +112,13 @@ class ReadingBuffer:
         window, stamp = divmod(round(1000 * time_s), self._window_ms)
         row = self.full_rows.get(name)
         return None if row is None else dict(self.sheet(window).near(row, stamp, 0, self._period_ms)).get(0)
+
+    def in_range(self, row: int, value: float) -> float:
+        """An impossible value is named, and becomes infinite."""
+        if self._low.item(row) <= value <= self._high.item(row):
+            return value
+        self._tally.add("impossible", self.names[row])
+        return math.inf
 
     def note_mean(self, row: int, window: int, stamp: int, mean: tuple[int, int] | None) -> None:
         """Records that the reading which has just been filed is a mean, as `Sheet.means` has it."""

@@ -22,6 +22,10 @@ class Place(NamedTuple):
     filed_s: float
     period_s: int = 0
 
+    def counted_from(self, start_s: float) -> tuple[int, int]:
+        """As a sheet has it: its milliseconds after a window's start, and its period."""
+        return round(1000 * (self.filed_s - start_s)), self.period_s
+
 
 class Meanings(NamedTuple):
     """All that one stamp may stand for."""
