@@ -1,6 +1,7 @@
 """A retained message that comes again is no new reading, and a device that retains still counts."""
 
 import asyncio
+import shutil
 import time
 
 import pytest
@@ -92,7 +93,7 @@ def test_a_copy_is_known_with_no_word_from_a_bridge(tmp_path, topic):
 
 
 @needs_mosquitto
-def test_the_brokers_queue_outlasts_a_change_of_the_topic(tmp_path):
+def test_the_brokers_queue_outlasts_a_change_of_the_topic_and_a_new_disk(tmp_path):
     centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
 
     def send(broker, topic, second):
@@ -101,14 +102,18 @@ def test_the_brokers_queue_outlasts_a_change_of_the_topic(tmp_path):
     async def story(broker):
         async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/old") as core:
             await until(lambda: send(broker, "old", 0) or core.counters["readings"])
-        send(broker, "old", 1)
+        for second in range(100, 160):  # More than the broker has in flight.
+            send(broker, "old", second)
         async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/new") as core:
-            await until(lambda: core.counters["readings"] == 1)
+            await until(lambda: core.counters["readings"] == 60)
             await until(lambda: b"old" not in (core.spool.data_dir / "session").read_bytes())
             send(broker, "old", 2)
-            broker.publish("new", "the last")
-            await until(lambda: core.counters["bad_messages"])
-            assert core.counters["readings"] == 1
+            await until(lambda: broker.publish("new", "the last") or core.counters["bad_messages"])
+            assert core.counters["readings"] == 60
+        shutil.rmtree(core.spool.data_dir)
+        send(broker, "new", 3)
+        async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/new") as core:
+            await until(lambda: core.counters["readings"] == 1)
 
     with Mosquitto(tmp_path) as broker:
         uvloop.run(story(broker))

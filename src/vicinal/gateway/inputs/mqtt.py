@@ -33,7 +33,7 @@ from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
 from vicinal.gateway.inputs.retained import RetainedCopies
 from vicinal.gateway.inputs.saver import Saver
 from vicinal.gateway.inputs.settings import MqttSettings, broker_of
-from vicinal.gateway.inputs.subscription import Subscription
+from vicinal.gateway.inputs.subscription import Subscriptions
 from vicinal.gateway.intake import Taken
 from vicinal.gateway.memo import Memo
 from vicinal.site.settings import authority
@@ -67,7 +67,7 @@ class _Connection:
     """Whether its first subscription has been answered. The client's thread sets it."""
     subscribed: bool = False
     leaving: int | None = None
-    """The packet that ends the session's former subscriptions."""
+    """The packet that ends a former session's subscription."""
     open: bool = True
     stopped_s: float = -math.inf
     """For the first after a clean stop: what the broker has queued was published after this."""
@@ -91,13 +91,17 @@ class Subscriber:
     event loop, in order.
     """
 
-    def __init__(self, settings: MqttSettings, receiver: Receiver, tasks: Background) -> None:
+    def __init__(
+        self, settings: MqttSettings, receiver: Receiver, tasks: Background, former: str = ""
+    ) -> None:
+        """With a `former` topic it only takes what that one's session has queued."""
         core = receiver.core
         self._broker = broker = broker_of(settings, core.gateway)
         self._receiver, self._notices, self._loop = receiver, core.notices, asyncio.get_running_loop()
         self._settings, self._tasks = settings, tasks
-        self._probes = settings.format == "senml" or (settings.format == "json" and not settings.time)
-        """Whether a message may lack a time."""
+        self._former, self._drained = former, asyncio.Event()
+        may_lack_time = settings.format == "senml" or (settings.format == "json" and not settings.time)
+        self._probes = may_lack_time or bool(former)
         self._bridges, self._asking, self._hangups = Bridges(), False, 0
         """Whether its request for their states awaits an answer, and how often a connection ended so."""
         self._copies = RetainedCopies(core.timing.period_s)
@@ -111,8 +115,8 @@ class Subscriber:
         self._unacknowledged, self._wide = 0, False
         self._newest: Taken | None = None
         self._narrow, self._attempted, self._may_jam = asyncio.Event(), asyncio.Event(), True
-        self._subscription, self._tls = Subscription(receiver, broker), None
-        self._name = self._subscription.client_id
+        self._subscriptions, self._tls = Subscriptions(receiver, broker.topic), None
+        self._name = self._subscriptions.client_id(former or broker.topic)
         self._session = f"{boot_id()} {broker.host} {broker.port} {self._name}"
         self._stop: Memo[dict[str, float]] = Memo(
             core.spool.data_dir / receiver.own("mqtt"), dict[str, float], core.notices
@@ -188,13 +192,11 @@ class Subscriber:
 
     async def __aenter__(self) -> None:
         self._receiver.intake.keep_spares()
-        loops = [
-            self._handle_events(),
-            self._acknowledge(),
-            self._receiver.keep_taking_held(),
-            self._widen(),
-            *([self._keep_probing(), self._keep_asking()] if self._probes else []),
-        ]
+        loops = [self._handle_events(), self._acknowledge(), self._widen()]
+        loops += [self._keep_probing()] if self._probes else []
+        if not self._former:
+            loops += [self._receiver.keep_taking_held(), *map(self._drain, self._subscriptions.former)]
+            loops += [self._keep_asking()] if self._probes else []
         self._loops = [self._tasks.spawn(each) for each in loops]
         self._connect()
 
@@ -212,11 +214,16 @@ class Subscriber:
             self._room.release()
             await self._disconnect()
 
+    async def _drain(self, topic: str) -> None:
+        async with (former := Subscriber(self._settings, self._receiver, self._tasks, topic)):
+            await former._drained.wait()
+        self._subscriptions.forget(topic)
+
     def _note_stop(self) -> None:
         """The next process of this boot can then bound the age of what is queued meanwhile."""
         after_s = self._connection.freshness.published_after_s
         known = self._connection.open and math.isfinite(after_s) and not self._may_be_forwarded(elapsed_s())
-        if self._probes:
+        if self._probes and not self._former:
             self._stop.write({self._session: after_s} if known else {})
 
     async def _handle_events(self) -> None:
@@ -341,8 +348,10 @@ class Subscriber:
 
     def _answered(self, connection: _Connection, packet: int, came_s: float) -> None:
         if packet == connection.leaving:
-            self._subscription.forget_former()
+            self._subscribed(connection)
         self._in_doubt = not connection.freshness.answered(packet, came_s)
+        if connection.freshness.published_after_s >= connection.opened_s and not self._unacknowledged:
+            self._drained.set()
 
     def _pass(self, event: Callable[[], None]) -> None:
         if not self._closed:
@@ -371,7 +380,10 @@ class Subscriber:
         freshness = Freshness(elapsed_s(), flags.session_present, self._wide)
         self._connection = _Connection(freshness, elapsed_s(), self._wide, stopped_s=self._stopped_s)
         self._asking, self._hangups = False, self._hangups + self._asking
-        client.subscribe(self._broker.topic, qos=1)
+        if self._former:
+            self._connection.leaving = client.unsubscribe([self._former, STATES])[1]
+        else:
+            client.subscribe(self._broker.topic, qos=1)
         self._pass(self._attempted.set)
 
     def _on_subscribe(
@@ -389,8 +401,6 @@ class Subscriber:
             self._tell(f"refuses the topic {self._broker.topic!r}")
         elif self._drops < DROPS_MAX:
             self._pass(partial(self._notices.withdraw, self._receiver.own("broker")))
-        if not reasons[0].is_failure and self._subscription.former:
-            self._connection.leaving = client.unsubscribe(self._subscription.former)[1]
         self._pass(partial(self._subscribed, self._connection))
 
     def _on_answer(self, _client: Client, _data: Any, packet: int, *_: Any) -> None:
