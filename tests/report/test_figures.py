@@ -134,7 +134,7 @@ def test_a_sensor_that_joins_midway_is_as_if_it_had_been_unknown():
 def test_a_day_counts_only_if_the_period_has_three_quarters_of_it():
     [row], over = report_of(calendar_of(66, first=7), table_of("pm10", np.full((72, 1), 60.0)))
     assert (row["hours_measured"], row["capture_percent"], row["days_measured"]) == (59, 100, 2)
-    assert (over["EU 2026 daily"][0]["at_most"], over["EU 2026 yearly"][0]["verdict"]) == (2, "over")
+    assert (over["EU 2026 daily"][0]["at_most"], over["EU 2026 yearly"][0]["verdict"]) == (3, "over")
 
 
 def test_a_few_hours_give_no_verdict_on_days():
@@ -151,6 +151,16 @@ def test_the_hours_that_a_period_cuts_off_a_day_may_have_had_any_value():
     least = (20 * 54 + 4 * DEFAULT_KINDS.named("pm10").low) / 24
     assert (row["highest_day_at_least"], row["highest_day_at_most"]) == (pytest.approx(least), None)
     assert [over["EU 2026 daily"][0][name] for name in ("measured", "at_least", "at_most")] == [1, 0, 1]
+
+
+@pytest.mark.parametrize("kind", ["pm10", "ozone"])
+@pytest.mark.parametrize(("hours", "at_least"), [(1, 0), (14, 1), (19, 1)])
+def test_a_day_is_never_under_a_limit_for_being_cut_short(kind, hours, at_least):
+    levels = np.repeat([8.0, 300.0], [24, hours])[:, None]
+    [row], over = report_of(calendar_of(24 + hours), table_of(kind, levels))
+    daily = [rows[0] for rows in over.values() if rows[0]["statistic"] in ("day", "8h")]
+    assert daily and all(each["at_least"] == at_least and each["at_most"] >= 1 for each in daily)
+    assert row["highest_day_at_most"] is None
 
 
 def test_running_means_that_reach_back_to_unknown_hours_are_not_sure():

@@ -60,18 +60,21 @@ class Sums:
         if not np.isnan(self._stand_in):
             hours = _filled(hours, np.isnan(hours), self._stand_in)
             lowest, highest = hours.min(0), hours.max(0)
-        daily = daily_mean(day, hours)
+        daily, (running, means) = daily_mean(day, hours), self._highest_running(hours)
+        self.days += ~np.isnan(daily)
         if not np.isnan(self._stand_in) and (outside := int(day.length) - len(hours)) > 0:
-            daily = (daily * len(hours) + self._stand_in * outside) / (len(hours) + outside)
-        found = {"hour": hours, "day": daily[None], "8h": self._highest_running(day, hours)[None]}
+            daily = (hours.sum(0) + self._stand_in * outside) / (len(hours) + outside)
+            running = np.fmax(running, self._stand_in)
+        else:
+            running = np.where(means >= CAPTURE_MIN * day.length, running, np.nan)
+        found = {"hour": hours, "day": daily[None], "8h": running[None]}
         self.lowest = np.fmin(self.lowest, lowest)
         self.highest[:2] = np.fmax(self.highest[:2], [highest, daily])
-        self.days += ~np.isnan(daily)
         for at, (statistic, threshold) in enumerate(self._thresholds):
             self.over[at] += _count(found[statistic] > threshold)
 
-    def _highest_running(self, day: Day, hours: Floats) -> Floats:
-        """The highest of the 8-hour means that end in the day, if it has enough of them."""
+    def _highest_running(self, hours: Floats) -> tuple[Floats, Ints]:
+        """The highest of the 8-hour means that end in these hours, and their number."""
         hours = np.concatenate([self._before, hours])
         self._before = hours[-len(self._before) :]
         values, present = _without_gaps(hours)
@@ -82,7 +85,7 @@ class Sums:
         with np.errstate(invalid="ignore"):
             highest = np.fmax.reduce(_filled(total / count, ~enough, np.nan))
         self.highest[2] = np.fmax(self.highest[2], highest)
-        return np.where(_count(enough) >= CAPTURE_MIN * day.length, highest, np.nan)
+        return highest, _count(enough)
 
 
 def daily_mean(day: Day, hours: Floats) -> Floats:
