@@ -70,7 +70,7 @@ def test_a_lasting_answer_ends_before_the_store_can_vouch_for_anything_newer(tmp
         replica.holds = lambda claim: store.digest(claim.first, claim.end) == claim.digest
         cells = {"c": SimpleNamespace(replica=replica)}
         node = ReadProcess(
-            [], cells, Background(), None, None, None, lambda _: None, lambda _: True, None, None
+            [], cells, Background(), None, None, None, lambda _: None, lambda _: True, None, None, None
         )
         with _pipe() as (theirs, node._withdrawals):
             answers = LastingAnswers(theirs)

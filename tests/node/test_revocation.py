@@ -1,19 +1,25 @@
 """Real nodes, each on its own bundle, and a reader whose token has been revoked."""
 
 import shutil
+import time
 import urllib.error
 import urllib.request
+from unittest import mock
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
-from tests.node.tier import Tier, until
+from tests.node.tier import Tier, status_of, until
 from tests.site.cities import vicinal
+from vicinal.cli.commands import credentials
 from vicinal.client import Client
 from vicinal.client.survey import survey
+from vicinal.site.auth.credentials import revoke as revoke_in_folder
 from vicinal.site.auth.grants import read_signed
 from vicinal.site.auth.tokens import Role, node_token, reader_token
 from vicinal.site.provisioning.bundle import bundle
+from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
 
@@ -59,7 +65,7 @@ def tier(tmp_path):
 def revoke(tier):
     """It fails, since n3 is down."""
     vicinal("credentials", "revoke", tier.site.path, "--reader", "leaver", code=1)
-    until(lambda: tier.answer("n1", tier.leaver) == 401)
+    assert tier.answer("n1", tier.leaver) == 401
 
 
 def test_a_node_that_cannot_save_a_revocation_obeys_it(tier):
@@ -114,3 +120,48 @@ def test_an_old_copy_of_the_folder_does_not_list_a_revoked_holder(tier):
     copy = shutil.copytree(tier.site.path, tier.root / "copy")
     revoke(tier)
     assert "leaver" not in vicinal("credentials", "list", copy)
+
+
+def test_a_node_confirms_no_revocation_that_its_read_process_lacks(tier):
+    for process in psutil.Process(tier.processes["n2"].pid).children(recursive=True):
+        process.suspend()
+    assert "In force on n1. " in vicinal(
+        "credentials", "revoke", tier.site.path, "--reader", "leaver", code=1
+    )
+
+
+def test_an_old_copy_of_the_folder_misses_no_added_node(tier):
+    old = shutil.copytree(tier.site.path, tier.root / "old")
+    tier.start("n3")
+    until(lambda: status_of(f"{tier.site.reader_urls()[2]}/safe-to-stop")[0] == 200)
+    vicinal("apply", tier.site.path, "--add-spare", *loopback_addresses(1))
+    assert "n4 may admit" in vicinal("credentials", "revoke", old, "--reader", "leaver", code=1)
+
+
+def test_an_overlap_is_dated_by_the_nodes_time(tier):
+    with Client.for_site(tier.site.path) as client:
+        until(lambda: client.status()["clock_agreed"])
+    before_s = time.time()
+    with mock.patch("time.time", return_value=before_s + 30 * 86_400):
+        credentials.rotate(tier.site.path, reader="leaver", overlap_hours=1)
+    (until_s,) = filter(None, (grant.until_s for grant in read_signed(tier.site.path).merged.held))
+    assert before_s - 2 < until_s - 3600 < time.time() + 2
+
+
+def test_status_finds_an_undelivered_revocation_although_the_nodes_know_of_more(tier):
+    old = Site.open(shutil.copytree(tier.site.path, tier.root / "old"))
+    for gateway in list(tier.files)[:2]:
+        vicinal("credentials", "revoke", tier.site.path, "--gateway", gateway, code=1)
+    revoke_in_folder(old, Role.READER, "leaver")
+    assert "n1: it still admits a credential" in vicinal("status", old.path, code=1)
+
+
+def test_a_node_with_a_slow_clock_admits_no_token_whose_overlap_has_ended(tier, monkeypatch):
+    vicinal("credentials", "rotate", tier.site.path, "--reader", "leaver", "--overlap-hours", 1e-6)
+    tier.kill()
+    tier.start("n1")
+    (tier.root / "sitecustomize.py").write_text("import time\ntime.time = lambda t=time.time: t() - 7200\n")
+    monkeypatch.setenv("PYTHONPATH", str(tier.root), prepend=":")
+    tier.start("n2")
+    until(lambda: tier.answer("n2", (tier.site.path / "readers/leaver.token").read_text().strip()) == 200)
+    assert tier.answer("n2", tier.leaver) in (401, 503)

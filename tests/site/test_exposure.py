@@ -14,7 +14,7 @@ from vicinal.gateway.inputs.settings import MqttSettings, broker_of, read_inputs
 from vicinal.node import node
 from vicinal.site import paths
 from vicinal.site.auth import credentials
-from vicinal.site.auth.tokens import Access, Role, node_token
+from vicinal.site.auth.tokens import Access, Role, node_token, reader_token
 from vicinal.site.provisioning.bundle import bundle, bundle_gateways
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
@@ -163,6 +163,20 @@ def test_only_a_token_lets_a_page_from_elsewhere_read_a_loopback_site(tmp_path, 
                     assert response.getheader("Access-Control-Allow-Origin") == allowed
         with rig.open("/v1/districts", headers={"Origin": rig.url("n2")}) as response:
             assert response.getheader("Access-Control-Allow-Origin") == (allowed or rig.url("n2"))
+
+
+@pytest.mark.parametrize("secure", [False, True])
+def test_a_site_with_no_token_is_served_under_no_name_that_a_stranger_could_own(tmp_path, secure):
+    def statuses(host):
+        headers = {"Host": host, "Authorization": f"Bearer {reader_token(rig.site.path)}"}
+        return {rig.raw(path, headers=headers)[0] for path in ("/v1/sensors", "/v1/sensors/s9")}
+
+    with Rig(tmp_path / "site", secure=secure) as rig:
+        rig.publish(rig.site.settings.timing.window_at(time.time()) - 1)
+        for host in ("other.invalid:80", "127.0.0.1.other.invalid", "localhost.other.invalid", "other."):
+            assert statuses(host) == {200 if secure else 403}, host
+        for host in ("localhost", "LOCALHOST:80", "127.0.0.2:80", "[::1]:80", "map.localhost", "n1"):
+            assert statuses(host) == {200}, host
 
 
 def test_a_reader_refuses_a_revoked_nodes_certificate(tmp_path):

@@ -2,6 +2,7 @@
 
 import shutil
 from random import Random
+from unittest import mock
 
 import msgspec
 import pytest
@@ -140,3 +141,27 @@ def test_an_old_copy_bundles_no_replaced_token(site, role, name):
     shutil.copy(site.path / "credentials.json", old.path)
     with pytest.raises(InputError, match=f"lacks the present token of {role} {name};"):
         bundle(old, role, name, old.path.with_name("out"))
+
+
+@pytest.mark.parametrize("readmitted", [False, True])
+def test_a_revocation_ends_a_token_that_its_copy_of_the_folder_did_not_know(site, readmitted):
+    add(site, "press")
+    if readmitted:
+        credentials.revoke(site, Role.READER, "press")
+    old = copy_of(site, "old")
+    [path] = credentials.rotate(site, Role.READER, "press", 3600)
+    node, newer = node_of(site, "n1"), f"Bearer {path.read_text().strip()}"
+    credentials.revoke(old, Role.READER, "press")
+    node.adopt(file_of(old))
+    assert not node.reader(newer)
+    [path] = credentials.rotate(old, Role.READER, "press", 0)
+    node.adopt(file_of(old))
+    assert node.reader(f"Bearer {path.read_text().strip()}") and not node.reader(newer)
+
+
+def test_a_fast_clock_on_the_operators_machine_ends_nobodys_overlap(site):
+    token = add(site, "press")
+    credentials.rotate(site, Role.READER, "press", 3600)
+    with mock.patch("time.time", return_value=4e9):
+        add(site, "other")
+    assert node_of(site, "n1").reader(token)

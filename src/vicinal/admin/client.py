@@ -136,21 +136,3 @@ def run_locked(
                 await change(client)
 
     asyncio.run(run())
-
-
-def fetch_credentials(site: Site) -> None:
-    async def fetch() -> None:
-        async with connected(site) as client:
-            await client.fetch_credentials()
-
-    asyncio.run(fetch())
-
-
-def send_credentials(site: Site) -> list[str]:
-    """Sends the folder's credentials. Returns the nodes that now have them, or newer ones."""
-
-    async def send() -> list[str]:
-        async with connected(site) as client:
-            return await client.send_credentials()
-
-    return asyncio.run(send())

@@ -135,9 +135,9 @@ async def fetch(client: AdminClient, acceptors: dict[str, AcceptorState], folder
             site.extend([Configuration.read(write_packed(folder, packed.plan), site.newest)])
 
 
-async def peek(client: AdminClient) -> list[str]:
+async def peek(client: AdminClient, names: list[str] | None = None) -> list[str]:
     """Adds the headers that only the nodes have, and leaves the folder as it is. Returns who answered."""
-    acceptors = await client.call_all(AskAcceptor(False))
+    acceptors = await client.call_all(AskAcceptor(False), names)
     with tempfile.TemporaryDirectory() as scratch:
         await fetch(client, acceptors, Path(scratch))
     return list(acceptors)

@@ -173,13 +173,14 @@ class ReadNode:
         return self.access.reader(authorization) or self.access.node(authorization)
 
     def require_credentials(self, authorization: str | None = None) -> None:
-        """Raises `Unavailable` while it may have missed a revocation, but not to the node's own bundle."""
-        if not (
-            self.access.confirmed
-            or self.site.settings.public_reads
-            or self.access.node(authorization, self.name)
-        ):
+        """Raises `Unavailable` if the token may have ended unknown to it. Its own bundle needs no peer."""
+        access = self.access
+        if (access.confirmed and access.clock_agreed) or self.site.settings.public_reads:
+            return
+        if not (access.confirmed or access.node(authorization, self.name)):
             raise Unavailable(f"no peer has confirmed the credentials of {self.name} since it started")
+        if not access.clock_agreed and access.is_rotated(authorization):
+            raise Unavailable(f"{self.name} has no agreed time, and this token was rotated; use the new one")
 
     def remember(self, key: Hashable, fragment: bytes) -> bytes:
         self.rendered[key] = fragment

@@ -101,6 +101,7 @@ class Node:
             on_configuration=self._take_up,
             on_vote=lambda: self._reads.withdraw(),
             on_credentials=lambda: self._reads.credentials_changed.fire(),
+            until_credentials_obeyed=lambda: self._reads.until_credentials_obeyed(),
         )
         self._member = member = Member(self._context, access, self._cells, listeners)
         self._archiving = Archiving(self._context, member.retention)
@@ -140,6 +141,7 @@ class Node:
             member.is_steady,
             self._stop_safety.obstacles,
             lambda: self._notifier.stoppages.known(),
+            lambda: self._clock.now_s(monotonic_s()),
         )
         self._notifier: Notifier = Notifier(
             site,

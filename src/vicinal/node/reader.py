@@ -78,6 +78,7 @@ class ParentUpstream:
             f"node {node}", msgspec.msgpack.Decoder(reader.ToReader), self._from_parent
         )
         self.access = access = Access(site.path, data_dir, confirmed=site.is_alone(node))
+        access.clock_agreed = False
         self._background = Background()
         self._quick, self._bulk = (Mesh(site, node, access, self._background) for _ in range(2))
         self._listeners: list[asyncio.Queue[tuple[str, int, int]]] = []
@@ -183,6 +184,7 @@ class ParentUpstream:
         if isinstance(message, reader.Credentials):
             if message.data:
                 self.access.adopt(message.data)
+            self.access.clock_agreed = message.clock_agreed
             offset_s = message.now_s - time.monotonic()
             self.access.confirmed, self.access.now_s = message.confirmed, lambda: time.monotonic() + offset_s
             return Done()

@@ -50,6 +50,7 @@ class ReadProcess:
         may_last: Callable[[int], bool],
         obstacles: Callable[[], Awaitable[list[str]]],
         stoppages: Callable[[], Awaitable[list[Stoppage]]],
+        agreed_s: Callable[[], float | None],
     ) -> None:
         """`check_plan` refuses an asker who knows too few plans. Every answer is checked once it is made.
 
@@ -58,7 +59,10 @@ class ReadProcess:
         self._arguments = arguments
         self._cells = cells
         self._access = access
-        self.credentials_changed = Signal()
+        self._agreed_s = agreed_s
+        self.credentials_changed, self._credentials_shared = Signal(), Signal()
+        self._revision_obeyed: int | None = None
+        """Of the credentials by which the read process may admit readers. None if there is no process."""
         self._status = status
         self._submit = submit
         self._check_plan = check_plan
@@ -78,14 +82,14 @@ class ReadProcess:
             )
             try:
                 with _pipe() as (theirs, self._withdrawals):
-                    arguments = [*self._arguments, str(theirs)]
+                    arguments, self._revision_obeyed = [*self._arguments, str(theirs)], self._access.revision
                     try:
                         async with child(
                             "vicinal.node.reader", arguments, self._connection, 0, [theirs], ALLOCATORS
                         ):
                             await together(self._connection.closed.wait(), self._share(self._connection))
                     finally:
-                        self._withdrawals = self.listening_since_s = None
+                        self._withdrawals = self.listening_since_s = self._revision_obeyed = None
                 log.error("the read process stopped; starting it again")
             except OSError as error:
                 log.error("cannot start the read process: %s", error)
@@ -97,11 +101,22 @@ class ReadProcess:
         while True:
             state = access.revision, access.confirmed
             data = None if access.revision == shared[0] else access.data
+            view = asks.Credentials(data, access.confirmed, access.now_s(), self._agreed_s() is not None)
             with suppress(Unavailable):
-                await connection.call(asks.Credentials(data, access.confirmed, access.now_s()), HINT_S)
-                shared = state
+                await connection.call(view, HINT_S)
+                shared, self._revision_obeyed = state, state[0]
+                self._credentials_shared.fire()
             if state == (access.revision, access.confirmed):
                 await self.credentials_changed.wait(until_tick_s(RELOAD_S))
+
+    async def until_credentials_obeyed(self) -> None:
+        """Returns once the read process admits nobody whom this one refuses."""
+        until_s = monotonic_s() + HINT_S
+        self.credentials_changed.fire()
+        while self._revision_obeyed not in (None, self._access.revision):
+            if monotonic_s() > until_s:
+                raise Unavailable("the read process has yet to take up the credentials")
+            await self._credentials_shared.wait(RELOAD_S)
 
     async def drain(self, limit_s: float) -> None:
         """Closes the readers' port, and waits for the reads in progress."""

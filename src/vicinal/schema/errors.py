@@ -7,6 +7,10 @@ class Unauthorized(InputError):
     """The request carries no valid token."""
 
 
+class Forbidden(InputError):
+    """The request names a host under which the site is not served."""
+
+
 class NotFound(InputError):
     """No plan has ever held this id."""
 
@@ -47,6 +51,7 @@ class DamagedWindow(Damaged):
 REFUSALS: dict[type[VicinalError], tuple[int, str]] = {
     InputError: (400, "bad_request"),
     Unauthorized: (401, "unauthorized"),
+    Forbidden: (403, "forbidden"),
     NotFound: (404, "not_found"),
     NotPublished: (404, "not_published"),
     Superseded: (410, "superseded"),

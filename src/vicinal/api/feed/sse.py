@@ -181,8 +181,9 @@ class _Feed:
         task = asyncio.create_task(work)
         try:
             while True:
+                done, _ = await asyncio.wait([task], timeout=HEARTBEAT_S)
                 self._check_unchanged()
-                if (await asyncio.wait([task], timeout=HEARTBEAT_S))[0]:
+                if done:
                     return task.result()
                 await self._heartbeat()
         finally:

@@ -39,6 +39,7 @@ class Read(NamedTuple):
     query: tuple[str | None, ...]
     """The `SELECTORS`."""
     authorization: str
+    host: str
     last: bool
     """The reader has asked to close the connection afterwards."""
 
@@ -50,7 +51,7 @@ def parse(head: bytes) -> Read | None:
 def admit(node: ReadNode, read: Read, address: str) -> bytes | None:
     """Takes a place among `limits.requests`, or else returns the refusal."""
     try:
-        middleware.admit(node, read.authorization, address)
+        middleware.admit(node, read.authorization, address, read.host)
         node.limits.requests.__enter__()
     except VicinalError as error:
         return _refuse(node, read, error, 0.0)
@@ -130,12 +131,12 @@ def _parse(head: bytes) -> Read | None:
 
 
 @lru_cache(maxsize=256)
-def _headers(lines: bytes) -> tuple[str, bool] | None:
-    """The authorization, and whether the connection is to close. None unless the headers are plain."""
+def _headers(lines: bytes) -> tuple[str, str, bool] | None:
+    """The authorization, the host, and whether the connection is to close. None unless they are plain."""
     fields = [line.split(": ", 1) for line in lines.decode().splitlines()]
     headers = {name.lower(): value.strip() for name, value in fields}
     connection = headers.get("connection", "keep-alive").lower()
     plain = len(headers) == len(fields) and "host" in headers and UNUSUAL.isdisjoint(headers)
     if not plain or CSV in headers.get("accept", "") or connection not in ("keep-alive", "close"):
         return None
-    return headers.get("authorization", ""), connection == "close"
+    return headers.get("authorization", ""), headers["host"], connection == "close"

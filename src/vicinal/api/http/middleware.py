@@ -5,6 +5,7 @@ import logging
 import re
 import time
 from collections.abc import Awaitable, Callable
+from functools import lru_cache
 
 from aiohttp import web
 
@@ -12,7 +13,7 @@ from vicinal.api.http.params import CONFIDENCE
 from vicinal.api.http.routing import Route, json_response
 from vicinal.api.node import ReadNode
 from vicinal.core.errors import InputError, VicinalError
-from vicinal.schema.errors import Unauthorized, Unconfirmed, refusal_of
+from vicinal.schema.errors import Forbidden, Unauthorized, Unconfirmed, refusal_of
 from vicinal.site.auth.tokens import Role
 
 GONE = 499
@@ -56,19 +57,33 @@ async def _answer(
 ) -> web.StreamResponse:
     if route.public:
         return await route.handler(node, request)
-    admit(node, request.headers.get("Authorization", ""), request.remote or "")
+    headers = request.headers
+    admit(node, headers.get("Authorization", ""), request.remote or "", headers.get("Host", ""))
     if request.query_string:
         _check_names(request, repeatable)
     with node.limits.requests:
         return await route.handler(node, request)
 
 
-def admit(node: ReadNode, authorization: str, address: str) -> None:
+def admit(node: ReadNode, authorization: str, address: str, host: str) -> None:
+    if _is_domain(host) and node.site.settings.is_private_trial():
+        raise Forbidden(
+            f"this site needs no token, so it is not served under the name {host[:100]!r}; "
+            "to publish it through a proxy, add open_to_all = true as the first line of site.toml"
+        )
     if authorization:
         node.require_credentials(authorization)
     if not node.admits(authorization):
         raise Unauthorized(node.access.refusal(Role.READER, authorization))
     node.limits.admit(address if node.site.settings.public_reads else authorization.split()[-1])
+
+
+@lru_cache(maxsize=8)
+def _is_domain(host: str) -> bool:
+    """Whether a stranger could own this name, and so point a page's own origin here (DNS rebinding)."""
+    return not re.fullmatch(
+        r"([\w-]*|[0-9.]+|\[[0-9a-f:.]+\]|([\w-]+\.)*localhost\.?)(:[0-9]*)?", host.lower()
+    )
 
 
 def refusal_for(error: Exception, what: str) -> web.Response:

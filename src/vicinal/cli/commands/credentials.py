@@ -22,9 +22,8 @@ def list_(site: SiteArgument) -> None:
     from vicinal.site.settings import read_settings
 
     read_settings(site)
-    if (site / paths.AUTHORITY_KEY).exists():
-        _fetched(site)
-    grants = read_grants(site)
+    now_s = _fetched(site)[1] if (site / paths.AUTHORITY_KEY).exists() else None
+    grants = read_grants(site, now_s)
     for role, name, until_s in sorted({(grant.role, grant.name, grant.until_s or 0) for grant in grants}):
         state = f"old, until {time_text(until_s)}" if until_s else "current"
         print(f"{role}\t{name if name.isprintable() else repr(name)}\t{state}")
@@ -35,7 +34,7 @@ def add(site: SiteArgument, reader: Annotated[str, typer.Option(metavar="NAME", 
     """Give a new reader a token of its own."""
     from vicinal.site.auth.credentials import add_reader
 
-    print(f"The token is in {add_reader(_fetched(site), reader)}.")
+    print(f"The token is in {add_reader(_fetched(site)[0], reader)}.")
     _send(site)
 
 
@@ -53,11 +52,14 @@ def rotate(
     from vicinal.site.auth import credentials
 
     role, name = one_holder(gateway, reader, node)
-    written = credentials.rotate(_fetched(site), role, name, overlap_hours * 3600)
+    opened, now_s = _fetched(site)
+    written = credentials.rotate(opened, role, name, overlap_hours * 3600, now_s)
     ends = f"ends in {overlap_hours:g} hours" if overlap_hours else "ends now"
     print(f"Wrote {' and '.join(map(str, written))}. Any old credential {ends}.")
+    if overlap_hours and now_s is None:
+        print("The nodes gave no time, so that goes by this machine's clock. See `vicinal credentials list`.")
     print(f"Give the {role} its new bundle.")
-    _send(site, not overlap_hours, node)
+    _send(site, (role, name), must_reach_all=not overlap_hours)
 
 
 @command.command()
@@ -72,33 +74,32 @@ def revoke(
     from vicinal.site.auth import credentials
 
     role, name = one_holder(gateway, reader, node)
-    credentials.revoke(_fetched(site), role, name, only_old=old)
+    credentials.revoke(_fetched(site)[0], role, name, only_old=old)
     print(f"Revoked {'the old' if old else 'all'} credentials of {role} {name!r}.")
     if node:
         print("Renew the bundles of the other nodes and of readers, which still trust its certificate.")
-    _send(site, True, node)
+    _send(site, (role, name), must_reach_all=True)
 
 
-def _fetched(site: Path) -> "Site":
-    """The site, with any credentials that the nodes have and this folder lacks."""
-    from vicinal.admin.client import fetch_credentials
+def _fetched(site: Path) -> "tuple[Site, float | None]":
+    """The site, with any credentials that the nodes have and this folder lacks, and the nodes' time."""
+    from vicinal.admin.credentials import fetch
     from vicinal.site.site import Site
 
-    fetch_credentials(opened := Site.open(site))
-    return opened
+    return Site.open(site), fetch(site)
 
 
-def _send(site: Path, must_reach_all: bool = False, holder: str | None = None) -> None:
+def _send(site: Path, holder: tuple[str, str] | None = None, must_reach_all: bool = False) -> None:
     """Neither a revoked node nor the `holder` of a changed certificate need be reached."""
-    from vicinal.admin.client import send_credentials
+    from vicinal.admin.credentials import send
     from vicinal.site import paths
-    from vicinal.site.auth.grants import Role
-    from vicinal.site.provisioning.bundle import holders
-    from vicinal.site.site import Site
+    from vicinal.site.auth.grants import Role, read_signed
 
-    opened = Site.open(site)
-    told, needed = send_credentials(opened), holders(opened, Role.NODE) - {holder, *opened.gone}
-    absent = [node.name for node in opened.settings.nodes if node.name in needed and node.name not in told]
+    def held() -> set[str]:
+        return {grant.proof for grant in read_signed(site).merged.held if (grant.role, grant.name) == holder}
+
+    meant, (told, absent) = held(), send(site)
+    absent = [name for name in absent if (Role.NODE, name) != holder]
     if not told:
         print(f"No node answered. Once one runs, run `vicinal apply`, or copy {site / paths.GRANTS} to it.")
     else:
@@ -110,5 +111,10 @@ def _send(site: Path, must_reach_all: bool = False, holder: str | None = None) -
         print(
             f"Until then {', '.join(absent)} may admit the old credential. Run `vicinal apply` once "
             "they answer, and check with `vicinal status`."
+        )
+        raise typer.Exit(1)
+    if must_reach_all and held() - meant:
+        print(
+            "A node has a further credential of this holder, from another copy of the folder. Run this again."
         )
         raise typer.Exit(1)

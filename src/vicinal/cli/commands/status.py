@@ -1,5 +1,6 @@
 """`vicinal status`"""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -18,14 +19,26 @@ def command(
     from vicinal.cli.console import show
     from vicinal.client import Client
     from vicinal.client.display import display
-    from vicinal.client.survey import survey
+    from vicinal.client.survey import Survey, survey
     from vicinal.site import paths
     from vicinal.site.auth.grants import read_signed
     from vicinal.site.settings import read_settings
 
-    with Client.for_site(site) as client:
-        endings = read_signed(site).merged.endings() if (site / paths.GRANTS).exists() else None
-        found = survey(client.transport, [node.name for node in read_settings(site).nodes], endings)
+    def ask() -> tuple[Survey, bool]:
+        """With whether a node knows of more endings than the folder. It may still lack one of those."""
+        with Client.for_site(site) as client:
+            ours = read_signed(site).merged.endings() if (site / paths.GRANTS).exists() else None
+            found = survey(client.transport, [node.name for node in read_settings(site).nodes], ours)
+        theirs = (node.status.endings for node in found.nodes if node.status)
+        return found, any(ours and each and each[0] > ours[0] for each in theirs)
+
+    found, behind = ask()
+    if behind and (site / paths.AUTHORITY_KEY).exists():
+        from vicinal.admin.credentials import fetch
+
+        with suppress(OSError):  # The folder may be read-only.
+            fetch(site)
+            found, _ = ask()
     if json:
         print(msgspec.json.encode(found).decode())
     else:

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
 
 from vicinal.aio import monotonic_s, together
@@ -41,6 +41,8 @@ class Listeners(NamedTuple):
     on_vote: Callable[[], None] = lambda: None
     """Called before this node tells anyone of a fence, or of a vote on a configuration."""
     on_credentials: Callable[[], None] = lambda: None
+    until_credentials_obeyed: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+    """Returns once every process of the node goes by its credentials."""
 
 
 class Member:
@@ -90,6 +92,7 @@ class Member:
                 return self._news(revision, for_operator=not asker)
             case Grants(data):
                 await self.credentials.adopt(data, confirms=True)
+                await self._listeners.until_credentials_obeyed()
             case Learn(attempt, packed, written_off):
                 await self.chain.protocol.learn(attempt, packed)
                 if not packed:

@@ -123,6 +123,7 @@ class Credentials(Message, frozen=True, tag="Credentials"):
     """The credentials in force, unless the read process has had them."""
     confirmed: bool
     now_s: float
+    clock_agreed: bool
 
 
 Ask = (

@@ -29,14 +29,17 @@ def add_reader(site: Site, name: str) -> Path:
         return _issue(site, Role.READER, name, grants)[0]
 
 
-def rotate(site: Site, role: Role, name: str, overlap_s: float) -> list[Path]:
-    """Issues a new credential, even after a revocation. Returns the files that its holder needs."""
+def rotate(site: Site, role: Role, name: str, overlap_s: float, now_s: float | None = None) -> list[Path]:
+    """Issues a new credential, even after a revocation. Returns the files that its holder needs.
+
+    `now_s` is the nodes' time. Without it, the overlap is dated by this machine's clock.
+    """
     if not (math.isfinite(overlap_s) and overlap_s >= 0):
         raise InputError("the overlap must be zero or more")
-    with editing(site) as grants:
+    with editing(site, now_s) as grants:
         if role is Role.READER:
             _require([*grants, *read_signed(site.path).merged.ended], role, name)
-        until_s = time.time() + overlap_s
+        until_s = (now_s or time.time()) + overlap_s
         old = [
             msgspec.structs.replace(grant, until_s=min(grant.until_s or until_s, until_s))
             for grant in grants
@@ -53,17 +56,20 @@ def revoke(site: Site, role: Role, name: str, only_old: bool = False) -> None:
     with editing(site) as grants:
         _require([*grants, *read_signed(site.path).merged.ended], role, name)
         kept = [g for g in grants if not _is_of(g, role, name) or (only_old and g.until_s is None)]
-        write_grants(site.path, kept, [] if only_old else [g for g in grants if _is_of(g, role, name)])
+        write_grants(site.path, kept, None if only_old else (role, name))
         if role is Role.READER and not only_old:
             paths.reader_file(site.path, name).unlink(missing_ok=True)
 
 
 @contextmanager
-def editing(site: Site) -> Iterator[list[Grant]]:
-    """Locks the operator's credentials, and yields those that still hold. It refuses a node's copy."""
+def editing(site: Site, now_s: float | None = None) -> Iterator[list[Grant]]:
+    """Locks the operator's credentials, and yields those that still hold. It refuses a node's copy.
+
+    Only the nodes' time, `now_s`, ends an overlap for good.
+    """
     require_authority(site)
     with lock_folder(site.path / paths.NODES):
-        yield read_grants(site.path)
+        yield read_grants(site.path, now_s or 0.0)
 
 
 def require_authority(site: Site) -> None:

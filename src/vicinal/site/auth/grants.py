@@ -2,11 +2,13 @@
 
 A list names the credentials that have ended as well as those that hold, so any two merge without reviving
 one (a two-phase set). A list that was edited from an old copy of the site's folder thus only adds to what
-the nodes know. `credentials.json` has one list a line: more than one only until the operator next signs.
+the nodes know. A revocation also ends whatever its holder was issued in a copy that did not know of it.
+`credentials.json` has one list a line: more than one only until the operator next signs.
 """
 
 import hashlib
 import math
+import secrets
 import time
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
@@ -117,9 +119,10 @@ def read_signed(site_path: Path) -> Signed:
     return Signed().joined((site_path / paths.GRANTS).read_bytes(), site_path / paths.GRANTS, site_path)
 
 
-def read_grants(site_path: Path) -> list[Grant]:
-    """The grants that hold by this machine's clock."""
-    return [grant for grant in read_signed(site_path).merged.held if grant.holds(time.time())]
+def read_grants(site_path: Path, now_s: float | None = None) -> list[Grant]:
+    """The grants that hold at that time, or by this machine's clock."""
+    now_s = time.time() if now_s is None else now_s
+    return [grant for grant in read_signed(site_path).merged.held if grant.holds(now_s)]
 
 
 def revoked_certificates(site_path: Path) -> frozenset[str]:
@@ -133,8 +136,8 @@ def revoked_certificates(site_path: Path) -> frozenset[str]:
     return frozenset(GrantList(ended=merged.ended + past).revoked_serials())
 
 
-def write_grants(site_path: Path, grants: Iterable[Grant], revoked: Collection[Grant] = ()) -> None:
-    """Signs and stores the grants. The folder's other credentials end, and some are marked `revoked`."""
+def write_grants(site_path: Path, grants: Iterable[Grant], revoked: tuple[Role, str] | None = None) -> None:
+    """Signs and stores the grants. The folder's other credentials end, and a `revoked` holder is shut out."""
     from vicinal.site.auth.ca import Authority
 
     earlier, held = Signed(), tuple(grants)
@@ -142,10 +145,12 @@ def write_grants(site_path: Path, grants: Iterable[Grant], revoked: Collection[G
         earlier = read_signed(site_path)
     kept = {grant.proof for grant in held}
     dropped = [
-        Grant(g.role, g.name, g.proof, revoked=g in revoked)
+        Grant(g.role, g.name, g.proof, revoked=(g.role, g.name) == revoked)
         for g in earlier.merged.held
         if g.proof not in kept
     ]
+    if revoked:  # An ending of its own, which no list from before this revocation can have.
+        dropped.append(Grant(*revoked, secrets.token_hex(32), revoked=True))
     contents = GrantList(held, (*earlier.merged.ended, *dropped), earlier.merged.base)
     sign = Authority.load(site_path).sign
     if serials := contents.revoked_serials():
@@ -166,8 +171,21 @@ def _merged(lists: Collection[GrantList]) -> GrantList:
     }
     grants = [grant for each in lists for grant in each.held]
     earliest = {g.proof: g for g in sorted(grants, key=lambda g: g.until_s or math.inf, reverse=True)}
+    for proof in _overruled(lists, ended) & listed:
+        ended[proof] = Grant(earliest[proof].role, earliest[proof].name, proof)
     held = tuple(earliest[proof] for proof in sorted(listed - ended.keys()))
     return GrantList(held, tuple(ended[proof] for proof in sorted(ended)), base)
+
+
+def _overruled(lists: Collection[GrantList], ended: Mapping[str, Grant]) -> set[str]:
+    """The credentials that are held only by lists which lack some revocation of their holder."""
+    revocations = {grant for grant in ended.values() if grant.revoked}
+    unaware, aware = set[str](), set[str]()
+    for each in lists:
+        shut_out = {(g.role, g.name) for g in revocations.difference(each.ended)}
+        for grant in each.held:
+            (unaware if (grant.role, grant.name) in shut_out else aware).add(grant.proof)
+    return unaware - aware - ended.keys()
 
 
 def _decode(data: bytes, source: Path, site_path: Path) -> tuple[int, GrantList]:

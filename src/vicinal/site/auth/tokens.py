@@ -65,6 +65,8 @@ class Access:
         self._learned = data_dir / paths.LEARNED / paths.GRANTS if data_dir else None
         self.now_s = now_s
         """The clock by which an overlap ends."""
+        self.clock_agreed = True
+        """False in a read process while no other clock bears `now_s` out."""
         self.confirmed = confirmed
         """False on a node that has peers, until one of them or the operator has shown its own list."""
         self._signed = Signed()
@@ -114,6 +116,10 @@ class Access:
         holder = self._holder(Role.NODE, bearer_proof(authorization))
         return holder is not None and name in (None, holder)
 
+    def is_rotated(self, authorization: str | None) -> bool:
+        """Whether this header's token has a time at which it ends."""
+        return bool((grant := self._grants.get(bearer_proof(authorization))) and grant.until_s)
+
     def refusal(self, role: Role, authorization: str | None) -> str:
         """Why this header is not admitted in that role."""
         proof = bearer_proof(authorization)
@@ -137,7 +143,8 @@ class Access:
     def _stale_bundle(self, revoked: bool) -> list[str]:
         known = self._given_ended
         ended = [g for g in self._signed.merged.ended if known is not None and g.proof not in known]
-        names = sorted({g.name for g in ended if g.role is Role.NODE and g.revoked == revoked})
+        serials = self._signed.merged.revoked_serials()
+        names = sorted({g.name for g in ended if g.proof in serials and g.revoked == revoked})
         which = f"{'a revoked' if revoked else 'an old'} certificate of {', '.join(names)}"
         return [f"on an empty disk this node would trust {which}; renew its bundle"] * bool(names)
 
