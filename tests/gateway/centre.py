@@ -23,6 +23,7 @@ true_time = time.time
 class Replica:
     def __init__(self, site, file, link):
         self.tls, self._file, self._link = link_server_context(site, link.name), file, link
+        self.plan = 0
         self.awake = asyncio.Event()
         self.awake.set()
         self.outcome, self.busy_for_backlog, self.skew_s, self.delay = Outcome.STORED, False, 0.0, lambda: 0.0
@@ -61,7 +62,7 @@ class Replica:
         )
         unwritten = self.unwritten and outcome is Outcome.RETRY
         receipt = msgspec.structs.replace(
-            receipt, unwritten=unwritten, held_s=self.held_s, patience_s=self.patience_s
+            receipt, unwritten=unwritten, held_s=self.held_s, patience_s=self.patience_s, plan=self.plan
         )
         return web.Response(body=msgspec.msgpack.encode(receipt))
 

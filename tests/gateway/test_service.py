@@ -454,6 +454,24 @@ def test_a_kept_plan_of_the_last_release_is_dropped_once_a_report_is_refused(pla
     play(story)
 
 
+def test_it_names_the_newest_change_that_it_has_heard_of_even_after_a_restart(play, monkeypatch):
+    monkeypatch.setattr(service, "CHORES_S", 0.05)
+
+    async def story(centre):
+        for replica in centre.replicas:
+            replica.plan = 7
+        async with gateway_of(centre):
+            await until(lambda: read_kept(centre.data))
+        for replica in centre.replicas:
+            replica.plan = 1
+        async with gateway_of(centre):
+            heard = len(batches := centre.replicas[0].batches)
+            await until(lambda: len(batches) > heard + 1)
+            assert batches[-1][1].newest == 7
+
+    play(story)
+
+
 def test_an_order_for_a_folder_where_no_gateway_has_run_is_refused(tmp_path):
     centre = Centre(tmp_path, Timing())
     for option in ("--hold", "--resume", "--trust-clock"):

@@ -4,24 +4,30 @@ import asyncio
 import itertools
 import os
 import shutil
+from contextlib import suppress
+from unittest.mock import patch
 
 import pytest
 
 from tests.admin.editing import decide
 from tests.node import starting
 from tests.node.starting import now_s
+from vicinal.admin import write_off
+from vicinal.admin.imposing import propose_or_impose
 from vicinal.aio import monotonic_s
 from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.quorums import Quorum, read_quorum, write_quorum
 from vicinal.core.report import Batch
 from vicinal.node.cluster.start_read import StartRead
+from vicinal.node.ingest.schedules import Changes
 from vicinal.replication.reconfiguration.messages import AcceptorState
 from vicinal.site import paths
 from vicinal.site.auth import credentials
 from vicinal.site.auth.tokens import Role
 from vicinal.site.site import Site
 from vicinal.storage.datadir import Stamp, write_stamp
+from vicinal.storage.maintenance.restoration import restored_s
 
 RULE = '[[rules]]\nname = "loud"\nkind = "noise"\nthreshold = {}\n'
 ALL = ("n1", "n2", "n3")
@@ -406,6 +412,61 @@ def test_an_old_copy_of_the_folder_cannot_give_a_lost_edits_number_to_another(pl
         assert site.acting() == dict.fromkeys(site.names, site.site.newest.number) and not site.problems()
 
     play(story, count)
+
+
+@pytest.mark.parametrize("killed_after", [None, 2, 4])
+def test_changes_that_are_written_off_keep_their_numbers_and_gateways_get_higher_ones(play, killed_after):
+    async def story(site):
+        async def until_killed(*arguments):
+            if site.site.newest.number == killed_after:
+                raise InterruptedError
+            return await propose_or_impose(*arguments)
+
+        await site.start()
+        site.report()
+        site.copy_disks()
+        await site.lose("restored")
+        await site.start()
+        site.report(4)
+        with patch.object(write_off, "propose_or_impose", until_killed), suppress(InterruptedError):
+            await site.apply(accept_loss=True)
+        await site.apply(accept_loss=True)
+        assert Changes.of(site.site).number > 4 and site.site.last_to_concern([]) > 4
+        assert site.acting() == dict.fromkeys(ALL, site.site.newest.number) and not site.problems()
+
+    play(story)
+
+
+def test_a_lost_mute_is_noticed_though_it_concerns_no_gateway(play):
+    async def story(site):
+        old = shutil.copytree(site.site.path, site.root / "old")
+        await site.start()
+        site.report()
+        site.copy_disks()
+        await mute(site)
+        await site.lose("restored")
+        await site.start()
+        for node in site.nodes.values():
+            node.witnesses.hear_gateway(Batch("g0", now_s(), [], plan=1, schedule=1, newest=2))
+        site.site = Site.open(old)
+        with pytest.raises(InputError, match="knows of change 2"):
+            await site.apply()
+
+    play(story)
+
+
+@pytest.mark.parametrize("emptied", [False, True])
+def test_nodes_that_were_all_emptied_count_as_restored_so_that_receivers_are_told(play, emptied):
+    async def story(site):
+        await edited(site)
+        if emptied:
+            await site.lose("empty")
+            await site.start()
+            site.report(2)
+        await site.apply()
+        assert [restored_s(site.data(name)) > 0 for name in ALL] == [emptied] * 3
+
+    play(story)
 
 
 @pytest.mark.parametrize("disk", ["kept", "empty", "restored", "copied"])

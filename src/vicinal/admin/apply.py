@@ -28,6 +28,7 @@ from vicinal.admin.exchange import (
 from vicinal.admin.imposing import propose_or_impose
 from vicinal.admin.request import Request
 from vicinal.admin.stragglers import advice_on
+from vicinal.admin.write_off import write_off
 from vicinal.core import levels
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Unavailable
@@ -116,6 +117,8 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
     acceptors = await catch_up(client, say, accept_loss=request.accept_loss, urgent=bool(request.mute))
     if site.newest.number > known:
         say(f"Fetched {title(site.newest).lower()} from the nodes, which this folder lacked.")
+    if not request.mute:
+        acceptors = await write_off(client, request, acceptors, say)
     news = await ask_news(client, list(acceptors))
     change = _describe(site, request, news, say)
     if change is not None:

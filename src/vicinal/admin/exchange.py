@@ -62,11 +62,10 @@ async def catch_up(
     check_one_chain(site, news)
     await fetch(client, acceptors, site.path)
     waiting = any(each.outdated or each.disk in (Disk.EMPTIED, Disk.LOST) for each in news.values())
-    written_off = _lost_change(site, news, accept_loss) if waiting or not urgent else 0
+    if (waiting or not urgent) and not accept_loss:
+        _refuse_lost_change(site, news)
     newest = max((site.newest.number, 0), *(each.attempt for each in acceptors.values()))
-    await asyncio.gather(
-        *(_pass_on(client, name, each.attempt, newest, written_off) for name, each in acceptors.items())
-    )
+    await asyncio.gather(*(_pass_on(client, name, each.attempt, newest) for name, each in acceptors.items()))
     if all(each.attempt[0] < newest[0] for each in acceptors.values()):
         say(f"The nodes had lost {title(site.newest).lower()}, and are sent it from this folder.")
         acceptors = await client.call_all(AskAcceptor(False), list(acceptors))
@@ -87,23 +86,20 @@ async def _news_after_gateways(client: AdminClient, names: list[str]) -> dict[st
     return news
 
 
-def _lost_change(site: Site, news: dict[str, News], accept_loss: bool) -> int:
-    """The newest change that only gateways know of, or zero. Another must not be given its number unawares.
+def _refuse_lost_change(site: Site, news: dict[str, News]) -> None:
+    """Raises if only gateways know of a change, since another must not be given its number.
 
     An absent registrar may have it, and the others then know of it by their votes, unless one is blank.
     """
     known = max([site.newest.number, *(len(each.chain) for each in news.values())])
     number, source = max((each.lacking for each in news.values() if each.lacking), default=(0, ""))
     blank = any(each.disk is not Disk.SOUND for each in news.values())
-    if number <= known or not (blank or news.keys() >= set(site.registrars)):
-        return 0
-    if not accept_loss:
+    if number > known and (blank or news.keys() >= set(site.registrars)):
         raise InputError(
             f"{source} knows of change {number}, which neither {site.path} nor any node that answers has; "
             "use the newest copy of the folder, or if that is gone run `vicinal apply --accept-loss`. "
             "If there was no such change, revoke that gateway"
         )
-    return number
 
 
 def check_one_chain(site: Site, news: dict[str, News]) -> None:
@@ -143,12 +139,12 @@ async def peek(client: AdminClient, names: list[str] | None = None) -> list[str]
     return list(acceptors)
 
 
-async def _pass_on(client: AdminClient, name: str, held: Attempt, newest: Attempt, written_off: int) -> None:
+async def _pass_on(client: AdminClient, name: str, held: Attempt, newest: Attempt) -> None:
     """Tells a node what was decided, since it may be cut off from the others, or have been restored."""
     with suppress(Unavailable):
         for each in client.site.configurations[held[0] : newest[0]]:
             await client.call(name, Learn((each.number, 0), each.packed()), TRANSFER_S)
-        await client.call(name, Learn(newest, b"", written_off))
+        await client.call(name, Learn(newest, b""))
 
 
 async def ask_news(client: AdminClient, names: list[str]) -> dict[str, News]:

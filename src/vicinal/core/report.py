@@ -235,6 +235,8 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """The newest window that a receipt has called stored, and that receipt's `now_s`."""
     jumped_s: int = 0
     """How far this process has seen a proved clock be set, if no drift explains that."""
+    newest: int = 0
+    """The highest `Receipt.plan` that it has had, if above 1, so that any lost change is noticed."""
 
 
 class Outcome(StrEnum):

@@ -15,7 +15,7 @@ from vicinal.site.files import version_of, write_atomic
 from vicinal.site.gateway_file import GatewayFile, Link
 from vicinal.site.settings import Settings, read_settings
 
-FORMAT = 3
+FORMAT = 4
 NAME = "plan.json"
 PAST_TERMS = 2
 """Kept from before a schedule's first, since a gateway that was cut off went on filing under those."""
@@ -30,6 +30,8 @@ class Kept(msgspec.Struct, frozen=True, omit_defaults=True):
     """A CRC-32 of the file as it is without this field. Format 1 has none."""
     schedule: Schedule | None = None
     """Formats 1 and 2 have none."""
+    newest: int = 0
+    """`Batch.newest`, from format 4."""
 
     def assigned(self, assignment: Assignment, file: GatewayFile) -> "Kept":
         """A copy with a later plan than that of `file`, which is the one in use."""

@@ -36,6 +36,8 @@ class Outbox:
         """Both are from a receipt, until the service takes them up."""
         self.schedule_number = file.schedule.number if file.schedule and file.schedule.number > 1 else 0
         """The first is asked for at each start, since it has the settings that the nodes started with."""
+        self.newest = 0
+        """`Batch.newest`"""
         self.confirmed_s = -math.inf
         """When, by the monotonic clock, a node last stored a report and knew of no later terms."""
         self.withdrawn: set[tuple[int, int]] = set()
@@ -74,6 +76,7 @@ class Outbox:
             self.confirmed_s = time.monotonic()
         if self.is_new_plan(receipt):
             self._nodes_plan = receipt.plan
+            self.newest = max(self.newest, receipt.plan * (receipt.plan > 1))
             self._spool.offer_refused()
         if receipt.resend and self.is_new_order(receipt):
             self._resent.add(receipt.resend)

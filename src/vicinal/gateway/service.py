@@ -13,6 +13,7 @@ from operator import attrgetter
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import uvloop
 
 from vicinal.aio import Background, together
@@ -112,6 +113,7 @@ class Gateway(asyncio.DatagramProtocol):
             set_trial_aside(self._data_dir, self._file, self._notices)
             spool = Spool(self._data_dir, self._notices, site=self._file.site)
             core = GatewayCore(self._file, spool, self._notices, time.time())
+            core.outbox.newest = self._kept.newest if self._kept.is_for(self._file) else 0
             await asyncio.to_thread(core.clock_check.sync_clocks)
             self._intake = intake = Intake(core, self._nudge.set, self._inputs.udp)
             intake.adopt_draft()
@@ -320,6 +322,9 @@ class Gateway(asyncio.DatagramProtocol):
                 del self._withdrawn[:count]
         if self._withdrawn or self._unmended_for is not None:
             return
+        own = self._kept if self._kept.is_for(self._file) else Kept(FORMAT, self._file.site)
+        if core.outbox.newest > own.newest and own.format > 1:
+            self._kept = msgspec.structs.replace(own, format=FORMAT, newest=core.outbox.newest)
         if (kept := self._kept) != self._saved:
             with contextlib.suppress(OSError):  # It is tried again with the next chores.
                 await asyncio.to_thread(kept.save, self._data_dir)

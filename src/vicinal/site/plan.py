@@ -102,6 +102,8 @@ class Header(msgspec.Struct, frozen=True):
     """In a `Step`, the registrars' signatures, in place of `proof`."""
     patched: bool = False
     """Whether its sensor list is a `Patch`."""
+    written_off: int | msgspec.UnsetType = msgspec.UNSET
+    """In the edits by `apply --accept-loss`, from format 7: the number of the last change that was lost."""
 
 
 class Step(msgspec.Struct, frozen=True):
@@ -201,6 +203,7 @@ class Configuration:
     path: Path = field(repr=False)
     parts: Mapping[str, _Part] = field(repr=False)
     sensor_file: SensorFile = field(repr=False)
+    written_off: int | msgspec.UnsetType = msgspec.UNSET
     moved_by: int = 0
     """The later one that has brought `first_window` forward, if any."""
 

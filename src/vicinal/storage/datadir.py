@@ -75,16 +75,11 @@ def write_disk(data_dir: Path, disk: Disk) -> None:
 
 
 def read_written_off(data_dir: Path) -> int:
-    """The newest configuration that the operator has given up as lost, or zero."""
+    """The newest change that was given up under release 0.4.0.dev1, whose chain has no record of it."""
     path = data_dir / WRITTEN_OFF
     with suppress(Damaged, OSError):
         return msgspec.json.decode(unwrap(_WRITTEN_OFF_MAGIC, 1, path.read_bytes(), path), type=int)
     return 0
-
-
-def keep_written_off(data_dir: Path, number: int) -> None:
-    with suppress(OSError):  # Its next start then asks again.
-        write_atomic(data_dir / WRITTEN_OFF, wrap(_WRITTEN_OFF_MAGIC, 1, msgspec.json.encode(number)))
 
 
 def check_stamp(data_dir: Path, found: Stamp, wanted: Stamp) -> None:

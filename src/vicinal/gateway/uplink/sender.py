@@ -252,6 +252,7 @@ class Uplink:
                 if time.monotonic() < self._listing_until_s
                 else None,
                 acknowledged=core.spool.acknowledged,
+                newest=core.outbox.newest,
             )
             started_s = time.monotonic()
             receipt = await link.post(replica, batch)

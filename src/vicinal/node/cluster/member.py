@@ -93,10 +93,10 @@ class Member:
             case Grants(data):
                 await self.credentials.adopt(data, confirms=True)
                 await self._listeners.until_credentials_obeyed()
-            case Learn(attempt, packed, written_off):
+            case Learn(attempt, packed):
                 await self.chain.protocol.learn(attempt, packed)
                 if not packed:
-                    self._start_read.hear_operator(written_off)
+                    self._start_read.hear_operator()
             case Propose(attempt, packed):
                 await self.chain.propose(attempt, packed)
             case AskEndorsement():

@@ -27,6 +27,7 @@ operator has been in touch since its start.
 
 import hashlib
 import logging
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache
 from pathlib import Path
@@ -42,6 +43,7 @@ from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.site import paths
 from vicinal.site.site import Site
 from vicinal.storage import datadir
+from vicinal.storage.maintenance.restoration import note_restoration, read_restoration
 
 log = logging.getLogger(__name__)
 SPREAD_S = 5.0
@@ -199,13 +201,19 @@ class StartRead:
         self._set_disk(Disk.EMPTIED if has_reported else Disk.SOUND)
         return not has_reported
 
-    def hear_operator(self, written_off: int) -> None:
-        """The node has all that the operator's folder has. Later ones, up to `written_off`, are given up."""
+    def hear_operator(self) -> None:
+        """The node has all that the operator's folder has.
+
+        An empty disk that no peer could vouch for counts from then on as restored, from a backup of nothing.
+        """
+        all_lost = self.disk in (Disk.EMPTIED, Disk.LOST) and not any(
+            each.state.standing.disk is Disk.SOUND for each in self._answers.values()
+        )
+        if all_lost and self._name in self._site.registrars and not read_restoration(self._data_dir):
+            with suppress(OSError):
+                note_restoration(self._data_dir, 0.0)
         self._awaits_gateway = self._may_be_outdated = False
         self._set_disk(Disk.SOUND)
-        if written_off > self._written_off:
-            self._written_off = written_off
-            datadir.keep_written_off(self._data_dir, written_off)
 
     def is_outdated(self) -> bool:
         """Whether others' bare word of a later change counts. One cannot stop a node that has better."""

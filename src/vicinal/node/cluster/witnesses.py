@@ -8,6 +8,10 @@ from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
 
 
+def _named_by(batch: Batch) -> int:
+    return max(batch.plan, batch.schedule or 0, batch.newest)
+
+
 class Witnesses:
     def __init__(
         self, site: Site, name: str, access: Access, start_read: StartRead, on_first_start: Callable[[], None]
@@ -21,11 +25,11 @@ class Witnesses:
         """After the first, only a batch that names an unknown configuration has anything to add."""
         newest = self._site.newest.number
         for batch in batches:
-            if batch.plan > newest or (batch.schedule or 0) > newest or batch is batches[0]:
+            if _named_by(batch) > newest or batch is batches[0]:
                 self.hear_gateway(batch)
 
     def hear_gateway(self, batch: Batch) -> None:
-        number, source = max(batch.plan, batch.schedule or 0), f"gateway {batch.gateway!r}"
+        number, source = _named_by(batch), f"gateway {batch.gateway!r}"
         if number > self._site.newest.number and self._start_read.hear_of(number, source):
             self._claimants[source] = self._access.gateway_proofs(batch.gateway)
         has_reported = bool(batch.acknowledged or batch.schedule) or number > 1

@@ -82,8 +82,6 @@ class Learn(Message, frozen=True, tag="Learn"):
     """The attempt that is open once that is known."""
     plan: bytes
     """Configuration `attempt[0]`, or empty once the node has every plan that the operator knows."""
-    written_off: int = 0
-    """A later configuration that gateways know of, and that the operator gives up as lost."""
 
 
 class AskEndorsement(Message, frozen=True, tag="AskEndorsement"):

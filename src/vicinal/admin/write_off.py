@@ -1,0 +1,48 @@
+"""Records in the chain that lost changes are given up, so that none of their numbers is used again.
+
+Gateways compare changes by number, and keep the highest. So each lost number gets an empty edit,
+and one more edit stores the sensor list again, which makes every gateway fetch its terms and its nodes anew.
+"""
+
+import msgspec
+
+from vicinal.admin.client import AdminClient
+from vicinal.admin.dating import empty_edit
+from vicinal.admin.exchange import Say, agreed_now_s, ask_news
+from vicinal.admin.imposing import propose_or_impose
+from vicinal.admin.request import Request
+from vicinal.core.errors import InputError
+from vicinal.replication.reconfiguration.messages import AcceptorState, AskAcceptor
+from vicinal.site.plan import Contents, pack_configuration
+
+LEVEL = 3
+"""From it on the edits say what they are for, so that a second run finishes what a killed one began."""
+CHANGES_MAX = 10_000
+
+
+async def write_off(
+    client: AdminClient, request: Request, acceptors: dict[str, AcceptorState], say: Say
+) -> dict[str, AcceptorState]:
+    """Does nothing unless changes are to be given up. Returns the nodes' states afterwards."""
+    site, names = client.site, list(acceptors)
+    last = max(each.written_off or 0 for each in site.configurations)
+    for news in (await ask_news(client, names)).values() if request.accept_loss else ():
+        number, source = news.lacking or (0, "")
+        if number > site.newest.number + CHANGES_MAX:
+            raise InputError(f"{source} names change {number:,}, which cannot be true; revoke that gateway")
+        last = max(last, number if number > site.newest.number else 0)
+    if site.listing.number > last:
+        return acceptors
+
+    async def dated() -> bytes:
+        header = empty_edit(site, agreed_now_s(await ask_news(client, names)))
+        if site.level >= LEVEL:
+            header = msgspec.structs.replace(header, written_off=last)
+        contents = Contents(site.newest.city if header.number > last else None)
+        return pack_configuration(header, contents, client.authority.sign)
+
+    while site.listing.number <= last:
+        await propose_or_impose(client, dated, acceptors, request.lost, say)
+        acceptors = await client.call_all(AskAcceptor(False), names)
+    say(f"The lost changes up to {last} are written off. Gateways now take up edit {site.listing.number}.")
+    return acceptors
