@@ -79,8 +79,9 @@ class Node:
         layout = self.site.layout(CELL, block.summary.configuration)
         if not (places := layout.city.places(sensor)):
             return None
-        values = sensor_values(layout, block.sensors, 0.95, np.array(places))
-        return {name: getattr(values, name).item() for name in ("mean", "lo", "hi", "observed", "reason")}
+        values = sensor_values(layout, block.sensors, 0.95, np.array(places), likely=True)
+        names = "mean", "lo", "hi", "likely_hi", "observed", "reason"
+        return {name: getattr(values, name).item() for name in names}
 
     def thermometer(self, gateway):
         return next(
@@ -168,7 +169,8 @@ def test_the_model_outlasts_an_edit_but_a_moved_sensor_starts_afresh(node):
     for window in range(switch, switch + 4):
         read(window, silent=(moved, stays))
         row = node.row(window, stays)
-        assert row["lo"] < air(window) + 3 < row["hi"] < row["lo"] + 2
+        assert row["lo"] < air(window) + 3 < row["likely_hi"] < row["lo"] + 2
+        assert row["hi"] < row["lo"] + 2 + 7 * (window + 1 - switch) / 12  # A source grows in two minutes.
         row = node.row(window, moved)
         assert row["reason"] != Reason.KNOWN or row["lo"] < air(window) < row["hi"]
 
