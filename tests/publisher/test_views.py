@@ -12,12 +12,14 @@ import pytest
 
 from tests.publisher.test_revision import random_reports
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, reports
+from vicinal.archive.tables.tallies import summed
 from vicinal.core.configuration import CellConfiguration, Mute, SensorCalibration, SharedSettings
 from vicinal.core.estimates import Reason
 from vicinal.core.events import strength
 from vicinal.core.report import decode_report
 from vicinal.results import codec
 from vicinal.results.block import Cause, View
+from vicinal.results.index import Index
 from vicinal.results.table import Status, district_values, sensor_values
 
 
@@ -119,13 +121,23 @@ def vague_block(publisher):
     return codec.decode(*publisher.build(WINDOW, None, [], []))
 
 
-@pytest.mark.xfail(strict=True, reason="a block stores one range for each kind")
-def test_a_calibrated_sensors_bound_does_not_let_the_others_pass_the_range():
+@pytest.mark.parametrize("level", [2, 3])
+def test_a_calibrated_sensors_bound_does_not_let_the_others_pass_the_range(level):
     layout = make_layout()
     publisher, thermometers = make_publisher(layout), np.flatnonzero(layout.city.kind == 0)
-    calibration = SensorCalibration(layout.city.sensor_ids[thermometers[0]], 0, 0, 1, 20)
-    publisher.configuration = CellConfiguration(layout, calibrations=(calibration,))
-    assert sensor_values(layout, vague_block(publisher).sensors, 0.95, thermometers[1:]).hi.max() == 70
+    calibrated = thermometers[[0, 2, 3]]
+    calibrations = tuple(SensorCalibration(layout.city.sensor_ids[each], 0, 0, 1, 20) for each in calibrated)
+    publisher.configuration = CellConfiguration(layout, calibrations=calibrations, level=level)
+    block, rows = vague_block(publisher), thermometers[::-1]
+    most = np.where(np.isin(rows, calibrated) | (level < 3), 90, 70).tolist()
+    assert sensor_values(layout, block.sensors, 0.95, rows).hi.tolist() == most
+    assert sensor_values(layout, block.sensors, 0.95).hi[rows].tolist() == most
+    tally = summed(Index(layout), "sensor", block.sensors, rows, rows, 1)
+    assert tally.roll(1, layout.row_channel[rows], layout.timing.readings).bound(0.95)[1].tolist() == most
+    totals = np.flatnonzero(layout.total_channel == 0)
+    passing = district_values(layout, block.summary.districts, 0.95, totals).hi > 70
+    assert passing.tolist() == (np.isin(totals, layout.row_total[calibrated]) | (level < 3)).tolist()
+    assert all((part[0] == codec.FORMAT) == (level == 3) for part in codec.encode(block))
 
 
 def test_bounds_stay_within_what_a_sensor_can_read():

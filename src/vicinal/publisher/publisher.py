@@ -159,7 +159,8 @@ class Publisher:
         standing = self._screened(window, received, received.count > 0, None)
         estimated, holes, evidence = self._estimate(window, received, standing, overloaded)
         block = first_block(window, received, standing, estimated, holes, evidence, outside)
-        block = with_calibrated_limits(self.layout, replace(block, parts=parts), calibration)
+        block = replace(block, parts=parts)
+        block = with_calibrated_limits(self.layout, block, calibration, self.configuration.level)
         block = with_means(block, received.with_means, self.configuration)
         if (received.count[: self.layout.owned] < self._indices.readings).any():
             with self._guard("screen", window):

@@ -79,7 +79,7 @@ class Rows:
     suspect: Bools
     version: Ints
     limits: Floats | None = field(default=None, kw_only=True)
-    """(CHANNELS, 2): the possible readings, which bounds are clipped to. Format 1 has none."""
+    """The possible readings, as in `results.limits`. Format 1 has none."""
 
 
 @dataclass(frozen=True)

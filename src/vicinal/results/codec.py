@@ -35,10 +35,11 @@ from vicinal.results.block import (
     Watched,
 )
 from vicinal.results.columns import Column, pack, unpack, unpack_at, unpack_many
+from vicinal.results.limits import names_rows
 
 FORMAT, LEVEL_2_FORMAT = 6, 5
 """A part is written in the first only if it holds something of level 3: the homes and suspects of watched
-places, `Parts`, or the last column of `Heard.missing`.
+places, `Parts`, limits that name rows, or the last column of `Heard.missing`.
 
 Format 4 also lacks likely ranges, places, outages and periods' means. Format 3 also lacks `extra`, and
 format 2 some columns of `Heard` and `Suspects`. Format 1 also lacks the fields that have defaults here, and
@@ -135,6 +136,7 @@ def encode_summary(head: Summary) -> bytes:
     newest = (missing is not None and missing.shape[1] > 3) or bool(
         head.watched and head.watched.home is not None
     )
+    newest |= names_rows(head.districts.limits)
     return _wrap(summary, any(head.view(view).likely_offsets is not None for view in View), newest)
 
 
@@ -169,7 +171,7 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         _pack_fields(block.parts) if block.parts else None,
     )
     return encode_summary(block.summary), _wrap(
-        detail, block.sensors.likely_curves is not None, bool(block.parts)
+        detail, block.sensors.likely_curves is not None, bool(block.parts) or names_rows(block.sensors.limits)
     )
 
 

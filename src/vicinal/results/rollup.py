@@ -31,6 +31,7 @@ from vicinal.core.layout import Layout
 from vicinal.core.spread import CONFIDENCES, KNOT_Z, KNOTS, offsets_at
 from vicinal.results.block import DistrictRows, Rows, SensorRows
 from vicinal.results.exact import USUAL_LIMBS, alike, decibels, energy, limbs_of, log, trimmed
+from vicinal.results.limits import of_rows
 
 FORMAT, PLAIN_FORMAT = b"VT\x00\x00\x00\x00\x00\x04", b"VT\x00\x00\x00\x00\x00\x03"
 """The second leaves out `ROOM`, and is used whenever that is zero. Nodes at level 1 read only that one."""
@@ -230,7 +231,13 @@ class Tally:
 
     @classmethod
     def of(
-        cls, samples: Samples, channel: Ints, sensors: Ints, readings: int, limits: Floats | None = None
+        cls,
+        samples: Samples,
+        channel: Ints,
+        sensors: Ints,
+        readings: int,
+        limits: Floats | None = None,
+        rows: Ints | None = None,
     ) -> "Tally":
         """`samples` is (windows, rows), and `sensors` each row's size. `limits` is that of their blocks."""
         *counts, total = samples.value_terms(channel, sensors, readings)
@@ -249,7 +256,7 @@ class Tally:
             )
         ends = np.column_stack([-np.fmin.reduce(samples.mean), np.fmax.reduce(samples.mean)])
         tally.extremes[:, SEEN] = np.where(np.isfinite(ends), ends, -np.inf)
-        tally.extremes[:, LIMITS] = np.inf if limits is None else limits[channel] * SIDES
+        tally.extremes[:, LIMITS] = np.inf if limits is None else of_rows(limits, channel, rows) * SIDES
         return tally
 
     def with_room(self, room: Floats | float) -> "Tally":

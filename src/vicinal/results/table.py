@@ -16,6 +16,7 @@ from vicinal.core.kinds import CHANNELS, CODES, Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.places import NO_PLACES, Places
 from vicinal.core.spread import offsets_at
+from vicinal.results import limits
 from vicinal.results.block import Block, DistrictRows, Rows, SensorRows, Summary
 from vicinal.results.fullness import fullness
 
@@ -113,7 +114,7 @@ def sensor_values(
     owner = layout.row_sensor[pick]
     readings = np.full(len(owner), layout.timing.readings)
     about = ("sensor", confidence, owner, layout.row_channel[pick], readings)
-    return _curved_values(about, sensors, held, likely)
+    return _curved_values(about, sensors, held, likely, rows)
 
 
 def place_values(
@@ -137,13 +138,16 @@ def place_values(
     return _curved_values(about, places, slice(None) if listed else rows, likely)
 
 
-def _curved_values(about: _About, rows: SensorRows, pick: slice | Ints, likely: bool) -> Values:
+def _curved_values(
+    about: _About, rows: SensorRows, pick: slice | Ints, likely: bool, numbers: Ints | None = None
+) -> Values:
     shape, sd = rows.shape[pick].astype(np.intp), rows.sd[pick]
 
     def sides(curves: Floats) -> list[Floats]:
         return [side.take(shape) * sd for side in offsets_at(curves, about[1]).T]
 
-    return _values(about, rows, pick, sd, sides(rows.curves), sides(rows.likely().curves) if likely else [])
+    inner = sides(rows.likely().curves) if likely else []
+    return _values(about, rows, pick, sd, sides(rows.curves), inner, numbers)
 
 
 def district_values(
@@ -167,7 +171,7 @@ def district_values(
     )
     bound = list(offsets_at(districts.offsets[held], confidence).T)
     inner = list(offsets_at(districts.likely().offsets[held], confidence).T) if likely else []
-    return _values(about, districts, held, districts.fleeting_sd[held], bound, inner)
+    return _values(about, districts, held, districts.fleeting_sd[held], bound, inner, rows)
 
 
 def _values(
@@ -177,8 +181,9 @@ def _values(
     sd: Floats,
     bound: list[Floats],
     likely: list[Floats],
+    numbers: Ints | None,
 ) -> Values:
-    """`bound` has the offsets down and up. So has `likely`, or else it is empty."""
+    """`bound` has the offsets down and up, as has `likely`, if any. `numbers` are the layout's rows."""
     readings, reason = about[-1], rows.reason[pick]
     count = fullness(rows.count[pick], sd, readings)
     unknown = reason != Reason.KNOWN
@@ -186,9 +191,9 @@ def _values(
     mean = np.where(unknown, np.nan, rows.mean[pick].astype(np.float64))
     low, high = mean - bound[0], mean + bound[1]
     if rows.limits is not None:
-        channel, (least, most) = about[3].astype(np.intp), rows.limits.T.astype(np.float64)
-        low = np.maximum(low, np.minimum(mean, least.take(channel)))
-        high = np.minimum(high, np.maximum(mean, most.take(channel)))
+        least, most = limits.of_rows(rows.limits, about[3], numbers).T
+        low = np.maximum(low, np.minimum(mean, least))
+        high = np.minimum(high, np.maximum(mean, most))
     version, suspect = rows.version[pick], rows.suspect[pick]
     values = Values(*about, status, mean, low, high, count / readings, version, suspect, reason)
     return values.with_likely(mean - likely[0], mean + likely[1]) if likely else values

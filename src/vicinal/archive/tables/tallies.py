@@ -221,7 +221,7 @@ def summed(
     else:
         samples, sizes = Samples.of_districts(taken, at), index.layout.published.size[rows]
     channel, readings = index.channel[scope][rows], index.layout.timing.readings
-    return Tally.of(samples.cut(windows), channel, sizes, readings, taken.limits)
+    return Tally.of(samples.cut(windows), channel, sizes, readings, taken.limits, rows)
 
 
 def _flat(tally: Tally) -> Floats:
