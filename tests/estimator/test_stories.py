@@ -9,12 +9,13 @@ from benchmarks.accuracy.stories.plots import STORIES
 SEEDS = {
     "station": (18_002, 18_004),
     "village": (18_002,),
-    "habit": (18_003, 18_007),
+    "habit": (18_003, 5_000_015, 5_000_037),
     "interference": (18_003,),
     "hotspots": (18_001, 18_007),
     "stranger": (18_001, 18_002),
     "narrow": (18_001, 18_003, 18_005),
     "blaze": (18_011,),
+    "stay": (18_003, 18_034, 18_036),
 }
 
 

@@ -116,6 +116,17 @@ def blaze(rng: Generator) -> Town:
             return town
 
 
+def stay(rng: Generator) -> Town:
+    """The town steps up or down within two minutes, and the sensors of an outage do not."""
+    town = _town(rng, (4, 5, 7), (2, 6, 12), QUICK, _one_of(rng, 80, 120, 180))
+    dark, from_s = town.patch(_one_of(rng, 1, 2, 4, 6)), rng.uniform(300, 450)
+    step = max(_one_of(rng, -1, 1) * rng.uniform(0.05, 1) * strength(town.spec), -town.truth.mean() / 2)
+    made = ((town.time_s - from_s - rng.uniform(10, 100)) / rng.uniform(1, 120)).clip(0, 1)
+    town.truth[~dark] += step * made
+    town.silence(dark, from_s)
+    return town
+
+
 def _one_of(rng: Generator, *choices):
     return choices[rng.integers(len(choices))]
 
@@ -125,5 +136,6 @@ def _town(rng: Generator, sides: tuple, each: tuple, timing: Timing, windows: in
 
 
 STORIES = {
-    each.__name__: each for each in (station, village, habit, interference, hotspots, stranger, narrow, blaze)
+    each.__name__: each
+    for each in (station, village, habit, interference, hotspots, stranger, narrow, blaze, stay)
 }

@@ -43,3 +43,9 @@ def heard_by_row(values: Floats) -> Ints:
 def median(values: Floats) -> Floats:
     ranked = np.sort(values, axis=0)
     return np.asarray((ranked[(len(ranked) - 1) // 2] + ranked[len(ranked) // 2]) / 2)
+
+
+def nanmedian(values: Floats) -> Floats:
+    """Along the last axis, of those that are not NaN."""
+    middle = np.count_nonzero(~np.isnan(values), axis=-1, keepdims=True) // 2
+    return np.asarray(np.take_along_axis(np.sort(values), middle, -1)[..., 0])

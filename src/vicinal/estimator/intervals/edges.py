@@ -16,6 +16,7 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.events import has_fronts
+from vicinal.estimator.columnwise import nanmedian
 from vicinal.estimator.covariance.geometry import Geometry, joined
 from vicinal.estimator.history import History, Past
 from vicinal.estimator.intervals.witnesses import compared_blocks
@@ -114,8 +115,8 @@ def _is_step(course: Past, around: Ints, lag: Ints, sudden: float) -> Bools:
     older = np.maximum(np.searchsorted(begins, begins + sudden), blocks + 2)
     older = np.minimum(older[:, None], start)
     rows = np.arange(len(around))
-    moves = np.abs(_median(means - means[older, rows])) * (blocks[:, None] < start)
-    return np.asarray(np.fmax.reduce(moves) >= SUDDEN * np.abs(_median(means[0] - means[start, rows])))
+    moves = np.abs(nanmedian(means - means[older, rows])) * (blocks[:, None] < start)
+    return np.asarray(np.fmax.reduce(moves) >= SUDDEN * np.abs(nanmedian(means[0] - means[start, rows])))
 
 
 def _holes(geometry: Geometry, shown: Bools, dark: Ints, around: Ints) -> Ints:
@@ -149,9 +150,3 @@ def _range(changes: Floats) -> Floats:
 
 def _with_zero(ranges: Floats) -> Floats:
     return np.asarray(SIDES * (SIDES * ranges).clip(0))
-
-
-def _median(values: Floats) -> Floats:
-    """Along the last axis, of those that are not NaN."""
-    middle = np.count_nonzero(~np.isnan(values), axis=-1, keepdims=True) // 2
-    return np.asarray(np.take_along_axis(np.sort(values), middle, -1)[..., 0])

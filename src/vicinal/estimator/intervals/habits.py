@@ -22,8 +22,13 @@ from vicinal.estimator.members import Members
 HOURS, OPEN_HOURS = 8 * 24, 3
 AROUND, SAMPLE = 12, 200
 SILENT_MIN_S = 60
-SLACK, HASTE = 1.25, 2.5
-"""On how far, and how fast: an hourly mean blunts a peak, and spreads a step over two hours."""
+SLACK, DAYS_MIN = 1.6, 2
+"""Over the days seen: the share by which the next day may outdo them all."""
+BY_KNOT = np.array([1, 1, 1, 1.05, 1.4, 1.6])[:, None]
+"""On the whole reach, since the weather and the sensor's noise come on top of a habit."""
+HASTE = 2.5
+"""On how fast, since hourly means spread a step over two hours."""
+SIDES = np.array([-1.0, 1.0])[:, None]
 STORED_MAX = float(np.finfo(np.float16).max)
 
 
@@ -85,9 +90,11 @@ class Habits:
         rim, around = np.unique(around, return_inverse=True)
         columns = np.r_[rim, targets]
         past = np.array([self.hours[hour].take(columns) for hour in hours], np.float32)
-        # The last row is the present, with the estimates in it.
-        series = np.vstack([past, np.r_[values[rim], field.mean[some]]], dtype=np.float32) - nanmean(past)
-        series[-1, np.isnan(past).all(axis=0)] = np.nan
+        # The last rows are this hour so far, and the present, with the estimates in it.
+        so_far = self.hours.get(self._hour_of(window), self.hours[hours[-1]]).take(columns)
+        present = np.r_[values[rim], field.mean[some]]
+        series = np.vstack([past, so_far, present], dtype=np.float32) - nanmean(past)
+        series[-2:, np.isnan(past).all(axis=0)] = np.nan
         total, count = sums_over(series, around)
         apart = series[:, len(rim) :] - (total / np.where(count > 0, count, np.nan))[:, home]
         found[0][:, some] = own = _reach(apart, silent_h)
@@ -95,7 +102,8 @@ class Habits:
         _, first, district = np.unique(
             self._members.district[targets], return_index=True, return_inverse=True
         )
-        joint = _reach(np.add.reduceat(zeroed(apart), first, axis=1), np.maximum.reduceat(silent_h, first))
+        heard, sums = (np.add.reduceat(each, first, axis=1) for each in (~np.isnan(apart), zeroed(apart)))
+        joint = _reach(np.where(heard, sums, np.nan), np.maximum.reduceat(silent_h, first))
         share = joint / np.add.reduceat(own, first, axis=1).clip(1e-12)
         found[1][:, some] = own * share.clip(0, 1)[:, district]
         return found
@@ -107,6 +115,10 @@ class Habits:
 def _reach(apart: Floats, silent_h: Floats) -> Floats:
     """(2, columns): from the last row down to the lowest of the others, and up to the highest."""
     past, present = apart[:-1], apart[-1]
-    ends = np.array([present - np.fmin.reduce(past), np.fmax.reduce(past) - present])
-    fastest = np.fmax.reduce(np.abs(np.diff(past, axis=0)))
-    return np.asarray(np.fmax(np.minimum(SLACK * ends, HASTE * fastest * silent_h), 0))
+    slack = 1 + SLACK / max(len(past) / 24, DAYS_MIN)
+    ends = slack * np.array([-np.fmin.reduce(past), np.fmax.reduce(past)]) - SIDES * present
+    fastest = np.fmax.reduce(np.abs(np.diff(past[:-1], axis=0)))
+    # An estimate soon returns to the usual, but the sensor sets out from where it last stood.
+    last = past[-1 - np.isnan(past[::-1]).argmin(axis=0), np.arange(past.shape[1])]
+    gone = (SIDES * (last - present)).clip(0) + HASTE * fastest * silent_h
+    return np.asarray(np.fmax(np.minimum(ends, gone), 0))

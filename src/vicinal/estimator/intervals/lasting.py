@@ -1,4 +1,4 @@
-"""The least reach of a bound, for errors that last a whole outage: of habits, stations and strangers."""
+"""The least reach of a bound, for errors that last: of habits, steps, stations and strangers."""
 
 from dataclasses import replace
 
@@ -8,8 +8,8 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.estimates import Observations
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import History
-from vicinal.estimator.intervals import strangers
-from vicinal.estimator.intervals.habits import Habits
+from vicinal.estimator.intervals import steps, strangers
+from vicinal.estimator.intervals.habits import BY_KNOT, Habits
 from vicinal.estimator.intervals.stations import Stations
 from vicinal.estimator.kriging.districts import DistrictTotals
 from vicinal.estimator.kriging.posterior import PosteriorField
@@ -20,7 +20,7 @@ SIDES = np.array([-1.0, 1.0])[:, None, None]
 
 class LastingErrors:
     def __init__(self, members: Members, geometry: Geometry, history: History) -> None:
-        self._members = members
+        self._members, self._geometry, self._history = members, geometry, history
         self.habits, self.stations = Habits(members, geometry), Stations(members, geometry, history)
 
     def observe(self, window: int, seen: Observations, read: Floats) -> None:
@@ -45,10 +45,15 @@ class LastingErrors:
         estimate, silent_s = scale.backward(field.mean), np.minimum(field.age, 1e9) * members.window_s * sound
 
         def real(reach: Floats) -> Floats:
-            return np.abs(scale.backward(field.mean + SIDES * reach[..., None, :]) - estimate)
+            return np.abs(scale.backward(field.mean + SIDES * reach) - estimate)
 
-        likely = real(np.array([self.stations.reach(field.targets) * sound] * 2))
-        least = np.maximum(likely, real(self.habits.reach(window, values, field, silent_s)))
+        likely = real(np.array([self.stations.reach(field.targets)[:, None] * sound] * 2))
+        least = np.maximum(
+            likely, BY_KNOT * real(self.habits.reach(window, values, field, silent_s)[:, :, None])
+        )
+        stayed = steps.reach(self._geometry, self._history, window, values, field, members.window_s)
+        if stayed.any():
+            least = np.maximum(least, real(stayed * sound))
         if (unheard & sound).any():
             least = np.maximum(least, strangers.reach(members, unheard & sound, estimate, read, published))
         return replace(

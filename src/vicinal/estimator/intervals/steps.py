@@ -1,0 +1,62 @@
+"""The least that a bound can be, when the live clusters around a dark one have stepped together.
+
+Its estimate follows them, but it may have stayed. The median of their moves is far steadier than any one of
+them, so this finds steps that `edges` cannot tell from the weather. A sensor that stayed has its usual error
+too, so a bound reaches back by the step and by that error.
+"""
+
+import numpy as np
+
+from vicinal.core.arrays import Floats
+from vicinal.core.spread import KNOT_Z, KNOTS
+from vicinal.estimator.columnwise import nanmedian
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.history import History
+from vicinal.estimator.intervals.edges import AROUND, LIVE_MIN, SIDES, SLACK, SUDDEN_S
+from vicinal.estimator.kriging.neighbourhoods import nearest
+from vicinal.estimator.kriging.posterior import PosteriorField
+
+UNUSUAL = 1.5, 2.2
+"""Times a cluster's typical move in as long a time before the outage: a step counts from one to the other."""
+TOGETHER = 1.5
+"""It must also be this many times as large as the clusters typically differ in it. A front is not."""
+BEFORE_S = 600
+"""The typical move is the greatest in so long before the outage, or in as long as that has lasted."""
+
+
+def reach(
+    geometry: Geometry, history: History, window: int, values: Floats, field: PosteriorField, window_s: int
+) -> Floats:
+    """(2, KNOTS, targets), on the model's scale: how far below and above its mean each may have stayed."""
+    found, present = np.zeros((2, KNOTS, len(field.targets))), history.columns(values)[geometry.sensors :]
+    lit = np.flatnonzero(~np.isnan(present))
+    dark = np.flatnonzero((field.home < len(field.covariance) - 1) & np.isfinite(field.age))
+    # In longer windows, a step cannot be told from the course of the day.
+    if len(lit) < LIVE_MIN or not len(dark) or window_s > SUDDEN_S:
+        return found
+    course = history.before(window, geometry.sensors + lit).with_newest(present[lit])
+    begins, blocks = course.edges[:-1], np.arange(len(course.fullest))
+    start = np.searchsorted(begins, field.age[dark]).clip(0, blocks[-1])
+    cases, case = np.unique(geometry.cluster[field.targets[dark]] * len(blocks) + start, return_inverse=True)
+    cluster, start = np.divmod(cases, len(blocks))
+    clusters, own = np.unique(cluster, return_inverse=True)
+    around = lit.searchsorted(nearest(geometry.cluster_tree, lit, geometry.clusters.xy[clusters], AROUND)[1])
+
+    older = np.maximum(np.searchsorted(begins, begins + SUDDEN_S / window_s), blocks + 2).clip(0, blocks[-1])
+    means = course.values()
+    moves = (means - means[older])[:, around]
+    middle = nanmedian(moves)
+    middle, typical, scatter = (
+        each[:, own] for each in (middle, *nanmedian(np.abs([moves, moves - middle[..., None]])))
+    )
+    since = blocks[:, None] < start
+    before = ~since & (begins[:, None] < begins[start] + np.maximum(begins[start], BEFORE_S / window_s))
+    # Where the history is too short for so long a move, moves grow as a random walk.
+    covered = np.sqrt(((begins[-1] - begins[start]) * window_s / SUDDEN_S).clip(0, 1))
+    usual = np.fmax.reduce(typical * before).clip(1e-9)
+    share = np.interp(covered * np.abs(middle) / usual, UNUSUAL, (0, 1))
+    share = np.where(since & (SIDES[..., None] * middle < -TOGETHER * scatter), np.fmax(share, 0), 0)
+    step, share = np.fmax.reduce(share * np.abs(middle), axis=1, initial=0), share.max(axis=1)
+    error = KNOT_Z[:, None] * np.sqrt(field.variance[dark])
+    found[..., dark] = SLACK * (step[:, None, case] + share[:, None, case] * error)
+    return found
