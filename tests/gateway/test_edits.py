@@ -16,6 +16,7 @@ from vicinal.core.roster import Roster
 from vicinal.core.schedule import Schedule, Term
 from vicinal.core.timing import Timing
 from vicinal.core.traits import ReadingType, Traits
+from vicinal.gateway.inputs import strangers
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.settings import PayloadSettings
@@ -42,6 +43,7 @@ class Edited(Pole):
         self.file = self.service._file
         super().start()
         self.service._intake, self.service._tasks = self.intake, SimpleNamespace(spawn=asyncio.ensure_future)
+        self.intake.save_terms = lambda: self.service._save_terms(self.core)
         self.receiver = Receiver(self.intake, PayloadSettings(stamped_by="sensor"))
 
     def hear(self, *terms, saves=True):
@@ -210,3 +212,59 @@ def test_a_refused_reading_is_kept_once_though_the_log_is_filed_again(tmp_path, 
     pole.post([(DUST, START, 10), (DUST, START, 20)])
     pole.start()
     assert len((tmp_path / "uncounted.csv").read_text().split()) == 2
+
+
+STARTS, ENDS = MEANS[:2] if MEANS[0].reading_type is ReadingType.MEAN_START else MEANS[1::-1]
+
+
+def test_no_mended_report_is_offered_until_a_crash_cannot_bring_back_the_old(edited):
+    pole = edited(old := term(-3600, STARTS))
+    pole.run(75, online=False)
+    pole.publish({"t": START + 40, "v": 100}, {"t": START + 60, "v": 120})
+    pole.run(5, online=False)
+    pole.hear(old, term(20, ENDS), saves=False)
+    assert pole.core.outbox.named_schedule == 2
+    pole.start()
+    pole.hear(old, term(20, ENDS))
+    assert pole.core.outbox.named_schedule == 3
+    assert pole.results() == {30: (2, 100), 50: (2, 120)}
+    pole.start()
+    assert pole.results() == {30: (2, 100), 50: (2, 120)}
+
+
+def test_a_reading_that_new_terms_let_in_is_confirmed_only_once_they_are_saved(edited):
+    pole = edited(old := term(-3600, roster=WITHOUT_DUST))
+    pole.run(12)
+    pole.hear(old, term(0), saves=False)
+    pole.publish({"t": START + 1, "v": 20}, {"t": START + 6, "v": 20})
+    pole.start()
+    pole.hear(old, term(0))
+    assert pole.results() == {0: (2, 20)}
+
+
+def test_means_are_mended_though_a_full_disk_has_taken_the_recent_readings(edited):
+    pole = edited(old := term(-3600, STARTS))
+    pole.run(52, online=False)
+    pole.post([(name, START + at_s, 20) for name in set(ROSTER.sensors) - {DUST} for at_s in (41, 46)])
+    pole.publish({"t": START + 40, "v": 100})
+    pole.run(60, online=False)
+    pole.tidy()
+    while pole.core.spool.recent.drop_oldest():
+        pass
+    pole.hear(old, term(20, ENDS))
+    assert pole.results() == {30: (2, 100)}
+
+
+def test_the_newest_held_messages_outlast_a_restart_and_the_others_are_named(edited, monkeypatch):
+    pole = edited(old := term(-3600, roster=WITHOUT_DUST))
+    monkeypatch.setattr(strangers, "BYTES_MAX", 2000)
+    pole.run(12, online=False)
+    for number in range(100):
+        pole.publish({"n": f"other{number}", "v": 1})
+    pole.publish({"t": START + 1, "v": 20}, {"t": START + 6, "v": 20})
+    pole.start()
+    while pole.receiver.take_held(time.time()):
+        pass
+    pole.hear(old, term(0))
+    assert pole.results() == {0: (2, 20)} and strangers.OVERFLOWED in " ".join(pole.core.dropped())
+    assert next(pole.folder.glob("strangers-*")).stat().st_size < 5000

@@ -46,8 +46,8 @@ class Wire:
         pass
 
 
-@pytest.mark.parametrize("bytes_per_s", [2000, 16_000, 62_500])
-@pytest.mark.parametrize(("report_bytes", "receipt_bytes"), [(10**6, 0), (0, 10**6)])
+@pytest.mark.parametrize("bytes_per_s", [600, 2000, 16_000, 62_500])
+@pytest.mark.parametrize(("report_bytes", "receipt_bytes"), [(10**6, 0), (7000, 0), (0, 10**6)])
 def test_the_largest_report_or_receipt_gets_through(tmp_path, bytes_per_s, report_bytes, receipt_bytes):
     link = Link(Centre(tmp_path, Timing()).file)
     report = Report(FORMAT, "g", 5, 0, b"", b"", b"", covariance=bytes(report_bytes))

@@ -73,6 +73,8 @@ class Intake:
         core.filing.on_refusal, self._kept = self._hold_refused, list[Taken]()
         self.held: list[Strangers[Any]] = [self._strangers, self._refused]
         """Those that `save` saves."""
+        self.save_terms: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
+        """Comes before each confirmation, or a restart would file the log by older terms."""
         self._log = MessageLog(core.spool.data_dir, core.site, core.notices)
         self._unread = list(self._log.found)
         self._files: dict[LogFile, _Progress] = {}
@@ -207,6 +209,7 @@ class Intake:
         try:
             self._write(messages)
             await self._sync()
+            await self.save_terms()
         except OSError as error:
             text = "HTTP gets 503, and MQTT is acknowledged only once the nodes have its readings"
             self.core.notices.tell("log", f"cannot log messages ({error.strerror}): {text}")

@@ -38,6 +38,7 @@ class Outbox:
         """The first is asked for at each start, since it has the settings that the nodes started with."""
         self.newest = 0
         """`Batch.newest`"""
+        self._held_at: int | None = None
         self.confirmed_s = -math.inf
         """When, by the monotonic clock, a node last stored a report and knew of no later terms."""
         self.withdrawn: set[tuple[int, int]] = set()
@@ -45,6 +46,14 @@ class Outbox:
         self._nodes_plan = self._successes = 0
         self._tries: dict[tuple[int, int], _Tries] = {}
         self._resent: set[tuple[float, float]] = set()
+
+    @property
+    def named_schedule(self) -> int:
+        """The number that batches give. Nodes take no report of a window that a later schedule changes."""
+        return self.schedule_number if self._held_at is None else self._held_at
+
+    def hold_back_schedule(self, number: int | None) -> None:
+        self._held_at = None if number is None else min(number, self.named_schedule)
 
     def due(self, count: int, now_s: float, busy: set[tuple[int, int]]) -> list[Entry]:
         """The next batch of the backlog."""

@@ -52,6 +52,7 @@ def rework(filing: Filing, keep: Callable[[list[Readings]], None], now_s: float)
     """
     if not (since := changed_since(filing)):
         return []
+    filing.flush(now_s)
     found = []
     for window, entries in filing.spool.undelivered(min(since.values())):
         digests = [decode_report(each.report).roster for each in entries]

@@ -85,6 +85,7 @@ class Gateway(asyncio.DatagramProtocol):
         self._unmended_for: int | None = None
         """The number of an earlier schedule, by which reports in the spool may still be made."""
         self._withdrawn: list[Entry] = []
+        self._saving_terms = asyncio.Lock()
         self._stopping = self._was_held = False
         self.ready = asyncio.Event()
         """Set once it hears datagrams."""
@@ -116,6 +117,7 @@ class Gateway(asyncio.DatagramProtocol):
             core.outbox.newest = self._kept.newest if self._kept.is_for(self._file) else 0
             await asyncio.to_thread(core.clock_check.sync_clocks)
             self._intake = intake = Intake(core, self._nudge.set, self._inputs.udp)
+            intake.save_terms = partial(self._save_terms, core)
             intake.adopt_draft()
             intake.replay(time.time())
             stack.callback(lambda: self._uplink.link.close())
@@ -296,7 +298,7 @@ class Gateway(asyncio.DatagramProtocol):
         await self._save_terms(core)
 
     def _follow_receipt(self, core: GatewayCore) -> None:
-        """Nodes take reports of changed windows once it names the schedule, so it mends them first."""
+        """Nodes take reports of changed windows once it names the schedule, so it first mends them, durably."""
         if core.outbox.schedule or core.outbox.assignment:
             self._take_assignment(core)
             self._take_terms(core)
@@ -305,30 +307,38 @@ class Gateway(asyncio.DatagramProtocol):
                 self._withdrawn += (withdrawn := rework(core.filing, self._intake.keep_now, time.time()))
             except OSError as error:
                 core.notices.tell("disk", f"cannot read the spool: {error.strerror}")
-                core.outbox.schedule_number = self._unmended_for
+                core.outbox.hold_back_schedule(self._unmended_for)
             else:
                 core.outbox.withdrawn.update(entry.key for entry in withdrawn)
+                if withdrawn:
+                    core.outbox.hold_back_schedule(self._unmended_for)
                 self._unmended_for = None
                 self._intake.file_kept(time.time())
             self._nudge.set()
 
     async def _save_terms(self, core: GatewayCore) -> None:
         """They are saved only once no report of the old ones is left, so that a restart would mend again."""
+        async with self._saving_terms:
+            await self._drop_withdrawn(core)
+            if self._withdrawn or self._unmended_for is not None:
+                return
+            own = self._kept if self._kept.is_for(self._file) else Kept(FORMAT, self._file.site)
+            if core.outbox.newest > own.newest and own.format > 1:
+                self._kept = msgspec.structs.replace(own, format=FORMAT, newest=core.outbox.newest)
+            if (kept := self._kept) != self._saved:
+                with contextlib.suppress(OSError):  # It is tried again with the next chores.
+                    await asyncio.to_thread(kept.save, self._data_dir)
+                    self._saved = kept
+            if self._kept == self._saved:
+                core.outbox.hold_back_schedule(None)
+
+    async def _drop_withdrawn(self, core: GatewayCore) -> None:
         if (count := len(self._withdrawn)) and await asyncio.shield(self._start_sync(core)):
             if core.spool.unsaved_bytes():
                 return
             core.spool.drop_refiled(self._withdrawn[:count])
             if await asyncio.shield(self._start_sync(core)):
                 del self._withdrawn[:count]
-        if self._withdrawn or self._unmended_for is not None:
-            return
-        own = self._kept if self._kept.is_for(self._file) else Kept(FORMAT, self._file.site)
-        if core.outbox.newest > own.newest and own.format > 1:
-            self._kept = msgspec.structs.replace(own, format=FORMAT, newest=core.outbox.newest)
-        if (kept := self._kept) != self._saved:
-            with contextlib.suppress(OSError):  # It is tried again with the next chores.
-                await asyncio.to_thread(kept.save, self._data_dir)
-                self._saved = kept
 
     def _take_assignment(self, core: GatewayCore) -> None:
         kept, file = self._kept, self._file

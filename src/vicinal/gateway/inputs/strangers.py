@@ -15,9 +15,10 @@ from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.spool.disk import sync
 from vicinal.gateway.spool.records import Framing
+from vicinal.site.files import write_atomic
 
 BYTES_MAX = 8 << 20
-"""In memory, where the oldest give way, and again on the disk, where the oldest stay."""
+"""The oldest then give way. The file is written anew once it has twice as much."""
 MESSAGE_BYTES = 300
 SETTLED_S = 30.0
 """They are held this much longer, since an edit may be decided late, and their readings need a report."""
@@ -36,6 +37,8 @@ class _Record(msgspec.Struct, array_like=True, frozen=True):
     basis: TimeBase | None = None
     proved: bool = False
     taken: frozenset[str] = frozenset()
+    let_go: int = 0
+    """How many had given way, that an edit might have let in."""
 
 
 _FRAMING: Framing[_Record] = Framing((b"\xc1VU1", b"\xc1VU2"), _Record)
@@ -87,6 +90,7 @@ class Strangers(Generic[Known]):
                     )
                 )
                 self._bytes += _size(message)
+                self._overflowed = max(self._overflowed, each.let_go)
 
     def hold(
         self, message: Message, known: Known, basis: TimeBase | None = None, taken: Iterable[str] = ()
@@ -139,28 +143,24 @@ class Strangers(Generic[Known]):
             with self._path.open("ab") as file:
                 file.write(data)
 
-        if unsaved:
-            self._read()
-        if unsaved and self._saved_bytes < BYTES_MAX:
-            data = b"".join(
-                _FRAMING.pack(
-                    _Record(
-                        self._core.site,
-                        each.topic,
-                        each.payload,
-                        each.received_s,
-                        each.replayed,
-                        basis,
-                        proved,
-                        frozenset(taken),
-                    )
-                )
-                for each, basis, proved, _, taken, _ in unsaved
-            )
+        if not unsaved:
+            return
+        self._read()
+        if self._saved_bytes < 2 * BYTES_MAX:
+            data = b"".join(map(self._packed, unsaved))
             self._core.spool.making_room(append)
             self._saved_bytes += len(data)
-            self._saved_s = time.monotonic()
-            await asyncio.to_thread(sync, [self._path, self._path.parent])
+        else:
+            data = b"".join(map(self._packed, self._held))
+            self._core.spool.making_room(lambda: write_atomic(self._path, data))
+            self._saved_bytes = len(data)
+        self._saved_s = time.monotonic()
+        await asyncio.to_thread(sync, [self._path, self._path.parent])
+
+    def _packed(self, held: Held[Known]) -> bytes:
+        message, timed = held.message, (held.basis, held.proved)
+        sent = message.topic, message.payload, message.received_s, message.replayed
+        return _FRAMING.pack(_Record(self._core.site, *sent, *timed, frozenset(held.taken), self._overflowed))
 
     def _expire(self) -> None:
         """Lets go of those that came well before the terms were last confirmed."""

@@ -34,10 +34,10 @@ IDLE_MAX = 2
 SURPLUS_S = 30.0
 """A connection that a quick failover does not need is closed when it has been idle for this long."""
 REQUEST_S_MAX = 10.0
-"""An answer that keeps coming has longer, and so has a late report that is large."""
+"""An answer that keeps coming has longer, and so has a late report, by its size."""
 LARGE_BYTES = 8 << 10
 SLOW_BYTES_PER_S = 100_000, 250
-"""The rate that a large report is first allowed, and the least after its requests have timed out."""
+"""The rate that a late report is first allowed, and the least after its requests have timed out."""
 CONNECT_S_MAX = 5.0
 HANDSHAKE_S_MAX = 20.0
 HANDSHAKE_PATIENCE = 4.0
@@ -220,7 +220,7 @@ class Link:
 
         Its progress would be no guide, as a modem or a proxy may take all of it at once.
         """
-        if len(batch.reports) != 1 or len(batch.reports[0]) < LARGE_BYTES or not self._is_late(batch):
+        if len(batch.reports) != 1 or not self._is_late(batch):
             return await connection.exchange(request, REQUEST_S_MAX)
         began_s, bytes_per_s, (most, least) = time.monotonic(), self._bytes_per_s, SLOW_BYTES_PER_S
         try:
@@ -228,7 +228,9 @@ class Link:
         except TimeoutError:
             self._bytes_per_s = max(bytes_per_s / 4, least)
             raise
-        self._bytes_per_s = min(max(len(request) / (2 * (time.monotonic() - began_s) + 0.01), least), most)
+        shown = len(request) / (2 * (time.monotonic() - began_s) + 0.01)
+        # A small report's time is mostly the round trip, so it shows no rate.
+        self._bytes_per_s = min(max(shown if len(request) >= LARGE_BYTES else 2 * bytes_per_s, least), most)
         return answer
 
     def _is_late(self, batch: Batch) -> bool:

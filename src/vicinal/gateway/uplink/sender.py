@@ -244,7 +244,7 @@ class Uplink:
                 core.plan,
                 FORMAT,
                 core.withheld(),
-                core.outbox.schedule_number,
+                core.outbox.named_schedule,
                 steady=core.clock_check.steady,
                 jumped_s=core.clock_check.jumped_s(),
                 dropped=core.dropped(),

@@ -145,7 +145,8 @@ class OpenWindows:
         complete[list(lacking)], ended = False, now_s >= self._timing.close_s(window)
         sheet.closed, sheet.short = ended, set(lacking)
         kept = sheet.to_bytes()
-        if ended and (complete | sheet.gone).all() and sheet.lags_s is None:
+        # Means stay with their report, since an edit that is still to be heard of may move them.
+        if ended and (complete | sheet.gone).all() and sheet.lags_s is None and not sheet.means:
             with suppress(OSError):  # They then go with the report, which waits in memory if it must.
                 self._spool.recent.add(window, self.shape[1], report, kept)
                 kept = b""
