@@ -32,7 +32,12 @@ def reports_of(folder, *rounds, roster=ROSTER):
     core.spool.trust(core.clock.origin)
     for seconds in rounds:
         for second in seconds:
-            core.hear(datagram.encode(ROSTER.sensors, 10 * WINDOW + second + 0.4, VALUES[:, second]), now_s)
+            core.hear(
+                datagram.encode(
+                    ROSTER.sensors, 10 * WINDOW + second + 0.4, VALUES[:, int(second)] + second % 1
+                ),
+                now_s,
+            )
         core.filing.flush(now_s)
     return [entry.report for entry in read_spool(folder) if unpack(entry.report, roster)]
 
@@ -57,7 +62,22 @@ def test_parts_that_share_no_period_are_exact_in_whatever_order_they_come(tmp_pa
     leq = 10 * np.log10((10 ** (VALUES[2::3] / 10)).mean(axis=1))
     assert block.sensors.mean == pytest.approx([*VALUES.mean(axis=1), *leq], rel=1e-5)
     assert (block.sensors.count == 10).all() and not block.sensors.sd.any()
-    assert not block.summary.districts.offsets.any() and not (block.parts or publisher.unjoined)
+    assert not block.summary.districts.offsets.any() and not publisher.unjoined
+
+
+def test_one_gateways_whole_report_leaves_no_parts(tmp_path):
+    assert not built(
+        make_publisher(), *([each] for each in reports_of(tmp_path, range(4), range(4, 10)))
+    ).parts
+
+
+def test_a_further_reading_revises_a_sum_that_was_exact(tmp_path):
+    first, further = reports_of(tmp_path / "a", range(4), [0.5, 1.5])
+    parts = [first], reports_of(tmp_path / "b", range(4, 10))
+    before, after = (built(make_publisher(), *each).sensors for each in (parts, [*parts, [further]]))
+    at_once = built(make_publisher(), [further, *parts[1]]).sensors
+    assert (after.version > before.version).all() and (after.count == at_once.count).all()
+    assert after.mean == pytest.approx(at_once.mean)
 
 
 def test_parts_that_leave_a_gap_all_count_and_bound_the_truth(tmp_path):

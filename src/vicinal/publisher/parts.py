@@ -22,20 +22,22 @@ def add_up(received: Received, before: Parts | None) -> tuple[Parts | None, list
     if not (given := [*filter(None, [before]), *received.parts]):
         return None, []
     parts = _concatenated(given)
-    order = np.lexsort((-parts.received.astype(np.int64), parts.sensor))
-    parts = _take(parts, order[received.count[parts.sensor[order]] < received.indices.readings])
+    parts = _take(parts, np.lexsort((-parts.received.astype(np.int64), parts.sensor)))
     if not np.diff(parts.sensor).all():
         _, distinct = np.unique(np.column_stack([parts.sensor, parts.periods]), axis=0, return_index=True)
         parts = _take(parts, np.sort(distinct))
     firsts, lost = parts.sensor.searchsorted(parts.sensor), []
+    joined, readings = np.zeros(len(firsts), bool), received.indices.readings
     # Nearly always the fullest part has all the periods of the others, which are its earlier reports.
     for first in np.unique(firsts[(parts.periods & ~parts.periods[firsts]).any(axis=1)]).tolist():
         apart, whole = _apart(_take(parts, np.flatnonzero(firsts == first)))
         if len(apart.sensor) > 1:
             _join(received, apart)
-        if not whole:
+            joined[first] = True
+        if not whole and received.count[parts.sensor[first]] < readings:
             lost.append(parts.sensor.item(first))
-    kept = np.flatnonzero(received.count[parts.sensor] < received.indices.readings)
+    # No gateway has the whole of a sum, so its parts are kept for any further reading.
+    kept = np.flatnonzero((received.count[parts.sensor] < readings) | joined[firsts])
     return (_take(parts, kept) if len(kept) else None), lost
 
 
