@@ -36,10 +36,11 @@ def site(tmp_path):
 
 
 def start(site, folder, timeline=None):
-    """Starts a lone node whose gateway has the same time."""
+    """Starts a lone node whose gateways have the same time."""
     keeper = Timekeeper(site, "n1", folder, list)
     keeper.clock.timeline = timeline or keeper.clock.timeline
-    keeper.clock.hear_gateway("g", time.time(), time.monotonic(), False)
+    for gateway in ("g", "h"):
+        keeper.clock.hear_gateway(gateway, time.time(), time.monotonic(), False)
     return keeper
 
 
