@@ -65,3 +65,38 @@ def test_where_takes_any_of_one_columns_values(tmp_path):
     files = {"a.csv": table("Validity", {0: 1, 1: 2, 2: -1})}
     assert "left out 1 rows" in run(tmp_path, files, "--pm25 Value --where Validity=1 --where validity=2")
     assert values(tmp_path) == [(None, 10), (None, 11)]
+
+
+@pytest.mark.parametrize(
+    ("column", "cells"),
+    [
+        ("measurement", ["PM2.5", "Nitrogen dioxide"]),
+        ("_field", ["pm25", "temp_f"]),
+        ("sensor", ["PM2.5 (ug/m3)", "Humidity (%)"]),
+    ],
+)
+def test_a_quantity_may_be_written_out_or_have_its_unit(tmp_path, column, cells):
+    with pytest.raises(InputError, match="different quantities"):
+        run(tmp_path, {"a.csv": table(column, dict(enumerate(cells)))}, "--pm25 Value")
+
+
+@pytest.mark.parametrize(
+    ("kind", "heading", "column", "cell", "wanted"),
+    [
+        ("temperature", "temperature", "temp_unit", "F", -12.2),
+        ("temperature", "Temperature", "TemperatureUnit", "F", -12.2),
+        ("ozone", "ozone", "o3_unit", "ppb", 20),
+        ("ozone", "Value", "ReportingUnits", "PPB", 20),
+        ("ozone", "Value", "UnitName", "ppb", 20),
+        ("ozone", "o3", "unit.1", "ppb", 20),
+        ("ozone", "O3_parts_per_billion", "note", "", 20),
+        ("ozone", "ozone", "no2_unit", "ppb", 10),
+        ("temperature", "Temperature_(deg._C)", "note", "", 10),
+        ("pm25", "PM2.5_(OPC-N3)", "note", "", 10),
+        ("noise", "Noise_(LAeq_dB)", "note", "", 10),
+        ("pm25", "Value", "State Name", "CO", 10),
+    ],
+)
+def test_a_unit_is_found_under_any_usual_heading(tmp_path, kind, heading, column, cell, wanted):
+    run(tmp_path, {"a.csv": table(column, {0: cell}).replace("Value", heading)}, f"--{kind} {heading}")
+    assert values(tmp_path)[0][1] == pytest.approx(wanted, abs=0.1)

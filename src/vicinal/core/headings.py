@@ -5,7 +5,7 @@ from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from vicinal.core.kinds import KindSpec
-from vicinal.core.units import fits, folded, is_by_volume, may_change_unit
+from vicinal.core.units import fits, folded, is_by_volume, is_unit, may_change_unit
 
 KIND_NAMES = {
     "temperature": "temp",
@@ -26,6 +26,7 @@ _LOOK_ALIKE = re.compile(r"dew|(?<!di)oxides?|nitric|feels|apparent|absolute|wet
 _QUANTITY = re.compile(
     r"(air|relative)?(temp|temperature|hum|humidity|pressure)|rh|pm(1|10|25|4)|no[2x]?|o3|ozone|so2|co2?|bc|nh3"
     r"|t?voc|noise|laeq|dewpoint|battery|wind(speed|direction)|signal|rssi|snr|samples|interval|uptime"
+    r"|(nitrogen|carbon|sulphur|sulfur)(di|mon)oxide"
 )
 _VAGUE_HEADING = re.compile(r"(type|name|label|key|measurement|formula|sensor|channel|series|field)$")
 VALUE_WORDS = frozenset({"value", "val", "v", "state", "result", "reading", "measurement", "concentration"})
@@ -39,6 +40,9 @@ _FILLERS = {
 _UNIT_WORD = re.compile(
     r"(value|measurement)?units?(ofmeasure(ment)?)?|uom|(mass)?einheit|unité|unite|unidade?|unità|unita|eenheid"
 )
+_RUN_ON_UNIT = re.compile(r"(?<=.{4})(units?)$|^(units?)(?=(?:name|code|symbol|label)$)")
+"""A file's headings come in lower case, as `temperatureunit` does."""
+_PLACE_HEADING = re.compile(r"state|site|station|country|county|city|region|province|district|location|place")
 _QUANTITY_HEADING = re.compile(
     r"(?!propertyid)(air|observed|measured)?(parameter|param|pollutant|variable|species|kind|phenomenon|property|quantity"
     r"|component|compound|substance|analyte|measurand|metric|polluant|contaminante|inquinante|schadstoff"
@@ -46,7 +50,7 @@ _QUANTITY_HEADING = re.compile(
 )
 _IN_HEADING = re.compile(
     r"(?<![a-z])([μumn]?g|#|particles)[_/.]*c?m[_^]*3|pp(h?m|b|t)v?(?![a-z])|(0[.,]1_?)?°_?[cfk](?![a-z])"
-    r"|deg(rees?)?_?[cfk](?![a-z])|fahrenheit|kelvin|celsius"
+    r"|deg(rees?)?_?[cfk](?![a-z])|parts_per_[mb]illion|fahrenheit|kelvin|celsius"
     r"|((?<=temp)|(?<=temp_)|(?<=temperature)|(?<=temperature_))f(?![a-z])"
     r"|(?<![a-z])(aqi|fraction|db_?[cz]|[μumn]?(g|mol)[_/](per_)?(l|kg|m3))(?![a-z])"
 )
@@ -57,6 +61,7 @@ _REMARK_WORD = re.compile(
     r"mean|avg|average|median|min|max|raw|corrected|calibrated|adjusted|validated|ratified|provisional|final"
     r"|hourly|daily|\d+|\d*(h|hrs?|hours?|mins?|minutes?|m)|[ab]|channel|sensor|indoor|outdoor|ambient|air|dry"
     r"|bulb|relative|atm|cf|lc|stp|fem|frm|bam|teom|measured|in|at|of|elevation|[a-z]{2,}\d{2,}[a-z]?"
+    r"|pm|opc|[nr][1-3]"
 )
 """What a bracket may hold that leaves the unit as it is."""
 
@@ -78,7 +83,7 @@ def is_value_name(name: str) -> bool:
 
 def unit_subject(name: str) -> list[str] | None:
     """The words that say whose unit a column or field gives, as `no2` in `no2_units`. None if it has none."""
-    words = words_of(name)
+    words = [part for word in words_of(name) for part in _RUN_ON_UNIT.split(word) if part]
     rest = [word for word in words if not _UNIT_WORD.fullmatch(word)]
     return None if rest == words else [word for word in rest if word not in _FILLERS]
 
@@ -89,7 +94,8 @@ def names_quantities(name: str) -> bool:
 
 
 def may_name_quantities(name: str) -> bool:
-    return names_quantities(name) or bool(_VAGUE_HEADING.search("".join(words_of(name))))
+    plain = "".join(words_of(name))
+    return names_quantities(name) or bool(_VAGUE_HEADING.search(plain) and not _PLACE_HEADING.search(plain))
 
 
 def stands_for(kind: str, name: str) -> bool:
@@ -111,7 +117,11 @@ def is_other_quantity(kind: str, name: str) -> bool:
 
 def stated_quantity(heading: str, text: str) -> str:
     """The text, if under this heading it says what is measured. Under `type` or `name`, few texts do."""
-    plainly = may_name_quantities(heading) and _QUANTITY.fullmatch("".join(words_of(text)))
+    words = words_of(text)
+    plainly = may_name_quantities(heading) and any(
+        _QUANTITY.fullmatch("".join(words[:end])) and (end >= len(words) or is_unit("_".join(words[end:])))
+        for end in range(1, 4)
+    )
     return text if plainly or names_quantities(heading) else ""
 
 
@@ -137,6 +147,8 @@ def unit_in_name(kind: KindSpec, name: str) -> str:
 
 
 def _is_remark(kind: KindSpec, text: str) -> bool:
+    if re.fullmatch(r"([a-z]+[ _])?s/n[ _:]*\w+", text, re.IGNORECASE):
+        return True
     words = [word for word in words_of(text) if not stands_for(kind.name, word)]
     return not re.search(r"[/%°*×#]|\b0[.,]\d", text) and all(map(_REMARK_WORD.fullmatch, words))
 
@@ -146,12 +158,18 @@ def _without_remarks(kind: KindSpec, bracket: str) -> str:
     return sure[0] if sure and _is_remark(kind, text.replace(sure[0], " ", 1)) else bracket
 
 
-def unit_column(names: Sequence[str], values: str, taken: Collection[str] = ()) -> UnitColumn | None:
-    """The column that gives the unit of `values`: one named after it, or else the next that is for any."""
+def unit_column(
+    names: Sequence[str], values: str, taken: Collection[str] = (), kind: str = ""
+) -> UnitColumn | None:
+    """The column that gives the unit of `values`: one named after it or its kind, or else the next."""
     own, start, found = set(words_of(values)), names.index(values), []
     for at, name in enumerate(names):
-        subject = unit_subject(name)
-        if subject is not None and name not in (values, *taken) and set(subject) <= own | LABELS:
-            order = own.isdisjoint(words_of(name)), (at - start) % len(names)
+        if (subject := unit_subject(name)) is None or name in (values, *taken):
+            continue
+        # A number may only tell apart headings that were the same, as in pandas' `unit.1`.
+        rest = "".join(word for word in subject if word not in own | LABELS)
+        of_kind = bool(kind and _QUANTITY.fullmatch(rest)) and not is_other_quantity(kind, rest)
+        if not rest or of_kind or re.search(rf"\.{rest}$", name if rest.isdecimal() else ""):
+            order = own.isdisjoint(subject + words_of(name)), not of_kind, (at - start) % len(names)
             found.append((order, UnitColumn(at, LABELS.isdisjoint(subject))))
     return min(found)[1] if found else None

@@ -54,13 +54,13 @@ _UNITS = {spelling: unit for unit, spellings in _SPELLINGS.items() for spelling 
 }
 """By `_plain` spelling. It has the units of SenML (RFC 8428 and 8798) too."""
 _SHORTENINGS = (
-    (r"^deg(rees?)?[-_]?|[\s°^.·⋅∙•*()\[\]]", ""),
+    (r"^deg(rees?)?\.?[-_]?|[\s°^.·⋅∙•*()\[\]]", ""),
     (r"[-_]?per(?!cent)[-_]?", "/"),
     (r"cubic[-_]?met(er|re)s?", "m3"),
     (r"^(micro|mc)(?=g)", "u"),
     (r"^([mn])(illi|ano)(?=g)", r"\1"),
     (r"grams?", "g"),
-    (r"^(dba?)_?la?eq$", r"\1"),
+    (r"^(dba?)_?la?eq$|^la?eq_?(dba?)$", r"\1\2"),
     (r"n?m3_?(lc|stp)?$", "m3"),
     (r"g[-_/]*([cd]?m)[-_]?3$", r"g/\g<1>3"),
 )

@@ -74,7 +74,7 @@ class SourceFile:
         self._unit_columns = {
             kind: found
             for kind, name in self.values.items()
-            if (found := unit_column(names, column_name(name), named))
+            if (found := unit_column(names, column_name(name), named, DEFAULT_KINDS[kind].name))
         }
         self.converted: set[tuple[str, str, str]] = set()
         """Each kind whose readings were converted, with the file's unit and the kind's."""
