@@ -298,7 +298,7 @@ class Gateway(asyncio.DatagramProtocol):
         await self._save_terms(core)
 
     def _follow_receipt(self, core: GatewayCore) -> None:
-        """Nodes take reports of changed windows once it names the schedule, so it first mends them, durably."""
+        """Nodes take reports of changed windows once it names the schedule, so it mends them first."""
         if core.outbox.schedule or core.outbox.assignment:
             self._take_assignment(core)
             self._take_terms(core)
