@@ -7,14 +7,17 @@ from tests.admin import editing
 from tests.admin.editing import proposed
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
+from vicinal.admin import mutes
+from vicinal.admin.clocks import header_of
 from vicinal.admin.dating import _dated_mutes, dated_header
 from vicinal.admin.mutes import added
-from vicinal.core.configuration import Mute
+from vicinal.cli.commands import mute as command
+from vicinal.core.configuration import Mute, TimeEntry
 from vicinal.core.errors import InputError
 from vicinal.core.timing import DAY_S, FOREVER
 from vicinal.node.ingest.schedules import Changes
 from vicinal.site.auth.ca import Authority
-from vicinal.site.plan import checked_header, pack_configuration, write_packed
+from vicinal.site.plan import Contents, checked_header, pack_configuration, write_packed
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
 
@@ -92,6 +95,28 @@ def test_a_removed_mute_is_recorded_as_ended_only_if_the_change_waits(site):
 def test_a_mute_that_was_asked_for_in_a_leap_keeps_its_length(site):
     leapt = Mute("sensor", "s0", "broken", NOW_S + DAY_S, NOW_S + DAY_S + 7200)
     assert _dated_mutes(site, (leapt,), NOW_S, False) == (replace(leapt, start_s=NOW_S, end_s=NOW_S + 7200),)
+
+
+@pytest.mark.parametrize("step_s", [-DAY_S, DAY_S])
+def test_a_mute_that_was_made_under_a_wrong_time_moves_with_the_accepted_step(site, step_s):
+    wrong_s = NOW_S - step_s
+    right = Mute("sensor", "s0", "broken", NOW_S - 3 * DAY_S, NOW_S + 3 * DAY_S)
+    wrong = Mute("sensor", "s1", "broken", wrong_s - 60, wrong_s + 7200)
+    muted = decide(site, wrong_s // 10, wrong_s - 60, mutes=(right, wrong))
+    header = header_of(muted, TimeEntry(NOW_S, step_s), misdated_from_s=wrong_s - 600)
+    assert header.settings.mutes == (right, replace(wrong, start_s=NOW_S - 60, end_s=NOW_S + 7200))
+    checked_header(
+        pack_configuration(header, Contents(), Authority.load(site.path).sign), muted.newest, site.path
+    )
+
+
+def test_a_mute_is_dated_by_the_nodes_and_not_by_the_operators_clock(site, monkeypatch):
+    made = []
+    monkeypatch.setattr(
+        mutes, "apply", lambda opened, request, _: made.extend(request.mute(opened, (), NOW_S))
+    )
+    command.add(site.path, "broken", sensor="s0", hours=2)
+    assert made == [Mute("sensor", "s0", "broken", NOW_S, NOW_S + 7200)]
 
 
 def test_a_sensor_can_be_muted_until_its_scheduled_retirement(site):

@@ -52,7 +52,7 @@ async def edited(site):
 
 
 async def mute(site):
-    await site.apply(mute=lambda _, __: (Mute("gateway", "g1", "broken", now_s(), now_s() + 600),))
+    await site.apply(mute=lambda *_: (Mute("gateway", "g1", "broken", now_s(), now_s() + 600),))
 
 
 @pytest.mark.parametrize(("count", "read", "write"), [(1, 1, 1), (3, 2, 3), (4, 3, 3), (5, 3, 4), (6, 4, 4)])

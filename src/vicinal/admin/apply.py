@@ -22,7 +22,6 @@ from vicinal.admin.exchange import (
     catch_up,
     check_one_chain,
     fetch,
-    peek,
     title,
 )
 from vicinal.admin.imposing import propose_or_impose
@@ -62,17 +61,6 @@ def apply(site: Site, request: Request, say: Say) -> None:
                 await _apply_in_turn(client, request, say)
 
     asyncio.run(run())
-
-
-def current(site: Site) -> tuple[SharedSettings, bool]:
-    """The newest settings that the folder or any node has, and whether a node answered."""
-
-    async def run() -> tuple[SharedSettings, bool]:
-        async with connected(site) as client:
-            answered = await peek(client)
-        return site.shared, bool(answered)
-
-    return asyncio.run(run())
 
 
 async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
@@ -204,7 +192,9 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
     in_force = site.shared
     now_s = agreed_now_s(news) if any(each.now_s for each in news.values()) else 0.0
     in_force = msgspec.structs.replace(in_force, mutes=tuple(m for m in in_force.mutes if m.end_s > now_s))
-    wanted, files = _wanted(site, request, archiving := _with_nodes_table(site, in_force, news), say)
+    wanted, files = _wanted(
+        site, request, archiving := _with_nodes_table(site, in_force, news), now_s or time.time(), say
+    )
     change = work_out_in_time(site, request, archiving, wanted, now_s or time.time())
     if request.mute:
         wanted = msgspec.structs.replace(wanted, archive=in_force.archive)
@@ -242,11 +232,11 @@ def _with_nodes_table(site: Site, settings: SharedSettings, news: dict[str, News
 
 
 def _wanted(
-    site: Site, request: Request, in_force: SharedSettings, say: Say
+    site: Site, request: Request, in_force: SharedSettings, now_s: float, say: Say
 ) -> tuple[SharedSettings, SharedSettings | None]:
     """The settings to sign, and what the folder's files are to be compared with next time."""
     if request.mute:
-        muted = msgspec.structs.replace(in_force, mutes=request.mute(site, in_force.mutes))
+        muted = msgspec.structs.replace(in_force, mutes=request.mute(site, in_force.mutes, now_s))
         return muted, None if site.newest.signed_settings else in_force
     if site.settings.archive:
         levels.require(site.level, 2, f"the [archive] table in {paths.SETTINGS}")

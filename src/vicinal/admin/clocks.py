@@ -1,10 +1,10 @@
-"""Accepts the time of the nodes' clocks, and retracts windows, in one edit that changes nothing else."""
+"""Accepts the time of the nodes' clocks, and retracts windows, in one edit."""
 
 import asyncio
 from contextlib import suppress
 from typing import NamedTuple
 
-import msgspec
+from msgspec.structs import replace
 
 from vicinal.admin import confirmation
 from vicinal.admin.client import AdminClient, run_locked
@@ -64,7 +64,9 @@ async def _accept(client: AdminClient, options: AcceptOptions, say: Say) -> None
         offered.append(await entry())
         if offered[-1].retracted:
             confirmation.expect(site.path, site.newest.number + 1, _quorums(site, offered[-1]))
-        return pack_configuration(header_of(site, offered[-1]), Contents(), client.authority.sign)
+        return pack_configuration(
+            header_of(site, offered[-1], step.suspect_from_s or 0), Contents(), client.authority.sign
+        )
 
     if retracted := (await entry()).retracted:
         start, end = (time_text(timing.start_s(window)) for window in retracted)
@@ -126,9 +128,21 @@ def _windows(site: Site, step: Step, options: AcceptOptions) -> range | None:
     return range(timing.window_at(from_s), timing.window_at(options.until_s) + 1)
 
 
-def header_of(site: Site, entry: TimeEntry) -> Header:
-    """The header of the edit, dated by the earlier of the two times so that it holds up no later change."""
-    return msgspec.structs.replace(empty_edit(site, min(entry.at_s, entry.at_s - entry.step_s)), time=entry)
+def header_of(site: Site, entry: TimeEntry, misdated_from_s: float = 0.0) -> Header:
+    """The header of the edit, dated by the earlier of the two times so that it holds up no later change.
+
+    A mute that was made under the wrong time moves with the step, and so keeps its length.
+    """
+    header = empty_edit(site, min(entry.at_s, entry.at_s - entry.step_s))
+    if settings := header.settings:
+        moved = (
+            replace(each, start_s=each.start_s + entry.step_s, end_s=each.end_s + entry.step_s)
+            if misdated_from_s <= each.start_s <= entry.at_s - entry.step_s
+            else each
+            for each in settings.mutes
+        )
+        settings = replace(settings, mutes=tuple(moved))
+    return replace(header, time=entry, settings=settings)
 
 
 def _quorums(site: Site, entry: TimeEntry) -> list[Quorum]:

@@ -1,13 +1,19 @@
 """Adds and removes mutes. Each is an edit that changes nothing else."""
 
+import asyncio
+import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from vicinal.admin.apply import apply
+from vicinal.admin.client import connected
+from vicinal.admin.exchange import agreed_now_s, ask_news, peek
 from vicinal.admin.request import Request
 from vicinal.core.configuration import Mute
-from vicinal.core.errors import InputError
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.node.messages.cluster import News
 from vicinal.site.site import Site
 
 DAYS_MAX = 366
@@ -16,8 +22,21 @@ REASON_CHARACTERS_MAX = 300
 Mutes = tuple[Mute, ...]
 
 
-def change(site_path: Path, edit: Callable[[Site, Mutes], Mutes]) -> None:
+def change(site_path: Path, edit: Callable[[Site, Mutes, float], Mutes]) -> None:
     apply(Site.open(site_path), Request(mute=edit), partial(print, flush=True))
+
+
+def current(site: Site) -> tuple[list[Mute], bool]:
+    """Those that have yet to end, by all that the folder or any node knows, and whether a node answered."""
+
+    async def ask() -> dict[str, News]:
+        async with connected(site) as client:
+            return await ask_news(client, names) if (names := await peek(client)) else {}
+
+    news, now_s = asyncio.run(ask()), time.time()
+    with suppress(Unavailable):
+        now_s = agreed_now_s(news)
+    return [mute for mute in site.shared.mutes if mute.end_s > now_s], bool(news)
 
 
 def added(mute: Mute, site: Site, mutes: Mutes) -> Mutes:
@@ -35,7 +54,7 @@ def added(mute: Mute, site: Site, mutes: Mutes) -> Mutes:
     return (*(each for each in mutes if (each.target, each.id) != (mute.target, mute.id)), mute)
 
 
-def removed(target: str, name: str, _: Site, mutes: Mutes) -> Mutes:
+def removed(target: str, name: str, _: Site, mutes: Mutes, _now_s: float) -> Mutes:
     kept = tuple(each for each in mutes if (each.target, each.id) != (target, name))
     if kept == mutes:
         raise InputError(f"{target} {name!r} is not muted; see `vicinal mute list`")

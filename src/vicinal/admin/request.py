@@ -27,8 +27,8 @@ class Request:
     sensors_max: int | None = None
     recut: bool = False
     retire_most: bool = False
-    mute: Callable[[Site, tuple[Mute, ...]], tuple[Mute, ...]] | None = None
-    """Changes the mutes. The settings in the site's files are then left for `apply`."""
+    mute: Callable[[Site, tuple[Mute, ...], float], tuple[Mute, ...]] | None = None
+    """Changes the mutes, given the nodes' time. The settings in the files are then left for `apply`."""
     accept_loss: bool = False
     """Go on without a change that gateways know of, but neither the folder nor any node has."""
     overrule: bool = False

@@ -25,17 +25,18 @@ def add(
     ] = None,
 ) -> None:
     """Mute a sensor, or all of a gateway's. Their readings are still published."""
-    import time
-
     from vicinal.admin import mutes
     from vicinal.core.configuration import Mute
     from vicinal.schema.text import time_s
 
     if (hours is None) == (until is None):
         raise InputError("a mute needs an end: give one of --hours and --until")
-    now_s = time.time()
-    end_s = time_s(until, "--until") if until else now_s + 3600 * (hours or 0)
-    mutes.change(site, partial(mutes.added, Mute(*_target(sensor, gateway), reason, now_s, end_s)))
+    target, until_s = _target(sensor, gateway), time_s(until, "--until") if until else None
+
+    def made_at(now_s: float) -> Mute:
+        return Mute(*target, reason, now_s, now_s + 3600 * (hours or 0) if until_s is None else until_s)
+
+    mutes.change(site, lambda opened, others, now_s: mutes.added(made_at(now_s), opened, others))
 
 
 @command.command()
@@ -49,16 +50,13 @@ def remove(site: SiteArgument, sensor: SensorOption = None, gateway: GatewayOpti
 @command.command("list")
 def list_(site: SiteArgument) -> None:
     """Show what is muted, until when, and why."""
-    import time
-
-    from vicinal.admin.apply import current
+    from vicinal.admin.mutes import current
     from vicinal.core.timing import time_text
     from vicinal.site.site import Site
 
-    settings, answered = current(Site.open(site))
+    mutes, answered = current(Site.open(site))
     if not answered:
         print(f"No node answers, so this is only what {site} knows.")
-    mutes = [mute for mute in settings.mutes if mute.end_s > time.time()]
     for mute in mutes:
         name = mute.id if mute.id.isprintable() else repr(mute.id)
         print(f"{mute.target}\t{name}\tuntil {time_text(mute.end_s)}\t{mute.reason}")
