@@ -44,6 +44,29 @@ def test_hiding_more_of_some_sensors_past_never_narrows_their_bounds(seed, kind,
         assert (less_known >= ROUNDING * more_known).all()
 
 
+@settings(max_examples=8, derandomize=True, deadline=None)
+@given(st.integers(0, 999), st.sampled_from([Kind.PM25, Kind.TEMPERATURE]))
+def test_hiding_more_neighbours_never_narrows_a_districts_bound(seed, kind):
+    """A sensor's room for a source does shrink, since one source touches less of a larger outage."""
+    layout = town(6, 8, seed, kind)
+    values, first, ladder = 20 + 0.05 * weather(layout, NOW + 1, seed), hole(layout, 1), []
+    for dark in first & (first.cumsum() == 1), first, *(hole(layout, each) for each in (3, 8, 12, 13, 16)):
+        estimator = taught(layout, values[:NOW], dark_from(values, dark, NOW - 12), learn_every=10)
+        found = estimator.estimate(NOW, seen(values[NOW], dark))
+        district = [each.total for each in found.holes].index(layout.row_total[first.argmax()])
+        ladder.append(reaches(found)[len(found.rows) + district])
+    assert (np.array(ladder) >= ROUNDING * np.maximum.accumulate(ladder)).all()
+
+
+def test_a_window_that_is_estimated_after_its_outage_has_ended_has_the_room_of_its_own_time():
+    layout = town(6, 8, kind=Kind.PM25)
+    values, dark, ups = weather(layout, NOW + 4), hole(layout, 3), []
+    silent = dark_from(values, dark, 15) & ~dark_from(values, dark, NOW + 1)
+    for end in NOW, NOW + 4:
+        ups.append(reaches(taught(layout, values[:end], silent).estimate(NOW, seen(values[NOW], dark))))
+    assert (ups[1] >= ROUNDING * ups[0])[:, 3].all()
+
+
 def test_a_sensor_that_was_never_heard_does_not_take_the_room_for_a_front_from_others():
     layout = town(8, 12)
     values, edge = weather(layout, NOW + 1), layout.city.gateway < 16
@@ -90,12 +113,14 @@ def test_a_stations_means_outlast_a_recut_and_move_no_estimate():
     assert verdict.held.all() and verdict.district_held.all() and estimates.mean < 30
 
 
-def test_one_broken_sensor_on_the_rim_is_not_taken_for_a_stronger_fire():
+@pytest.mark.parametrize("count", [1, 2])
+def test_broken_sensors_on_the_rim_are_not_taken_for_a_stronger_fire(count):
     layout = town(8, 12, kind=Kind.PM25)
     values, dark = weather(layout, NOW + 1), hole(layout, 12)
     estimator = taught(layout, values[:NOW], dark_from(values, dark, 15))
-    broken = np.arange(len(dark)) == np.flatnonzero(hole(layout, 13) & ~dark)[0]
+    away_m = np.hypot(*(layout.city.xy_m - layout.city.xy_m[hole(layout, 13) & ~dark][0]).T)
+    broken = ~dark & (away_m < np.sort(away_m[~dark])[count])
     now = replace(seen(values[NOW], dark | broken), suspect=broken)
-    apart = np.flatnonzero(broken), np.array([5000.0]), np.array([NOW])
+    apart = np.flatnonzero(broken), np.full(count, 5000.0), np.full(count, NOW)
     calm, alarmed = (estimator.estimate(NOW, each) for each in (now, replace(now, apart=apart)))
     assert reaches(alarmed)[:, 3].max() < 1.1 * reaches(calm)[:, 3].max()

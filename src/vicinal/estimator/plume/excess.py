@@ -17,6 +17,8 @@ ONSET = 0.75
 """Of the stated strength. From there, a rise counts more and more."""
 REACH = 4
 """In widths of a source: a live sensor is on the rim of the silent ones that are so near."""
+SKIRT, ON_SKIRT = 0.025, 3
+"""So many neighbours must show such a share of a rise. Two broken sensors side by side have no skirt."""
 
 
 def shown(
@@ -37,7 +39,8 @@ def shown(
         above[hot], read[hot] - members.scale.backward(np.fmin.reduce(history.means(hot), initial=np.nan))
     )
     around = nearest(geometry.tree, heard, geometry.sites.xy[hot], 1 + WITNESSES)[1]
-    echoed = (above[around] > ECHO * above[hot, None]).sum(axis=1) > 1
+    shares = above[around[:, 1:]] / above[hot, None]
+    echoed = (shares > ECHO).any(axis=1) & ((shares > SKIRT).sum(axis=1) >= min(ON_SKIRT, len(heard) // 2))
     rise *= echoed * ((rise / stated - ONSET) / (1 - ONSET)).clip(0, 1)
 
     away, near = nearest(geometry.tree, targets, geometry.sites.xy[hot], WITNESSES)

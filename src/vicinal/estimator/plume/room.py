@@ -37,6 +37,8 @@ COUNTED_MAX, LONE_SLACK = 32, 1.1
 """The room of sensors that stand far apart is in quadrature with their usual error."""
 DISTRICTS_WHOLE = 100
 """With fewer sensors silent, and these not close together, a district is too much of the run to miss."""
+DISTRICTS_FADED = 250
+"""Its extra room for narrow sources fades up to so many, or one more dead gateway would halve its bound."""
 HIDDEN = {"root": 100.0, "linear": 14.0}
 """A source can hide if it is at least this many times what it adds to the nearest live sensor."""
 SHOWN, ALARM = 2.5, 0.1
@@ -135,17 +137,26 @@ def _narrow(
     if not len(some := np.flatnonzero(grown)):
         return None
     hides = np.broadcast_to(_hiding_depth(spec, _traced_alarm(spec, exposure)), len(district))[some]
-    # In a larger outage, `_source` alone serves where the stated width can hide.
-    shallow_m = exposure.depth_m[some] * (exposure.depth_m[some] < hides * spec.source_width_m)
-    away_m = exposure.witnessed_m(some) if _are_few(exposure) else shallow_m
-    added = narrow.traces(exposure.xy_m[some], district[some], away_m, hides, spec.source_width_m)
-    of_sensors = np.zeros((len(MISSES), len(district)))
-    of_sensors[:, some] = narrow.shares(added, exposure.sight.published.sum())
-    added *= strength(spec) * _grown(exposure.own_s[some])
-    gain = np.expm1(NEPERS_PER_DB * added) if members.is_leq else added
-    whole = (gain @ (district[some, None] == np.arange(district.max() + 1))).max(axis=0)
-    share = LONE_SLACK if _are_few(exposure) else _district_share(spec, dark)
-    return LONE_SLACK * strength(spec) * grown * of_sensors, share * whole
+    published, sizes = exposure.sight.published.sum(), np.bincount(district)
+
+    def tried(away_m: Floats) -> tuple[Floats, Floats]:
+        """The sources' traces, and the most that one adds to each district."""
+        traces = narrow.traces(exposure.xy_m[some], district[some], away_m, hides, spec.source_width_m)
+        added = traces * strength(spec) * _grown(exposure.own_s[some])
+        gain = np.expm1(NEPERS_PER_DB * added) if members.is_leq else added
+        return traces, (gain @ (district[some, None] == np.arange(len(sizes)))).max(axis=0)
+
+    of_sensors, of_districts = np.zeros((len(MISSES), len(district))), np.zeros(len(sizes))
+    if published < DISTRICTS_FADED:
+        traces, whole = tried(exposure.witnessed_m(some))
+        of_districts = LONE_SLACK * whole * (DISTRICTS_WHOLE / max(published, DISTRICTS_WHOLE)) ** 2
+    if not _are_few(exposure):
+        # In a larger outage, `_source` alone serves where the stated width can hide.
+        depth_m = exposure.depth_m[some]
+        traces, whole = tried(depth_m * (depth_m < hides * spec.source_width_m))
+        of_districts = np.maximum(of_districts, _district_share(spec, dark) * whole)
+    of_sensors[:, some] = narrow.shares(traces, published)
+    return LONE_SLACK * strength(spec) * grown * of_sensors, of_districts
 
 
 def _are_few(exposure: Exposure) -> bool:
