@@ -122,6 +122,9 @@ def _files(kernel, folder):
             stat(f"/proc/self/fd/{descriptor}")
 
     def flock(file, operation):
+        if isinstance(file, int):  # A draft folder's lock, which no simulated process dies with.
+            real_flock(file, operation)
+            return
         held = weakref.ref(file)
 
         def unlock():
