@@ -37,7 +37,7 @@ COUNTED_MAX, LONE_SLACK = 32, 1.1
 """The room of sensors that stand far apart is in quadrature with their usual error."""
 DISTRICTS_WHOLE = 100
 """With fewer sensors silent, and these not close together, a district is too much of the run to miss."""
-DISTRICTS_FADED = 250
+DISTRICTS_FADED = 400
 """Its extra room for narrow sources fades up to so many, or one more dead gateway would halve its bound."""
 HIDDEN = {"root": 100.0, "linear": 14.0}
 """A source can hide if it is at least this many times what it adds to the nearest live sensor."""
@@ -149,7 +149,7 @@ def _narrow(
     of_sensors, of_districts = np.zeros((len(MISSES), len(district))), np.zeros(len(sizes))
     if published < DISTRICTS_FADED:
         traces, whole = tried(exposure.witnessed_m(some))
-        of_districts = LONE_SLACK * whole * (DISTRICTS_WHOLE / max(published, DISTRICTS_WHOLE)) ** 2
+        of_districts = LONE_SLACK * whole * DISTRICTS_WHOLE / max(published, DISTRICTS_WHOLE)
     if not _are_few(exposure):
         # In a larger outage, `_source` alone serves where the stated width can hide.
         depth_m = exposure.depth_m[some]
