@@ -113,6 +113,19 @@ def test_empty_disks_on_the_first_bundles_give_running_gateways_time_to_call(pla
     play(story)
 
 
+@pytest.mark.xfail(
+    strict=True, reason="they have the same files and messages as a new site, which must start"
+)
+def test_empty_disks_on_the_first_bundles_publish_nothing_without_an_edit_while_no_gateway_calls(play):
+    async def story(site):
+        await edited(site)
+        await site.lose("empty")
+        await site.start()
+        assert not site.acting()
+
+    play(story)
+
+
 def test_a_gateway_that_one_node_has_answered_does_not_stop_the_others_first_start(play):
     async def story(site):
         await site.start()

@@ -1,5 +1,6 @@
 """A backup has the configurations and the settings that its history was made under."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -87,3 +88,12 @@ def test_a_restore_that_was_killed_can_be_run_again_but_not_one_that_still_runs(
             restore(site, "n1", backup, data)
         first.kill()
     assert restore(site, "n1", backup, data).windows == {"p1-c1": 1} and not list(data.glob(".*"))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give files away")
+def test_what_root_restores_belongs_to_the_owner_of_the_nodes_folder(site, tmp_path):
+    back_up(site, "n1", site.data_dir("n1"), tmp_path / "backup")
+    (state := tmp_path / "state").mkdir()
+    os.chown(state, 1234, 1234)
+    restore(site, "n1", tmp_path / "backup", state / "n1")
+    assert {path.stat().st_uid for path in state.rglob("*")} == {1234}

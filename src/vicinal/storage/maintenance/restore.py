@@ -1,7 +1,8 @@
 """Puts a backup into a node's data folder, checking every byte and keeping whatever is sound."""
 
+import os
 import shutil
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -102,7 +103,17 @@ def restore(
             access = Access(site.path, draft)
             access.adopt(manifest.credentials)
             access.keep()
+        _hand_over(draft)
     return Restored(manifest.taken_s or None, windows, losses)
+
+
+def _hand_over(draft: Path) -> None:
+    """What root restores goes to the owner of the folder around it, since the node may not run as root."""
+    owner = draft.parent.stat()
+    if os.geteuid() == 0 != owner.st_uid:
+        for path in sorted([draft, *draft.rglob("*")], reverse=True):
+            with suppress(PermissionError):  # A share may not let root do it.
+                os.chown(path, owner.st_uid, owner.st_gid, follow_symlinks=False)
 
 
 def _cells_for(site: Site, node: str, backup: Path, manifest: Manifest) -> list[str]:

@@ -1,0 +1,14 @@
+# Nodes that have all lost their disks can publish without a change until a gateway calls
+
+- **Found by:** A model, by argument.
+- **How it showed:** On empty disks, with bundles from before the site's first change, nodes begin after 4 s if no gateway
+  has called.
+- **Cause:** They then have exactly the files and the messages of a new site.
+- **Fix:** Open. No rule can tell the two apart, and a new site is promised to begin with any majority and no command.
+  [Waiting for a gateway](../start-read.md) was tried, and stops scripts that wait for `/readyz` before they start any.
+  Until a gateway calls there are no readings, so those windows are unknown. The first gateway that has reported before
+  stops the nodes, and an upgraded one now [names any change](a-restore-loses-a-mute-unnoticed.md), which also covers a lone
+  node on an old copy.
+- **Test:**
+  `tests/node/test_start_read.py::test_empty_disks_on_the_first_bundles_publish_nothing_without_an_edit_while_no_gateway_calls`,
+  an expected failure.
