@@ -5,7 +5,7 @@ import pytest
 
 from tests.admin.editing import write
 from tests.api.rig import Rig, W
-from tests.outages.grid import Town, grid_city
+from tests.outages.grid import Cell, Town, grid_city
 from tests.replay.test_commands import vicinal
 from tests.web.town import Clock
 from vicinal.admin.changes import Request, work_out
@@ -63,6 +63,23 @@ def test_an_outage_keeps_its_labels_and_its_order_when_its_district_gets_a_new_i
             [outage] = rig.get("/v1/outages?district=port")[state]
             assert outage["labels"] == {"feeder": "F0"}
             assert [each["rank"] for each in outage["gateways"]] == [1, 2]
+
+
+def test_an_outages_lost_verdicts_go_on_under_its_districts_new_id(tmp_path, monkeypatch):
+    clock, path = Clock(monkeypatch), write_list(tmp_path / "list.csv")
+    rig = Rig(tmp_path / "site", city=contents_of(path))
+    path.write_text(path.read_text().replace("west", "port"))
+    request = Request(sensors=lambda kinds: contents_of(path))
+    write(rig.site, W + 6, work_out(rig.site, request, rig.site.shared, rig.site.shared, 0))
+    with rig:
+        (town := Town(rig, clock)).publish(6, silent=["g00", "g01"])
+        [(cell, old)], layout = town.cells.items(), rig.site.of_cell("p1-c1", rig.site.newest.name).layout
+        town.cells[cell] = Cell(layout)
+        town.cells[cell].publisher.outages._newest = old.publisher.outages._newest
+        for state, silent in ("open", ["g00", "g01"]), ("past", []):
+            town.publish(5, silent=silent)
+            [outage] = rig.get("/v1/outages")[state]
+            assert {"rule": "smoke", "district": "port", "undecided_s": 50} in outage["lost_verdicts"]
 
 
 def test_init_keeps_only_the_columns_that_are_named(tmp_path):

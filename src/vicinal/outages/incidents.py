@@ -83,9 +83,9 @@ class Incident:
         gateways = (each.gateway for each in self.silences)
         return any(not districts.isdisjoint(each.districts + each.neighbours_districts) for each in gateways)
 
-    def undecided(self, pages: Iterable[Page]) -> Counter[Key]:
-        """For how many of its windows each rule had no verdict, in each of its districts."""
-        windows, districts, end = Counter[Key](), self.districts, self.end
+    def undecided(self, pages: Iterable[Page], since_listed: Iterable[str] = ()) -> Counter[Key]:
+        """For how many of its windows each rule had no verdict, in each of its districts then or since."""
+        windows, districts, end = Counter[Key](), self.districts.union(since_listed), self.end
         for record in (record for record, _ in pages if record.first < end and self.first <= record.window):
             for run in (run for run in record.undecided if run.district in districts):
                 windows[run.rule, run.district] += max(min(run.end, end) - max(run.first, self.first), 0)

@@ -33,14 +33,15 @@ class Findings:
 
     def districts(self, incident: Incident) -> set[str]:
         """An open outage is where its gateways are listed by now. Any other stays where it began."""
-        if incident.end < FOREVER:
-            return incident.districts
+        return incident.districts if incident.end < FOREVER else self.listed_in(incident)
+
+    def listed_in(self, incident: Incident) -> set[str]:
         gateways = (each.gateway for each in incident.silences)
         return {name for each in gateways for name in self.listed.get(each.id, each.districts)}
 
     def is_complete(self, incident: Incident, together: int) -> bool:
         lacking = {name for name, end in self.unread.items() if end > incident.first - together}
-        return not (lacking and incident.may_reach(lacking))
+        return not (lacking and (incident.may_reach(lacking) or lacking & self.districts(incident)))
 
 
 @dataclass

@@ -1,6 +1,6 @@
 """Writes each live block's record of silent gateways, from the newest that has been committed."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from functools import cached_property
 
 import numpy as np
@@ -54,7 +54,8 @@ class Tracker:
             before = Record(before.window, window, before.window, going_on)
         silent = summary.silent_gateways[self._heard[summary.silent_gateways] < window]
         spells = tuple(self._spells(before, silent.tolist(), window))
-        undecided = tuple(_extended(before, _undecided_now(summary, spells), window))
+        districts = {name for each in silent.tolist() for name in self._adjacency.describe(each).districts}
+        undecided = tuple(_extended(before, _undecided_now(summary, districts), window))
         return encode(replace(before, window=window, spells=spells, undecided=undecided))
 
     def _is_full(self, page: Record, window: int) -> bool:
@@ -99,8 +100,7 @@ def has_outage(summary: Summary) -> bool:
     return record is not None and any(spell.end is None for spell in record.spells)
 
 
-def _undecided_now(summary: Summary, spells: Iterable[Spell]) -> set[alert_state.Key]:
-    districts = {name for spell in spells if spell.end is None for name in spell.gateway.districts}
+def _undecided_now(summary: Summary, districts: set[str]) -> set[alert_state.Key]:
     if not (districts and (state := alert_state.decode(summary.alerts))):
         return set()
     return {(terms.name, district) for terms, district in state.undecided if district in districts}

@@ -47,7 +47,8 @@ def described(node: ReadNode, found: Findings, incidents: Sequence[Incident]) ->
 
 def _outage(views: Views, labels: Mapping[str, Labelled], found: Findings, incident: Incident) -> Outage:
     timing, is_open = views.timing, incident.end == FOREVER
-    lost = sorted(incident.undecided(found.pages).items(), key=lambda each: (-each[1], each[0]))
+    undecided = incident.undecided(found.pages, found.listed_in(incident))
+    lost = sorted(undecided.items(), key=lambda each: (-each[1], each[0]))
     last = {each.gateway.id: each for each in sorted(incident.silences, key=lambda each: each.first)}
     by_return = sorted(last.values(), key=lambda each: (each.end < FOREVER, each.end, each.gateway.id))
     gateways = [_gateway(views, each, labels.get(each.gateway.id, {})) for each in by_return]
