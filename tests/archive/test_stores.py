@@ -128,9 +128,12 @@ def test_objects_with_the_same_serials_but_other_blocks_are_not_taken_for_a_repl
         assert first.generation != second.generation
 
 
-def test_another_sites_archive_is_left_alone(tmp_path):
+@pytest.mark.parametrize("lost", [[], ["site.json"], ["site.json", "progress/p1-c1.json"]])
+def test_another_sites_archive_is_left_alone(tmp_path, lost):
     with Past(tmp_path, FEW) as first, Past(tmp_path / "other", FEW, url=str(first.store)) as second:
         first.upload()
+        for name in lost:
+            (first.store / name).unlink()
         before = objects(first.store)
         with pytest.raises(InputError, match="another site"):
             second.upload()
@@ -138,7 +141,7 @@ def test_another_sites_archive_is_left_alone(tmp_path):
             second.jobs().delete_before(second.spans.stop)
         assert objects(first.store) == before
         first.jobs().delete_before(first.spans.start)
-        assert objects(first.store) == before
+        assert objects(first.store) == sorted({*before, first.store / "site.json"})
         first.jobs().delete_before(first.spans.stop)
         assert not objects(first.store / "spans")
 

@@ -15,7 +15,7 @@ from verification.simulation.faults import Faults
 from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import EPOCH_S, TIMING, Host, World
 from vicinal.aio import monotonic_s
-from vicinal.archive.archiver import Archiver, Horizons, Uploaded
+from vicinal.archive.archiver import Archiver, Audited, Horizons, Uploaded
 from vicinal.archive.take_up import TakeUp
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication.store import SPAN, NotOnDisk, Pointer, StoredReport, Stub, digest_of
@@ -129,6 +129,8 @@ class EvictingStore(FakeStore):
 class ArchivingHost(Host):
     """It is its own archiver's `Jobs`, and may be killed after any of them."""
 
+    scrubbed = 0
+
     def make_store(self, *arguments):
         return EvictingStore(self, *arguments)
 
@@ -200,6 +202,16 @@ class ArchivingHost(Host):
         await self.stub(span, newest, False, False)
         for name in [name for name in self.world.objects if name < newest.generation and name not in kept]:
             self.world.delete(name)
+
+    async def audit(self, pointers):
+        objects = await self._objects()
+        return {
+            span: Audited(each.generation not in objects, len(objects) > 1) for span, each in pointers.items()
+        }
+
+    async def next_to_scrub(self, spans, count):
+        self.scrubbed = max((span for span in spans if span < self.scrubbed), default=max(spans))
+        return [self.scrubbed]
 
     async def is_safe(self):
         return True

@@ -118,6 +118,8 @@ def describe_settings(old: SharedSettings, new: SharedSettings) -> list[str]:
             lines.append(f"{name}: {after}, in place of {before}".replace("null", "unset"))
     if (old.archive or None) != (new.archive or None):
         lines.append(f"archive: {msgspec.json.encode(new.archive).decode() if new.archive else 'none'}")
+    if old.archive and new.archive and set(old.archive.stores) - set(new.archive.stores):
+        lines.append("Keep the former store until this applies and `vicinal status` is healthy.")
     return lines
 
 

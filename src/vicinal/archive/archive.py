@@ -1,34 +1,28 @@
 """A site's archive: finds, opens, writes, checks and deletes the generations of spans. Every call blocks."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from functools import lru_cache, partial
 from pathlib import Path
 
-import msgspec
-
-from vicinal.archive import documents, manifest, progress
+from vicinal.archive import documents, manifest, ownership, progress
 from vicinal.archive.copies import Copies
 from vicinal.archive.encoding import Upload
 from vicinal.archive.manifest import HOURS_MANIFEST, MANIFEST, Generation, parse_object
 from vicinal.archive.progress import CellProgress
 from vicinal.archive.span import ArchivedSpan, check_sha256
-from vicinal.archive.store import PATIENT, Missing, ObjectStore, RetryPolicy, open_stores
+from vicinal.archive.store import HASTY, PATIENT, Missing, ObjectStore, RetryPolicy, open_store
 from vicinal.archive.tables import layouts
 from vicinal.archive.tables.blocks import Fingerprint
 from vicinal.archive.tables.parquet import release_memory
-from vicinal.core.errors import Damaged, InputError, Unavailable
+from vicinal.core.archive_settings import Address
+from vicinal.core.errors import Damaged, Refused, Unavailable
 from vicinal.core.timing import SPAN, Timing
 from vicinal.results.index import Index
 from vicinal.site import paths
 from vicinal.site.site import Site
 
-OWNER = "site.json"
 LAYOUTS_KEPT = 8
-
-
-class _Owner(msgspec.Struct):
-    site: str
 
 
 def cells_of(site: Site) -> dict[str, tuple[int, int]]:
@@ -37,23 +31,32 @@ def cells_of(site: Site) -> dict[str, tuple[int, int]]:
 
 
 class Archive:
-    def __init__(self, site: str, timing: Timing, copies: Copies) -> None:
-        self.site, self.timing, self.copies = site, timing, copies
+    def __init__(self, site: str, timing: Timing, copies: Copies, data_dir: Path | None = None) -> None:
+        self.site, self.timing, self.copies, self._data_dir = site, timing, copies, data_dir
         self._index_of = lru_cache(LAYOUTS_KEPT)(self._read_layout)
 
     @classmethod
-    def of(cls, site: Site, retries: RetryPolicy = PATIENT) -> "Archive":
-        if site.archive is None:
+    def of(
+        cls,
+        site: Site,
+        retries: RetryPolicy = PATIENT,
+        data_dir: Path | None = None,
+        addresses: Sequence[Address] = (),
+    ) -> "Archive":
+        """On these stores, or else those in force. A node, with its `data_dir`, also reads any former one."""
+        if not (addresses := addresses or (table.stores if (table := site.archive) else ())):
             raise Unavailable(f"{site.path / paths.SETTINGS} has no [archive] table; give it one, with a url")
-        return cls(site.id, site.settings.timing, Copies(open_stores(site.archive, site.path, retries)))
+        others = [each for each in site.archive_stores() if each not in addresses] if data_dir else []
+        copies = Copies(
+            [open_store(each, site.path, retries) for each in addresses],
+            [open_store(each, site.path, HASTY) for each in others],
+        )
+        return cls(site.id, site.settings.timing, copies, data_dir)
 
     def claim(self) -> None:
-        """Call it before writing or deleting, since all sites name their cells alike."""
+        """Call it before writing or deleting."""
         for store in self.copies.stores:
-            with suppress(Damaged):
-                if documents.decode(store.get(OWNER), _Owner, OWNER).site != self.site:
-                    raise InputError(f"{store.url} is the archive of another site; give each its own")
-        self.copies.keep(OWNER, documents.encode(_Owner(self.site)))
+            ownership.claim(store, self.site, self._data_dir)
 
     def open(self, cell: str, span: int, generation: Generation, has_windows: bool = True) -> ArchivedSpan:
         folder = manifest.span_folder(cell, span, self.timing)
@@ -85,7 +88,7 @@ class Archive:
         def checked(store: ObjectStore) -> CellProgress:
             found = documents.decode(store.get(name), CellProgress, name, progress.FORMAT)
             if found.site != self.site:
-                raise InputError(f"{store.url} is the archive of another site")
+                raise ownership.Foreign(f"{store.url} is the archive of another site")
             if found.cell != cell:
                 raise Damaged(f"{name} belongs elsewhere")
             return found
@@ -132,9 +135,9 @@ class Archive:
 
     def without_windows(self, span: ArchivedSpan) -> ArchivedSpan:
         """Adds a manifest that lists only the files of hours. It deletes nothing."""
-        listed = span.manifest.without_windows()
-        thinned = self.open(listed.cell, listed.span, span.generation, has_windows=False)
-        self.copies.keep(thinned.manifest_name, documents.encode(listed))
+        thinned = span.reopened(has_windows=False)
+        thinned.manifest = span.manifest.without_windows()
+        self._keep_manifest(thinned)
         return thinned
 
     def check_blocks(self, span: ArchivedSpan) -> None:
@@ -143,12 +146,12 @@ class Archive:
 
     def mend(self, span: ArchivedSpan) -> None:
         """Afterwards, each store has been seen to hold every object. Raises `Damaged` if none has one."""
-        span.manifest = span.parse_manifest(self.copies.read(lambda store: self._manifest_in(store, span)))
+        span.manifest = self.copies.find(span.manifest_in)
         hashes = {span.name_of(name): file.sha256 for name, file in span.manifest.files.items()}
         hashes |= {part.layout: Path(part.layout).name for part in span.manifest.parts}
         for name, sha256 in hashes.items():
             self.copies.mend(name, partial(check_sha256, name, sha256))
-        self.copies.mend(span.manifest_name, span.parse_manifest)
+        self._keep_manifest(span)
 
     def delete_superseded(self, span: ArchivedSpan, folder: str, kept: Collection[str]) -> None:
         """Deletes the folder's lower generations, but for those that are `kept`, once this one proves whole.
@@ -160,14 +163,24 @@ class Archive:
             if (parsed := parse_object(name)) is None:
                 return False
             generation, file = parsed
+            unnamed = generation != span.generation and str(generation) not in kept
             if generation.number == span.generation.number and not span.has_windows:
-                return file in (MANIFEST, *manifest.WINDOW_FILES)
-            return generation.number < span.generation.number and str(generation) not in kept
+                twin = unnamed and generation.digest == span.generation.digest
+                return twin or file in (MANIFEST, *manifest.WINDOW_FILES)
+            return generation.number < span.generation.number and unnamed
 
         doomed = [(store, n) for store in self.copies.stores for n in store.list(folder) if is_superseded(n)]
-        if doomed:
-            self.mend(span)
-        for store, name in sorted(doomed, key=lambda each: not each[1].endswith(".json")):
+        if not doomed:
+            return
+        self.mend(span)
+        # A full store has room for the manifest of the hours only once the windows are gone.
+        whole, thinned = (f"{span.generation}.{file}" for file in (MANIFEST, HOURS_MANIFEST))
+        last = [
+            (store, name) for store, name in doomed if name == whole and thinned not in store.list(folder)
+        ]
+        for store, name in sorted(doomed, key=lambda each: (each in last, not each[1].endswith(".json"))):
+            if (store, name) in last:
+                Copies([store]).keep(span.manifest_name, documents.encode(span.manifest))
             store.delete(f"{folder}/{name}")
 
     def delete(self, span: ArchivedSpan) -> None:
@@ -198,11 +211,21 @@ class Archive:
                 if first <= name < end:
                     store.delete(f"{folder}/{name}")
 
-    def _manifest_in(self, store: ObjectStore, span: ArchivedSpan) -> bytes:
-        span.parse_manifest(data := store.get(span.manifest_name))
-        return data
+    def _keep_manifest(self, span: ArchivedSpan) -> None:
+        """A store that refuses it must be able to give it all the same."""
+        for store in self.copies.stores:
+            with suppress(Damaged):
+                span.parse_manifest(store.get(span.manifest_name))
+                continue
+            try:
+                Copies([store]).keep(span.manifest_name, documents.encode(span.manifest))
+            except Refused:
+                with suppress(Damaged):
+                    span.manifest_in(store)
+                    continue
+                raise
 
     def _read_layout(self, name: str) -> Index:
         return layouts.decode(
-            self.copies.read(lambda store: check_sha256(name, Path(name).name, store.get(name)))
+            self.copies.find(lambda store: check_sha256(name, Path(name).name, store.get(name)))
         )

@@ -10,18 +10,22 @@ Safety rests on these rules:
    names the object. A disk only moves forward, so none will come to need it.
 4. Write a generation only if it has all that the span's others have. See `lineage`, and `take_up` for a cell
    whose disks have all gone back.
+5. A store holds a span only once this replica has seen it there. See `start_over`.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple, Protocol
+
+from msgspec.structs import replace
 
 from vicinal.aio import Signal, monotonic_s
 from vicinal.archive.manifest import number_of
 from vicinal.archive.progress import Progress
 from vicinal.archive.take_up import Forked, TakeUp, TakeUpJobs
-from vicinal.core.errors import Damaged, Unavailable, VicinalError
+from vicinal.core.errors import Damaged, Refused, Unavailable, VicinalError
 from vicinal.core.intervals import joined
 from vicinal.core.timing import DAY_S, HOUR_S, SPAN, time_text
 from vicinal.replication.messages import AskPointer, Check, Checked, PointerAnswer
@@ -33,9 +37,11 @@ ROUND_S = 30.0
 """Each kind of work gets this long in a round, so that a backlog of one holds up no other."""
 TURN_S = 2.0
 """The next replica waits this much longer, and a quarter of `quiet_s`, before it uploads a span."""
-SCRUB_S = 30 * DAY_S
+SCRUB_S = 28 * DAY_S
 """Each replica checks the whole archive in this time."""
-SURVEY_SPANS = 1000
+RETRY_S = 30.0
+"""One of the damaged spans is checked again this often."""
+SURVEY_SPANS, AUDIT_SPANS = 1000, 200
 
 
 class Horizons(NamedTuple):
@@ -48,6 +54,15 @@ class Horizons(NamedTuple):
     windows: int = 0
     """In the archive."""
     hours: int = 0
+    sure: bool = False
+    """Whether `windows` is the operator's word, and not just caution."""
+
+
+class Audited(NamedTuple):
+    lacking: bool
+    """Whether some store lacks an object of the stub's generation."""
+    untidy: bool
+    """Whether one has other objects of the span."""
 
 
 class Uploaded(NamedTuple):
@@ -71,8 +86,13 @@ class Jobs(TakeUpJobs, Protocol):
     async def stub(self, span: int, pointer: Pointer | None, summaries: bool, expired: bool) -> Stub:
         """Checks every object of that generation, or of the newest, and mends one from its other copy.
 
-        A span does not expire while a load that was stopped has yet to fill it.
+        A span does not expire while a load that was stopped has yet to fill it. If it needs other hours
+        for the time zone, the stub names a new generation.
         """
+
+    async def audit(self, pointers: Mapping[int, Pointer]) -> dict[int, Audited]: ...
+
+    async def next_to_scrub(self, spans: Collection[int], count: int) -> list[int]: ...
 
     async def successor(self, span: int) -> Pointer | None:
         """The newest generation, if its stub would give this replica all that it lacks of the span."""
@@ -117,7 +137,11 @@ class Archiver:
         """Generations that are due to expire, and may not."""
         self._suspects: set[int] = set()
         self._asked = Signal()
-        self._scrubbed: tuple[int, float] | None = None
+        self._scrubbed_s = self._retried_s = monotonic_s()
+        self._failing: Sequence[bool] = (False,)
+        self._unaudited: list[int] | None = None
+        self.lacking: set[int] = set()
+        """Evicted spans that are yet to be copied to some store."""
         self._deleted_before = 0
         self._republish = False
         self.progress: Progress | None = None
@@ -126,6 +150,17 @@ class Archiver:
         self.failure = ""
         self.unsafe = False
         """Whether spans are due for eviction, but the stores may not hold their only copies."""
+
+    @property
+    def is_auditing(self) -> bool:
+        return self._unaudited != []
+
+    def start_over(self, quiet_s: float, failing: Sequence[bool]) -> None:
+        """Forgets what it saw in the stores, which may be others now. It must not be running."""
+        self._quiet_s, self._failing = quiet_s, failing
+        self._uploaded, self._unaudited, self._deleted_before = {}, None, 0
+        self._republish, self.unsafe, self.failure = True, False, ""
+        self._suspects |= self.damaged.keys()
 
     def want(self, span: int) -> None:
         """Brings an evicted span's blocks back to the disk, since the protocol needs one."""
@@ -162,44 +197,90 @@ class Archiver:
                 self.failure = ""
             except VicinalError as error:
                 busy, self.failure = False, str(error)
-            if self.failure or not (busy or self._wanted or self._suspects):
+            if not self._wanted and (self.failure or not busy):
                 await self._asked.wait(tick_s)
 
     async def step(self, horizons: Horizons) -> bool:
-        """One round, after a look at what the archive has beyond the replica. Returns as `_round` does."""
+        """Does what is due. Returns whether it left some of that for the next step.
+
+        Late data needs only one store that can be read, so it waits for none of the other work.
+        """
         self._horizons = horizons
-        if self._take_up.is_due:
-            await self._take_up.run(self._jobs, self._take)
-        return self._replica.voting.caught_up and await self._round()
+        return await _each_apart([partial(self._each, self._bring_back, self._wanted), self._round])
 
     async def _round(self) -> bool:
-        """Does what is due. Returns whether it left some of that for the next round."""
         store, horizons = self._state.store, self._horizons
+        if self._take_up.is_due:
+            await self._take_up.run(self._jobs, self._take)
+        if not self._replica.voting.caught_up:
+            return False
         held = await self._state.read(store.spans())
         spans = {span: digest for span, (_, digest) in held.items() if span >= horizons.hours // SPAN}
         self._watch(spans)
+        if any(self._failing):
+            return not self._failing[0] and await self._add(spans)
+        # A store that takes nothing more must still be freed.
+        add, mend = partial(self._add, spans), partial(self._mend, spans)
+        return await _each_apart([self._audit, mend, add, self._free, self._delete_old])
+
+    async def _add(self, spans: Collection[int]) -> bool:
         await self._survey()
         await self._publish(spans, again=bool(self.failure))
-        left = [
-            await self._each(self._bring_back, self._wanted),
-            await self._each(
-                self._upload, sorted(filter(self._is_to_upload, self._unchanged), key=self._turn)
-            ),
-            await self._each(self._evict, filter(self._is_to_evict, self._unchanged)),
-            await self._each(self._thin, filter(self._is_to_thin, store.pointers)),
-            await self._each(
-                self._tidy, (each for each, at_s in self._untidy.items() if at_s <= monotonic_s())
-            ),
-            await self._each(self._check, [*self._suspects, *self._next_to_scrub(spans)]),
-        ]
+        due = sorted(filter(self._is_to_upload, self._unchanged), key=self._turn)
+        left = await self._each(self._upload, due)
         await self._survey()
-        if await self._publish(spans) and horizons.hours > self._deleted_before:
-            await self._jobs.delete_before(horizons.hours // SPAN)
-            self._deleted_before = horizons.hours
-        return any(left)
+        await self._publish(spans)
+        return left
 
-    async def _each(self, work: Callable[[int], Awaitable[object]], spans: Iterable[int]) -> bool:
-        """Returns whether time ran out. Late data that waits for its blocks cuts other work short."""
+    async def _free(self) -> bool:
+        state, pointers = self._state, self._state.store.pointers
+        for span in {window // SPAN for window in (*state.waiting, *state.votes)} - self._untidy.keys():
+            if span in pointers and pointers[span].expired:
+                self._tidy_later(span)
+        left = [
+            await self._each(self._evict, filter(self._is_to_evict, self._unchanged), goes_on=True),
+            await self._each(self._thin, filter(self._is_to_thin, pointers), goes_on=True),
+        ]
+        untidy = (span for span, at_s in self._untidy.items() if at_s <= monotonic_s())
+        return await self._each(self._tidy, untidy, goes_on=True) or any(left)
+
+    async def _delete_old(self) -> bool:
+        """SQL is told first, unless the stores take nothing."""
+        hours, told = self._horizons.hours, self.progress.deleted_before if self.progress else 0
+        if hours > self._deleted_before and (hours <= told or self.failure):
+            await self._jobs.delete_before(hours // SPAN)
+            self._deleted_before = hours
+        return False
+
+    async def _audit(self) -> bool:
+        """Looks for each stub's objects in every store, the newest first."""
+        pointers, until_s = self._state.store.pointers, monotonic_s() + ROUND_S
+        if self._unaudited is None:
+            self._unaudited = sorted(span for span in pointers if span >= self._horizons.hours // SPAN)
+        while self._unaudited:
+            some = {span: pointers[span] for span in self._unaudited[-AUDIT_SPANS:] if span in pointers}
+            for span, found in (await self._jobs.audit(some)).items():
+                if found.lacking:
+                    self.lacking.add(span)
+                elif found.untidy and span not in self._untidy:
+                    self._tidy_later(span)
+            del self._unaudited[-AUDIT_SPANS:]
+            if self._wanted or monotonic_s() > until_s:
+                break
+        return bool(self._unaudited)
+
+    async def _mend(self, spans: Collection[int]) -> bool:
+        await self._choose_suspects(spans)
+        lacking = sorted(self.lacking - self._suspects, key=lambda span: (self._turn(span), -span))
+        return await self._each(self._check, [*self._suspects, *lacking]) or bool(self._suspects)
+
+    async def _each(
+        self, work: Callable[[int], Awaitable[object]], spans: Iterable[int], goes_on: bool = False
+    ) -> bool:
+        """Returns whether time ran out. Late data that waits for its blocks cuts other work short.
+
+        If it `goes_on`, a span that needs room in a full store is left until others have made some.
+        """
         until_s, wanted = monotonic_s() + ROUND_S, bool(self._wanted)
         for span in list(spans):
             try:
@@ -207,6 +288,10 @@ class Archiver:
             except Damaged as damage:
                 self.suspect(span)
                 self.damaged[span] = str(damage)
+            except Refused:
+                if not goes_on:
+                    raise
+                self._republish = True  # That tells the operator.
             if monotonic_s() > until_s or (self._wanted and not wanted):
                 return True
         return False
@@ -218,6 +303,7 @@ class Archiver:
             for span in known.keys() - spans.keys():
                 del known[span]
         self._suspects &= spans.keys()
+        self.lacking &= spans.keys()
         for span, digest in spans.items():
             pointer, (claim, _) = store.pointers.get(span), self._unchanged.get(span, (None, 0.0))
             if pointer and not store.has_blocks(span) and (pointer.digest == digest or pointer.expired):
@@ -232,7 +318,7 @@ class Archiver:
 
     def _claim(self, span: int) -> Claim:
         """The claim to all the span's windows or, while it is still growing, to those in finished hours."""
-        timing, published = self._config.timing, self._state.newest_window + 1
+        timing, published = self._config.timing, max(self._state.newest_window + 1, self._horizons.blocks)
         first, end = span * SPAN, (span + 1) * SPAN
         if published < min(end, self._config.end_window):
             end = max(-(-(timing.start_s(published) // HOUR_S * HOUR_S) // timing.window_s), first)
@@ -360,8 +446,13 @@ class Archiver:
         if end <= horizons.windows and not stub.pointer.expired:
             self._half_loaded.add(pointer.generation)
         await self._replica.scheduler.give_way()
-        if not self._is_open(span):
-            await self._state.read(self._state.store.evict(stub))
+        store = self._state.store
+        if not self._is_open(span) and (end <= self._latest().blocks or not store.has_blocks(span)):
+            await self._state.read(store.evict(stub))
+
+    def _latest(self) -> Horizons:
+        """A round can last minutes, so it asks again just before anything goes."""
+        return self._find_horizons() or Horizons()
 
     async def _bring_back(self, span: int) -> None:
         first, end = span * SPAN, (span + 1) * SPAN
@@ -379,6 +470,9 @@ class Archiver:
 
     async def _tidy(self, span: int) -> None:
         self._tidy_later(span)
+        own = self._state.store.pointers.get(span)
+        if own and own.expired and not await self._stays_expired(span, own):
+            return
         own, uploaded = self._state.store.pointers.get(span), self._uploaded.get(span)
         newest, end = uploaded[:2] if uploaded else (own, (span + 1) * SPAN)
         if not newest:
@@ -387,10 +481,31 @@ class Archiver:
         if pointers is not None:
             expired = all(each and each.expired and each.digest == newest.digest for each in pointers)
             named = [each for each in pointers if each]
+            if expired:
+                await self._state.forget(span * SPAN, (span + 1) * SPAN)
+            if newest.expired and (span + 1) * SPAN > self._latest().windows:
+                return
             if expired or not newest.expired:
                 await self._jobs.delete_superseded(span, newest, {each.generation for each in named})
                 if all(each.digest == newest.digest for each in named):
                     self._untidy.pop(span, None)
+
+    async def _stays_expired(self, span: int, own: Pointer) -> bool:
+        """Until its windows are deleted, a span still heeds a longer `window_days` or another time zone."""
+        end, horizons = (span + 1) * SPAN, self._horizons
+        if end <= horizons.windows:
+            await self._replace_by_stub(span, own)
+            return True
+        try:
+            if horizons.sure:
+                whole = await self._jobs.stub(
+                    span, replace(own, expired=False), end > horizons.summaries, False
+                )
+                await self._state.adopt_stubs([whole])
+        except Damaged:
+            self._untidy.pop(span)
+            return True
+        return False
 
     async def _all_pointers(self, span: int, claim: Claim) -> list[Pointer | None] | None:
         """Every replica's, if all hold what the claim says."""
@@ -406,15 +521,17 @@ class Archiver:
             return None
         return pointers
 
-    def _next_to_scrub(self, spans: Collection[int]) -> list[int]:
-        """The damaged spans and one other, if it is time. Each boot begins at another place."""
-        pause_s = min(SCRUB_S / max(len(spans), 1), self._quiet_s + TURN_S)
-        self._scrubbed = place, since_s = self._scrubbed or (self._state.newest_window, monotonic_s())
-        if not spans or monotonic_s() - since_s < pause_s:
-            return []
-        self._scrubbed, self._republish = (place + 1, monotonic_s()), True
-        offset = self._turn(0) * len(spans) // len(self._config.replicas)
-        return [*self.damaged, *self._take_up.forks, list(spans)[(place + offset) % len(spans)]]
+    async def _choose_suspects(self, spans: Collection[int]) -> None:
+        """The scrub's pace allows for the spans that will be added before it has gone round."""
+        now_s, coming = monotonic_s(), SCRUB_S / (SPAN * self._config.timing.window_s)
+        if self.damaged and now_s - self._retried_s > min(RETRY_S, self._quiet_s + TURN_S):
+            self._retried_s = now_s
+            self._suspects.add(next(iter(self.damaged)))
+        due, rest_s = divmod(now_s - self._scrubbed_s, SCRUB_S / (len(spans) + coming))
+        if spans and (due or rest_s >= self._quiet_s + TURN_S):
+            self._suspects.update(await self._jobs.next_to_scrub(list(spans), int(due) or 1))
+            self._suspects |= self._take_up.forks.keys()
+            self._scrubbed_s, self._republish = now_s - rest_s if due else now_s, True
 
     async def _check(self, span: int) -> None:
         """Mends a span's objects: from the other store, from the blocks here, or by a later generation."""
@@ -425,10 +542,13 @@ class Archiver:
                 await self._check_stub(span, pointer)
             elif span in self._unchanged and self._is_uploaded(span):
                 await self._upload(span)
-            self.damaged.pop(span, None)
+            if self.damaged.pop(span, None) and self._suspects <= {span}:
+                self._suspects |= self.damaged.keys()  # Whatever mended it may have mended them.
         except Damaged as damage:
+            self.damaged.pop(span, None)  # So that it is the last to be tried again.
             self.damaged[span] = str(damage)
         self._suspects.discard(span)
+        self.lacking.discard(span)
 
     async def _check_stub(self, span: int, pointer: Pointer) -> None:
         """A stub from a backup or an old disk may name a generation that has since been superseded."""
@@ -463,14 +583,25 @@ class Archiver:
         waiting = joined((max(first, kept), min(end, config.end_window)) for first, end in waiting)
         return Progress([], waiting, deleted_before=deleted_before).listing(current)
 
-    async def _publish(self, spans: Collection[int], again: bool = False) -> bool:
-        """Returns whether the stores have this replica's view of the progress."""
+    async def _publish(self, spans: Collection[int], again: bool = False) -> None:
         config, progress = self._config, await self._view(spans)
         if again or self._republish or self._just_uploaded or progress != self.progress:
             if not await self._confirmed(Claim(config.cell, 0, 1, 0)):
-                return False
+                return
             await self._jobs.publish(progress, self._just_uploaded)
             self._just_uploaded = set()
             self.unsafe = self.unsafe and not await self._jobs.is_safe()
             self.progress, self._republish = progress, False
-        return True
+
+
+async def _each_apart(stages: Sequence[Callable[[], Awaitable[bool]]]) -> bool:
+    """Runs them all, and only then raises the first failure. Returns whether any left work undone."""
+    left, failures = False, []
+    for stage in stages:
+        try:
+            left |= await stage()
+        except VicinalError as failure:
+            failures.append(failure)
+    if failures:
+        raise failures[0]
+    return left

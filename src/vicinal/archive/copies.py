@@ -11,8 +11,9 @@ T = TypeVar("T")
 
 
 class Copies:
-    def __init__(self, stores: Sequence[ObjectStore]) -> None:
-        self.stores = stores
+    def __init__(self, stores: Sequence[ObjectStore], others: Sequence[ObjectStore] = ()) -> None:
+        """The `others`, such as those that the archive has moved from, are only ever read."""
+        self.stores, self._others = stores, others
         self._answered_last = stores[0]
 
     def read(self, checked: Callable[[ObjectStore], T]) -> T:
@@ -27,6 +28,16 @@ class Copies:
             except (Damaged, Unavailable) as failure:
                 failures.append(failure)
         raise max(failures, key=lambda each: isinstance(each, Unavailable))
+
+    def find(self, checked: Callable[[ObjectStore], T]) -> T:
+        """As `read`, for an object that never changes, and so may come from the other stores too."""
+        try:
+            return self.read(checked)
+        except (Damaged, Unavailable):
+            for store in self._others:
+                with suppress(Damaged, Unavailable):
+                    return checked(store)
+            raise
 
     def read_each(self, read: Callable[[ObjectStore], T]) -> list[T]:
         """What each store that answers has. Raises `Unavailable` if one fails and the rest have none."""
@@ -48,20 +59,18 @@ class Copies:
                 if not _holds(store, name, data):
                     raise Unavailable(f"{store.url} did not keep {name} as it was sent")
 
-    def mend(self, name: str, check: Callable[[bytes], object]) -> bytes:
+    def mend(self, name: str, check: Callable[[bytes], object]) -> None:
         """Reads every store's copy, and replaces one that `check` finds `Damaged` by a sound one."""
-        sound, damage = [], None
-        for store in self.stores:
-            try:
-                check(data := store.get(name))
-                sound.append(data)
-            except Damaged as found:
-                damage = found
-        if damage and not sound:
-            raise damage
-        if damage:
-            self.keep(name, sound[0])
-        return sound[0]
+
+        def checked(store: ObjectStore) -> bytes:
+            check(data := store.get(name))
+            return data
+
+        try:
+            for store in self.stores:
+                checked(store)
+        except Damaged:
+            self.keep(name, self.find(checked))
 
 
 def _holds(store: ObjectStore, name: str, data: bytes) -> bool:

@@ -11,9 +11,11 @@ from msgspec.structs import replace
 
 from vicinal.archive import encoding, manifest, progress
 from vicinal.archive.archive import Archive
-from vicinal.archive.archiver import Uploaded
+from vicinal.archive.archiver import Audited, Uploaded
+from vicinal.archive.audit import audit
 from vicinal.archive.lineage import Lineage
 from vicinal.archive.manifest import Generation
+from vicinal.archive.ownership import Foreign
 from vicinal.archive.progress import CellProgress, Progress
 from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.tables.blocks import Fingerprint
@@ -27,7 +29,9 @@ from vicinal.replication.store import Claim, Pointer, Stub, Value, digest_of
 from vicinal.replication.timeline import Retraction
 from vicinal.results.index import Index
 from vicinal.storage.database import FileDamaged
+from vicinal.storage.files import CellFiles
 from vicinal.storage.reader import BlockReader
+from vicinal.storage.scrub_order import next_spans
 
 SURVEY_THREADS = 8
 PAGE_BYTES = 2 << 20
@@ -83,14 +87,23 @@ class CellJobs:
         return _pointer_to(span)
 
     def stub(self, span: int, pointer: Pointer | None, summaries: bool, expired: bool) -> Stub:
+        self.archive.claim()
         found = [self._open(span, pointer)] if pointer else self._standing(span)
         if not found:
             raise Damaged(f"{self._folder(span)} has no manifest")
         self.archive.mend(opened := found[0])
-        if expired and opened.has_windows and not opened.is_half_loaded():
-            opened = self.archive.without_windows(opened)
+        if expired and not (opened.has_windows and opened.is_half_loaded()):
+            opened = self.archive.without_windows(self._cut_for_zone(opened))
         kept = opened.summaries(span * SPAN, (span + 1) * SPAN) if summaries and opened.has_windows else {}
         return Stub(span, opened.manifest.serials, _pointer_to(opened, bool(kept)), kept)
+
+    def audit(self, pointers: Mapping[int, Pointer]) -> dict[int, Audited]:
+        return audit(
+            self.archive, self.cell, {span: self._open(span, each) for span, each in pointers.items()}
+        )
+
+    def next_to_scrub(self, spans: Collection[int], count: int) -> list[int]:
+        return next_spans(CellFiles(self.data_dir, self.cell).archive_scrubbed, spans, count)
 
     def is_safe(self) -> bool:
         counts = [not store.is_on_own_disk(self.data_dir) for store in self.archive.copies.stores]
@@ -102,7 +115,9 @@ class CellJobs:
         return _page(filter(None, map(self.blocks.value, evicted)))
 
     def spans_ahead(self, first: int, end: int) -> list[int]:
-        return self._lineage.spans_ahead(self._stored_progress(), first, end)
+        with suppress(Foreign):
+            return self._lineage.spans_ahead(self._stored_progress(), first, end)
+        return []
 
     def successor(self, span: int) -> Pointer | None:
         return _pointer_to(found) if (found := self._lineage.successor(span)) else None
@@ -175,6 +190,24 @@ class CellJobs:
                         self.archive.check_blocks(span)
                         return span
         return None
+
+    def _cut_for_zone(self, span: ArchivedSpan) -> ArchivedSpan:
+        """The same blocks with the hours of `time_zone`, if there are still windows to make them from."""
+        archive, zone, listed = self.archive, self.settings.time_zone, span.manifest
+        if span.is_cut_at(cuts := encoding.cuts_of(listed.span, archive.timing, zone)):
+            return span
+        source = span
+        for twin in self._standing(listed.span):
+            with suppress(Damaged):
+                if twin.manifest.fingerprint == listed.fingerprint:
+                    archive.mend(twin)
+                    if twin.is_cut_at(cuts):
+                        return twin
+                    source = twin if twin.has_windows else source
+        if not source.has_windows:
+            return span
+        values = itertools.chain.from_iterable(source.values())
+        return archive.upload(encoding.encode(archive.site, self.cell, values, self.index_of, zone))
 
     def _own_values(self, claim: Claim) -> Iterator[Value]:
         serials = self.blocks.serials(claim.first, claim.end)

@@ -15,6 +15,7 @@ import msgspec
 from vicinal.core.configuration import Name
 from vicinal.core.timing import SPAN, Timing
 
+SPANS = "spans"
 MANIFEST, HOURS_MANIFEST = "manifest.json", "hours-only.json"
 """The second takes the place of the first when the windows are to be deleted."""
 SENSORS, CURVES, BLOCKS = "sensors.parquet", "curves.parquet", "blocks.parquet"
@@ -60,7 +61,7 @@ def parse_object(name: str) -> tuple[Generation, str] | None:
 
 
 def cell_folder(cell: str) -> str:
-    return f"spans/{cell}"
+    return f"{SPANS}/{cell}"
 
 
 def span_folder(cell: str, span: int, timing: Timing) -> str:

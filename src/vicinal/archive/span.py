@@ -1,7 +1,8 @@
 """Reads one generation of a span. Every byte is checked before it is parsed."""
 
 import hashlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -67,12 +68,24 @@ class ArchivedSpan:
             raise Damaged(f"{self.manifest_name} belongs elsewhere")
         return found
 
+    def manifest_in(self, store: ObjectStore) -> Manifest:
+        """Where a full store did not take the manifest of the hours, the whole one stands in."""
+        try:
+            return self.parse_manifest(store.get(self.manifest_name))
+        except Damaged:
+            with suppress(Damaged):
+                if not self.has_windows:
+                    return self.reopened(has_windows=True).manifest_in(store).without_windows()
+            raise
+
+    def reopened(self, has_windows: bool) -> "ArchivedSpan":
+        whose = self._copies, self._owner, self._folder, self.generation
+        return ArchivedSpan(*whose, has_windows, self._index_of)
+
     @property
     def manifest(self) -> Manifest:
         if self._manifest is None:  # A `cached_property` would make all threads wait for one fetch.
-            self._manifest = self._copies.read(
-                lambda store: self.parse_manifest(store.get(self.manifest_name))
-            )
+            self._manifest = self._copies.find(self.manifest_in)
         return self._manifest
 
     @manifest.setter
@@ -95,10 +108,17 @@ class ArchivedSpan:
     def with_tallies(self, scope: str, use: Callable[[tallies.Reader], T]) -> T:
         """For a few rows. It needs no manifest, and tries the other copy if `use` meets damage."""
         name, label = self.name_of(manifest.tallies_file(scope)), self._label(scope)
-        return self._copies.read(lambda store: use(tallies.Reader(partial(store.get, name), label)))
+        return self._copies.find(lambda store: use(tallies.Reader(partial(store.get, name), label)))
 
     def all_tallies(self, scope: str) -> tallies.Reader:
         return tallies.Reader.of(self.fetch(manifest.tallies_file(scope)), self._label(scope))
+
+    def is_cut_at(self, cuts: Sequence[int]) -> bool:
+        """Whether its tallies can be summed from each of these windows on."""
+        parts = self.with_tallies("district", lambda file: file.parts)
+        return not any(
+            each.first < cut <= each.last for part in parts for each in part.pieces for cut in cuts
+        )
 
     def _label(self, scope: str) -> str:
         return tallies.label_of(*self._owner, scope, self.generation.digest)
@@ -170,7 +190,7 @@ class ArchivedSpan:
 
     def fetch(self, file: str) -> bytes:
         name, sha256 = self.name_of(file), self.manifest.files[file].sha256
-        return self._copies.read(lambda store: check_sha256(name, sha256, store.get(name)))
+        return self._copies.find(lambda store: check_sha256(name, sha256, store.get(name)))
 
     def _fetcher(self, file: str) -> Callable[[Range], bytes]:
         name, copies, whole = self.name_of(file), self._copies, self._whole
@@ -179,4 +199,4 @@ class ArchivedSpan:
             data = whole[file][start : start + size] if file in whole else store.get(name, start, size)
             return parquet.checked(data, checksum, name)
 
-        return lambda place: copies.read(partial(checked, *place))
+        return lambda place: copies.find(partial(checked, *place))

@@ -3,7 +3,7 @@
 import configparser
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cached_property, lru_cache
 from pathlib import Path
@@ -12,8 +12,8 @@ from typing import NamedTuple
 import psutil
 import pyarrow.fs
 
-from vicinal.core.archive_settings import S3, Address, ArchiveSettings
-from vicinal.core.errors import Damaged, Unavailable
+from vicinal.core.archive_settings import S3, Address
+from vicinal.core.errors import Damaged, Refused, Unavailable
 from vicinal.site.files import make_folder, write_atomic
 from vicinal.site.paths import ARCHIVE_KEYS
 
@@ -35,12 +35,13 @@ class Missing(Damaged):
 
 
 class ObjectStore:
-    """Raises `Missing` for an object that is not there, and `Unavailable` for any other failure."""
+    """Raises `Missing` for an object that is not there, `Refused` for a write, or else `Unavailable`."""
 
     def __init__(self, url: str, root: str) -> None:
         self.url = url
         self._root = root
-        self._failure = float("-inf"), ""
+        self._failures: dict[type[Unavailable], tuple[float, str]] = {}
+        """Writes rest apart, since a store that is full can still be read, and freed."""
 
     @property
     def _files(self) -> pyarrow.fs.FileSystem:
@@ -51,7 +52,10 @@ class ObjectStore:
         return False
 
     def put(self, name: str, data: bytes) -> None:
-        with self._explained(name) as path, self._files.open_output_stream(path, compression=None) as file:
+        with (
+            self._explained(name, Refused) as path,
+            self._files.open_output_stream(path, compression=None) as file,
+        ):
             file.write(data)
 
     def get(self, name: str, start: int = 0, size: int | None = None) -> bytes:
@@ -63,29 +67,49 @@ class ObjectStore:
 
     def list(self, folder: str) -> dict[str, float]:
         """The objects and folders directly in a folder, each with the time of its last change."""
-        with self._explained(folder) as path:
-            found = self._files.get_file_info(pyarrow.fs.FileSelector(path, allow_not_found=True))
-            return {each.base_name: (each.mtime_ns or 0) / 1e9 for each in found}
+        return {each.base_name: (each.mtime_ns or 0) / 1e9 for each in self._entries(folder)}
+
+    def sizes(self, folder: str) -> dict[str, int]:
+        """Of the objects directly in a folder."""
+        return {each.base_name: each.size for each in self._entries(folder) if each.is_file}
+
+    def folders(self, folder: str) -> set[str]:
+        return {each.base_name for each in self._entries(folder) if not each.is_file}
 
     def delete(self, name: str) -> None:
         with suppress(Missing), self._explained(name) as path:
-            self._files.delete_file(path)
+            self._remove(self._files.delete_file, path)
 
     def delete_folder(self, folder: str) -> None:
         with suppress(Missing), self._explained(folder) as path:
-            self._files.delete_dir(path)
+            self._remove(self._files.delete_dir, path)
+
+    def _entries(self, folder: str) -> Sequence[pyarrow.fs.FileInfo]:
+        with self._explained(folder) as path:
+            return [*self._files.get_file_info(pyarrow.fs.FileSelector(path, allow_not_found=True))]
+
+    def _remove(self, remove: Callable[[str], None], path: str) -> None:
+        """The S3 client goes on to write a marker for the parent folder, which a full store refuses."""
+        try:
+            remove(path)
+        except OSError:
+            if self._files.get_file_info(path).type != pyarrow.fs.FileType.NotFound:
+                raise
+        self._failures.pop(Refused, None)
 
     @contextmanager
-    def _explained(self, name: str) -> Iterator[str]:
-        if time.monotonic() - self._failure[0] < REST_S:
-            raise Unavailable(self._failure[1])
+    def _explained(self, name: str, failure: type[Unavailable] = Unavailable) -> Iterator[str]:
+        for kind in (Unavailable, failure):
+            if (last := self._failures.get(kind)) and time.monotonic() - last[0] < REST_S:
+                raise kind(last[1])
         try:
             yield f"{self._root}/{name}"
         except FileNotFoundError:
             raise Missing(f"{self.url} has lost {name}") from None
         except OSError as error:
-            self._failure = time.monotonic(), f"cannot use the archive at {self.url}: {error}"
-            raise Unavailable(self._failure[1]) from None
+            cause = f"cannot use the archive at {self.url}: {error}"
+            self._failures[failure] = time.monotonic(), cause
+            raise failure(cause) from None
 
 
 class Folder(ObjectStore):
@@ -104,10 +128,10 @@ class Folder(ObjectStore):
             with suppress(OSError):
                 own.add(Path(path).stat().st_dev)
         with self._explained("") as root:
-            return Path(root).stat().st_dev in own
+            return next(filter(Path.exists, (Path(root), *Path(root).parents))).stat().st_dev in own
 
     def put(self, name: str, data: bytes) -> None:
-        with self._explained(name) as path:
+        with self._explained(name, Refused) as path:
             make_folder(Path(path).parent)
             write_atomic(Path(path), data)
 
@@ -169,7 +193,3 @@ def open_store(address: Address, site_path: Path, retries: RetryPolicy) -> Objec
     if url.startswith(S3):
         return Bucket(url, endpoint, region, site_path / ARCHIVE_KEYS, profile, retries)
     return Folder(site_path / Path(url.removeprefix("file://")).expanduser())
-
-
-def open_stores(settings: ArchiveSettings, site_path: Path, retries: RetryPolicy) -> list[ObjectStore]:
-    return [open_store(each, site_path, retries) for each in settings.stores]

@@ -25,3 +25,7 @@ class AskerBehind(Unavailable):
     """The asker lacks an edit that a peer uses. Only a refusal's text passes between processes."""
 
     TEXT = "answers once the asker has fetched edit"
+
+
+class Refused(Unavailable):
+    """An archive's store did not take a write, as when it is full."""

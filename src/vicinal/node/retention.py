@@ -6,15 +6,17 @@ nodes remember the furthest that any of them has deleted, whatever the settings 
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from itertools import pairwise, takewhile
 from pathlib import Path
 
 from vicinal.aio import monotonic_s
+from vicinal.core.archive_settings import Address, ArchiveSettings
 from vicinal.core.timing import DAY_S, SPAN
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import KeepsAll
+from vicinal.site.keeping import Decision, Keeping, longest
 from vicinal.site.site import Site
 from vicinal.storage.floor import read_floor, write_floor
 
@@ -25,6 +27,9 @@ class Retention(KeepsAll):
     ) -> None:
         self._may_delete = may_delete
         self._peers_days: dict[str, float] = {}
+        self._unknown_days: dict[str, float] = {}
+        """By setting: what the archive knows to have been decided, in a change that this node lacks."""
+        self._heard_stores: list[Address] = []
         self._site, self._data_dir, self._clock = site, data_dir, clock
         self._floor = self._kept = read_floor(data_dir)
         self._keeping = asyncio.Lock()
@@ -43,6 +48,36 @@ class Retention(KeepsAll):
         """Until the first `apply` each node has its own retention, and the longest holds."""
         self._floor, self._peers_days[peer] = max(self._floor, deleted_before), days
 
+    def hear_archive(self, table: ArchiveSettings, answers: Sequence[Mapping[str, Decision]]) -> None:
+        """`answers` has each store's `Seen.unknown`."""
+        self._heard_stores, self._unknown_days = table.stores, {}
+        for name, each in (pair for answer in answers for pair in answer.items()):
+            self._unknown_days[name] = longest([each.days, self._unknown_days.get(name, 0)])
+
+    def keeping(self, now_s: float) -> Keeping:
+        """`Site.keeping`, or longer where a peer or the archive knows better."""
+        kept, unknown = self._site.keeping(now_s), self._unknown_days
+        signed = self._site.due(self._site.settings.timing.window_at(now_s)).signed_settings
+        peers_days = () if signed else self._peers_days.values()
+        return kept._replace(
+            window_days=max(kept.window_days, unknown.get("window_days", 0)),
+            retention_days=max(kept.retention_days, unknown.get("retention_days", 0), *peers_days),
+        )
+
+    def is_sure(self, now_s: float) -> bool:
+        """Whether it has heard all who may know better. Nothing is deleted until then."""
+        table = self._site.keeping(now_s).archive if self._site.level >= 2 else None
+        return self._may_delete() and (not table or table.stores == self._heard_stores)
+
+    def warnings(self, now_s: float) -> list[str]:
+        kept = self._site.keeping(now_s)
+        return [
+            f"{name} is not in force, since the archive knows of a change that lengthened it, which the "
+            "nodes have lost; give it another value, or take it out, and run `vicinal apply`"
+            for name, days in self._unknown_days.items()
+            if days > getattr(kept, name)
+        ]
+
     def closed_before(self) -> int:
         """Windows before it may be gone. 0.2.0 noted no floor, so its lifted retentions stand in for one."""
         site, now_s = self._site, self._clock.witnessed_s(monotonic_s()) or 0.0
@@ -58,7 +93,7 @@ class Retention(KeepsAll):
 
     def _due(self) -> int:
         now_s = self._clock.witnessed_s(monotonic_s())
-        if now_s is None or (days := self._days(now_s)) == math.inf:
+        if now_s is None or (days := self.keeping(now_s).retention_days) == math.inf:
             return 0
         return self._expired(now_s, days)
 
@@ -67,12 +102,8 @@ class Retention(KeepsAll):
         since_s = self._clock.timeline.run_back_s(at_s, days * DAY_S)
         return self._site.settings.timing.window_at(since_s or 0) // SPAN * SPAN
 
-    def _days(self, now_s: float) -> float:
-        signed = self._site.due(self._site.settings.timing.window_at(now_s)).signed_settings
-        return max([self._site.retention_days(now_s), *(() if signed else self._peers_days.values())])
-
     async def note_deletion(self) -> int:
-        if self._clock.witnessed_s(monotonic_s()) is None or not self._may_delete():
+        if (now_s := self._clock.witnessed_s(monotonic_s())) is None or not self.is_sure(now_s):
             return 0
         self._floor = floor = max(self.deleted_before, self._due())
         await self.keep()

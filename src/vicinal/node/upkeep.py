@@ -3,11 +3,11 @@
 import asyncio
 import random
 from contextlib import suppress
-from pathlib import Path
 
 from vicinal.core.errors import Unavailable
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN
+from vicinal.storage.scrub_order import next_spans
 from vicinal.storage.store import SqliteStore
 
 SCRUB_PAUSE_S = 60.0
@@ -25,18 +25,7 @@ async def keep_history(store: SqliteStore, replica: Replica) -> None:
             if floor := await replica.services.retention.note_deletion():
                 await state.read(store.prune(floor))
             if spans := await state.read(store.spans()):
-                span = await asyncio.to_thread(_next_span, store.files.scrubbed, list(spans))
+                (span,) = await asyncio.to_thread(next_spans, store.files.scrubbed, list(spans))
                 await state.read(store.scrub(span * SPAN, (span + 1) * SPAN))
                 await replica.repair.compare(span)
         await asyncio.sleep(SCRUB_PAUSE_S * (cells - 1))
-
-
-def _next_span(place: Path, spans: list[int]) -> int:
-    """A place that cannot be read or written only costs order."""
-    last = 0
-    with suppress(OSError, ValueError):
-        last = int(place.read_bytes())
-    span = max((span for span in spans if span < last), default=max(spans))
-    with suppress(OSError):
-        place.write_bytes(b"%d" % span)
-    return span

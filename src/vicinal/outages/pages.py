@@ -130,7 +130,7 @@ class PageReader:
             if entry and (record := decode(entry.summary.outages)):
                 self._newest[cell] = record
                 return record
-            if entry is None or end == FOREVER:
+            if end == FOREVER:
                 return None
         if not walk.records:
             return await self._last_before(walk, end, -1)

@@ -192,6 +192,15 @@ class DurableState:
             self.newest_window = max(self.newest_window, extent[1])
         self.changed.fire()
 
+    async def forget(self, first: int, end: int) -> None:
+        """Drops the reports and votes of windows that have expired on every replica."""
+        for window in range(first, end):
+            if waiting := self.waiting.pop(window, None):
+                self.waiting_reports -= len(waiting.ids)
+                await self._write(self.store.drop_reports(window, waiting.ids))
+            if votes := self.votes.pop(window, None):
+                await self._write(self.store.drop_votes(window, max(votes)))
+
     async def settle(self, value: Value) -> None:
         """Drops what a committed value on this disk has made needless. The two drops share a write."""
         if any(value.window in each for each in (self.waiting, self.votes, self._locks)):

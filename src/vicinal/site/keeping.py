@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from vicinal.core.archive_settings import ArchiveSettings
-from vicinal.core.configuration import SharedSettings
+from vicinal.core.configuration import Name, SharedSettings
 
 
 class Keeping(NamedTuple):
@@ -21,18 +21,26 @@ class Keeping(NamedTuple):
     """The table in force. Its store counts as `durable` only if no change to come says otherwise."""
 
 
+class Decision(NamedTuple):
+    """The operator's last word on `window_days` or `retention_days`."""
+
+    days: float | None
+    configuration: Name
+    made_s: float
+
+
 def keeping(settings: Sequence[SharedSettings]) -> Keeping:
     """The most cautious of the settings in force, which come first, and of all that are to come.
 
     So a change keeps less from its date, but more at once.
     """
     lateness_days = max(each.lateness_days for each in settings)
-    retention_days = _longest([each.retention_days for each in settings])
+    retention_days = longest([each.retention_days for each in settings])
     due, tables = settings[0].archive or None, [each.archive for each in settings if each.archive]
     if not due or len(tables) < len(settings):
         return Keeping(lateness_days, math.inf, math.inf, retention_days, due)
-    hot_days = _longest([each.hot_days for each in tables])
-    window_days = _longest([lateness_days, *(each.window_days for each in tables)])
+    hot_days = longest([each.hot_days for each in tables])
+    window_days = longest([lateness_days, *(each.window_days for each in tables)])
     if any(each.stores != due.stores for each in tables):  # The operator may have made the copy already.
         hot_days = window_days = math.inf
     if any(each.time_zone != due.time_zone for each in tables):  # Its hours are made from the windows.
@@ -41,5 +49,5 @@ def keeping(settings: Sequence[SharedSettings]) -> Keeping:
     return Keeping(lateness_days, hot_days, window_days, retention_days, archive)
 
 
-def _longest(days: Sequence[float | None]) -> float:
+def longest(days: Sequence[float | None]) -> float:
     return max(math.inf if each is None else each for each in days)

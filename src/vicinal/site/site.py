@@ -1,6 +1,8 @@
 """Opens a site's folder: its settings, its chain of configurations and its cells' sensor lists."""
 
+import math
 import time
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
@@ -14,7 +16,7 @@ from vicinal.core.rules import check_derived, check_districts, check_places, che
 from vicinal.site import paths
 from vicinal.site.cell_lists import CellLists
 from vicinal.site.chain import Chain
-from vicinal.site.keeping import Keeping, keeping
+from vicinal.site.keeping import Decision, Keeping, keeping
 from vicinal.site.plan import Configuration, read_configurations
 from vicinal.site.settings import Node, Settings, read_settings
 from vicinal.site.shared import (
@@ -122,19 +124,37 @@ class Site(Chain):
         return self.of_cell(cell_id, name).layout
 
     def keeping(self, now_s: float) -> Keeping:
-        """The table in `site.toml` counts until a signed one is due, and removes nothing once one is made."""
-        chain = self.configurations[self.due(self.timing.window_at(now_s)).number - 1 :]
+        return keeping(self.settings_from(now_s))
+
+    def settings_from(self, at_s: float) -> list[SharedSettings]:
+        """Those in force at that time, and all later ones.
+
+        The table in `site.toml` counts until a signed one is due, and removes nothing once one is made.
+        """
         own, signed_from = self.settings.archive, self.first_to_sign_archive
         if own and signed_from:
             own = msgspec.structs.replace(own, hot_days=None, window_days=None)
-        return keeping(
-            [
-                self.shared_settings(each)
-                if signed_from and each.number >= signed_from
-                else msgspec.structs.replace(self.shared_settings(each), archive=own)
-                for each in chain
-            ]
-        )
+        return [
+            self.shared_settings(each)
+            if signed_from and each.number >= signed_from
+            else msgspec.structs.replace(self.shared_settings(each), archive=own)
+            for each in self.configurations[self.due(self.timing.window_at(at_s)).number - 1 :]
+        ]
+
+    def decisions(self, now_s: float) -> dict[str, Decision]:
+        """What `keeping` says of each setting that deletes, and the configuration that last changed it."""
+        kept, made = self.keeping(now_s), dict.fromkeys(_periods(self.shared), self.configurations[0])
+        for pair in pairwise(self.configurations):
+            old, new = (_periods(self.shared_settings(each)) for each in pair)
+            made |= {
+                name: pair[1]
+                for name in new
+                if new[name] != old[name] or pair[1].number == self.first_to_sign_archive
+            }
+        return {
+            name: Decision(days if (days := getattr(kept, name)) < math.inf else None, each.name, each.made_s)
+            for name, each in made.items()
+        }
 
     def lateness_days(self, now_s: float) -> int:
         return self.keeping(now_s).lateness_days
@@ -182,3 +202,8 @@ class Site(Chain):
 
     def reader_urls(self) -> list[str]:
         return self.settings.reader_urls()
+
+
+def _periods(settings: SharedSettings) -> dict[str, float | None]:
+    window_days = settings.archive.window_days if settings.archive else None
+    return {"window_days": window_days, "retention_days": settings.retention_days}

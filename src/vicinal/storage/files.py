@@ -75,6 +75,11 @@ class CellFiles:
         """The span that the background check for damage has reached."""
         return self.folder / "scrubbed"
 
+    @property
+    def archive_scrubbed(self) -> Path:
+        """The same, of the archive's objects."""
+        return self.folder / "archive-scrubbed"
+
     def span_of(self, path: Path) -> int | None:
         """The span of a history file, or None for any other file."""
         return int(path.stem) if path.parent == self.folder / "history" else None

@@ -1,6 +1,6 @@
 """What a process needs at hand to turn stored blocks into answers: the site, its blocks and its indexes."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache
 from pathlib import Path
@@ -8,6 +8,7 @@ from pathlib import Path
 from vicinal.archive.archive import Archive
 from vicinal.archive.reader import ArchiveReader
 from vicinal.archive.store import HASTY, RetryPolicy
+from vicinal.core.archive_settings import Address
 from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
 from vicinal.core.kinds import Kinds
@@ -49,7 +50,7 @@ class Catalog:
     ) -> None:
         """Unless it `reads_archive`, what is evicted raises `NotOnDisk`, and no store is awaited."""
         self._reads_archive = reads_archive
-        self._archive_of = lru_cache(1)(lambda _: Archive.of(site, retries))
+        self._archive_of = lru_cache(1)(lambda stores, _: Archive.of(site, retries, data_dir, stores))
         self.site = site
         self.data_dir = data_dir
         self._readers: dict[str, ArchiveReader] = {}
@@ -64,7 +65,10 @@ class Catalog:
     def archive(self) -> Archive:
         if not self._reads_archive:
             raise NotOnDisk("this history is only in the archive")
-        return self._archive_of(self.site.archive)
+        return self.archive_on(table.stores if (table := self.site.archive) else ())
+
+    def archive_on(self, stores: Sequence[Address]) -> Archive:
+        return self._archive_of(tuple(stores), len(self.site.configurations))
 
     def blocks(self, cell: str) -> ArchiveReader:
         """A cell's reader, which only one thread may use."""

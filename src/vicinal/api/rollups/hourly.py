@@ -46,11 +46,12 @@ class HourSource:
     def source(self, scope: str, span: int, extents: list[Piece]) -> Source:
         """The span's tallies of at least these windows, cut so that each extent can be summed."""
         file = None
-        with suppress(tallies.TooCoarse):
-            if stored := self._stored(scope, span):
+        for stored in self._stored(scope, span):
+            with suppress(tallies.TooCoarse):
                 for part, extent in itertools.product(stored.parts, extents):
                     part.within(*extent)
                 file = stored
+                break
         if file is None:
             require_windows(self._evicted.get(span), self._spans[span][1])
             first, end = max(extents[0][0], span * SPAN), min(extents[-1][1], (span + 1) * SPAN)
@@ -61,12 +62,14 @@ class HourSource:
     def spans_over(self, first: int, end: int) -> list[int]:
         return [span for span in range(first // SPAN, -(-end // SPAN)) if span in self._spans]
 
-    def _stored(self, scope: str, span: int) -> tallies.Reader | None:
+    def _stored(self, scope: str, span: int) -> Iterator[tallies.Reader]:
+        """The cache's, and then the archive's, which may be cut for another time zone."""
         key, evicted = Key(scope, span, self._spans[span][1]), self._evicted.get(span)
-        if (file := self._cache.all_tallies(key)) or not (evicted and evicted.pointer.digest == key.digest):
-            return file
-        with locating(span * SPAN):
-            return self._blocks.open(evicted).all_tallies(scope)
+        if file := self._cache.all_tallies(key):
+            yield file
+        if evicted and evicted.pointer.digest == key.digest:
+            with locating(span * SPAN):
+                yield self._blocks.open(evicted).all_tallies(scope)
 
     def _from_tallies(self, hours: list[Period], extents: list[Piece], confidence: float) -> HourRun:
         spans, sources = self.spans_over(extents[0][0], extents[-1][1]), dict[str, list[Source]]()

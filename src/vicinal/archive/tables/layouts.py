@@ -15,6 +15,8 @@ from vicinal.core.timing import Timing
 from vicinal.results.columns import Column, pack, unpack
 from vicinal.results.index import Index
 
+FOLDER = "layouts"
+
 
 class _Stored(msgspec.Struct, omit_defaults=True):
     timing: Timing
@@ -30,7 +32,7 @@ class _Stored(msgspec.Struct, omit_defaults=True):
 
 
 def name_of(data: bytes) -> str:
-    return f"layouts/{hashlib.sha256(data).hexdigest()}"
+    return f"{FOLDER}/{hashlib.sha256(data).hexdigest()}"
 
 
 def encode(index: Index) -> bytes:

@@ -2,23 +2,25 @@
 
 import asyncio
 import logging
-import shutil
+import math
 from collections.abc import Awaitable, Callable, Coroutine
-from functools import partial
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any
 
-from vicinal.aio import monotonic_s, together, until_tick_s
+from vicinal.aio import Signal, monotonic_s, together, until_tick_s
+from vicinal.alerts.tenure import tenures_by_cell
 from vicinal.archive.archiver import Archiver, Horizons
 from vicinal.archive.take_up import TakeUp
 from vicinal.core import levels
-from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.rules import SPAN_S_MAX
 from vicinal.core.timing import DAY_S, SPAN
+from vicinal.node.archiving.stores import LEVEL, StoreWatch
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.messages.worker import WARM_WINDOWS
 from vicinal.node.retention import Retention
+from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import Claim, Value
 from vicinal.rpc.jobs import JobProcess
@@ -27,11 +29,12 @@ from vicinal.storage import space
 from vicinal.storage.store import SqliteStore
 
 log = logging.getLogger(__name__)
-LEVEL = 2
 NICENESS = 19
 IDLE_S = 30.0
-"""After this long without a job, the child ends and gives its memory back."""
-LOOK_S = 3.0
+"""After this long without a job, the child starts afresh, to give its memory back."""
+NOTICE_S, LOOK_S = 2.0, 15.0
+"""The stores are looked at this soon after a change or a failure, and otherwise this often."""
+NEW_S = 7 * DAY_S
 _THRIFTY = {
     "ARROW_DEFAULT_MEMORY_POOL": "system",
     "MALLOC_ARENA_MAX": "1",
@@ -53,18 +56,17 @@ class Archiving:
         self._node, self._site, self._retention = node, node.site, retention
         self._child = archiver_process(node.site.path, node.name, node.data_dir)
         self._turn = asyncio.Lock()
-        self._used_s = 0.0
-        self._stores: dict[str, SqliteStore] = {}
+        self._used_s = math.inf
+        self._watch = StoreWatch(node.site, retention, self._call)
+        self._replicas: dict[str, Replica] = {}
         self._archivers: dict[str, Archiver] = {}
         self._take_ups: dict[str, TakeUp] = {}
+        self._looked = Signal()
+        self._tenures = lru_cache(1)(lambda _: tenures_by_cell(node.site))
 
     async def run(self) -> None:
         try:
-            while True:
-                await asyncio.sleep(IDLE_S)
-                async with self._turn:
-                    if monotonic_s() - self._used_s > IDLE_S:
-                        await self._child.stop()
+            await together(self._keep_watch(), self._give_memory_back())
         finally:
             await self._child.stop()
 
@@ -72,34 +74,39 @@ class Archiving:
         self, store: SqliteStore, replica: Replica, confirm: Callable[[list[Claim]], Awaitable[list[bool]]]
     ) -> None:
         """Runs for as long as one boot of a replica."""
-        cell, site = replica.config.cell, self._site
-        jobs = _RemoteJobs(partial(self._call, cell), self._node.data_dir)
+        cell, site, watch = replica.config.cell, self._site, self._watch
 
-        async def until_changed(settings: ArchiveSettings | None, level: int) -> None:
-            while (site.archive, site.level) == (settings, level):
-                await asyncio.sleep(until_tick_s(LOOK_S))
+        async def call(*job: object) -> Any:
+            try:
+                return await self._call("do", stores, cell, *job)
+            finally:
+                self._used_s = monotonic_s()
 
-        self._stores[cell] = store
+        async def until_changed() -> None:
+            while watch.stores == stores:
+                await self._looked.wait(LOOK_S)
+
+        self._replicas[cell] = replica
         self._take_ups[cell] = take_up = TakeUp(
             replica,
             lambda: self._node.clock.now_s(monotonic_s()),
-            lambda: site.archive.quiet_s if site.archive else None,
+            lambda: table.quiet_s if (table := site.keeping(self._node.now_s()).archive) else None,
         )
+        jobs, horizons = _RemoteJobs(call, self._node.data_dir), partial(self._horizons, replica)
+        archiver = Archiver(replica, confirm, jobs, horizons, 0.0, take_up)
+        store.bring_back = archiver.want
         try:
-            self._note_expired(store)
+            self._note_expired()
             while True:
-                loops = [until_changed(settings := site.archive, site.level)]
-                if settings and site.level >= LEVEL:
-                    horizons = partial(self._horizons, settings, store, replica)
-                    self._archivers[cell] = archiver = Archiver(
-                        replica, confirm, jobs, horizons, settings.quiet_s, take_up
-                    )
-                    store.bring_back = archiver.want
+                loops = [until_changed()]
+                if stores := watch.stores:
+                    self._archivers[cell] = archiver
+                    archiver.start_over(stores.table.quiet_s, stores.failing)
                     loops.append(archiver.run())
                 await together(*loops)
                 self._archivers.pop(cell, None)
         finally:
-            del self._stores[cell], self._take_ups[cell]
+            del self._replicas[cell], self._take_ups[cell]
             self._archivers.pop(cell, None)
 
     def suspect(self, cell: str, window: int) -> None:
@@ -114,12 +121,18 @@ class Archiving:
     def problems(self) -> list[str]:
         found = [f"cell {cell}: {each.damage()}" for cell, each in self._archivers.items() if each.damaged]
         found += [f"cell {cell}: {each.problem()}" for cell, each in self._take_ups.items() if each.forks]
-        for failure in {each.failure for each in self._archivers.values()} - {""}:
-            free_gib = shutil.disk_usage(self._node.data_dir).free / 2**30
+        if lacking := sum(len(each.lacking) for each in self._archivers.values()):
+            found.append(f"{lacking:,} evicted periods are not yet in every store of the archive")
+        elif self._is_moving():
+            found.append("the archive's new store is still being checked; keep any former one until then")
+        first, *mirror = self._watch.failures or [""]
+        found += (f"nothing is evicted, since the mirror fails: {each}" for each in mirror if each)
+        for failure in {first} if first else {each.failure for each in self._archivers.values()} - {""}:
+            free_gib = space.free_bytes(self._node.data_dir) / 2**30
             found.append(
                 f"nothing is archived or evicted, and the disk has {free_gib:,.0f} GiB free: {failure}"
             )
-        if not self._site.archive and any(store.pointers for store in self._stores.values()):
+        if not self._site.archive and self._has_evicted():
             found.append(f"history has been evicted, and {paths.SETTINGS} has no [archive] to read it from")
         return found
 
@@ -133,7 +146,48 @@ class Archiving:
             "hot_days is set, but nothing is evicted: that needs mirror_url, or durable = true, and a folder "
             "on a node's own disk does not count"
         )
-        return [unsafe] * any(each.unsafe for each in self._archivers.values())
+        held = self._retention.warnings(self._node.now_s())
+        return held + [unsafe] * any(each.unsafe for each in self._archivers.values())
+
+    def _has_evicted(self) -> bool:
+        return any(each.state.store.pointers for each in self._replicas.values())
+
+    def _is_moving(self) -> bool:
+        """Whether a store was named lately, and is not yet known to have all that is evicted."""
+        site, now_s, seen = self._site, self._node.now_s(), self._watch.stores
+        if not ((table := site.keeping(now_s + site.timing.window_s).archive) and self._has_evicted()):
+            return False
+        if not seen or seen.table != table or any(each.is_auditing for each in self._archivers.values()):
+            since = site.settings_from(now_s - NEW_S)
+            return any(each.archive and each.archive.stores != table.stores for each in since)
+        return False
+
+    async def _keep_watch(self) -> None:
+        """It waits for a replica that is trusted, since a node may until then go by an old bundle."""
+        known, looked_s, took_s = None, -math.inf, 0.0
+        while True:
+            await asyncio.sleep(until_tick_s(NOTICE_S))
+            if not any(
+                each.voting.caught_up or each.voting.regained.ranges for each in self._replicas.values()
+            ):
+                continue
+            settings = self._site.newest.number, self._site.keeping(now_s := self._node.now_s())
+            fails = any(self._watch.failures) or any(each.failure for each in self._archivers.values())
+            if settings != known or monotonic_s() - looked_s > (2 * took_s if fails else LOOK_S):
+                known, began_s = settings, monotonic_s()
+                await self._watch.look(now_s)
+                self._looked.fire()
+                self._note_expired()
+                looked_s = monotonic_s()
+                took_s = min(looked_s - began_s, LOOK_S / 2)
+
+    async def _give_memory_back(self) -> None:
+        while True:
+            await asyncio.sleep(IDLE_S)
+            async with self._turn:
+                if monotonic_s() - self._used_s > IDLE_S or not self._watch.stores:
+                    self._used_s = math.inf
+                    await self._child.stop()
 
     async def _call(self, *job: object) -> Any:
         async with self._turn:
@@ -142,30 +196,37 @@ class Archiving:
             except RuntimeError as bug:  # It must not stop the publishing.
                 log.error("the archiver failed: %s", bug)
                 raise Unavailable("the archiver failed; see the node's log") from bug
-            finally:
-                self._used_s = monotonic_s()
 
-    def _note_expired(self, store: SqliteStore) -> None:
-        newest = max((span for span, pointer in store.pointers.items() if pointer.expired), default=-1)
-        self._retention.expired_before = max(self._retention.expired_before, (newest + 1) * SPAN)
+    def _note_expired(self) -> None:
+        pointers = (pair for each in self._replicas.values() for pair in each.state.store.pointers.items())
+        newest = max((span for span, pointer in pointers if pointer.expired), default=-1)
+        self._retention.expired_before = (newest + 1) * SPAN
 
-    def _horizons(self, settings: ArchiveSettings, store: SqliteStore, replica: Replica) -> Horizons | None:
+    def _horizons(self, replica: Replica) -> Horizons | None:
         """Eviction goes by the site's time. Deletion counts only time that has surely passed."""
         clock, window_at = self._node.clock, self._site.settings.timing.window_at
-        self._note_expired(store)
         if (now_s := clock.witnessed_s(monotonic_s())) is None:
             return None
-        lateness_days, blocks, windows = self._site.lateness_days(now_s), 0, 0
-        if settings.hot_days is not None:  # A starting worker reads the newest windows.
-            blocks = min(
-                window_at(now_s - settings.hot_days * DAY_S), replica.state.newest_window - WARM_WINDOWS
-            )
-        if settings.window_days is not None:
-            windows = window_at(
-                clock.timeline.surely_ago_s(now_s, max(settings.window_days, lateness_days) * DAY_S)
-            )
-        summaries = window_at(clock.timeline.surely_ago_s(now_s, lateness_days * DAY_S + SPAN_S_MAX))
-        return Horizons(blocks, summaries, windows, self._retention.deleted_before)
+        kept, seen, blocks, windows = self._retention.keeping(now_s), self._watch.stores, 0, 0
+        is_seen = seen is not None and seen.table == kept.archive
+        if (sure := is_seen and self._retention.is_sure(now_s)) and kept.window_days < math.inf:
+            windows = window_at(clock.timeline.surely_ago_s(now_s, kept.window_days * DAY_S))
+        summaries = window_at(clock.timeline.surely_ago_s(now_s, kept.lateness_days * DAY_S + SPAN_S_MAX))
+        if is_seen and kept.hot_days < math.inf:
+            blocks = window_at(now_s - kept.hot_days * DAY_S)
+            if not self._is_over(replica.config, max(summaries, windows)):
+                blocks = min(blocks, replica.state.newest_window - WARM_WINDOWS)
+        return Horizons(blocks, summaries, windows, self._retention.deleted_before, sure)
+
+    def _is_over(self, config: ReplicaConfig, closed_before: int) -> bool:
+        """Whether nothing needs a cell's newest windows.
+
+        A worker starts from them, and only they lead to the past alerts of a district that has left the site.
+        """
+        if config.end_window > closed_before:
+            return False
+        tenures = self._tenures(len(self._site.configurations))[config.cell]
+        return all(each.end > config.end_window + SPAN for each in tenures)
 
 
 class _RemoteJobs:

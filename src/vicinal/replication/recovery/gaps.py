@@ -26,7 +26,8 @@ async def missing_windows(
 ) -> AsyncGenerator[list[int], None]:
     """The windows that are to be filled in, span by span from the newest.
 
-    The first plan's history begins when the site first ran, and a later plan's where it applies.
+    The first plan's history begins when the site first ran, and a later plan's where it applies. A span
+    whose windows have expired is left as it is, since its hours could not be summed again.
     """
     extent = await state.read(state.store.extent())
     started = config.timing.window_at(clock.timeline.start_s or 0)
@@ -34,7 +35,8 @@ async def missing_windows(
     spans = await state.read(state.store.spans())
     for first, end in reversed(among.between(max(oldest, present - config.lateness_windows), present).ranges):
         for span in range((end - 1) // SPAN, first // SPAN - 1, -1):
-            if spans.get(span, (0, 0))[0] < SPAN:
+            pointer = state.store.pointers.get(span)
+            if spans.get(span, (0, 0))[0] < SPAN and not (pointer and pointer.expired):
                 windows = range(max(first, span * SPAN), min(end, (span + 1) * SPAN))
                 held = await state.read(state.store.serials(windows.start, windows.stop))
                 yield [window for window in windows if window not in held]

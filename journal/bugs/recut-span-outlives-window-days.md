@@ -1,0 +1,12 @@
+# The last span before a recut outlived `window_days`
+
+- **Found by:** A model tester.
+- **How it showed:** Five-day-old windows were served, and lay on all nodes, with `window_days = 2`.
+- **Cause:** Each cell's newest 40 windows were kept for a starting worker, and an ended cell's never move.
+- **Fix:** They go once late data cannot reach the cell. Still open where a district left the site with that cell: its
+  past alerts are found from the cell's last blocks, and from a varying number of those before. Expiring them would trade
+  a late deletion for lost alerts, so they stay.
+- **Cost:** None.
+- **Test:** `tests/archive/test_keeping.py::test_the_last_span_before_a_recut_expires_like_any_other`, whose second case
+  is expected to fail.
+- **Script:** `recut-span-outlives-window-days.py`.

@@ -1,0 +1,45 @@
+"""What a node knows of the archive's stores. It looks regularly, since no other work may be due for hours."""
+
+from collections.abc import Awaitable, Callable
+from typing import Any, NamedTuple
+
+from vicinal.archive.probe import Seen
+from vicinal.core.archive_settings import ArchiveSettings
+from vicinal.core.errors import VicinalError
+from vicinal.node.retention import Retention
+from vicinal.site.site import Site
+
+LEVEL = 2
+"""The first that has an archive."""
+
+
+class Stores(NamedTuple):
+    table: ArchiveSettings
+    marks: tuple[float | None, ...]
+    """Each store's `Seen.mark`."""
+    failing: tuple[bool, ...]
+
+
+class StoreWatch:
+    def __init__(self, site: Site, retention: Retention, call: Callable[..., Awaitable[Any]]) -> None:
+        """`call` reaches the child's `Work`."""
+        self._site, self._retention, self._call = site, retention, call
+        self.stores: Stores | None = None
+        self.failures: list[str] = []
+
+    async def look(self, now_s: float) -> None:
+        """An archive that has just been turned off is looked at once more, to note that it must keep all."""
+        table = self._site.keeping(now_s).archive if self._site.level >= LEVEL else None
+        seen: list[Seen] = []
+        if last := table or (self.stores.table if self.stores else None):
+            try:
+                seen = await self._call("probe", last, self._site.decisions(now_s))
+            except VicinalError as error:
+                seen = [Seen(failure=str(error)) for _ in last.stores]
+        if not table:
+            self.stores, self.failures = None, []
+            return
+        self.failures = [each.failure for each in seen]
+        self.stores = Stores(table, tuple(each.mark for each in seen), tuple(map(bool, self.failures)))
+        if answers := [each.unknown for each in seen if not each.failure]:
+            self._retention.hear_archive(table, answers)
