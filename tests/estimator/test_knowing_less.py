@@ -124,3 +124,14 @@ def test_broken_sensors_on_the_rim_are_not_taken_for_a_stronger_fire(count):
     apart = np.flatnonzero(broken), np.full(count, 5000.0), np.full(count, NOW)
     calm, alarmed = (estimator.estimate(NOW, each) for each in (now, replace(now, apart=apart)))
     assert reaches(alarmed)[:, 3].max() < 1.1 * reaches(calm)[:, 3].max()
+
+
+@pytest.mark.parametrize("daily", [False, True])
+def test_heat_on_the_rim_is_a_stronger_source_unless_it_comes_every_day(daily):
+    layout = replace(town(6, 8), timing=Timing(3600, 360))
+    dark, hours = hole(layout, 4), np.arange(61)
+    noon = (hours % 24 >= 11) & (hours % 24 <= 12) & (daily | (hours > 48))
+    values = 0.2 * weather(layout, 61) + 10 * np.outer(noon, hole(layout, 5) & ~dark)
+    estimator = taught(layout, values[:60], dark_from(values, dark, 57), learn_every=10)
+    found = estimator.estimate(60, seen(values[60], dark))
+    assert (reaches(found)[: dark.sum(), 0].max() > 16) != daily

@@ -108,6 +108,12 @@ class Habits:
         found[1][:, some] = own * share.clip(0, 1)[:, district]
         return found
 
+    def highest(self, sensors: Ints, windows: Floats) -> Floats:
+        """The furthest above the cell's median that each has stood, in the hours before its own window."""
+        means = np.array([each.take(sensors) for each in self.hours.values()]).reshape(-1, len(sensors))
+        earlier = np.array(list(self.hours))[:, None] < windows * self._members.window_s // HOUR_S
+        return np.asarray(np.fmax.reduce(means * earlier, initial=0), np.float64)
+
     def _hour_of(self, window: int) -> int:
         return window * self._members.window_s // HOUR_S
 

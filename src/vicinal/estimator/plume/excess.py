@@ -5,13 +5,15 @@ The stated strength then limits nothing. The source may be anywhere in that hole
 
 import numpy as np
 
-from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.arrays import Floats, Ints
 from vicinal.core.events import strength
 from vicinal.estimator.covariance.geometry import Geometry, joined
 from vicinal.estimator.history import History
+from vicinal.estimator.intervals.habits import Habits
 from vicinal.estimator.kriging.neighbourhoods import nearest
 from vicinal.estimator.members import Members
 from vicinal.estimator.outliers import ECHO, WITNESSES
+from vicinal.estimator.plume.exposure import Sight
 
 ONSET = 0.75
 """Of the stated strength. From there, a rise counts more and more."""
@@ -22,12 +24,16 @@ SKIRT, ON_SKIRT = 0.025, 3
 
 
 def shown(
-    members: Members, geometry: Geometry, history: History, read: Floats, targets: Ints, dark: Bools
+    members: Members,
+    geometry: Geometry,
+    history: History,
+    habits: Habits,
+    window: int,
+    sight: Sight,
+    targets: Ints,
 ) -> Floats:
-    """For each target, the greatest such rise on its hole's rim, or zero.
-
-    `read` has each sensor's reading in real units, suspect or not, and `dark` marks the clusters of holes.
-    """
+    """For each target, the greatest such rise on its hole's rim, or zero."""
+    read, scale = sight.read, members.scale
     found, stated, heard = np.zeros(len(targets)), strength(members.spec), np.flatnonzero(~np.isnan(read))
     # Sound stays in its street, where bursts over the stated strength are common.
     if not members.spec.source or members.spec.has_leq or not len(heard):
@@ -35,20 +41,23 @@ def shown(
     above = read - np.quantile(read[heard[:: len(heard) // 500 + 1]], 0.25)
     if not len(hot := np.flatnonzero(above > ONSET * stated)):
         return found
-    rise = np.fmin(
-        above[hot], read[hot] - members.scale.backward(np.fmin.reduce(history.means(hot), initial=np.nan))
-    )
+    rise = np.fmin(above[hot], read[hot] - scale.backward(np.fmin.reduce(history.means(hot), initial=np.nan)))
+    # What a sensor did before the outage too, as in the sun, is no sign of a source in the hole.
+    away, near = nearest(geometry.tree, targets, geometry.sites.xy[hot], WITNESSES)
+    habit = habits.highest(hot, window - sight.age[near].max(axis=1))
+    usual = scale.backward(np.median(scale.forward(read[heard])) + habit)
+    rise = np.minimum(rise, read[hot] - usual).clip(0)
     around = nearest(geometry.tree, heard, geometry.sites.xy[hot], 1 + WITNESSES)[1]
     shares = above[around[:, 1:]] / above[hot, None]
     echoed = (shares > ECHO).any(axis=1) & ((shares > SKIRT).sum(axis=1) >= min(ON_SKIRT, len(heard) // 2))
     rise *= echoed * ((rise / stated - ONSET) / (1 - ONSET)).clip(0, 1)
 
-    away, near = nearest(geometry.tree, targets, geometry.sites.xy[hot], WITNESSES)
     np.maximum.at(
         found,
         targets.searchsorted(near),
         rise[:, None] * (away * geometry.spacing_m < REACH * members.spec.source_width_m),
     )
+    dark = geometry.mostly(np.flatnonzero(sight.age))
     cluster, side = np.nonzero(dark[:, None] & dark[geometry.beside])
     hole = joined(np.c_[cluster, geometry.beside[cluster, side]], len(dark))[geometry.cluster[targets]]
     np.maximum.at(most := np.zeros(len(dark)), hole, found)

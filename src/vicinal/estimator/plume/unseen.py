@@ -13,6 +13,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.events import strength
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import SPAN_MAX, History
+from vicinal.estimator.intervals.habits import Habits
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
 from vicinal.estimator.plume import excess
@@ -28,13 +29,15 @@ A longer pause than the second counts only as far as the one before was as long,
 
 
 class UnseenEvents:
-    def __init__(self, members: Members, geometry: Geometry, history: History, window_s: int) -> None:
+    def __init__(
+        self, members: Members, geometry: Geometry, history: History, habits: Habits, window_s: int
+    ) -> None:
         self._members, self._geometry, self._window_s = members, geometry, window_s
         spec = members.spec
         self._has_room, hides = strength(spec) > 0, geometry.span * geometry.spacing_m >= spec.source_width_m
         has_plumes = hides and spec.source and has_rims(geometry)
         self.margin = Margin(members, geometry, history, window_s) if has_plumes else None
-        self._history = history
+        self._history, self._habits = history, habits
         self._pauses_s = np.full((2, geometry.sensors), np.nan)
         """Each sensor's last, and the one before. NaN until it has been heard, as after a restart."""
 
@@ -70,9 +73,7 @@ class UnseenEvents:
             risk = replace(risk, districts=risk.districts * counted[:, None])
         width_m, rim = members.spec.source_width_m, risk.sensors[:, RIM]
         geometry, history = self._geometry, self._history
-        shown = excess.shown(
-            members, geometry, history, sight.read, targets, geometry.mostly(np.flatnonzero(dark_s))
-        )
+        shown = excess.shown(members, geometry, history, self._habits, window, sight, targets)
         run_s = (window + 1 - min(history.edges, default=window)) * self._window_s
         given = targets, field.depth, rim, overdue_s, risk.blind, shown, run_s
         exposure = Exposure.of(geometry, width_m, sight, self._window_s, *given)
