@@ -13,7 +13,7 @@ most of the others that read the clock at 00:20 UTC, ten weeks ahead.
 | Hypothesis had a deadline and new examples unless `CI` was set | Running | Its `ci` profile everywhere |
 | A killed node's busy child could write to a folder that was being deleted | Reading | Children are killed and awaited |
 | The first open alerts were taken for all of them | Reading | A wait for every district |
-| Two history reads needed a peer's first worker to start within 2.5 s, or got 503 | Running | They wait for the workers |
+| Two history reads needed a peer's first worker to start within 2.5 s, or got 503 | Running | [A bug](bugs/history-hangs-after-a-start.md), since fixed |
 | `vicinal init` chose ports outside the worker's share | Reading | It keeps to the share |
 | Growth of the table of interned strings could count as a site's memory | Reading | Nothing is interned while measuring |
 
@@ -29,7 +29,7 @@ No limit was loosened, so tests marked `loaded` still fail when their nodes are 
 `tests/node/changing.py` counts a silence of 0.8 s as a refusal. `tests/chaos/test_rolls.py` has failed on two cores: six
 nodes' first history reads took over 8 s, and the upgrade began too late to leave time for the second roll. On five shared
 cores it broke no promise, but again had no time for that roll, which had to begin within 66 s. So that test
-now has a lead-in of 50 s, and runs for three minutes in place of two, with the same assertions.
+had a lead-in of 50 s, and ran for three minutes in place of two, until [the cause](bugs/history-hangs-after-a-start.md) was fixed.
 
 ## The bench's stall
 

@@ -14,7 +14,7 @@ from vicinal.api.http import server
 from vicinal.api.http.admission import Limits
 from vicinal.api.query import coordinator, pace, remote
 from vicinal.api.query.local_replica import LocalReplica
-from vicinal.api.query.requests import Blocks, Fetch, Heavy, Pulse, Serials, Tallies
+from vicinal.api.query.requests import Blocks, Fetch, Floor, Heavy, Pulse, Serials, Tallies
 from vicinal.core.errors import Unavailable
 from vicinal.results.selection import Selection
 
@@ -183,7 +183,6 @@ def test_a_paused_replica_is_not_waited_for_just_because_it_might_have_the_hours
 
 def test_a_replica_whose_worker_has_yet_to_start_is_passed_over(spread, monkeypatch):
     monkeypatch.setattr(Heavy, "patience_s", NEVER_S)
-    monkeypatch.setattr(server, "WORKER_DELAY_S", NEVER_S)
     cell = next(cell for cell in spread.site.plans[0].cells if "n1" not in cell.replicas)
     reads = spread.protocols["n1"].handler.args[0].reads
     monkeypatch.setattr(reads, "_sources", lambda *_: list(cell.replicas))
@@ -192,3 +191,17 @@ def test_a_replica_whose_worker_has_yet_to_start_is_passed_over(spread, monkeypa
     for worker in spread.protocols[slow].handler.args[0].workers._all:
         worker.call = lambda *_: asyncio.sleep(NEVER_S)
     assert spread.get(f"/v1/history?id={cell.districts[0]}")["results"]
+
+
+def test_a_replica_that_was_passed_over_still_answers_if_no_other_can(cell, monkeypatch):
+    starting = cell.reads._sources("c")[0]
+
+    async def ask(_, peer, __, question):
+        if isinstance(question, Floor):
+            return 0
+        if peer != starting:
+            raise Unavailable("this replica is still catching up")
+        return await asyncio.sleep(5, ["rows"])
+
+    monkeypatch.setattr(remote, "ask", ask)
+    assert cell.read(Tallies([], "sensor", {}, Selection()))[0] == ["rows"]

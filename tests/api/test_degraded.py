@@ -96,8 +96,6 @@ def test_a_read_of_old_windows_fails_no_read_of_new_ones_that_shares_its_confirm
 
 
 def test_a_node_that_has_restarted_beside_two_others_is_not_degraded(rig):
-    for node in rig.names:  # A peer whose worker is still starting is passed over.
-        rig.await_worker(node)
     rig.trusted["n2"] = FRESH
     answer = rig.get(f"/v1/sensors/s9/history?stat=avg&from={at(W + 360)}", "n2")
     assert len(answer["results"]) == 3

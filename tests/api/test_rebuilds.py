@@ -67,8 +67,6 @@ def versions(rig, path, node="n3"):
 
 def test_each_rebuild_raises_the_version_of_every_window_hour_and_day(diverged):
     rig, paths = diverged, WINDOW_READS + PERIOD_READS
-    for node in rig.names:  # A peer whose worker is still starting is passed over.
-        rig.await_worker(node)
     for floor in FLOOR, 3 * FLOOR:
         before = {path: versions(rig, path) for path in paths}
         (pointer,) = rig.get("/v1/latest", "n3")["cells"]

@@ -16,12 +16,13 @@ from prometheus_client.parser import text_string_to_metric_families
 from yarl import URL
 
 from tests.api.rig import DARK, REMOTE, START_S, Rig, Stream, W, until
+from tests.node.test_workers import run_virtual
 from tests.site.cities import vicinal
 from vicinal.api import worker_main
 from vicinal.api.feed import sse
 from vicinal.api.http import admission, server
 from vicinal.api.http.routing import JSON
-from vicinal.api.workers import Workers
+from vicinal.api.workers import Worker, Workers
 from vicinal.client import Client
 from vicinal.core.report import BATCH_BYTES_MAX
 from vicinal.schema.errors import Overloaded
@@ -268,6 +269,25 @@ asyncio.run(Worker({str(town.site.path)!r}, {str(tmp_path)!r}).run(endless))"""
         finally:
             process.kill()
     until(lambda: not psutil.pid_exists(worker.pid) or worker.status() == "zombie")
+
+
+@pytest.mark.parametrize(("share", "children"), [(0.01, 1), (1.0, 2)])
+def test_a_second_worker_starts_only_if_the_first_is_getting_a_core(monkeypatch, tmp_path, share, children):
+    started = set()
+
+    async def call(worker, *_):
+        started.add(worker)
+        await asyncio.sleep(1)
+
+    async def story():
+        pool, loop = Workers(tmp_path, tmp_path), asyncio.get_running_loop()
+        monkeypatch.setattr(Worker, "cpu_s", lambda worker: share * loop.time() * (worker in started), False)
+        await asyncio.gather(*(pool.run(niceness) for _ in range(3)))
+        await pool.close()
+
+    monkeypatch.setattr(Worker, "call", call)
+    run_virtual(story())
+    assert len(started) == children
 
 
 def niceness(_):

@@ -14,10 +14,7 @@ def test_nobody_notices_an_upgrade_from_the_level_before_or_a_roll_on_empty_disk
     if not (old := install_level_before(tmp_path / "old")):
         pytest.skip(f"needs Git, and commit {LEVEL_BEFORE} in this checkout's history")
     kinds, site = ("upgrade", "reimage"), tmp_path / "site"
-    # On two cores, six nodes take 45 s to start all their processes, and 9 s for each of 14 restarts.
-    trial = Trial(
-        16, 3, 1, 20, kinds, window_s=3, history=40, nodes=6, cells=2, lead_in_s=50, old_release=old
-    )
+    trial = Trial(16, 2, 1, 20, kinds, window_s=3, history=40, nodes=6, cells=2, old_release=old)
     verdict = run(trial, site, print)
     assert verdict.verdict == "pass", verdict.describe()
     assert verdict.kinds["upgrade"].faults == 8 and verdict.kinds["reimage"].faults >= 6

@@ -1,14 +1,16 @@
 """Reads on real nodes, while others fail."""
 
 import asyncio
+import os
 import signal
 from contextlib import suppress
 from types import SimpleNamespace
 from unittest import mock
 
+import psutil
 import pytest
 
-from tests.node.tier import Tier, until
+from tests.node.tier import Tier, status_of, until
 from vicinal.aio import Background
 from vicinal.client import Client, Unavailable
 from vicinal.core.errors import VicinalError
@@ -111,3 +113,27 @@ def test_a_resting_cell_does_not_speak_for_its_peers():
     )
     cells = {"c": SimpleNamespace(replica=replica, resting=True)}
     assert ReadProcess._trusted_from(SimpleNamespace(_cells=cells)) == {"c": [0]}
+
+
+def test_a_node_loads_its_code_at_full_priority_and_is_ready_only_with_a_worker_for_history(
+    tmp_path, monkeypatch
+):
+    (tmp_path / "sitecustomize.py").write_text(
+        f"import os, sys\nprint(sys.orig_argv[2], os.nice(0), file=open({str(tmp_path / 'starts')!r}, 'a'))\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    tier, base = Tier(tmp_path / "site", nodes=1), os.nice(0)
+    at_work = {"vicinal.node.reader": 9, "vicinal.api.worker_main": 14, "vicinal.node.workers.main": 7}
+
+    def running():
+        children = psutil.Process(tier.processes["n1"].pid).children(recursive=True)
+        return {(each.cmdline()[2], each.nice()) for each in children}
+
+    tier.start()
+    try:
+        until(lambda: status_of(f"{tier.site.reader_urls()[0]}/readyz")[0] == 200)
+        assert ("vicinal.api.worker_main", min(base + 14, 19)) in running()
+        until(lambda: running() >= {(name, min(base + more, 19)) for name, more in at_work.items()})
+        assert set((tmp_path / "starts").read_text().splitlines()) >= {f"{name} {base}" for name in at_work}
+    finally:
+        tier.kill()

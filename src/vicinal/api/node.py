@@ -50,7 +50,13 @@ PLAN_PATIENCE_S = 2.0
 
 class ReadNode:
     def __init__(
-        self, site: Site, name: str, data_dir: Path, upstream: Upstream, access: Access | None = None
+        self,
+        site: Site,
+        name: str,
+        data_dir: Path,
+        upstream: Upstream,
+        access: Access | None = None,
+        workers: Workers | None = None,
     ) -> None:
         self.name = name
         self.data_dir = data_dir
@@ -60,7 +66,7 @@ class ReadNode:
         self.certificate = CityCertificate(site, name)
         self.limits = Limits()
         self.traffic = Traffic()
-        self.workers = Workers(site.path, data_dir)
+        self.workers = workers or Workers(site.path, data_dir)
         self.reads = Coordinator(name, self.catalog, self.replica, upstream, self.limits)
         self.watchers = Watchers(self.reads, self.catalog)
         self.missed = MissedWindows(site, self.reads)

@@ -58,8 +58,16 @@ class Workers:
         if len(self._unstarted) == len(self._all):
             self._add()
 
+    async def launch_one(self) -> None:
+        """As `ready_one`, but on return the child exists, and has this process's present priority."""
+        await self._all[-1].start()
+        self.ready_one()
+
+    @property
+    def is_starting(self) -> bool:
+        return self._starting is not None and not self._ready.is_set()
+
     async def until_ready(self) -> None:
-        """The first child has a low priority, so on a busy machine it can take many seconds to start."""
         self.ready_one()
         await self._ready.wait()
 
@@ -77,7 +85,7 @@ class Workers:
             raise Overloaded(f"{QUEUED_MAX} heavy reads are already waiting on this node")
         self.ready_one()
         self.queued += 1
-        impatience = asyncio.get_running_loop().call_later(SECOND_AFTER_S, self._add)
+        impatience = self._background.spawn(self._add_if_it_helps())
         try:
             worker = await self._idle.get()
         finally:
@@ -91,13 +99,27 @@ class Workers:
         await self._background.stop()
         await asyncio.gather(*(worker.stop() for worker in self._all))
 
+    async def _add_if_it_helps(self) -> None:
+        """Where a job waits only for want of a core, the start of another child would take what is left."""
+        await self._ready.wait()
+        before_s = self._cpu_s()
+        await asyncio.sleep(SECOND_AFTER_S)
+        while (
+            self._unstarted and self.for_archive is not self and self._cpu_s() < before_s + SECOND_AFTER_S / 2
+        ):
+            await asyncio.sleep(SECOND_AFTER_S)
+        self._add()
+
+    def _cpu_s(self) -> float:
+        return sum(worker.cpu_s() for worker in self._all)
+
     def _add(self) -> None:
         """Starts a child.
 
         It takes jobs only once it is ready, so that none waits for it while another is idle.
         """
         if self._unstarted and (self._starting is None or self._starting.done()):
-            self._starting = self._spawn(self._unstarted.pop(), _load_sensors)
+            self._starting = self._spawn(self._unstarted.pop(), _nothing)
             self._starting.add_done_callback(lambda _: self._ready.set())
 
     def _spawn(
@@ -108,7 +130,5 @@ class Workers:
         return call
 
 
-def _load_sensors(catalog: Catalog) -> None:
-    for cell in catalog.site.newest.cells:
-        if catalog.blocks(cell.id).extent():
-            catalog.index(cell.id, catalog.site.newest.name)
+def _nothing(_: Catalog) -> None:
+    """A child answers its first job once it is ready."""

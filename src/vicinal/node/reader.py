@@ -15,6 +15,7 @@ import msgspec
 from vicinal.aio import Background, together
 from vicinal.alerts.stoppages import Stoppage
 from vicinal.api.http.server import Drain, serve
+from vicinal.api.workers import Workers
 from vicinal.core.errors import Unavailable
 from vicinal.core.process import start_logging
 from vicinal.node.messages import reader
@@ -221,15 +222,21 @@ async def follow_plans(site: Site, node: str, upstream: ParentUpstream) -> None:
 async def main(
     link: socket.socket, site_path: str, node: str, data_dir: str, host: str, withdrawals: str
 ) -> None:
-    os.nice(NICENESS)
     start_logging(f"{node} reads")
     data = Path(data_dir)
     site = Site.open(site_path, data)
     upstream = ParentUpstream(site, node, data, int(withdrawals))
+    workers = Workers(site.path, data)
+    await (
+        workers.launch_one()
+    )  # Before the priority falls, or on busy cores its start takes ten times as long.
+    os.nice(NICENESS)
 
     async def serve_once_joined() -> None:
         await upstream.connection.opened.wait()
-        await serve(site, node, data, upstream, page.ROUTES, upstream.access, upstream.listening, host)
+        await serve(
+            site, node, data, upstream, page.ROUTES, upstream.access, upstream.listening, host, workers
+        )
 
     await together(
         join_parent(link, upstream.connection),

@@ -6,10 +6,11 @@ import socket
 import traceback
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from typing import Any
 
 import msgspec
+import psutil
 
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.rpc.child import child, join_parent
@@ -27,25 +28,36 @@ class JobProcess:
         self._module, self._arguments = module, arguments
         self._niceness, self._environment = niceness, environment
         self._connection: RpcConnection | None = None
-        self._running = AsyncExitStack()
+        self._running, self._pid = AsyncExitStack(), 0
 
     async def call(self, *job: object) -> Any:
         """Returns what the child's `work` does for these arguments, or raises what that raised."""
         try:
-            if self._connection is None or self._connection.closed.is_set():
-                await self.stop()
-                connection = RpcConnection("a worker process", msgspec.msgpack.Decoder(bytes))
-                await self._running.enter_async_context(
-                    child(self._module, self._arguments, connection, self._niceness, (), self._environment)
-                )
-                self._connection = connection
-            result = pickle.loads(await self._connection.call(pickle.dumps(job), JOB_S_MAX))
+            connection = await self.start()
+            result = pickle.loads(await connection.call(pickle.dumps(job), JOB_S_MAX))
         except (Unavailable, OSError) as error:
             await self.stop()
             raise Unavailable(f"this work was not finished, so try again: {error}") from error
         if isinstance(result, Exception):
             raise result
         return result
+
+    async def start(self) -> RpcConnection:
+        """Starts the child unless it runs, and does not wait for it to be ready."""
+        if self._connection is None or self._connection.closed.is_set():
+            await self.stop()
+            connection = RpcConnection("a worker process", msgspec.msgpack.Decoder(bytes))
+            self._pid = await self._running.enter_async_context(
+                child(self._module, self._arguments, connection, self._niceness, (), self._environment)
+            )
+            self._connection = connection
+        return self._connection
+
+    def cpu_s(self) -> float:
+        """The processor time that the child has had. Zero if none runs."""
+        with suppress(psutil.Error):
+            return sum(psutil.Process(self._pid).cpu_times()[:2]) if self._connection else 0.0
+        return 0.0
 
     async def stop(self) -> None:
         self._connection = None

@@ -37,6 +37,7 @@ from vicinal.api.routes import (
     whatif,
     windows,
 )
+from vicinal.api.workers import Workers
 from vicinal.core.errors import InputError, VicinalError
 from vicinal.rpc.acceptor import Acceptor
 from vicinal.schema.upstream import OUTAGE_NEWS, Upstream
@@ -72,7 +73,7 @@ SWITCH_S = 0.0005
 """How long the event loop may wait for a thread to give up the interpreter lock."""
 GC_OBJECTS = 5000
 """Above what the reads that wait for one confirm hold, or the collector would walk them at every round."""
-WORKER_DELAY_S = 10.0
+OTHER_CELLS_DELAY_S = 10.0
 """A node that has just started needs its processor for catching up."""
 
 log = logging.getLogger(__name__)
@@ -89,11 +90,12 @@ async def serve(
     access: Access | None = None,
     on_listening: Callable[[Drain], None] = lambda _: None,
     bind: str | None = None,
+    workers: Workers | None = None,
 ) -> None:
     """Runs until it is cancelled. It serves `pages` beside the API's own routes."""
     address = site.node(node_name)
     context = reader_server_context(site, node_name) if site.settings.reader_tls else None
-    node = ReadNode(site, node_name, data_dir, upstream, access)
+    node = ReadNode(site, node_name, data_dir, upstream, access, workers)
     if context:
         node.certificate.offer_on(context)
     runner = web.AppRunner(
@@ -225,12 +227,11 @@ async def _load_other_cells(node: ReadNode) -> None:
 
 
 async def _look_after(node: ReadNode) -> None:
-    """Tunes the interpreter, so that the collector never walks the sensors, and starts a worker."""
+    """Tunes the interpreter, so that the collector never walks the sensors, and loads the rest of them."""
     sys.setswitchinterval(SWITCH_S)
     gc.freeze()
     gc.set_threshold(GC_OBJECTS, 2, 100)
-    await asyncio.sleep(WORKER_DELAY_S)
-    node.workers.ready_one()
+    await asyncio.sleep(OTHER_CELLS_DELAY_S)
     await _load_other_cells(node)
     while True:
         for _ in range(GC_SKIPS_MAX + 1):

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 from cachetools import LRUCache
 
-from vicinal.aio import Background, first_good, monotonic_s
+from vicinal.aio import Background, first_good, monotonic_s, outcome
 from vicinal.alerts.records import WindowRecords
 from vicinal.api.http.admission import Limits
 from vicinal.api.query import remote
@@ -330,15 +330,19 @@ class Coordinator:
         async def put(source: str) -> tuple[str, float, Any]:
             asked_s = time.monotonic()
             try:
-                watched = isinstance(request, Heavy) and source not in (self._name, last_hope)
-                return (
-                    source,
-                    asked_s,
-                    await (self._ask_watching if watched else self._ask_one)(source, cell, request),
-                )
+                return source, asked_s, await self._ask_one(source, cell, request)
             except Unavailable as refusal:
                 refusals.append(refusal)
                 raise
+
+        asked: list[asyncio.Task[tuple[str, float, Any]]] = []
+
+        async def put_watching(source: str) -> tuple[str, float, Any]:
+            asked.append(answer := background.spawn(put(source)))
+            return await self._watch(source, cell, answer)
+
+        async def await_passed_over() -> tuple[str, float, Any]:
+            return await first_good(background, [partial(outcome, each) for each in asked])
 
         # Whoever asks only for what is cached can do without the answer.
         sources, optional = self._sources(cell, turn), getattr(request, "cached", False)
@@ -346,11 +350,12 @@ class Coordinator:
             sources = [sources[0], *(each for each in sources[1:] if not self.quorum.lags(each))]
         if isinstance(request, Point):  # All nodes ask one replica, so that only that one keeps the weights.
             sources = sorted(self._catalog.site.cell(cell).replicas, key=self.quorum.lags)
-        last_hope = None if optional else sources[-1]
         patience_s = max(request.patience_s, request.hold_s + self._pace.slow_s(time.monotonic()))
+        heavy = isinstance(request, Heavy)
+        attempts = [partial(put_watching if heavy else put, source) for source in sources]
+        attempts += [partial(await_passed_over)] * (heavy and not optional)
         try:
             async with asyncio.timeout(request.deadline_s), Background() as background:
-                attempts = [partial(put, source) for source in sources]
                 source, asked_s, answer = await first_good(background, attempts, stagger_s=patience_s)
         except (TimeoutError, Unavailable):
             late = Unavailable(f"no majority confirmed cell {cell} in {request.deadline_s:g} s")
@@ -367,10 +372,9 @@ class Coordinator:
         self.borrowed += source != self._name
         return answer
 
-    async def _ask_watching(self, source: str, cell: str, request: AnyRequest) -> Any:
-        """A heavy request gets its time only while its replica shows that it is working."""
+    async def _watch(self, source: str, cell: str, answer: "asyncio.Task[Item]") -> Item:
+        """Waits for the answer to a heavy request only while its replica shows that it is working."""
         async with Background() as background:
-            answer = background.spawn(self._ask_one(source, cell, request))
             while not (await asyncio.wait([answer], timeout=QUIET_S))[0]:
                 pulse = background.spawn(self._ask_one(source, cell, Pulse((0, 0), heavy=True)))
                 ended, _ = await asyncio.wait([answer, pulse], timeout=PULSE_S, return_when="FIRST_COMPLETED")

@@ -76,6 +76,8 @@ async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
     A receiver that is down is counted, but fails no probe: that would take every node's reads away at once.
     """
     node.require_credentials()
+    if node.workers.is_starting:
+        raise Unavailable(f"node {node.name} cannot read its history yet")
     try:
         async with asyncio.timeout(Fetch.deadline_s):
             own = await node.replica_status()

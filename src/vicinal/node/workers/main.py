@@ -2,6 +2,7 @@
 
 import gc
 import logging
+import os
 import socket
 from contextlib import suppress
 from pathlib import Path
@@ -26,6 +27,8 @@ from vicinal.storage import checkpoint
 from vicinal.storage.reader import BlockReader
 
 log = logging.getLogger(__name__)
+NICENESS = 7
+"""When the machine is short of CPU, taking reports in comes first: each one saves estimating it."""
 
 
 class Cells:
@@ -187,6 +190,7 @@ async def main(link: socket.socket, site_path: str, node: str, data_dir: str) ->
     start_logging(f"{node} worker")
     cells = Cells(Site.open(site_path, Path(data_dir)), Path(data_dir))
     gc.freeze()
+    os.nice(NICENESS)
     await join_parent(link, RpcConnection(node, msgspec.msgpack.Decoder(jobs.ForCell), cells.handle))
 
 

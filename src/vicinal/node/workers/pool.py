@@ -26,8 +26,6 @@ from vicinal.rpc.connection import RpcConnection
 
 log = logging.getLogger(__name__)
 WORKER = "vicinal.node.workers.main"
-NICENESS = 7
-"""When the machine is short of CPU, taking reports in comes first: each one saves estimating it."""
 JOB_S = 60.0
 START_CPU_S = 60.0
 RESTART_S = 1.0
@@ -136,7 +134,7 @@ class Worker:
         while True:
             connection = RpcConnection("the publishing worker", _ANSWERS)
             try:
-                async with child(WORKER, self._arguments, connection, NICENESS) as self._pid:
+                async with child(WORKER, self._arguments, connection) as self._pid:
                     self._connection, self._started_s, self._cpu_s = connection, monotonic_s(), 0.0
                     await connection.closed.wait()
                 log.error("a publishing worker stopped; starting it again")

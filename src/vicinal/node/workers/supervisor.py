@@ -253,7 +253,8 @@ class WorkerBuilder:
     async def _absorb(self, window: int) -> None:
         self._unseen.pop(window, None)
         began_s = monotonic_s()
-        answer = await self._call(jobs.Absorb(window, self._halo_of(window), REVIEW_S))
+        review_s = REVIEW_S if self._warm.is_set() else 0.0  # No cell's first window waits for corrections.
+        answer = await self._call(jobs.Absorb(window, self._halo_of(window), review_s))
         self.health, self.warnings, self._problem = answer.health, answer.warnings, answer.problem
         if self._warm.is_set():
             cells_led = max(len(self._worker.configs) / len(self._replica.config.replicas), 1)

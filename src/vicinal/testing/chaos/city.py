@@ -53,7 +53,6 @@ def prepare(
     receiver: str | None = None,
     level: int = levels.NEWEST,
     mixed: bool = False,
-    lead_in_s: float = 0.0,
     **pool: Unpack[harness.PoolOptions],
 ) -> Story:
     """Writes a site, by default of one cell. Its dark gateways die at the start and stay dead.
@@ -64,7 +63,7 @@ def prepare(
     if history is None:
         long = heat_plan.history_windows(timing) if mixed else hour
         history = long if gateways * hour <= HISTORY_REPORTS_MAX else harness.HISTORY
-    lead_in_s = lead_in_s or min(harness.LEAD_IN_S, 8 + 1.2 * timing.window_s)
+    lead_in_s = min(harness.LEAD_IN_S, 8 + 1.2 * timing.window_s)
     story = harness.prepare(
         path,
         gateways,

@@ -95,8 +95,6 @@ class Trial:
     """Whether the nodes evict their history to an S3 store. A fault of the store implies it."""
     mixed: bool = False
     """Whether the city has evidence, slow sensors, means over periods and humidity terms too."""
-    lead_in_s: float = 0.0
-    """How long the nodes run before the checks begin. By default it goes by the window."""
 
     def __post_init__(self) -> None:
         if bool(self.old_release) != ("upgrade" in self.kinds):
@@ -157,7 +155,6 @@ def prepare(trial: Trial, folder: Path, level: int) -> None:
         trial.gateways * SENSORS_PER_GATEWAY // trial.cells + 1 if trial.cells > 1 else None,
         level=level,
         mixed=trial.mixed,
-        lead_in_s=trial.lead_in_s,
         **trial.pool(),
     )
 
