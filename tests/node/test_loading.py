@@ -9,6 +9,7 @@ import pytest
 
 from tests.node.test_workers import run_virtual
 from vicinal.aio import Background, monotonic_s
+from vicinal.core.errors import Unavailable
 from vicinal.core.timing import Timing
 from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import Model
@@ -19,6 +20,7 @@ from vicinal.replication.messages import Done
 from vicinal.replication.store import Value
 
 STORED = dict.fromkeys(range(960, 1000), 1) | {970: 2}
+OVERLOADED = 2000
 IN_MODEL = dict.fromkeys(range(900, 997), 1)
 
 
@@ -33,7 +35,8 @@ class Process:
         answers = {
             jobs.Open: jobs.Opened(360),
             jobs.Restore: jobs.Restored(IN_MODEL),
-            jobs.Absorb: jobs.Health({}, []),
+            jobs.Absorb: jobs.Health({}, [], unestimated=getattr(routed.job, "window", 0) == OVERLOADED),
+            jobs.Estimate: jobs.Built(b"with", b"estimates"),
             jobs.Build: jobs.Built(b"", b""),
             jobs.Learn: jobs.Learned(False),
         }
@@ -150,3 +153,31 @@ def test_a_window_that_is_late_because_its_votes_were_refused_is_not_blamed_on_t
             return builder.problem()
 
     assert ("overloaded" in run_virtual(story())) != refused
+
+
+@pytest.mark.parametrize(
+    ("leads", "pressed_until", "tried"), [(True, 0, [7, 14]), (True, 9, [9, 16]), (False, 0, [])]
+)
+def test_the_leader_estimates_an_overloaded_window_once_it_has_time(leads, pressed_until, tried, monkeypatch):
+    monkeypatch.setattr(WorkerBuilder, "_ship", lambda *_: asyncio.sleep(0))
+
+    async def story():
+        async def amend(window, change):
+            assert (window, await change(Value(window, 1, b"", b"", b""))) == (
+                OVERLOADED,
+                (b"with", b"estimates"),
+            )
+            tries.append(step)
+            if len(tries) == 1:
+                raise Unavailable("no majority")
+
+        async with loading(1, leads) as (_, [builder]):
+            await until_ready([builder])
+            tries, builder._replica.proposer = [], SimpleNamespace(amend=amend)
+            builder._replica.gatherer = SimpleNamespace(pressed=lambda: step < pressed_until)
+            for step in range(30):
+                builder.committed(Value(OVERLOADED + step, 1, b"", b"", b""))
+                await asyncio.sleep(9.9)
+            return tries
+
+    assert run_virtual(story()) == tried

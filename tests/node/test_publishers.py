@@ -62,10 +62,10 @@ class Node:
             for roster in rosters
         ]
 
-    def publish(self, window, reports):
+    def publish(self, window, reports, overloaded=False):
         before = self.blocks.get(window)
         built = self.worker.handle(
-            jobs.Build(window, before and (before.summary, before.detail), reports, [])
+            jobs.Build(window, before and (before.summary, before.detail), reports, [], overloaded)
         )
         self.blocks[window] = Value(
             window, before.serial + 1 if before else 1, b"", built.summary, built.detail
@@ -173,6 +173,24 @@ def test_the_model_outlasts_an_edit_but_a_moved_sensor_starts_afresh(node):
         assert row["hi"] < row["lo"] + 2 + 7 * (window + 1 - switch) / 12  # A source grows in two minutes.
         row = node.row(window, moved)
         assert row["reason"] != Reason.KNOWN or row["lo"] < air(window) < row["hi"]
+
+
+def test_an_overloaded_window_is_estimated_long_afterwards_though_its_gateway_is_back(node):
+    dead, hasty = node.site.newest.city.gateway_ids[4], START + 34
+    for window in range(START, START + 60):
+        live = (lambda name: name != dead) if START + 20 <= window < START + 40 else None
+        reports = node.reports(
+            window, value=lambda _, at=window: (at - START) / 10 + node.random.normal(20, 0.1), only=live
+        )
+        assert node.publish(window, reports, window == hasty).unestimated == (window == hasty)
+        while window % 5 == 0 and node.worker.handle(jobs.Learn()).more:
+            pass
+    sensor = node.thermometer(dead)
+    assert node.row(hasty, sensor)["reason"] == Reason.OVERLOADED
+    built = node.worker.handle(jobs.Estimate((node.blocks[hasty].summary, node.blocks[hasty].detail)))
+    node.blocks[hasty] = Value(hasty, 2, b"", built.summary, built.detail)
+    row = node.row(hasty, sensor)
+    assert row["lo"] < 23.4 < row["likely_hi"] < row["lo"] + 2 < row["hi"]
 
 
 def test_a_restored_model_names_the_blocks_that_it_holds_but_for_the_newest(node):

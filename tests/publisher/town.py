@@ -82,6 +82,12 @@ class KnownErrors:
     def forget(self, sensors, windows):
         pass
 
+    def parameters(self):
+        return b""
+
+    def adopt(self, parameters):
+        pass
+
     def observe(self, window, seen):
         self.observed.append(seen)
 

@@ -65,6 +65,10 @@ FAULTS = {
     "late data ignored": (without(LATE), {"late_replaces"}),
     "an exact result revised for nothing": ([*GOOD, EXACT | {"version": 2}], {"revised_for_cause"}),
     "a district revised for nothing": ([*GOOD, DISTRICT | {"version": 2}], {"revised_for_cause"}),
+    "an estimate taken back": (
+        [*GOOD, LOST | valued(None) | {"version": 2, "status": "unknown"}],
+        {"revised_for_cause"},
+    ),
     "an estimate revised for nothing": ([*GOOD, LOST | {"version": 2}], {"revised_for_cause"}),
     "a flag that moves an estimate": (
         [*GOOD, LOST | {"version": 2, "suspect": True, "mean": LOST["mean"] + 0.01}],
@@ -201,3 +205,7 @@ def test_scoring_blocks_agrees_with_scoring_their_table(cell_sensors):
                 score.estimates,
                 pytest.approx(score.interval_score),
             )
+
+
+def test_an_unknown_result_may_get_an_estimate_under_a_higher_version():
+    assert not broken([*but(LOST, status="unknown", **valued(None)), LOST | {"version": 2}])

@@ -26,6 +26,7 @@ from vicinal.estimator.history import SPAN_MAX
 from vicinal.outages.tracker import Tracker, has_outage
 from vicinal.places.listed import ListedPlaces
 from vicinal.places.watched import WatchedPlaces
+from vicinal.publisher import late_estimates
 from vicinal.publisher.blocks import first_block, revised_block
 from vicinal.publisher.district_errors import first_holes
 from vicinal.publisher.heard import heard_in
@@ -123,12 +124,33 @@ class Publisher:
             return codec.encode(self.first(window, reports, halo, overloaded=overloaded))
         return codec.encode(self.revise(codec.decode(*previous), reports))
 
-    def absorb(self, window: int, summary: bytes, detail: bytes, halo: list[bytes], serial: int = 1) -> None:
-        """Learns from a committed block. Call it with every one, in any order."""
-        self.absorb_block(codec.decode(summary, detail), halo)
+    def absorb(self, window: int, summary: bytes, detail: bytes, halo: list[bytes], serial: int = 1) -> bool:
+        """Learns from each committed block, in any order. Returns whether that is still to be `estimated`."""
+        self.absorb_block(block := codec.decode(summary, detail), halo)
         self.absorbed[window] = serial
         if len(self.absorbed) > SPAN:
             del self.absorbed[min(self.absorbed)]
+        return self._awaits_estimates(block)
+
+    def estimated(self, previous: tuple[bytes, bytes]) -> tuple[bytes, bytes]:
+        """The revision of an overloaded block that has its estimates, or the same if there are none."""
+        block = codec.decode(*previous)
+        window, whole, standing = block.summary.window, block.summary, block.standing
+        if not self._awaits_estimates(block):
+            return previous
+        with self._guard("estimator", window):
+            block = replace(block, summary=measured(whole, self.layout))
+            _mark(received := Received.in_block(self._indices, block), standing)
+            present = self.estimator.parameters()  # An old window may need a fit of its own.
+            found = self._estimate(window, received, standing, overloaded=False)
+            self.estimator.adopt(present)
+            new = first_block(window, received, standing, *found, block.outside)
+            if (new := late_estimates.with_estimates(self.layout, block, new)) is not block:
+                return codec.encode(self._completed(new, block, whole, received))
+        return previous
+
+    def _awaits_estimates(self, block: Block) -> bool:
+        return self.configuration.level >= late_estimates.LEVEL and late_estimates.is_unestimated(block)
 
     def first(
         self, window: int, reports: list[bytes], halo: list[bytes], *, overloaded: bool = False
@@ -206,7 +228,7 @@ class Publisher:
         Only rows that gain readings, or whose `suspect` is overturned, get a new version.
         """
         window, whole = block.summary.window, block.summary
-        block = replace(block, summary=(before := measured(whole, self.layout)))
+        block = replace(block, summary=measured(whole, self.layout))
         received = Received.in_block(self._indices, block)
         held = received.rank()
         late = corrected(reports, self.configuration, window)
@@ -214,13 +236,18 @@ class Publisher:
         block = replace(block, parts=self._added_up(received, block.parts))
         fresh = received.rank() > held
         standing = self._screened(window, received, fresh, block.standing, block.steps)
-        holes = block.holes
-        block = revised_block(block, received, standing, fresh)
-        block = with_means(block, received.with_means, self.configuration)
+        new = with_means(
+            revised_block(block, received, standing, fresh), received.with_means, self.configuration
+        )
+        return self._completed(new, block, whole, received)
+
+    def _completed(self, block: Block, previous: Block, whole: Summary, received: Received) -> Block:
+        """A revision, with all that follows from its rows. `whole` has the previous derived rows too."""
+        window, before = whole.window, previous.summary
         if block.summary.districts is not before.districts:
             with self._guard("outages", window):
                 if before.first is None and has_outage(before):
-                    block = replace(block, first_holes=holes)
+                    block = replace(block, first_holes=previous.holes)
             with self._guard("alerts", window):
                 block = _with_alerts(self._with_heard(block, received), self.alerts.revised(before.alerts))
         return replace(block, summary=with_derived(block.summary, self.layout, whole))

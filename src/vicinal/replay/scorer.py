@@ -19,7 +19,7 @@ from vicinal.replay.scoring.records import RecordMaker, Records
 from vicinal.replay.scoring.spill import Spill
 from vicinal.replay.scoring.truth import ResultNumbering, Truth
 from vicinal.replay.scoring.verdict import EXAMPLES_MAX, Broken, ScoreReport, coverage_broken
-from vicinal.results.revisions import only_flag_changed
+from vicinal.results.revisions import first_estimate, only_flag_changed
 from vicinal.results.table import Status
 
 ROUNDING = 1e-6
@@ -129,7 +129,7 @@ class Scorer:
         gained = after["observed"] > before["observed"]
         flagged = only_flag_changed(before, after, of_sensor, np.asarray(gained.any()))
         flagged &= gained.any() or self._partial  # Only late readings overturn a flag.
-        self._flag("revised_for_cause", after, newer & ~(gained | flagged))
+        self._flag("revised_for_cause", after, newer & ~(gained | flagged | first_estimate(before, after)))
         self._flag("observed_rises", after, newer & (after["observed"] < before["observed"]))
         return np.delete(records, at[repeat] + 1) if repeat.any() else records
 

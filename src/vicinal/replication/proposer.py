@@ -159,6 +159,15 @@ class Proposer:
             summary, detail = self._services.raise_versions(summary, detail, serial - 1)
         await self.propose(Value(window, serial, ids, summary, detail), due)
 
+    async def amend(self, window: int, change: Callable[[Value], Awaitable[tuple[bytes, bytes]]]) -> None:
+        """Proposes what `change` makes of the window's block, if that is another, with no more reports."""
+        self.check(window)
+        old = await self._state.read(self._state.store.value(window))
+        if not old or old.serial <= self._services.serial_floor(window):
+            return
+        if (parts := await change(old)) != (old.summary, old.detail):
+            await self.propose(Value(window, old.serial + 1, old.used, *parts))
+
     async def raise_above_floors(self, first: int, end: int, give_way: Callable[[], Awaitable[None]]) -> None:
         """Publishes again each of these windows that is not yet above its floor, with the same values."""
         state = self._state

@@ -6,6 +6,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vicinal.core.arrays import Bools
+from vicinal.results.table import Status
+
+
+def first_estimate(before: NDArray[Any], after: NDArray[Any]) -> Bools:
+    """Whether an unknown result has got the estimate that there was no time for."""
+    estimated = (before["status"] == Status.UNKNOWN) & (after["status"] == Status.PARTIAL)
+    return np.asarray(estimated & (before["observed"] == after["observed"]))
 
 
 def only_flag_changed(before: NDArray[Any], after: NDArray[Any], of_sensor: Bools, late: Bools) -> Bools:

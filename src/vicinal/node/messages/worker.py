@@ -48,6 +48,12 @@ class Build(Message, frozen=True, tag="Build"):
     """The newest window in which each gateway called this node with nothing to store."""
 
 
+class Estimate(Message, frozen=True, tag="Estimate"):
+    """Put estimates into a block that was built `overloaded`. Answered by `Built`, which may be the same."""
+
+    previous: tuple[bytes, bytes]
+
+
 class Built(Message, frozen=True, tag="Built"):
     summary: bytes
     detail: bytes
@@ -121,6 +127,8 @@ class Health(Message, frozen=True, tag="Health"):
     health: dict[str, Any]
     warnings: list[str]
     problem: str = ""
+    unestimated: bool = False
+    """Whether the absorbed block is one to `Estimate`."""
 
 
 class Save(Message, frozen=True, tag="Save"):
@@ -141,7 +149,21 @@ class Unreadable(Message, frozen=True, tag="Unreadable"):
     window: int
 
 
-Job = Open | Close | Restore | Build | Absorb | Inherit | Keep | Learn | AskFit | Fit | Save | Snapshot
+Job = (
+    Open
+    | Close
+    | Restore
+    | Build
+    | Estimate
+    | Absorb
+    | Inherit
+    | Keep
+    | Learn
+    | AskFit
+    | Fit
+    | Save
+    | Snapshot
+)
 Answer = Opened | Restored | Built | Owed | Learned | Fit | Health | Snapped | Unreadable | Done
 
 

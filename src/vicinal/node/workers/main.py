@@ -107,12 +107,16 @@ class CellState:
                 self._remapper.note_unjoined(publisher.unjoined, window)
                 publisher.unjoined.clear()
                 return jobs.Built(*built)
+            case jobs.Estimate(previous):
+                own = self._publishers.for_absorbing(codec.decode_configuration(previous[0]))
+                return jobs.Built(*(own.estimated(previous) if own else previous))
             case jobs.Absorb(window, halo, review_s):
-                self._absorb(window, halo, review_s)
+                unestimated = self._absorb(window, halo, review_s)
                 return jobs.Health(
                     self._publisher.health() | {"readings_without_row": self._remapper.without_row},
                     [*self._publisher.warnings(), *self._remapper.warnings(window)],
                     self._remapper.problem(),
+                    unestimated,
                 )
             case jobs.Inherit():
                 self._inherit(job)
@@ -162,14 +166,16 @@ class CellState:
         if job.snapshot:
             (self._publisher.add if job.adding else self._publisher.restore)(job.snapshot)
 
-    def _absorb(self, window: int, halo: list[bytes], review_s: float) -> None:
-        self._reading = window
+    def _absorb(self, window: int, halo: list[bytes], review_s: float) -> bool:
+        """Returns `Health.unestimated`."""
+        self._reading, unestimated = window, False
         if value := self._reader.value(window):
             if publisher := self._publishers.for_absorbing(codec.decode_configuration(value.summary)):
                 halo, _ = in_range(halo, publisher.layout)
-                publisher.absorb(window, value.summary, value.detail, halo, value.serial)
+                unestimated = publisher.absorb(window, value.summary, value.detail, halo, value.serial)
             self._publishers.prepare(window + 1)
             self._publisher.review(review_s)
+        return unestimated
 
     def _keep_suspects(self, publisher: Publisher) -> None:
         """Gives a cold worker the newest block's suspects. Damage here must not hold back a window."""

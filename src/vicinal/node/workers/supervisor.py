@@ -33,6 +33,8 @@ SETTLE_S = 1.0
 BUILD_ABSORBS = 8
 """A build with estimates takes about as long as absorbing this many blocks, which every replica does."""
 OVERLOAD_MEMORY_S = 60.0
+UNESTIMATED_S = 60.0
+"""A block with no estimates gets them once it has stood so long, so that live gateways can report first."""
 SHIP_WINDOWS = 6
 """The learner sends its peers the fitted parameters this often, and each window while it is new."""
 CHECKPOINT_WINDOWS, STANDBY_CHECKPOINT_WINDOWS = 30, 120
@@ -58,6 +60,8 @@ class WorkerBuilder:
         """The serial of each block that is still to be absorbed."""
         self._restored: dict[int, int] = {}
         """The same for those that the model came with."""
+        self._unestimated: dict[int, float] = {}
+        """When each recent block that lacks its estimates was absorbed."""
         self._fresh = Signal()
         self._absorbed = asyncio.Event()
         self._halo: dict[int, dict[str, bytes]] = {}
@@ -256,6 +260,11 @@ class WorkerBuilder:
         review_s = REVIEW_S if self._warm.is_set() else 0.0  # No cell's first window waits for corrections.
         answer = await self._call(jobs.Absorb(window, self._halo_of(window), review_s))
         self.health, self.warnings, self._problem = answer.health, answer.warnings, answer.problem
+        self._unestimated = {
+            w: at_s for w, at_s in self._unestimated.items() if self._newest - SPAN < w != window
+        }
+        if answer.unestimated:
+            self._unestimated[window] = began_s
         if self._warm.is_set():
             cells_led = max(len(self._worker.configs) / len(self._replica.config.replicas), 1)
             self._replica.pace.builds_s.append(cells_led * BUILD_ABSORBS * (monotonic_s() - began_s))
@@ -271,9 +280,24 @@ class WorkerBuilder:
                 rounds += 1
                 if replica.config.peers and (rounds < SHIP_WINDOWS or rounds % SHIP_WINDOWS == 0):
                     await self._ship(await self.do(jobs.AskFit(), Urgency.LEARNING))
+                await self._estimate_late()
             if self._newest - self._saved >= (CHECKPOINT_WINDOWS if leads else STANDBY_CHECKPOINT_WINDOWS):
                 self._saved = self._in_phase(self._newest)
                 await self.do(jobs.Save(), Urgency.LEARNING)
+
+    async def _estimate_late(self) -> None:
+        """Gives one such block its estimates, if there is time. Absorbing that revision leads to the next."""
+        due = [window for window, at_s in self._unestimated.items() if monotonic_s() - at_s > UNESTIMATED_S]
+        if not due or self._replica.gatherer.pressed():
+            return
+        self._unestimated[window := max(due)] = monotonic_s()
+        with suppress(Unavailable):
+            await self._replica.proposer.amend(window, self._estimated)
+            self._unestimated.pop(window, None)
+
+    async def _estimated(self, old: Value) -> tuple[bytes, bytes]:
+        built: jobs.Built = await self.do(jobs.Estimate((old.summary, old.detail)), Urgency.LEARNING)
+        return built.summary, built.detail
 
     def _in_phase(self, window: int) -> int:
         """Rounds a window down to this replica's turn, so that cells do not all write checkpoints at once."""

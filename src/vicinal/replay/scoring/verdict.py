@@ -15,7 +15,7 @@ PROMISES = {
     "exact_is_true": "an exact result equals the truth",
     "counted_once": "no result has more readings than could have arrived",
     "one_value": "one version of a result has one value",
-    "revised_for_cause": "a higher version has more readings, or else only a suspect flag has changed",
+    "revised_for_cause": "a higher version has more readings, a first estimate or only another suspect flag",
     "observed_rises": "the share observed never falls",
     "late_replaces": "late data replaces the estimate under a higher version",
     "nothing_lost": "every reading that arrived on time is in the last version",

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.results.revisions import only_flag_changed
+from vicinal.results.revisions import first_estimate, only_flag_changed
 from vicinal.testing.chaos.checkers.observations import AVG, EXACT, LEQ, SUM, UNKNOWN, Rows, Things
 from vicinal.testing.chaos.checkers.truth import Expected
 from vicinal.testing.chaos.checkers.verdict import Findings, Promise
@@ -98,6 +98,7 @@ class RowChecks:
         # Only late readings overturn a flag. They show if the window's first and last versions were read.
         both = np.intersect1d(*(rows["start_s"][asks[rows["read"]]] for asks in (self._first, self._final)))
         idle = (gain <= 0) & ~(flagged & (late | ~np.isin(after["start_s"], both)))
+        idle &= ~first_estimate(before, after)
         idle &= (gain < 0) | ~np.isin(after["thing"], corrected)
         self._report(Promise.REVISED_FOR_CAUSE, after, revised & np.where(window, idle, falls), before)
         self._findings.evidence["revisions"] += int(revised.sum())

@@ -14,7 +14,7 @@ class Promise(StrEnum):
     DELIVERED = "late reports are taken in"
     VERSION = "a version never goes back"
     ONE_VALUE = "one version has one value"
-    REVISED_FOR_CAUSE = "a higher version has more readings, or else only a suspect flag has changed"
+    REVISED_FOR_CAUSE = "a higher version has more readings, a first estimate or only another suspect flag"
     TRUE = "an exact result equals the truth"
     WELL_FORMED = "an answer is well formed"
     NEWEST = "the newest window never goes back, and none vanishes"
