@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.stories.judge import judge
-from benchmarks.accuracy.stories.plots import STORIES
+from benchmarks.accuracy.stories.plots import QUICK, STORIES
+from benchmarks.accuracy.stories.town import Town
 
 SEEDS = {
     "station": (18_002, 18_004),
@@ -14,7 +15,7 @@ SEEDS = {
     "hotspots": (18_001, 18_007),
     "stranger": (18_001, 18_002),
     "narrow": (18_001, 18_003, 18_005),
-    "blaze": (18_011,),
+    "blaze": (18_011, 5_200_021),
     "stay": (18_003, 18_034, 18_036),
 }
 
@@ -24,3 +25,19 @@ def test_bounds_hold_at_every_confidence(story, seed):
     outcome = judge(STORIES[story](np.random.default_rng(seed)))
     assert outcome.holds, outcome
     assert outcome.unknown < 0.1 * outcome.estimates
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="room below would keep alerts from opening")
+def test_bounds_hold_through_an_unseen_event_that_lowers_readings():
+    town = Town(np.random.default_rng(0), "temperature", 5, 8, QUICK, 60)
+    town.truth[dark := town.gateway == 12] -= 4 * ((town.time_s - 320) / 120).clip(0, 1)
+    town.silence(dark, 300)
+    assert judge(town).holds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with that room no place could be all clear")
+def test_places_hold_through_a_source_that_reaches_no_sensor():
+    town = Town(np.random.default_rng(0), "pm25", 5, 2, QUICK, 40)
+    town.xy_m, town.has_sensor = 8 * town.xy_m, ~np.isin(np.arange(50), (12, 24, 36))
+    town.truth[24] += 200 * (town.time_s / 120).clip(0, 1)
+    assert judge(town).holds

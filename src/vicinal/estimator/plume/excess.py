@@ -19,8 +19,8 @@ ONSET = 0.75
 """Of the stated strength. From there, a rise counts more and more."""
 REACH = 4
 """In widths of a source: a live sensor is on the rim of the silent ones that are so near."""
-SKIRT, ON_SKIRT = 0.025, 3
-"""So many neighbours must show such a share of a rise. Two broken sensors side by side have no skirt."""
+ALIKE, SKIRT, ON_SKIRT = 0.005, 0.025, 3
+"""Two that read alike may be broken alike, unless so many neighbours show such a share of their rise."""
 
 
 def shown(
@@ -49,7 +49,8 @@ def shown(
     rise = np.minimum(rise, read[hot] - usual).clip(0)
     around = nearest(geometry.tree, heard, geometry.sites.xy[hot], 1 + WITNESSES)[1]
     shares = above[around[:, 1:]] / above[hot, None]
-    echoed = (shares > ECHO).any(axis=1) & ((shares > SKIRT).sum(axis=1) >= min(ON_SKIRT, len(heard) // 2))
+    skirted = (shares > SKIRT).sum(axis=1, keepdims=True) >= ON_SKIRT
+    echoed = ((shares > ECHO) & (skirted | ~np.isclose(shares, 1, ALIKE))).any(axis=1)
     rise *= echoed * ((rise / stated - ONSET) / (1 - ONSET)).clip(0, 1)
 
     np.maximum.at(
