@@ -9,6 +9,7 @@ from tests.api.rig import Protocol, Rig, W, small_city
 from tests.replication.test_recovery import play
 from verification.simulation.disk import Platter
 from verification.simulation.world import true_s
+from vicinal.api.query.coordinator import Coordinator
 
 
 def test_a_blank_node_is_not_ready_though_its_newest_window_is_confirmed(tmp_path, monkeypatch):
@@ -37,6 +38,17 @@ def test_a_disk_that_may_be_old_holds_up_a_rollout_until_it_has_caught_up(tmp_pa
         rig.get("/readyz")
         rig.get("/readyz?rollout=true", expect=503)
         rig.get("/readyz?rollout=true", "n2")
+
+
+def test_a_node_that_may_not_know_its_cells_holds_up_a_rollout(tmp_path, monkeypatch):
+    async def is_current(*_):
+        return False
+
+    with Rig(tmp_path / "site") as rig:
+        rig.publish(W)
+        rig.get("/readyz?rollout=true")
+        monkeypatch.setattr(Coordinator, "is_current", is_current)
+        assert "which cells" in rig.get("/readyz?rollout=true", expect=503)["detail"]
 
 
 def test_a_node_stays_ready_when_one_of_its_cells_loses_its_other_replicas(tmp_path):

@@ -80,8 +80,11 @@ async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
         raise Unavailable(f"node {node.name} cannot read its history yet")
     try:
         async with asyncio.timeout(Fetch.deadline_s):
+            # A disk from before the node got its cells does not show that it lacks them.
+            if (rollout := flag_of(request, ROLLOUT.name)) and not await node.reads.is_current():
+                raise Unavailable(f"node {node.name} has yet to learn which cells it holds")
             own = await node.replica_status()
-            if behind := _settled(node, _behind(node, own, flag_of(request, ROLLOUT.name))):
+            if behind := _settled(node, _behind(node, own, rollout)):
                 raise Unavailable(f"node {node.name} has yet to catch up with cell {', '.join(behind)}")
             await _confirm_reads(node, own)
     except TimeoutError:
