@@ -1,14 +1,25 @@
 """The hours and days of sensors that give means: on the disk, in the archive and in SQL."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
-from tests.api.rig import Rig
+from tests.admin.editing import decide
+from tests.api.rig import Rig, W, small_city
 from tests.archive.past import Past, configure, sql
 from tests.gateway.pole import START
 from tests.partners.pipeline import Pipeline, epa, read_list
+from vicinal.client.export import Choice, Export
 from vicinal.core.timing import DAY_S, HOUR_S, SPAN, Timing
+from vicinal.core.traits import SensorRole, Traits
 from vicinal.replication.store import Value
+from vicinal.results import rollup
+from vicinal.results.exact import limbs_of
+from vicinal.results.means import COVERED, TOTAL
+from vicinal.results.period_tallies import merged_alike, of_periods
+from vicinal.results.rollup import Tally
+from vicinal.results.selection import Selection
 from vicinal.site.plan import Contents
 
 TIMING = Timing(60, 10)
@@ -100,3 +111,31 @@ def test_a_late_mean_makes_its_hour_and_day_exact_and_the_archive_keeps_them(tmp
         assert sorted(float(each["mean"]) for each in rows) == pytest.approx(HOURLY)
         roles = sql(past.site, "SELECT role, reading_period_s FROM sensors WHERE id = 'ref'")
         assert roles == [{"role": "evidence", "reading_period_s": "3600"}]
+
+
+@pytest.mark.parametrize("together", [False, True])
+def test_a_period_across_a_change_from_samples_to_means_has_both(together):
+    terms, extremes = np.zeros((2, rollup.TALLY_TERMS)), Tally.empty(2).extremes
+    terms[0, [rollup.WINDOWS, rollup.SENSORS, rollup.KNOWN_WINDOWS, rollup.KNOWN, rollup.EXACT]] = 1140
+    terms[0, [rollup.COUNT, rollup.TOTAL]] = 1140 * TIMING.readings, 1140 * 10
+    terms[1, [rollup.WINDOWS, rollup.SENSORS, COVERED, TOTAL]] = 300, 300, 300, 300 * 600
+    extremes[:, rollup.GAP_ROOM] = 300
+    key, parts = np.zeros(2, int), Tally(limbs_of(terms, np.zeros((2, 1), bool)), extremes)
+    if together:
+        key, parts = merged_alike(parts, key)
+    _, day = of_periods(parts, key, np.tile([0, 1440], (len(key), 1)), np.zeros(len(key), bool), TIMING)
+    assert day.limbs[:, 0, [rollup.EXACT, rollup.TOTAL]].sum(0).tolist() == [1440, 1140 * 10 + 300 * 600]
+
+
+def test_an_export_has_past_roles_though_todays_list_states_none(tmp_path):
+    city = small_city()
+    evidence = np.full(len(city), Traits(role=SensorRole.EVIDENCE).packed(), np.uint32) * (
+        np.arange(len(city)) == 0
+    )
+    rig = Rig(tmp_path / "site", city=replace(city, traits=evidence))
+    decide(rig.site, W + 1, city)
+    with rig:
+        rig.publish([W, W + 1])
+        choice = Choice(("sensor",), Selection(), traits=True)
+        tables = Export(rig.client(), 10 * W, 10 * W + 10, choice).tables()
+        assert {role for table in tables for role in table["role"].to_pylist()} == {"evidence", "member"}

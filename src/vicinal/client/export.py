@@ -85,7 +85,7 @@ class Export:
 
     def __init__(self, client: Client, start_s: float | None, end_s: float | None, choice: Choice) -> None:
         site = confirmed_cells(client)
-        self._client, self._choice = client, replace(choice, traits=choice.traits and site.traits)
+        self._client, self._choice = client, choice
         self._traits = cache(_traits_of)
         self._index = cache(self._fetch_index)
         self._calibrations = cache(self._fetch_calibrations)
@@ -99,6 +99,11 @@ class Export:
         parts = [part for cell in site.cells for part in self._parts_of(cell, first, reach)]
         if unmatched := set(choice.ids).difference(*(part.ids for part in parts)):
             raise InputError(f"there is no {' or '.join(choice.scopes)} {min(unmatched)!r} in that period")
+        lists = (
+            index for part in parts if part.scope == "sensor" for index in self._indexes(part.cell, "sensor")
+        )
+        if choice.traits and not (site.traits or any(each.layout.city.traits.any() for each in lists)):
+            self._choice = replace(choice, traits=False)
         if start_s is None:
             first = self._edge(parts, last=False)
         if end_s is None:

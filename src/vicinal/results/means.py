@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from vicinal.core.arrays import Ints
+from vicinal.core.arrays import Bools, Ints
 from vicinal.core.channels import is_leq
 from vicinal.core.layout import Layout
 from vicinal.core.spread import KNOT_Z
@@ -55,6 +55,14 @@ def _tally_of(means: PeriodMeans, chosen: Ints, layout: Layout, view: View) -> T
         terms[suspect], extremes[suspect] = 0, -np.inf
     terms[:, rollup.VERSION], terms[:, rollup.SUSPECT] = means.version[chosen], suspect
     return Tally(limbs_of(terms, np.abs(terms[:, [TOTAL]]) < SMALL * windows[:, None]), extremes)
+
+
+def has_means(tally: Tally) -> Bools:
+    return np.asarray(tally.limbs[..., COVERED].any(0))
+
+
+def has_samples(tally: Tally) -> Bools:
+    return np.asarray(tally.limbs[..., rollup.COUNT].any(0) & ~has_means(tally))
 
 
 def long_windows(tally: Tally) -> Ints:

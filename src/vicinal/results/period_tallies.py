@@ -8,7 +8,7 @@ import numpy as np
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.timing import Timing
 from vicinal.results import rollup
-from vicinal.results.means import by_means, long_windows, without_uncut
+from vicinal.results.means import by_means, has_means, has_samples, long_windows, without_uncut
 from vicinal.results.rollup import Tally
 
 _WEIGHTED = np.r_[
@@ -23,18 +23,23 @@ def of_periods(parts: Tally, key: Ints, extents: Ints, derived: Bools, timing: T
     derived. Rows of several sensor lists may have been merged only by `merged_alike`.
     """
     level_3 = np.isin(key, key[(parts.extremes[:, rollup.GAP_ROOM] > rollup.NO_ROOM).any(1)])
-    first, end = extents[np.unique(key, return_index=True)[1]].T
+    keys, places = np.unique(key, return_index=True)
+    newer = key[level_3]
     parts = without_uncut(parts, np.where(level_3, np.gcd(*extents.T), 1))
     if len(unweighted := key[derived & level_3]):
         key, parts = merged_alike(parts, key)
         parts = _at_one_size(parts, key, np.isin(key, unweighted))
-    key, tally = parts.merged_by(key)
-    return key, by_means(tally, first, end, timing)
+    # A sensor may change between samples and means, so each sort's part is worked out alone.
+    mixed = np.isin(key, key[has_means(parts)]) & np.isin(key, newer)
+    halves, tally = parts.merged_by(2 * key + (mixed & has_samples(parts)))
+    first, end = extents[places[keys.searchsorted(halves // 2)]].T
+    tally = by_means(tally, first, end, timing)
+    return tally.merged_by(halves // 2) if len(halves) > len(keys) else (keys, tally)
 
 
 def merged_alike(parts: Tally, key: Ints) -> tuple[Ints, Tally]:
-    """As `Tally.merged_by`, but rows stay apart if their sizes, or the lengths of their means, differ."""
-    sorts = np.column_stack([key, _sizes(parts), long_windows(parts)])
+    """As `Tally.merged_by`, but rows stay apart if their sizes, or their sorts of reading, differ."""
+    sorts = np.column_stack([key, _sizes(parts), long_windows(parts), has_samples(parts)])
     distinct, number = np.unique(sorts, axis=0, return_inverse=True)
     return distinct[:, 0], parts.merged_by(number.ravel())[1]
 
