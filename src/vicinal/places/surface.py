@@ -38,6 +38,8 @@ TAIL_ERRORS_MIN, TAIL_FREEDOM = 5, 8
 """A quantile with fewer errors beyond it is at least that of Student's distribution."""
 WILD_ERRORS, RARE = 2, 0.01
 """With fewer still it is Student's alone: the furthest errors are a wild guide to all but rare misses."""
+BEYOND = 1.25
+"""Times the furthest error, for a quantile that lies beyond them all."""
 TOLERATED = 0.02
 """The promise lets so many more miss than were asked for."""
 BROKEN = 2
@@ -192,6 +194,7 @@ def _quantiles(scores: Floats) -> Floats:
     freedom = min(count, TAIL_FREEDOM)
     student = stdtrit(freedom, 1 - TAILS) * np.sqrt(1 - 2 / TAIL_FREEDOM + 2 / count)
     found = np.where((TAILS * count < WILD_ERRORS) & (TAILS > RARE), 0, found)
+    found *= np.where(TAILS * count < 1, BEYOND, 1)
     least = np.where(TAILS * count < TAIL_ERRORS_MIN, student, found.mean(axis=0) / 2)
     slack = 1 + SLACKS / np.sqrt(max(count, SLACK_COUNT_MIN)) + (FEW / count) ** 2
     return np.asarray(np.maximum.accumulate(slack * np.maximum(found, least), axis=1))
