@@ -5,8 +5,8 @@
 - **Cause:** Nodes took each sensor from its fullest report, as if that held the others.
 - **Fix:** For each part-filled sensor, report format 6 gives the periods that have a reading, and the readings' own
   mean. At level 3 a block keeps these, and parts that share no period are added up. No spool needs an identity, so an
-  old copy of a disk works too. Of parts that overlap, the larger counts, and `status` names the sensor if the other had
-  a period of its own. Sending every period's value would join those too, but would take about four times the room.
+  old copy of a disk works too. Parts that [overlap](overlapping-parts-lose-half-a-window.md) stay partial.
+  Sending every period's value would make those exact too, but would take about four times the room.
 - **Cost:** About 10 bytes in a report and in a block for each part-filled sensor, and their handling on the main path.
   A sum that is still partial has the error of its least certain part.
 - **Test:** `tests/publisher/test_parts.py::test_parts_that_share_no_period_are_exact_in_whatever_order_they_come`.

@@ -92,7 +92,7 @@ def test_parts_that_leave_a_gap_all_count_and_bound_the_truth(tmp_path):
 def test_a_part_that_overlaps_another_counts_nothing_twice_and_is_named(tmp_path):
     parts = reports_of(tmp_path / "a", range(6)), reports_of(tmp_path / "b", range(5, 9))
     block = built(publisher := make_publisher(), *parts)
-    assert (block.sensors.count == 6).all()
+    assert (block.sensors.count == 9).all()
     assert publisher.unjoined == list(ROSTER.sensors)
 
 
@@ -126,9 +126,9 @@ def test_wrong_parts_are_refused(tmp_path, spoil, words):
         unpack(msgspec.msgpack.encode(msgspec.structs.replace(report, parts=spoil(report.parts))), ROSTER)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a report has only the mean of its part, so a shared period cannot be taken out"
-)
-def test_parts_that_overlap_count_in_every_period_that_either_has(tmp_path):
-    parts = reports_of(tmp_path / "a", range(6)), reports_of(tmp_path / "b", range(5, 9))
-    assert (built(make_publisher(), *parts).sensors.count == 9).all()
+@pytest.mark.parametrize(("end", "start"), [(end, start) for end in range(2, 10) for start in range(1, end)])
+def test_parts_that_overlap_count_in_every_period_that_either_has_and_are_never_exact(tmp_path, end, start):
+    parts = reports_of(tmp_path / "a", range(end)), reports_of(tmp_path / "b", range(start, 10))
+    rows = built(make_publisher(), *parts).sensors.take(np.arange(6))
+    assert (rows.count == 9).all() and rows.sd.all()
+    assert (np.abs(rows.mean - VALUES.mean(axis=1)) < 2 * rows.sd).all()

@@ -1,7 +1,8 @@
 """Adds up the parts of a sensor's window that no one report holds together.
 
 A gateway's reports of a window only grow. But a sensor may change gateway, or its gateway may change disk,
-and the later reports then lack the earlier readings. Parts that share no period share no reading.
+and the later reports then lack the earlier readings. Parts that share no period share no reading. In a
+period that they share, only the fuller part counts, since the other may have a repeat.
 """
 
 from dataclasses import replace
@@ -32,7 +33,7 @@ def add_up(received: Received, before: Parts | None) -> tuple[Parts | None, list
     for first in np.unique(firsts[(parts.periods & ~parts.periods[firsts]).any(axis=1)]).tolist():
         apart, whole = _apart(_take(parts, np.flatnonzero(firsts == first)))
         if len(apart.sensor) > 1:
-            _join(received, apart)
+            _join(received, apart, whole)
             joined[first] = True
         if not whole and received.count[parts.sensor[first]] < readings:
             lost.append(parts.sensor.item(first))
@@ -50,20 +51,25 @@ def _take(parts: Parts, chosen: Ints) -> Parts:
 
 
 def _apart(parts: Parts) -> tuple[Parts, bool]:
-    """What each of one sensor's parts adds to those before it, and whether that has all their periods.
+    """What each of one sensor's parts adds to those before it, and whether that is known exactly.
 
-    Two disks that began as one share an earlier report, which can be taken out of the second.
+    Two disks that began as one share an earlier report, which can be taken out of the second. Failing that,
+    a part's own periods are taken to have the mean of all of it.
     """
     each = [_take(parts, np.array([at])) for at in range(len(parts.sensor))]
     by_periods = {int.from_bytes(part.periods.tobytes()): part for part in each}
     plain = {bits for bits, part in by_periods.items() if part.count == part.received == bits.bit_count()}
-    apart, taken, every = [], 0, 0
+    apart, taken, whole = [], 0, True
     for bits, part in by_periods.items():
-        every, shared = every | bits, bits & taken
-        if not shared or (shared != bits and plain.issuperset((shared, bits))):
-            apart.append(_without(part, by_periods[shared]) if shared else part)
-            taken |= bits
-    return _concatenated(apart), taken == every
+        shared, taken = bits & taken, bits | taken
+        if not shared:
+            apart.append(part)
+        elif shared != bits and plain.issuperset((shared, bits)):
+            apart.append(_without(part, by_periods[shared]))
+        elif shared != bits:
+            count, whole = np.minimum(part.count, (bits - shared).bit_count()), False
+            apart.append(replace(part, count=count, received=count))
+    return _concatenated(apart), whole
 
 
 def _without(part: Parts, inner: Parts) -> Parts:
@@ -74,18 +80,19 @@ def _without(part: Parts, inner: Parts) -> Parts:
     return replace(part, count=count, received=count, mean=np.array([mean]), leq=10 * np.log10([rest]))
 
 
-def _join(received: Received, parts: Parts) -> None:
-    """The sum is exact only if it has just one reading for each period, as only a gateway can judge more.
+def _join(received: Received, parts: Parts, whole: bool) -> None:
+    """The sum is exact only if it is `whole` with one reading a period, as only a gateway can judge more.
 
     Otherwise what is missing is taken to be like what was heard. The error is the largest that any part had
     alone, with room for the missing periods to be as far off as the parts are from each other.
     """
     sensor, readings, count = parts.sensor[:1], received.indices.readings, int(parts.count.sum())
     total = int(parts.received.sum())
-    if total <= int(received.count[sensor[0]]) + int(received.extra[sensor[0]]):
+    exact, held = whole and count == total == readings, int(received.count[sensor[0]])
+    if (total, exact) <= (held + int(received.extra[sensor[0]]), held == readings):
         return
     sd: Floats = np.zeros(1)
-    if not count == total == readings:
+    if not exact:
         count, apart = min(count, readings - 1), np.fmax(np.ptp(parts.mean), np.ptp(parts.leq))
         sd += parts.sd.max() + apart * (1 - count / readings)
     received.count[sensor], received.extra[sensor] = count, total - count

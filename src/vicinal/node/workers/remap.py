@@ -75,7 +75,7 @@ class Remapper:
         if sensors:
             text = (
                 f"some readings of {sensors[0]!r} at {time_text(self._site.settings.timing.start_s(window))} "
-                "do not count: two gateways, or two disks of one, reported parts of that window that overlap"
+                "may not count: two gateways, or two disks of one, reported parts of it that overlap"
             )
             log.warning("%s (sensors: %d)", text, len(sensors))
             self._loss = time.monotonic() + DROPPED_S, text
