@@ -17,3 +17,6 @@ holds is then as on an old disk: unused, and erased once three others have it. A
 
 **Afterwards,** two runs of four minutes on nine nodes, with only replacements and restores, had no restore refused. Neither passed. In the first, the code was edited
 under the running nodes, which then answered 500. The second shared its three cores with two test suites, and broke 267 checks of deadlines and refusals.
+
+**Run again** at level 3, on four cores that ran little else: `vicinal chaos --gateways 16 --nodes 6 --cells 2 --zones --spares 3 --seed 22 --minutes 4
+--fault replace --fault restore`. That is fewer gateways than the default of 40. Its 11 faults, 5 of them restores, gave no violation.

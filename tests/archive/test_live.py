@@ -144,8 +144,11 @@ def test_evicted_history_is_read_revised_backed_up_and_handed_to_an_empty_node(t
         folder = f"*/{time_text(old.start).replace('-', '').replace(':', '')}"
         until(lambda: not list(minio.objects.glob(f"spans/{folder}/*.sensors.parquet")))
         assert rows(client.sensor_history(city.sensor_ids[-1], old.start, old.stop, step="hour")) == hours
-    longer = record(tmp_path / "longer", city, range(old.start, old.stop + 10))
-    assert "Left out 10 windows" in vicinal("load", site.path, longer).stdout.splitlines()[-1]
+        longer = record(tmp_path / "longer", city, range(old.start, old.stop + 10))
+        assert "Loaded 10 windows" in vicinal("load", site.path, longer).stdout
+        until(lambda: all(held(site, node, old.start).evicted.span.count == 100 for node in NODES))
+        grown = rows(client.sensor_history(city.sensor_ids[-1], old.start, old.stop, step="hour"))
+        assert [row[-1] for row in grown] == [row[-1] + 10 for row in hours]
 
     back_up(Site.open(site.path), "n2", site.data_dir("n2"), tmp_path / "backup")
     assert not list((tmp_path / "backup").rglob(f"{recent.start // SPAN}.db"))

@@ -13,6 +13,7 @@ from vicinal.core.intervals import Interval, joined
 from vicinal.core.timing import Timing, time_text
 from vicinal.node.messages.loading import Load, Loaded, Outcome
 from vicinal.replication.store import Value
+from vicinal.replication.trust import Windows
 
 BATCH_BYTES, BATCH_BLOCKS = 1 << 20, 64
 ANSWER_S, PATIENCE_S, RETRY_S = 30.0, 120.0, 0.5
@@ -22,6 +23,7 @@ _SENTENCES = {
     Outcome.DELETED: "Left out {}, since that period is deleted.",
     Outcome.TOO_NEW: "Left out {}, which the site has not reached yet.",
 }
+_UNREVISED = "Left out the late readings of {}, since that period is deleted."
 
 
 class Sender:
@@ -36,6 +38,28 @@ class Sender:
             if own and (await self._ask(Load(cell, [], (own.start, own.stop)))).published < len(own):
                 return False
         return True
+
+    async def pauses_beside(self, windows: range, longest: int) -> list[range]:
+        """The unpublished windows that part these from published ones, on each side that has only so many."""
+
+        async def is_empty(first: int, end: int) -> bool:
+            for cell, (low, high) in cells_of(self._client.site).items():
+                if first < high and low < end and (await self._ask(Load(cell, [], (first, end)))).published:
+                    return False
+            return True
+
+        async def pause(beside: Callable[[int], Interval]) -> range:
+            empty, not_empty = 0, longest + 1
+            if await is_empty(*beside(not_empty)):
+                return range(0)
+            while (middle := (empty + not_empty) // 2) > empty:
+                empty, not_empty = (middle, not_empty) if await is_empty(*beside(middle)) else (empty, middle)
+            return range(*beside(empty))
+
+        return [
+            await pause(lambda count: (windows.start - count, windows.start)),
+            await pause(lambda count: (windows.stop, windows.stop + count)),
+        ]
 
     async def send(self, blocks: Iterable[tuple[str, Value]], note: Callable[[Value, Outcome], None]) -> None:
         """Sends the blocks in batches, and builds the next batch while one is committed."""
@@ -83,6 +107,10 @@ class Ledger:
     def __init__(self, timing: Timing) -> None:
         self._timing = timing
         self._windows: dict[Outcome, list[Interval]] = {outcome: [] for outcome in Outcome}
+        self._unrevised: list[Interval] = []
+
+    def note_unrevised(self, window: int) -> None:
+        self._unrevised = joined([*self._unrevised, (window, window + 1)])
 
     def note(self, outcome: Outcome, windows: range) -> None:
         self._windows[outcome] = joined([*self._windows[outcome], (windows.start, windows.stop)])
@@ -90,8 +118,10 @@ class Ledger:
     def lines(self) -> Iterator[str]:
         if not self._windows[Outcome.LOADED]:
             yield "Loaded no window."
-        for outcome, runs in self._windows.items():
+        told = [(_SENTENCES[outcome], runs) for outcome, runs in self._windows.items()]
+        unrevised = Windows.of(self._unrevised) - Windows.of(self._windows[Outcome.DELETED])
+        for sentence, runs in (*told, (_UNREVISED, list(unrevised.ranges))):
             if runs:
                 start, end = (time_text(self._timing.start_s(each)) for each in (runs[0][0], runs[-1][1]))
                 count = sum(stop - first for first, stop in runs)
-                yield _SENTENCES[outcome].format(f"{count:,} windows between {start} and {end}")
+                yield sentence.format(f"{count:,} windows between {start} and {end}")

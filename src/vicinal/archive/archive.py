@@ -123,13 +123,14 @@ class Archive:
         """
         release_memory()
         listed = upload.manifest
-        span = self.open(listed.cell, listed.span, Generation.parse(listed.generation))
+        span = self.open(listed.cell, listed.span, Generation.parse(listed.generation), listed.has_windows)
         span.manifest = listed
         for name, data in upload.layouts.items():
             self.copies.keep(name, data)
         for file in list(upload.files):
             self.copies.keep(span.name_of(file), upload.files.pop(file))
-        self.check_blocks(span)
+        if listed.has_windows:
+            self.check_blocks(span)
         self.copies.keep(span.manifest_name, documents.encode(listed))
         return span
 

@@ -329,8 +329,13 @@ class Archiver:
         return (replicas.index(self._config.node) - span) % len(replicas)
 
     def _is_quiet(self, span: int, turn: int = 0) -> bool:
-        patience_s = self._quiet_s + turn * (TURN_S + self._quiet_s / 4)
+        """The hours of an expired span that a load has added to cannot be read until it is written again."""
+        quiet_s = 0.0 if self._has_expired(span) else self._quiet_s
+        patience_s = quiet_s + turn * (TURN_S + quiet_s / 4)
         return monotonic_s() - self._unchanged[span][1] >= patience_s
+
+    def _has_expired(self, span: int) -> bool:
+        return span in self._state.store.pointers and self._state.store.pointers[span].expired
 
     def _is_uploaded(self, span: int) -> bool:
         uploaded = self._uploaded.get(span)
@@ -346,7 +351,10 @@ class Archiver:
 
     def _is_to_evict(self, span: int) -> bool:
         return (
-            self._unchanged[span][0].end == (span + 1) * SPAN <= self._horizons.blocks
+            (
+                self._unchanged[span][0].end == (span + 1) * SPAN <= self._horizons.blocks
+                or self._has_expired(span)
+            )
             and self._is_uploaded(span)
             and self._is_quiet(span)
             and not self._is_open(span)
@@ -392,7 +400,9 @@ class Archiver:
 
     async def _upload(self, span: int) -> Pointer | None:
         claim, replica = self._unchanged[span][0], self._replica
-        if replica.services.serial_floor(claim.first) and not self._is_uploaded(span):
+        if replica.services.serial_floor(claim.first) and not (
+            self._is_uploaded(span) or self._has_expired(span)
+        ):
             try:
                 await replica.proposer.raise_above_floors(claim.first, claim.end, replica.scheduler.give_way)
             except Unavailable:  # Evicted blocks are being brought back, or the cell has no majority.

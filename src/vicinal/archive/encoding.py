@@ -61,7 +61,7 @@ def encode(
         data = tallies.write(label, scope, runs, cuts)
         files[manifest.tallies_file(scope)] = Encoded(data, [])
         sources[scope] = hours.Source(tallies.Reader.of(data, label), [run.index for run in runs])
-    hours_s = _whole_hours(timing, rests[0].window, rests[-1].window)
+    hours_s = whole_hours(timing, rests[0].window, rests[-1].window)
     files[manifest.HOURS] = results.write(
         table for scope, source in sources.items() for table in hours.tables([source], scope, *hours_s)
     )
@@ -72,15 +72,20 @@ def encode(
     runs.clear()  # To make room.
     release_memory()
     files |= _byte_files(rests)
-    listed = {n: File(len(f.data), hashlib.sha256(f.data).hexdigest(), f.ranges) for n, f in files.items()}
-    hashes = [*(file.sha256 for file in listed.values()), *(part.layout for part in parts)]
-    tag = hashlib.sha256("".join(hashes).encode()).hexdigest()[:12]
-    generation = Generation(sum(each.serial for each in rests), digest, tag)
+    generation, listed = named(files, parts, digest)
     return Upload(
         Manifest(site, cell, span, str(generation), str(fingerprint), parts, hours_s, listed),
         {name: file.data for name, file in files.items()},
         {layouts.name_of(data): data for data in lists},
     )
+
+
+def named(files: dict[str, Encoded], parts: list[Part], digest: int) -> tuple[Generation, dict[str, File]]:
+    """The generation that these files make, and their entries in its manifest."""
+    listed = {n: File(len(f.data), hashlib.sha256(f.data).hexdigest(), f.ranges) for n, f in files.items()}
+    hashes = [*(file.sha256 for file in listed.values()), *(part.layout for part in parts)]
+    tag = hashlib.sha256("".join(hashes).encode()).hexdigest()[:12]
+    return Generation(sum(sum(part.serials) for part in parts), digest, tag), listed
 
 
 def _row_files(runs: list[Run]) -> dict[str, Encoded]:
@@ -100,7 +105,7 @@ def _byte_files(rests: list[Value]) -> dict[str, Encoded]:
     }
 
 
-def _whole_hours(timing: Timing, first: int, last: int) -> tuple[int, int]:
+def whole_hours(timing: Timing, first: int, last: int) -> tuple[int, int]:
     """The start and end of the hours that have no window outside these."""
     start_s = (timing.start_s(first - 1) // HOUR_S + 1) * HOUR_S
     return start_s, max(timing.close_s(last) // HOUR_S * HOUR_S, start_s)

@@ -13,6 +13,7 @@ from vicinal.archive import encoding, manifest, progress
 from vicinal.archive.archive import Archive
 from vicinal.archive.archiver import Audited, Uploaded
 from vicinal.archive.audit import audit
+from vicinal.archive.extension import extended
 from vicinal.archive.lineage import Lineage
 from vicinal.archive.manifest import Generation
 from vicinal.archive.ownership import Foreign
@@ -25,7 +26,7 @@ from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
 from vicinal.core.intervals import Interval
 from vicinal.core.timing import SPAN
-from vicinal.replication.store import Claim, Pointer, Stub, Value, digest_of
+from vicinal.replication.store import Claim, Pointer, Stub, Value, awaits_revision, digest_of
 from vicinal.replication.timeline import Retraction
 from vicinal.results.index import Index
 from vicinal.storage.database import FileDamaged
@@ -80,7 +81,8 @@ class CellJobs:
                 self._lineage.require_descent(claim.first // SPAN)
                 values, zone = self._own_values(claim), self.settings.time_zone
                 span = self.archive.upload(
-                    encoding.encode(self.archive.site, self.cell, values, self.index_of, zone)
+                    self._extension(claim)
+                    or encoding.encode(self.archive.site, self.cell, values, self.index_of, zone)
                 )
         except (_Changed, FileDamaged):  # The replica's own scrub mends its disk.
             return None
@@ -209,11 +211,28 @@ class CellJobs:
         values = itertools.chain.from_iterable(source.values())
         return archive.upload(encoding.encode(archive.site, self.cell, values, self.index_of, zone))
 
-    def _own_values(self, claim: Claim) -> Iterator[Value]:
+    def _extension(self, claim: Claim) -> encoding.Upload | None:
+        """If the span has expired, and a load has since added windows beside the others: the hours of all."""
+        span, zone = claim.first // SPAN, self.settings.time_zone
+        if not ((stub := self.blocks.evicted().get(span)) and stub.pointer.expired):
+            return None
+        expired = self._open(span, stub.pointer)
+        first, last = min(serials := expired.manifest.serials), max(serials)
+        if self.blocks.serials(first, last + 1) != serials:
+            return None
+        additions = []
+        for _, side in itertools.groupby(self._own_values(claim, serials), lambda each: each.window < first):
+            values = list(side)
+            if any(awaits_revision(each.used) for each in values):
+                raise _Changed
+            additions.append(encoding.encode(self.archive.site, self.cell, values, self.index_of, zone))
+        return extended(expired, additions, self.index_of) if additions else None
+
+    def _own_values(self, claim: Claim, but: Collection[int] = ()) -> Iterator[Value]:
         serials = self.blocks.serials(claim.first, claim.end)
         if digest_of(serials.items()) != claim.digest:
             raise _Changed
-        for window, serial in serials.items():
+        for window, serial in (each for each in serials.items() if each[0] not in but):
             value = self.blocks.value(window, serial)
             if value is None or value.serial != serial:
                 raise _Changed

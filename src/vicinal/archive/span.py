@@ -18,7 +18,7 @@ from vicinal.archive.tables.series import SensorSeries
 from vicinal.archive.tables.windows import Columns
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import Damaged
-from vicinal.replication.store import FOREVER, MORE_TO_LOAD, SPAN, Value
+from vicinal.replication.store import FOREVER, MORE_TO_LOAD, SPAN, Value, awaits_revision, split_ids
 from vicinal.results.block import SENSOR_COLUMNS, View
 from vicinal.results.codec import decode_overlay
 from vicinal.results.index import Index
@@ -131,10 +131,11 @@ class ArchivedSpan:
         return {window: used for window, (used, _) in self._bytes(manifest.BLOCKS, 0, FOREVER)}
 
     def is_half_loaded(self) -> bool:
-        """Whether a load was stopped in the middle of the span."""
-        last = self.manifest.parts[-1].windows[-1]
-        rows = self._bytes(manifest.BLOCKS, last, last + 1) if (last + 1) % SPAN else ()
-        return any(used.startswith(MORE_TO_LOAD) for _, (used, _) in rows)
+        """Whether a load was stopped in the middle of the span, or owes it late readings."""
+        used = self.used()
+        last = max(used)
+        goes_on = any(each.startswith(MORE_TO_LOAD) for each in split_ids(used[last])[-1:])
+        return (goes_on and (last + 1) % SPAN > 0) or any(map(awaits_revision, used.values()))
 
     def values(self, first: int = 0) -> Iterator[list[Value]]:
         """The blocks as a replica had them, in batches, from the batch that has this window."""

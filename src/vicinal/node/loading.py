@@ -14,6 +14,8 @@ from vicinal.replication.replica import Replica
 from vicinal.replication.store import ID_BYTES, Value
 from vicinal.results.codec import decode_configuration
 
+EXTENSION_LEVEL = 3
+"""From it on, the archiver can add windows to a span of which only hours are left."""
 LANES = 4
 """Windows that are voted on at once, so that they share their syncs."""
 
@@ -28,6 +30,7 @@ async def load(node: NodeContext, replica: Replica, request: Load) -> Loaded:
         await replica.proposer.advance(last)  # Or the past would pass for the newest results.
     expired_s = node.now_s() - node.site.retention_days(node.now_s()) * DAY_S
     first_kept = max(config.timing.window_at(max(expired_s, 0)), replica.voting.floor())
+    extends = node.site.level >= EXTENSION_LEVEL and bool(node.site.archive)
     by_window, outcomes = defaultdict(list), {}
     for at, value in enumerate(request.values):
         by_window[value.window].append(at)
@@ -37,7 +40,7 @@ async def load(node: NodeContext, replica: Replica, request: Load) -> Loaded:
             for at in places:
                 await replica.scheduler.give_way()
                 node.site.named(request.cell, decode_configuration(request.values[at].summary))
-                outcomes[at] = await _offer(replica, request.values[at], first_kept)
+                outcomes[at] = await _offer(replica, request.values[at], first_kept, extends)
 
     remaining = iter(by_window.values())
     async with Background() as background:
@@ -57,16 +60,24 @@ async def _published(state: DurableState, first: int, end: int) -> int:
     return total
 
 
-async def _offer(replica: Replica, value: Value, first_kept: int) -> Outcome:
+async def _has_expired(state: DurableState, window: int, extends: bool) -> bool:
+    """Whether the archive has summed the hours around the window for good."""
+    if not ((pointer := state.store.pointers.get(window // SPAN)) and pointer.expired):
+        return False
+    stub = await state.read(state.store.stub(window // SPAN))
+    return not (extends and stub) or min(stub.serials) <= window <= max(stub.serials)
+
+
+async def _offer(replica: Replica, value: Value, first_kept: int, extends: bool) -> Outcome:
     """A block goes only into an empty window, or onto the loaded block that it revises."""
     state, window = replica.state, value.window
-    pointer, serial = state.store.pointers.get(window // SPAN), await state.serial(window)
+    serial = await state.serial(window)
     if floor := replica.services.serial_floor(window):
         raised = replica.services.raise_versions(value.summary, value.detail, floor)
         value = Value(window, value.serial + floor, value.used, *raised)
     if serial >= value.serial:
         return Outcome.PUBLISHED
-    if window < first_kept or (pointer and pointer.expired) or state.void_serials(window):
+    if window < first_kept or await _has_expired(state, window, extends) or state.void_serials(window):
         return Outcome.DELETED
     if window > state.newest_window:
         return Outcome.TOO_NEW

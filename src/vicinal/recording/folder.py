@@ -13,7 +13,7 @@ from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.fleet import check_means
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds, read_kinds
-from vicinal.core.timing import Timing
+from vicinal.core.timing import HOUR_S, Timing
 from vicinal.core.toml import read_toml
 from vicinal.core.traits import ReadingType, mean_periods_s, reading_types
 from vicinal.recording.periods import Outage, Phase, read_outages, read_phases
@@ -164,6 +164,15 @@ class Recording:
                 yield Frame(window, np.where(impossible, np.float32(np.nan), sent), ~np.isnan(dropped), sent)
             else:
                 yield Frame(window, sent, ~np.isnan(dropped))
+
+    def longest_pause(self, timing: Timing) -> int:
+        """The most windows in a row with no reading. A pause of over an hour counts only if it is usual."""
+        windows = np.zeros(0, np.int64)
+        for rows in read_readings(self.readings_file, self.city, True, self.kinds):
+            windows = np.union1d(windows, rows.time_us // (1_000_000 * timing.window_s))
+        if not len(pauses := np.diff(windows) - 1):
+            return 0
+        return int(min(pauses.max(), max(np.median(pauses), HOUR_S // timing.window_s)))
 
     def notices(self) -> list[str]:
         """What the last pass over `windows` left out, for the user."""

@@ -20,7 +20,7 @@ from vicinal.recording.rows import Readings
 from vicinal.recording.source import Frame, window_range
 from vicinal.replay.filing import RecordedFiling
 from vicinal.replay.run import Replay, usual_workers
-from vicinal.replication.store import ID_BYTES, MORE_TO_LOAD, Value
+from vicinal.replication.store import ID_BYTES, MORE_TO_LOAD, REVISION_TO_LOAD, Value
 from vicinal.results import codec
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
@@ -72,6 +72,11 @@ class _Excerpt:
         wanted = window_range(self, timing)
 
         def own_rows() -> Iterator[tuple[int, Readings]]:
+            recorded = window_range(self.recording, timing)
+            if wanted.stop <= recorded.start or recorded.stop <= wanted.start:  # A pause beside it.
+                nothing = Readings(np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.float32))
+                yield from ((window, nothing) for window in wanted)
+                return
             for window, rows in self.recording.stamped_windows(timing, Kinds(tuple(specs))):
                 if window >= wanted.stop:
                     return
@@ -175,9 +180,10 @@ class Past:
             summary, detail = codec.encode(
                 replace(block, summary=replace(block.summary, alerts=LOADED, outages=b""))
             )
-            mark = MORE_TO_LOAD * (publication.window + 1 in self._windows)
+            awaits = replay.awaits(*key)
+            mark = REVISION_TO_LOAD if awaits else MORE_TO_LOAD * (publication.window + 1 in self._windows)
             used = chains.pop(key, b"") + (mark + hashlib.blake2b(summary + detail).digest())[:ID_BYTES]
-            if replay.awaits(publication.window):
+            if awaits:
                 chains[key] = used
             yield (
                 cells[publication.cell],

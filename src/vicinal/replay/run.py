@@ -91,7 +91,8 @@ class Replay:
 
         self._late: list[tuple[int, int, int, bytes]] = []
         """A heap of tick, window, gateway and report."""
-        self._awaited: Counter[int] = Counter()
+        self._awaited: dict[int, Counter[int]] = {}
+        """By window, the gateways of those reports."""
         self._open: dict[int, list[tuple[tuple[bytes, bytes], list[bytes]]]] = {}
         """For each window that awaits reports, each cell's encoded block and halo."""
 
@@ -104,14 +105,14 @@ class Replay:
                     on_time.append((gateway, body))
                 else:
                     heapq.heappush(self._late, (tick, frame.window, gateway, body))
-                    self._awaited[frame.window] += 1
+                    self._awaited.setdefault(frame.window, Counter())[gateway] += 1
             yield from self._revise_until(frame.window)
             yield from self._publish(frame, on_time)
         yield from self._revise_until(math.inf)
 
-    def awaits(self, window: int) -> bool:
-        """Whether late reports may yet revise the window."""
-        return window in self._awaited
+    def awaits(self, cell: int, window: int) -> bool:
+        """Whether late reports have yet to revise the cell's block, after the one that was last yielded."""
+        return any((cell, False) in self._routes[gateway] for gateway in self._awaited.get(window, ()))
 
     def _publish(self, frame: Frame, reports: Reports) -> Iterator[Publication]:
         kept = []
@@ -130,6 +131,7 @@ class Replay:
                 reports.append(heapq.heappop(self._late)[2:])
             window = due[1]
             kept = self._open[window]
+            self._awaited[window] -= Counter(gateway for gateway, _ in reports)
             for cell, (own, more_halo) in enumerate(self._route(reports)):
                 encoded, halo = kept[cell]
                 halo += more_halo
@@ -138,7 +140,6 @@ class Replay:
                     publication = self._commit(cell, self.publishers[cell].revise(previous, own), halo)
                     kept[cell] = (publication.summary, publication.detail), halo
                     yield publication._replace(previous=previous)
-            self._awaited[window] -= len(reports)
             if not self._awaited[window]:
                 del self._awaited[window], self._open[window]
 

@@ -15,7 +15,9 @@ from vicinal.core.timing import SPAN as SPAN
 T = TypeVar("T")
 ID_BYTES = 8
 MORE_TO_LOAD = b"more"
-"""Begins the `used` of a loaded block, unless its window is the last of the recording."""
+"""Begins a loaded block's own id in its `used`, unless its window is the last of the recording."""
+REVISION_TO_LOAD = b"more+v"
+"""Begins it instead if the recording has late readings for the block."""
 
 Ballot = tuple[int, str]
 """A round, and the proposer's boot id."""
@@ -25,6 +27,10 @@ NO_BALLOT: Ballot = (0, "")
 def split_ids(joined: bytes) -> list[bytes]:
     ids: list[bytes] = np.frombuffer(joined, f"V{ID_BYTES}", len(joined) // ID_BYTES).tolist()
     return ids
+
+
+def awaits_revision(used: bytes) -> bool:
+    return used[-ID_BYTES:].startswith(REVISION_TO_LOAD)
 
 
 class StoredReport(msgspec.Struct, array_like=True, frozen=True, gc=False):

@@ -29,6 +29,12 @@ def write(label: str, shares: Sequence[Share], cuts: Sequence[int]) -> bytes:
     return tallies.file_of(label, [_draft(run, cuts) for run in runs])
 
 
+def concatenate(label: str, shares: Sequence[Share]) -> bytes:
+    """Each share stays a part of its own, with the same pieces."""
+    cuts = ([piece.first for piece in share.part.pieces] for share in shares)
+    return tallies.file_of(label, [_draft([share], own) for share, own in zip(shares, cuts, strict=True)])
+
+
 def _draft(shares: list[Share], cuts: Sequence[int]) -> tallies.Draft:
     merged: dict[int, list[Piece]] = {}
     places: list[dict[int, slice]] = []  # For each share: which of its pieces go into each new one.

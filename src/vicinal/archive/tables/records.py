@@ -20,5 +20,10 @@ def write(summaries: Iterable[bytes]) -> bytes:
     return zstandard.compress(msgspec.msgpack.encode(kept))
 
 
+def concatenate(files: Iterable[bytes]) -> bytes:
+    kept = {window: found for data in files for window, found in read(data).items()}
+    return zstandard.compress(msgspec.msgpack.encode(kept))
+
+
 def read(data: bytes) -> dict[int, WindowRecords]:
     return msgspec.msgpack.decode(zstandard.decompress(data), type=dict[int, WindowRecords])

@@ -67,13 +67,20 @@ async def _load(site_path: Path, folder: Path, leave_out: bool) -> None:
             def note(value: Value, outcome: Outcome) -> None:
                 if value.serial == 1:
                     ledger.note(outcome, range(value.window, value.window + 1))
-                    progress.update(task, completed=value.window - closed.start)
+                    progress.update(task, completed=max(value.window - closed.start, 0))
+                elif outcome is Outcome.DELETED:
+                    ledger.note_unrevised(value.window)
 
             # Late data would be sent as revisions, which a killed run may still owe.
             if not any(outage.late for outage in recording.outages) and await sender.are_published(closed):
                 ledger.note(Outcome.PUBLISHED, closed)
             else:
                 await sender.send(past, note)
+            if closed == windows:
+                # Each is filled from its far end, so that a run after a killed one finds the rest.
+                before, after = await sender.pauses_beside(closed, recording.longest_pause(timing))
+                await sender.send(Past(site, recording, before), note)
+                await sender.send(reversed(list(Past(site, recording, after))), note)
     ledger.note(Outcome.TOO_NEW, windows[len(closed) :])
     for line in (*ledger.lines(), *recording.notices()):
         print(line)
