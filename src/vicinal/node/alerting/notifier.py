@@ -37,7 +37,7 @@ from vicinal.replication.store import Value
 from vicinal.schema.upstream import ReceiverStatus
 from vicinal.site import alerts_file, paths
 from vicinal.site.site import Site
-from vicinal.storage.maintenance.restoration import backed_up_s, restored_s
+from vicinal.storage.maintenance.restoration import backed_up_s, is_restored, restored_s
 
 if TYPE_CHECKING:
     from vicinal.alerts.notify.dispatcher import Dispatcher
@@ -144,9 +144,15 @@ class Notifier:
     async def _deliver(self) -> None:
         while True:
             if self._settings.has_receivers:
-                await together(self._dispatch(), self._until_edited())
+                await together(self._dispatch(), self._until_edited(), self._until_restored())
             else:
                 await self._until_edited()
+
+    async def _until_restored(self) -> None:
+        """Empty disks come to count as restored at the operator's word, and the senders must then say so."""
+        was_restored = is_restored(self._data_dir)
+        while was_restored or not is_restored(self._data_dir):
+            await asyncio.sleep(FILE_POLL_S)
 
     async def _until_edited(self) -> None:
         before = self._digests()

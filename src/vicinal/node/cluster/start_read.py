@@ -43,7 +43,7 @@ from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.site import paths
 from vicinal.site.site import Site
 from vicinal.storage import datadir
-from vicinal.storage.maintenance.restoration import note_restoration, read_restoration
+from vicinal.storage.maintenance.restoration import is_restored, note_restoration
 
 log = logging.getLogger(__name__)
 SPREAD_S = 5.0
@@ -209,7 +209,7 @@ class StartRead:
         all_lost = self.disk in (Disk.EMPTIED, Disk.LOST) and not any(
             each.state.standing.disk is Disk.SOUND for each in self._answers.values()
         )
-        if all_lost and self._name in self._site.registrars and not read_restoration(self._data_dir):
+        if all_lost and self._name in self._site.registrars and not is_restored(self._data_dir):
             with suppress(OSError):
                 note_restoration(self._data_dir, 0.0)
         self._awaits_gateway = self._may_be_outdated = False

@@ -1,6 +1,7 @@
 """Notes in a restored data folder which acknowledgements its backup may lack, and if no peer has them."""
 
 import math
+import os
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -27,6 +28,10 @@ def note_restoration(data_dir: Path, backup_taken_s: float) -> None:
     span_s = backup_taken_s - SLACK_S, time.time() + SLACK_S
     write_atomic(data_dir / NAME, wrap(_MAGIC, FORMAT, msgspec.json.encode(span_s)))
     write_disk(data_dir, Disk.LOST)
+
+
+def is_restored(data_dir: Path) -> bool:
+    return os.access(data_dir / NAME, os.F_OK)
 
 
 def read_restoration(data_dir: Path) -> tuple[float, float] | None:
