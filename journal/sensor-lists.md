@@ -19,8 +19,8 @@ serves layouts, rosters and routes, and holds no placement. A patch replaces who
 base, so a question never looks at more than two files. Past a tenth of the gateways, the list is stored whole again.
 
 A mapped file that is overwritten in place, as by copying a bundle over it, would crash the process that touches it. So each
-question first compares the file's inode and times, and files under 4 MB are simply read. An overwrite in the instant
-between that check and the answer can still end the process.
+question first compares the file's inode and times, and files under 4 MB are simply read. A node maps
+[a copy](bugs/overwritten-list-ends-a-process.md) of its bundle's lists.
 
 ## Results
 

@@ -4,5 +4,6 @@
 - **Cause:** Every header repeats each cell's gateways. The index of sensors' districts was also kept for each configuration.
 - **Fix:** Equal lists are shared cell by cell, and the index belongs to the sensor list. With 400 gateways, an edit that
   changes nothing kept 81 kB, and now keeps under 10.
-- **What is left:** An edit of sensors still adds an index of 12 bytes a sensor.
+- **The rest:** Each edit's retired sensors, labels, calibrations and boundaries also stayed, once read. They are now freed when later
+  configurations have replaced them. Only lists of places stay.
 - **Test:** `tests/site/test_chain.py`

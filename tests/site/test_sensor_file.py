@@ -1,5 +1,7 @@
 """Stored lists, whole or patched, must answer as the plain list does."""
 
+import subprocess
+import sys
 import time
 from collections import Counter
 from dataclasses import replace
@@ -184,3 +186,21 @@ def test_a_large_site_reads_only_the_gateways_files_that_may_be_outdated(tmp_pat
     assert [file.roster for file in files] == list(map(city.roster, range(len(files))))
     assert {file.lateness_days for file in files} == {site.shared.lateness_days}
     assert last_update.maybe_outdated(site, b"other limits or replicas") == city.gateway_ids
+
+
+OVERWRITE = """
+import sys
+from pathlib import Path
+from vicinal.site import sensor_file, site
+sensor_file.MAPPED_FROM_BYTES = 1
+listed = site.Site.open(Path(sys.argv[1], "site"), Path(sys.argv[1])).newest
+sensors = listed.sensors
+listed.sensor_file.path.write_bytes(b"")
+print(len(sensors.whole()))
+"""
+
+
+def test_a_node_survives_a_bundle_that_is_copied_over_a_list_in_use(tmp_path):
+    create_site(tmp_path / "site", city := make_city(8), ["a.invalid:1"])
+    done = subprocess.run([sys.executable, "-c", OVERWRITE, tmp_path], capture_output=True, text=True)
+    assert (done.returncode, done.stdout) == (0, f"{len(city)}\n"), done.stderr

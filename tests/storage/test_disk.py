@@ -31,7 +31,7 @@ from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.plan import Header, write_configuration
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
-from vicinal.storage import checkpoint, database, hot
+from vicinal.storage import checkpoint, database, hot, space
 from vicinal.storage.datadir import Stamp, claim, write_stamp
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
@@ -540,6 +540,16 @@ def test_a_reader_of_a_full_disk_sees_what_was_written_while_there_was_room(tmp_
             with monkeypatch.context() as patches, wholly_full(patches):
                 assert reader.value(BASE) == value_of(BASE, serial)
             use(tmp_path, lambda store, serial=serial: store.commit([value_of(BASE, serial + 1)]))
+
+
+def test_a_node_keeps_room_in_which_to_start_on_a_disk_that_another_program_has_filled(tmp_path, monkeypatch):
+    for _ in range(2):
+        space.tend_ballast(ballast := tmp_path / "ballast")
+        assert ballast.stat().st_size == space.BALLAST_BYTES
+    for _ in range(2):
+        with wholly_full(monkeypatch):
+            space.tend_ballast(ballast)
+        assert not ballast.exists()
 
 
 @pytest.mark.xfail(strict=True, raises=Unavailable, reason="a writer must create SQLite's -shm file")

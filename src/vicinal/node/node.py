@@ -60,6 +60,7 @@ from vicinal.site.settings import ip_address
 from vicinal.site.site import Site
 from vicinal.storage import datadir
 from vicinal.storage.maintenance.labelling import label_files
+from vicinal.storage.space import tend_ballast
 
 log = logging.getLogger(__name__)
 GC_THRESHOLDS = 50_000, 20, 100
@@ -357,6 +358,7 @@ def run(site_path: Path, name: str, data_dir: Path | None = None, bind: str | No
 
     try:
         with datadir.claim(data_dir, site.id, name):
+            tend_ballast(data_dir / datadir.BALLAST)
             label_files(data_dir)
             uvloop.run(serve())
     except Restart as reason:

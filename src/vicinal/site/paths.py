@@ -33,6 +33,8 @@ RECEIPTS = "webhook-{}.json"
 """In a data folder: what the webhook with that id has accepted."""
 EARLIER_RECEIPTS = "receipts"
 """In a backup, and in a folder restored from it: those files as they were then."""
+LIST_COPIES = "lists"
+"""In a node's data: copies of its bundle's large sensor lists. Any may be deleted."""
 LEARNED = "site"
 """In a node's data folder: the plans and credentials that have reached it since its bundle was made."""
 

@@ -156,6 +156,9 @@ class _Part:
     def value(self) -> Any:
         return msgspec.msgpack.decode(self.read(), type=self._type)
 
+    def forget(self) -> None:
+        vars(self).pop("value", None)
+
     def read(self) -> memoryview:
         return unwrap(_PART_MAGIC, _PART_FORMAT, self.path.read_bytes(), self.path)
 
@@ -233,6 +236,12 @@ class Configuration:
     def registrars(self) -> tuple[str, ...]:
         """The nodes that decide the next configuration."""
         return self.pool.registrars or self.first_replicas
+
+    def forget_parts(self, but: "Configuration") -> None:
+        """Frees the parts that the other lacks. Places stay, since a search for one reads every list."""
+        for name, part in self.parts.items():
+            if name != "places" and part is not but.parts[name]:
+                part.forget()
 
     def made_in_a_leap(self, now_s: float) -> bool:
         """Whether it was dated by clocks which have since been set back."""

@@ -6,10 +6,13 @@ edit of a large list is stored and sent at the size of what has changed.
 """
 
 import mmap
+import secrets
+import shutil
 import struct
 import weakref
 from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import chain, starmap
@@ -20,6 +23,7 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.city import City
+from vicinal.core.errors import Damaged
 from vicinal.core.roster import Roster
 from vicinal.site.files import ENVELOPE_BYTES, unwrap, version_of, wrap, wrapped_format
 from vicinal.site.sensor_table import SensorTable, encode_table
@@ -186,6 +190,8 @@ class SensorFile:
     def __init__(self, path: Path, base: "SensorFile | None") -> None:
         """Only a patch has a `base`."""
         self.path, self.base = path, base
+        self.copies: Path | None = None
+        """Where to map a copy from. A mapped file that is overwritten in place would end the process."""
         self._opened: Callable[[], Sensors | None] = lambda: None
         self._mapped: dict[Path, tuple[int, int, int]] = {}
         """The `version_of` each file that is mapped for it."""
@@ -204,20 +210,19 @@ class SensorFile:
 
     def check(self) -> None:
         """Raises `Damaged` or `OSError`."""
-        self._unwrapped(self.path.stat().st_size >= MAPPED_FROM_BYTES)
+        _unwrapped(self.path, self.path.stat().st_size >= MAPPED_FROM_BYTES)
 
-    def _unwrapped(self, mapped: bool) -> tuple[int, memoryview]:
-        with self.path.open("rb") as file:
-            data = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) if mapped else file.read()
-        body = unwrap(MAGIC, FORMAT, memoryview(data), self.path)
-        if isinstance(data, mmap.mmap):
-            data.madvise(mmap.MADV_DONTNEED)  # The checksum has touched every page.
-        return wrapped_format(memoryview(data)), body
+    def _contents(self) -> tuple[int, memoryview, dict[Path, tuple[int, int, int]]]:
+        """The format, the body, and the version of the file itself if that is mapped."""
+        if (version := version_of(self.path))[2] < MAPPED_FROM_BYTES:
+            return *_unwrapped(self.path, mapped=False), {}
+        if self.copies:
+            with suppress(Damaged, OSError, ValueError):  # As on a full disk.
+                return *_mapped_copy(self.path, self.copies), {}
+        return *_unwrapped(self.path, mapped=True), {self.path: version}
 
     def _read(self) -> tuple[Sensors, dict[Path, tuple[int, int, int]]]:
-        version = version_of(self.path)
-        mapped = {self.path: version} if version[2] >= MAPPED_FROM_BYTES else {}
-        format_, body = self._unwrapped(bool(mapped))
+        format_, body, mapped = self._contents()
         if format_ == 1:
             stored = msgspec.msgpack.decode(body)
             stored |= {name: np.frombuffer(stored[name], kind) for name, kind in _COLUMNS.items()}
@@ -228,6 +233,31 @@ class SensorFile:
             return Sensors(table), mapped
         sensors = Sensors(table, self.base.open(), msgspec.msgpack.decode(body[end:], type=list[str]))
         return sensors, mapped | self.base._mapped
+
+
+def _unwrapped(path: Path, mapped: bool) -> tuple[int, memoryview]:
+    with path.open("rb") as file:
+        data = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) if mapped else file.read()
+    body = unwrap(MAGIC, FORMAT, memoryview(data), path)
+    if isinstance(data, mmap.mmap):
+        data.madvise(mmap.MADV_DONTNEED)  # The checksum has touched every page.
+    return wrapped_format(memoryview(data)), body
+
+
+def _mapped_copy(path: Path, folder: Path) -> tuple[int, memoryview]:
+    """The copy is named by its checksum, so that a node's processes share one."""
+    with path.open("rb") as file:
+        copy = folder / f"{path.stem}-{file.read(ENVELOPE_BYTES).hex()}"
+    with suppress(Damaged, OSError, ValueError):
+        return _unwrapped(copy, mapped=True)
+    folder.mkdir(mode=0o700, exist_ok=True)
+    draft = folder / secrets.token_hex(8)
+    try:
+        contents = _unwrapped(shutil.copyfile(path, draft), mapped=True)
+        draft.replace(copy)
+    finally:
+        draft.unlink(missing_ok=True)
+    return contents
 
 
 def _is_overwritten(path: Path, mapped: tuple[int, int, int]) -> bool:

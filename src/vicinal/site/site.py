@@ -93,6 +93,13 @@ class Site(Chain):
         known = len(self.configurations)
         super().extend(configurations)
         later = self.configurations[known:]
+        if later:  # Memory must not grow with each edit. An old part is read again if it is asked for.
+            for old, following in pairwise(self.configurations[:-1]):
+                if old.parts is not following.parts:
+                    old.forget_parts(but=following)
+        for file in (each.sensor_file for each in later):
+            if self._data_dir and file.path.parent == self.path / paths.PLANS:
+                file.copies = self._data_dir / paths.LIST_COPIES
         listed = {node.name for node in self.settings.nodes}
         added = {
             node.name: node

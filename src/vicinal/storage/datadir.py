@@ -14,6 +14,7 @@ from vicinal.storage.damage import set_aside
 
 FORMAT = 2
 """Format 1 lacks `labelled`."""
+BALLAST = "ballast"
 CELLS = "cells"
 STAMP = "stamp"
 TIMELINE = "timeline"

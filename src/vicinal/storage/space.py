@@ -1,13 +1,17 @@
 """Stops short of filling the disk, since SQLite needs a little room even to open a file for reading."""
 
+import random
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 from vicinal.core.errors import Unavailable
+from vicinal.site.files import write_atomic
 
 RESERVE_BYTES, RESERVE_SHARE = 64 << 20, 0.02
 WARNING_BYTES, WARNING_SHARE = 4 << 30, 0.05
 """Each limit is the smaller of its size and its share of the disk."""
+BALLAST_BYTES = 1 << 20
 
 
 def is_full(folder: Path) -> bool:
@@ -17,6 +21,15 @@ def is_full(folder: Path) -> bool:
 def require(folder: Path) -> None:
     if is_full(folder):
         raise Unavailable(f"the disk of {folder} is full; free some space, or set retention_days")
+
+
+def tend_ballast(path: Path) -> None:
+    """Keeps a little room in a file, and gives it up at a start if another program has taken all the rest."""
+    with suppress(OSError):
+        if free_bytes(path.parent) < BALLAST_BYTES:
+            path.unlink()
+        elif not path.exists() and free_bytes(path.parent) > 8 * BALLAST_BYTES:
+            write_atomic(path, random.Random(0).randbytes(BALLAST_BYTES))  # Zeros may take no room.
 
 
 def warning(folder: Path) -> str | None:
