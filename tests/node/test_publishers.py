@@ -19,6 +19,7 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node.messages import worker as jobs
 from vicinal.node.workers.main import CellState
+from vicinal.outages.tracker import has_outage
 from vicinal.replication.store import Value
 from vicinal.results import codec
 from vicinal.results.table import sensor_values
@@ -306,3 +307,9 @@ def test_a_silent_sensor_is_unknown_to_a_worker_that_has_lost_its_model(node):
     assert outage.run(jobs.WARM_WINDOWS + 1)["mean"] == pytest.approx(22, abs=0.2)
     outage.restart(None)
     assert outage.run(1)["reason"] == Reason.UNVOUCHED
+
+
+@pytest.mark.parametrize("missed", [False, True])
+def test_a_missed_window_begins_no_silence_even_if_it_is_the_newest(tmp_path, missed):
+    built = Node(tmp_path).worker.handle(jobs.Build(START, None, [], [], missed=missed))
+    assert has_outage(codec.decode(built.summary, built.detail).summary) != missed

@@ -24,7 +24,7 @@ class Tracker:
         self._layout, self._hold = layout, hold_windows(layout.timing)
         self._newest: Record | None = None
         self.published = -1
-        """The cell's newest block that is known of. Any earlier one is only being filled in."""
+        """The newest window that is known to be published or missed. Up to it, blocks are only filled in."""
         self._reported, self._heard = np.full((2, len(layout.city.gateway_ids)), -1)
         """Each gateway's newest window with a report, and the window in which that arrived."""
 

@@ -46,6 +46,8 @@ class Build(Message, frozen=True, tag="Build"):
     """Publish silent sensors as unknown, which costs little, instead of estimating them."""
     heartbeats: dict[str, int] = msgspec.field(default_factory=dict)
     """The newest window in which each gateway called this node with nothing to store."""
+    missed: bool = False
+    """Whether the window is only being filled in, so that a gateway's report may still be in its backlog."""
 
 
 class Estimate(Message, frozen=True, tag="Estimate"):

@@ -93,12 +93,14 @@ class CellState:
             case jobs.Open():
                 publisher.review()
                 return jobs.Opened(publisher.alerts.reach)
-            case jobs.Build(window, previous, reports, halo, overloaded, heartbeats):
+            case jobs.Build(window, previous, reports, halo, overloaded, heartbeats, missed):
                 if previous is not None:
                     publisher = self._publishers.for_revision(codec.decode_configuration(previous[0]))
                 else:
                     publisher = self._publishers.for_first_block(window)
                     publisher.outages.heartbeats = heartbeats
+                    if missed:
+                        publisher.outages.published = max(publisher.outages.published, window)
                     if overloaded:
                         self._keep_suspects(publisher)
                 reports = self._remapper.reports(reports, publisher.configuration)
