@@ -13,6 +13,6 @@
   fences, but the wait would begin one message later, and follow a single death too. [Others](../changing-plans.md)
   only move it as well.
 - **Test:**
-  `tests/replication/test_reconfiguration.py::test_two_nodes_that_return_from_a_power_cut_in_a_recut_lift_their_fences`,
+  `tests/replication/test_reconfiguration.py::test_two_nodes_that_return_from_a_power_cut_in_a_recut_keep_their_fences`,
   an expected failure.
 - **Script:** `blackout-in-recut-stops-publishing.py`

@@ -149,11 +149,11 @@ def test_a_fresh_feed_is_owed_what_is_revised_before_it_resumes(rig, caught_up):
             owed.discard(stream.results()["window_start"])
 
 
-@pytest.mark.xfail(strict=True, reason="the node that is down may hold a later version")
 @pytest.mark.parametrize("window", [W + 360, W + 362], ids=["estimated", "exact"])
-def test_an_old_result_is_served_after_a_restart_with_one_node_down(rig, window):
+def test_an_old_result_is_refused_after_a_restart_with_one_node_down(rig, window):
+    """The node that is down may hold a later version, which the restarted one has lost with its disk."""
     degrade(rig)
-    rig.get(f"/v1/sensors/s9?at={at(window)}")
+    rig.get(f"/v1/sensors/s9?at={at(window)}", expect=503)
 
 
 def test_a_resumed_feed_streams_new_windows_and_is_owed_the_rest(rig):

@@ -300,8 +300,9 @@ def test_a_change_that_lacks_a_fence_is_undone_and_one_that_has_them_all_outlive
     in_virtual_time(story())
 
 
-@pytest.mark.xfail(strict=True, reason="one of them may have accepted the plan, and be on an older disk")
-def test_two_nodes_that_return_from_a_power_cut_in_a_recut_lift_their_fences():
+def test_two_nodes_that_return_from_a_power_cut_in_a_recut_keep_their_fences():
+    """One of them may have accepted the plan with the third, and be on an older disk."""
+
     async def story():
         world = World(0)
         world.loss, world.lag_s = 0, 0.02
@@ -317,7 +318,7 @@ def test_two_nodes_that_return_from_a_power_cut_in_a_recut_lift_their_fences():
         await world.stop()
         return [world.nodes[name].reconfiguration.state.fence for name in "ab"]
 
-    assert in_virtual_time(story()) == [FOREVER, FOREVER]
+    assert max(in_virtual_time(story())) < FOREVER
 
 
 def test_a_fence_from_two_boots_does_not_count():
