@@ -67,7 +67,7 @@ def test_a_lone_node_acknowledges_nothing_and_missed_windows_are_filled_in(make_
     first = last_window() + 2  # Windows from before the site first ran are not filled in.
     tier.deliver("n1", gateway, tier.report(gateway, first))
     until(lambda: tier.holds("n1", gateway, first))
-    tier.kill("n2", "n3", alone=True)
+    tier.kill("n2", "n3")
     time.sleep(3)
     missed = last_window()
     assert tier.post("n1", gateway, [tier.report(gateway, missed)])[0] == 503

@@ -64,15 +64,12 @@ class Tier:
     def folders(self, name):
         return [self.site.path]
 
-    def kill(self, *names, alone=False):
-        """Their children die with them, since a busy one would go on writing to the node's disk.
-
-        If they are killed `alone`, their children must end by themselves.
-        """
+    def kill(self, *names):
+        """Their children must end by themselves."""
         nodes = [self.processes.pop(name) for name in names or list(self.processes)]
         running = [psutil.Process(node.pid) for node in nodes if node.poll() is None]
         children = [child for node in running for child in node.children(recursive=True)]
-        for process in running if alone else running + children:
+        for process in running:
             with suppress(psutil.NoSuchProcess):
                 process.kill()
         for node in nodes:

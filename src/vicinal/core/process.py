@@ -6,6 +6,7 @@ import math
 import os
 import resource
 import secrets
+import signal
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -15,6 +16,7 @@ from typing import NamedTuple
 
 _TIME_ERROR, _NTP_BYTES = 5, 256
 """What `ntp_gettime` returns for an unsynchronised clock, and room for the structure that it fills."""
+_PR_SET_PDEATHSIG = 1
 
 
 def start_logging(name: str, level: int = logging.INFO) -> None:
@@ -30,6 +32,12 @@ def raise_file_limit() -> int:
     with suppress(ValueError, OSError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
     return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+
+
+def die_with_parent() -> None:
+    """On Linux, has this process killed as soon as the thread that started it ends."""
+    if prctl := getattr(ctypes.CDLL(None), "prctl", None):
+        prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
 @cache

@@ -5,7 +5,6 @@ its own process group: Ctrl-C reaches the parent alone, and a signal to a centra
 """
 
 import contextlib
-import ctypes
 import gc
 import os
 import pkgutil
@@ -24,12 +23,9 @@ import msgspec
 from setproctitle import setproctitle
 
 from vicinal.core.errors import Unavailable, VicinalError
-from vicinal.core.process import raise_file_limit
+from vicinal.core.process import die_with_parent, raise_file_limit
 
 STOP_GRACE_S = 3.0
-PR_SET_PDEATHSIG = 1
-if sys.platform == "linux":
-    _prctl = ctypes.CDLL(None).prctl
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -173,10 +169,9 @@ def _become(job: Job, function: Any, supervisor: int) -> NoReturn:
     try:
         os.setpgid(0, 0)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        if sys.platform == "linux":
-            _prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-            if job.cores:
-                os.sched_setaffinity(0, job.cores)
+        die_with_parent()
+        if sys.platform == "linux" and job.cores:
+            os.sched_setaffinity(0, job.cores)
         log = os.open(job.log, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
         for descriptor, source in enumerate([os.open(os.devnull, os.O_RDONLY), log, log]):
             os.dup2(source, descriptor)

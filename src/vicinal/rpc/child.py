@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import select
 import signal
 import socket
 import subprocess
@@ -14,6 +15,7 @@ from typing import Any
 import uvloop
 
 from vicinal.core.errors import VicinalError
+from vicinal.core.process import die_with_parent
 from vicinal.rpc.connection import RpcConnection
 
 log = logging.getLogger(__name__)
@@ -62,8 +64,14 @@ def run_child(main: Callable[..., Coroutine[Any, Any, None]]) -> None:
     """The child's side. `main` takes the socket, then the arguments."""
     # Ctrl-C reaches the whole process group. The parent decides when we stop.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
+    # The parent's end frees the folder's lock, so no job may go on writing there.
+    die_with_parent()
+    link, hang_ups = socket.socket(fileno=int(sys.argv[1])), select.poll()
+    hang_ups.register(link, select.POLLHUP)
+    if hang_ups.poll(0):  # The parent ended even sooner.
+        return
     try:
-        uvloop.run(main(socket.socket(fileno=int(sys.argv[1])), *sys.argv[2:]))
+        uvloop.run(main(link, *sys.argv[2:]))
     except (VicinalError, OSError) as error:
         log.error("%s", error)
         sys.exit(2)
