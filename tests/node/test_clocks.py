@@ -15,7 +15,8 @@ import pytest
 from tests.node.tier import Tier, until
 from tests.site.cities import vicinal
 from vicinal.client import Client, NotFound, NotPublished, Unavailable
-from vicinal.node.resends import PERIODS_MAX, Resends
+from vicinal.node.resends import NAME as ORDERS
+from vicinal.node.resends import PERIODS_MAX
 from vicinal.recording.sensors import write_sensors
 from vicinal.storage.reader import BlockReader
 
@@ -199,10 +200,17 @@ def test_after_a_blackout_gateways_are_asked_for_what_old_disks_would_lack(tier)
     stopped_s = time.time()
     tier.start()
     until(lambda: min(map(tier.newest, NODES)) > stopped_s + 5)
-    after_s, before_s = max(orders := ordered())
-    assert newest < after_s <= newest + 2 and stopped_s < before_s < time.time()
-    until(lambda: orders <= set(Resends(tier.site.data_dir("n1"), tuple).own()))  # Saved once a second.
-    tier.kill("n1")
-    tier.start("n1")
-    until(tier.live_row)
-    assert ordered() == orders
+    orders, told_s = ordered(), time.time()
+
+    def are_the_same(found):
+        after_s, before_s = max(found)
+        return len(found) == len(orders) and newest < after_s <= newest + 2 and stopped_s < before_s < told_s
+
+    assert are_the_same(orders)
+    for unsaved in False, True:
+        tier.kill("n1")
+        if unsaved:
+            (tier.site.data_dir("n1") / ORDERS).unlink(missing_ok=True)
+        tier.start("n1")
+        until(tier.live_row)
+        assert are_the_same(ordered())

@@ -70,3 +70,14 @@ def test_a_gateway_gets_the_orders_of_the_nodes_that_its_reports_are_forwarded_t
         return [{resends.next_for("g", holders) for _ in range(4)} for holders in ((), ("n4", "n5", "n6"))]
 
     assert run(story()) == [{(1, 2)}, {(1, 2), (100, 210)}]
+
+
+def test_a_node_that_crashed_before_it_saved_an_order_takes_it_from_a_replica_of_its_cells(tmp_path):
+    async def story():
+        resends = Resends(tmp_path, lambda: [(300.0, 400.0)])
+        resends.hear("n2", [(100.0, 200.0), (300.0, 401.0)], shares_a_cell=True)
+        resends.hear("n4", [(500.0, 600.0)])
+        resends.hear("n2", [(100.0, 200.0), (700.0, 800.0)], shares_a_cell=True)
+        return {resends.next_for("g") for _ in range(PERIODS_MAX)}
+
+    assert run(story()) == {(100, 200), (300, 400)}

@@ -42,7 +42,12 @@ class Resends:
     def own(self) -> tuple[Period, ...]:
         return tuple(self._periods)
 
-    def hear(self, peer: str, periods: Collection[Period]) -> None:
+    def hear(self, peer: str, periods: Collection[Period], shares_a_cell: bool = False) -> None:
+        """A fellow replica's first news brings back what this node lost with its disk, or had yet to save."""
+        if shares_a_cell and peer not in self._of_peers:
+            own = self.present()
+            lost = [each for each in periods if not any(first <= each[0] < end for first, end in own)]
+            self._periods = _merged([*own, *lost])
         self._of_peers[peer] = periods
 
     def present(self) -> list[Period]:

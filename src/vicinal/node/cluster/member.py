@@ -183,7 +183,8 @@ class Member:
     def _hear_news(self, peer: str, asked_s: float, news: News) -> None:
         self._hear_time(peer, asked_s, news)
         self.detector.hear(peer, asked_s, news.configuration, news.caught_up)
-        self.resends.hear(peer, news.outages)
+        shared = any({peer, self.node.name} <= set(cell.replicas) for cell in self.node.site.newest.cells)
+        self.resends.hear(peer, news.outages, shared)
         self._founding.hear(peer, news.founding, news.disk)
         self.retention.hear(peer, news.deleted_before, news.retention_days)
 
