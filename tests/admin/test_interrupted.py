@@ -76,6 +76,15 @@ def test_it_fails_while_the_registrar_that_may_hold_the_edit_is_away(run, eviden
     run(story)
 
 
+def test_a_change_that_is_refused_meanwhile_does_not_say_that_the_plan_is_unchanged(run):  # noqa: F811
+    async def story(site):
+        site.away.add(holder := await interrupt_an_edit(site))
+        with pytest.raises(Unavailable, match=f"{holder} may hold a change"):
+            await site.add_sensor_to(site.first)
+
+    run(story)
+
+
 def test_a_registrar_may_be_away_if_nothing_was_interrupted(run, capsys):  # noqa: F811
     async def story(site):
         site.away.add(site.site.registrars[0])

@@ -202,10 +202,7 @@ def test_a_registrar_that_dies_holding_a_fence_stops_nothing(make_tier):
     assert saw_the_fence.is_set()
     printed = tier.apply(rows, code=None)
     assert ("Nothing to change" if len(tier.site.plans) == 2 else "no answer from n1") in printed
-    # The survivors may yet adopt the plan without this folder hearing of it. The last check has their spans.
-    due = set(range(began, now() + 15))
-    for name in ("n2", "n3"):
-        until(lambda name=name: due <= set().union(*tier.published(name).values()))
+    tier.check_each_window_has_one_plan(began, now() + 15)
     tier.start("n1")
     tier.ready()
     tier.apply(rows)

@@ -130,14 +130,18 @@ async def _make(
 ) -> None:
     site = client.site
     alters_results = not change.recut_because and _alters_results(site, change)
-    if change.recut_because:
-        acceptors = await _prepare_recut(client, change, acceptors, news, say)
-    else:
-        confirmation.require(quorums := _quorums(site, change), acceptors)
-        _check_heirs(site, change, news)
-        acceptors = await _admit_nodes(client, change, acceptors, say)
-        if alters_results:
-            confirmation.expect(site.path, site.newest.number + 1, quorums)
+    try:
+        if change.recut_because:
+            acceptors = await _prepare_recut(client, change, acceptors, news, say)
+        else:
+            confirmation.require(_quorums(site, change), acceptors)
+            _check_heirs(site, change, news)
+            acceptors = await _admit_nodes(client, change, acceptors, say)
+    except Unavailable:  # It says that the plan is unchanged.
+        await interrupted.await_outcome(client, list(acceptors), say)
+        raise
+    if alters_results:
+        confirmation.expect(site.path, site.newest.number + 1, _quorums(site, change))
 
     async def dated() -> bytes:
         header = dated_header(
