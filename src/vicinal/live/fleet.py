@@ -52,8 +52,7 @@ def mixed(city: City, seed: int, timing: Timing, dark: Collection[str]) -> Conte
 
 
 def _short_mean_s(timing: Timing) -> int:
-    """At least two windows, since a mean of one is that window's result."""
-    for period_s in range(2 * timing.window_s, HOUR_S, timing.window_s):
+    for period_s in range(timing.window_s, HOUR_S, timing.window_s):
         if period_s >= MEAN_S_MIN and HOUR_S % period_s == 0:
             return period_s
     raise InputError(f"a mixed fleet needs a window that divides an hour, which {timing.window_s} s does not")
@@ -64,11 +63,16 @@ def humidity(keys: Ints, times_s: Ints) -> Floats:
     return np.asarray(np.round(60 + 20 * np.sin(times_s / 600) + (keys % 100)[:, None] / 10, 1))
 
 
-def as_sampled(city: City, keys: Ints, times_s: Ints, truth: Floats) -> Floats:
-    """What the devices send of the true values: uncorrected, and NaN where they take no sample."""
+def uncorrected(city: City, truth: Floats) -> Floats:
+    """What the devices read of the true values."""
     wet, sent = np.flatnonzero(city.kind == HUMIDITY), truth.astype(np.float64)
     smoke = [city.key_index[name, Kind.PM25] for name in city.names(wet)]
     sent[smoke] = (sent[smoke] - OFFSET - HUMIDITY_GAIN * sent[wet]) / GAIN
-    period_s = city.period_s.clip(1)[:, None]
+    return sent
+
+
+def as_sampled(city: City, keys: Ints, times_s: Ints, truth: Floats) -> Floats:
+    """What the devices send of the true values: uncorrected, and NaN where they take no sample."""
+    sent, period_s = uncorrected(city, truth), city.period_s.clip(1)[:, None]
     due = (times_s + (keys % HOUR_S).astype(np.int64)[:, None]) % period_s == 0
     return np.where(due & (mean_periods_s(city.traits) == 0)[:, None], sent, np.nan).astype(np.float32)

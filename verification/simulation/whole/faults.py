@@ -33,7 +33,7 @@ def kinds(shape, chance, end_s):
     of_level_2 = [
         *run.REPLACEMENTS * 2 * bool(shape.spares),
         *["zone"] * 3 * shape.zones,
-        *catalog.STORE_KINDS * (shape.archive and not shape.mixed),  # Late means revise what they compare.
+        *catalog.STORE_KINDS * shape.archive,
     ]
 
     def draw(features):

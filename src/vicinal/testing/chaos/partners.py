@@ -7,6 +7,7 @@ import time
 import zlib
 from collections import defaultdict
 from collections.abc import Collection, Iterable
+from functools import cache
 from pathlib import Path
 
 import aiohttp
@@ -19,7 +20,8 @@ from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.timing import HOUR_S
 from vicinal.core.traits import ReadingType, Traits, mean_periods_s
 from vicinal.gateway.inputs.settings import HttpSettings, HttpSource, Inputs
-from vicinal.live.scenario import Story
+from vicinal.live import fleet
+from vicinal.live.scenario import Scene, Story
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.site import Site
 from vicinal.testing.readers.http import FAILURES
@@ -58,10 +60,15 @@ def first_s(story: Story) -> int:
 def _schedule(story: Story, city: City, sensors: Iterable[int]) -> dict[int, list[Mean]]:
     """These sensors' means by the time at which to post them. The older ones are spread over half the run."""
     due, last = defaultdict(list), story.windows - 2
+    scene, window_s = Scene(story, city, 0, 0), story.timing.window_s
+    weather = cache(lambda window: fleet.uncorrected(city, scene.truth(window)).mean(axis=1))
     for sensor in sensors:
         chance, period_s = random.Random(f"{story.seed} {sensor}"), int(city.period_s[sensor])
         for start_s in range(first_s(story), story.at_s(last) - period_s, period_s):
-            mean = Mean(sensor, start_s, LEVEL + zlib.crc32(f"{sensor} {start_s}".encode()) % 160 / 8)
+            if period_s == window_s:  # It is that window's result, which is held to the weather.
+                mean = Mean(sensor, start_s, weather(start_s // window_s).item(sensor))
+            else:
+                mean = Mean(sensor, start_s, LEVEL + zlib.crc32(f"{sensor} {start_s}".encode()) % 160 / 8)
             ended = story.timing.window_at(start_s + period_s - story.start_s)
             span = (ended, ended + LATE_WINDOWS_MAX) if ended > 0 else (0, story.windows // 2)
             for _ in range(1 + (chance.random() < REPEATED_SHARE)):

@@ -276,6 +276,7 @@ class _Results:
                 sent[window] if window >= live else None,
                 self._counts,
                 listed,
+                timing.window_s,
             )
             sums[window - first + 1] = sums[window - first] + np.array(expected)[:, watched]
             at = np.searchsorted(small["start_s"], [timing.start_s(window), timing.close_s(window)])

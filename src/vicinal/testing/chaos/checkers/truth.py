@@ -32,6 +32,7 @@ def expect(
     sent: Sequence[Sent] | None,
     counts: Callable[[Sent], bool],
     listed: Bools,
+    window_s: int,
 ) -> Expected:
     """`truth` is (sensors, readings). `sent` is None for a window that was on disk before the run.
 
@@ -46,8 +47,8 @@ def expect(
         spooled[members] = np.maximum(spooled[members], heard)
         if each.outcome is Outcome.STORED and counts(each):
             acknowledged[members] = np.maximum(acknowledged[members], heard)
-    means = things.gives_means[: len(city)]
-    spooled[means] = acknowledged[means] = 0  # A mean is in no window's result.
+    longer = things.gives_means[: len(city)] & (city.period_s > window_s)
+    spooled[longer] = acknowledged[longer] = 0  # Such a mean is in no window's result.
     energy = (10 ** (np.minimum(values, 200) / 10)).sum(axis=1)
     columns = []
     for of_sensors in (readings, values.sum(axis=1), energy, spooled, acknowledged):

@@ -18,6 +18,7 @@ from vicinal.archive import manifest
 from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.errors import VicinalError
 from vicinal.core.timing import HOUR_S, SPAN
+from vicinal.core.traits import mean_periods_s
 from vicinal.node.messages.worker import WARM_WINDOWS
 from vicinal.site.settings import read_settings, write_settings
 from vicinal.storage.files import CellFiles
@@ -140,10 +141,10 @@ def _reading_through(
 
     if not _await(is_evicted):
         return Fault(s.kind, time.time(), time.time(), stuck="the oldest span is not evicted")
-    paths, kind = _paths(s, _oldest(cluster, replicas[0]))
+    paths, kinds = _paths(s, _oldest(cluster, replicas[0]))
     right = {
         path: each
-        for (_, path), each in asyncio.run(_read(cluster, replicas[:1], paths, f"&kind={kind}")).items()
+        for (_, path), each in asyncio.run(_read(cluster, replicas[:1], paths, f"&kind={kinds}")).items()
     }
     start_s = time.time()
     strike()
@@ -179,15 +180,16 @@ def _oldest(cluster: Cluster, node: str) -> Held:
 
 
 def _paths(s: Nemesis, held: Held) -> tuple[list[str], str]:
-    """A random sensor's paths, and its kind. Naming that changes no row, but keeps nodes' caches apart."""
+    """A random sensor's paths, and its kinds. Naming those changes no row, but keeps nodes' caches apart."""
     layout, timing = s.cluster.site.layout(s.cluster.cells[0].id, None), s.cluster.story.timing
-    chosen = s.random.randrange(layout.owned)
-    sensor = quote(layout.city.sensor_ids[chosen], safe="")
+    city, chosen = layout.city, s.random.randrange(layout.owned)
+    sensor, device = quote(city.sensor_ids[chosen], safe=""), city.id_hashes == city.id_hashes[chosen]
     start_s, end_s = timing.start_s(min(held.span.serials())), timing.close_s(max(held.span.serials()))
     paths = [f"/v1/sensors/{sensor}/history?from={start_s}&to={end_s}", f"/v1/windows/{start_s}"]
-    if (start_s // HOUR_S + 1) * HOUR_S <= end_s:  # Else the run itself is still adding to that hour.
+    # The run itself still adds to a later hour, and to any hour of means. The checker judges those.
+    if (start_s // HOUR_S + 1) * HOUR_S <= end_s and not mean_periods_s(city.traits[device]).any():
         paths.append(f"/v1/sensors/{sensor}/history?step=hour&from={start_s}&to={start_s + 1}")
-    return paths, layout.kinds[layout.city.kind[chosen]].name
+    return paths, ",".join(layout.kinds[kind].name for kind in city.kind[device])
 
 
 async def _read(cluster: Cluster, nodes: Sequence[str], paths: list[str], more: str = "") -> Answers:
