@@ -138,6 +138,7 @@ class Judge:
         self._outage_messages: list[tuple[float, Row]] | None = None
         self._unconfirmed: Counter[bool] = Counter()
         self._windows = range(0)
+        self._own_promises: tuple[str, ...] = UPGRADE_PROMISES
 
     def expect(self, promise: str, kept: bool, *evidence: object) -> None:
         self.checked[promise] += 1
@@ -160,7 +161,9 @@ class Judge:
             case "webhook":
                 self._message(entry["time"], entry["message"])
             case "outages are told":
-                self._outage_messages = []
+                self._outage_messages, self._own_promises = [], FAULTS_PROMISES
+            case "overload":
+                self._own_promises = ()
             case "no majority":
                 self._no_majority.append((entry["since"], entry["time"]))
             case "gateway down":
@@ -311,8 +314,7 @@ class Judge:
 
     def unchecked(self) -> list[str]:
         """The promises that this sort of run is meant to check, but for which the record has no case."""
-        own = UPGRADE_PROMISES if self._outage_messages is None else FAULTS_PROMISES
-        return [promise for promise in PROMISES + own if not self.checked[promise]]
+        return [promise for promise in PROMISES + self._own_promises if not self.checked[promise]]
 
     def verdict(self) -> str:
         return "FAILED" if self.broken else "INCOMPLETE" if self.unchecked() else "PASSED"
