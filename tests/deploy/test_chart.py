@@ -16,7 +16,9 @@ import yaml
 from tests.node.tier import status_of, until
 from tests.site.cities import files_in, vicinal
 from vicinal.recording.sensors import write_sensors
-from vicinal.site.provisioning.port_allocation import loopback_addresses, parse_address
+from vicinal.site.provisioning import enrolment
+from vicinal.site.provisioning.port_allocation import loopback_addresses, name_nodes, parse_address
+from vicinal.site.site import Site
 from vicinal.synth import make_city
 
 pytestmark = pytest.mark.skipif(not shutil.which("helm"), reason="needs helm")
@@ -112,3 +114,20 @@ def test_it_refuses_no_bundle_and_the_operators_own_folder(chart, tmp_path):
     assert "--all-nodes" in template(chart).stderr
     shutil.copytree(tmp_path / "site", chart / "bundle")
     assert "with ca.key" in template(chart).stderr
+
+
+def test_it_follows_a_site_that_adds_and_retires_nodes(chart, tmp_path):
+    def renewed(*revoked):
+        shutil.rmtree(chart / "bundle")
+        vicinal("bundle", site.path, "--all-nodes", "--out", chart / "bundle")
+        for name in revoked:
+            (chart / "bundle" / "nodes" / f"{name}.pem").unlink()
+        return chart
+
+    site = Site.open(tmp_path / "site")
+    old = site.settings.nodes
+    enrolment.admit_nodes(site, [*old, *name_nodes([f"127.0.0.4:{old[0].port}"], old)])
+    spec = render(renewed("n1"))["StatefulSet"]["spec"]
+    assert (spec["ordinals"]["start"], spec["replicas"]) == (2, 3)
+    assert re.findall(r"pod-name: (.*)", template(chart).stdout) == ["city-2", "city-3", "city-4"]
+    assert "rotate SITE --node n3" in template(renewed("n3")).stderr

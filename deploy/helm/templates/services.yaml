@@ -1,9 +1,11 @@
-{{- range $place, $node := (include "vicinal.settings" . | fromJson).nodes }}
+{{- $settings := include "vicinal.settings" . | fromJson }}
+{{- $node := first $settings.nodes }}
+{{- range $number := $settings.numbers }}
 ---
 apiVersion: v1
 kind: Service
 metadata:
-  name: {{ $.Release.Name }}-{{ $node.name }}
+  name: {{ $.Release.Name }}-n{{ $number }}
   labels: {{- include "vicinal.labels" $ | nindent 4 }}
   annotations: {{- toYaml $.Values.service.annotations | nindent 4 }}
 spec:
@@ -11,7 +13,7 @@ spec:
   # A node becomes ready only once its peers can reach it.
   publishNotReadyAddresses: true
   selector:
-    statefulset.kubernetes.io/pod-name: {{ $.Release.Name }}-{{ add1 $place }}
+    statefulset.kubernetes.io/pod-name: {{ $.Release.Name }}-{{ $number }}
   ports:
     - {name: readers, port: {{ $node.port }}}
     - {name: link, port: {{ $node.link_port }}}

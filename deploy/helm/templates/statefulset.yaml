@@ -7,8 +7,8 @@ metadata:
   labels: {{- include "vicinal.labels" . | nindent 4 }}
 spec:
   serviceName: {{ .Release.Name }}
-  replicas: {{ len $settings.nodes }}
-  ordinals: {start: 1}
+  replicas: {{ len $settings.numbers }}
+  ordinals: {start: {{ first $settings.numbers }}}
   # No node is ready alone, so they start together. An update still takes one at a time.
   podManagementPolicy: Parallel
   # Time for a node to learn which gateways report, and for those to return to it.

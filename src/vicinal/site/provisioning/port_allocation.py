@@ -33,20 +33,20 @@ def name_nodes(
 ) -> list[Node]:
     """Makes nodes of addresses. They are named n1, n2, ..., after any that exist, and get link ports.
 
-    No link port is one of the `reserved`.
+    No link port is one of the `reserved`. Where the existing nodes all have the same ports, new ones follow.
     """
     places = [parse_address(address) for address in addresses]
     used = {(_machine(node.host), port) for node in existing for port in (node.port, node.link_port)}
     taken = used | {(_machine(host), port) for host, port in places}
     if len(taken) < len(used) + len(places):
         raise InputError("two nodes have the same address; give each its own host or port")
-    nodes = []
+    nodes, shared = [], {node.link_port for node in existing if node.port in {port for _, port in places}}
     names = (f"n{number}" for number in itertools.count(len(existing) + 1))
     unused = (name for name in names if name not in {node.name for node in existing})
     for name, (host, port) in zip(unused, places, strict=False):
         link_port = next(
             candidate
-            for candidate in _link_ports(port)
+            for candidate in itertools.chain(shared if len(shared) == 1 else (), _link_ports(port))
             if (_machine(host), candidate) not in taken
             and candidate not in reserved
             and (not is_loopback(host) or _is_free(host, candidate, socket.SOCK_STREAM))
