@@ -7,6 +7,7 @@ import msgspec
 from tests.site.cities import grid_city
 from vicinal.admin import apply
 from vicinal.admin.dating import dated_header
+from vicinal.admin.merging import note_if_current
 from vicinal.admin.request import Request
 from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.node.messages.cluster import News
@@ -44,6 +45,7 @@ class Operator:
     def apply(self, folder, decided=True, **request):
         """Returns what the command says. Unless the change is `decided`, it is killed before that."""
         node, said = self.node(), []
+        note_if_current(Site.open(folder))
         for each in node.configurations:
             write_packed(folder, each.packed())
         site = Site.open(folder)

@@ -85,6 +85,23 @@ def test_one_folder_can_repeat_and_take_back_its_own_change_however_that_ended(t
         assert operator.node().shared.archive.window_days == days
 
 
+@pytest.mark.parametrize("request_", [{}, OTHER])
+def test_a_folder_from_an_earlier_release_keeps_more_at_once_and_guesses_nothing_else(tmp_path, request_):
+    operator = Operator(tmp_path, create_site(tmp_path / "first", grid_city(4), level=2), url="s3://a")
+    operator.apply(operator.first)
+    edit(operator.first, **KEPT)
+    operator.apply(operator.first)
+    (operator.first / paths.APPLIED).unlink()
+    older = shutil.copytree(operator.first, tmp_path / "older")
+    edit(operator.first, window_days=None, retention_days=None, hot_days=None)
+    with pytest.raises(InputError, match="last change of hot_days;"):
+        operator.apply(operator.first, **request_)
+    edit(operator.first, hot_days=2)
+    operator.apply(operator.first, **request_)
+    assert "Left as another copy" in operator.apply(older, **request_)
+    assert operator.node().shared.retention_days is operator.node().shared.archive.window_days is None
+
+
 def test_windows_are_not_deleted_as_a_side_effect(tmp_path):
     operator = Operator(tmp_path, **KEPT)
     edit(operator.first, window_days=39)

@@ -5,7 +5,7 @@ from functools import partial
 from tests.admin.editing import decide
 from tests.api.rig import DARK, START_S, Rig, W
 from tests.api.test_recuts import WITHOUT_S9
-from tests.archive.past import configure, sql
+from tests.archive.past import configure, jobs_of, sql
 from tests.archive.test_answers import STATS, keyed
 from vicinal.api.query.catalog import Catalog
 from vicinal.archive.archive import cells_of
@@ -48,3 +48,27 @@ def test_its_windows_and_its_hour_are_the_same_evicted_and_in_sql(tmp_path):
         rig.start("n1")
         for step, rows in before.items():
             assert served(step) == rows == keyed(sql(site, f"FROM {step}s WHERE id IN {IDS}"))
+
+
+def test_reads_go_on_once_an_ended_cells_newest_window_has_expired(tmp_path):
+    rig = Rig(tmp_path / "site")
+    decide(rig.site, W + SPAN, recut=True)
+    rig.site = configure(rig.site, url=str(tmp_path / "store"), hot_days=0)
+    paths = (
+        f"/v1/outages?from={START_S}",
+        f"/v1/sensors/s8/history?from={START_S}&to={START_S + 3600}&step=hour",
+    )
+    with rig:
+        rig.stop("n2", "n3")
+        rig.publish(range(W + SPAN - 5, W + SPAN))
+        rig.publish(range(W + SPAN, W + SPAN + 5))
+        before, jobs, store = (
+            list(map(rig.get, paths)),
+            jobs_of(rig.site, rig.cell),
+            rig.stores["n1", rig.cell],
+        )
+        pointer = jobs.upload(Claim(rig.cell, W, W + SPAN, store.digest(W, W + SPAN)))
+        rig.run(store.evict(jobs.stub(W // SPAN, pointer, False, True)))
+        rig.stop("n1")
+        rig.start("n1")
+        assert list(map(rig.get, paths)) == before

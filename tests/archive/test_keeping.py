@@ -105,9 +105,24 @@ def test_one_stores_outage_is_told_and_holds_up_no_late_data(keeper, tmp_path, d
         site.commit([block(window_at(2))])
         assert site.change(quiet_s=8).store.has_blocks(OLD // SPAN)
         assert queried(site.site, WINDOWS) == [(4 + (down == "b"),)]
+        assert site.files("a") == 2 + (down == "b"), "a revision waits for both"
         site.shares.down.clear()
         assert not site.settle().status() and not site.store.has_blocks(OLD // SPAN)
         assert site.files("a") == site.files("b") == 3
+
+
+def test_a_cell_that_the_archive_has_nothing_of_uploads_without_the_mirror(keeper, tmp_path):
+    with keeper(url=None) as site:
+        site.shares.down.add(tmp_path / "b")
+        site.change(url=str(tmp_path / "a"), mirror_url=str(tmp_path / "b"), quiet_s=8)
+        assert site.files("a") == 2
+
+
+def test_the_windows_of_a_cells_only_span_are_deleted(tmp_path, monkeypatch):
+    with Keeper(tmp_path, monkeypatch, (), window_days=2) as site:
+        site.apply(site.first, recut=True)
+        site.wait(3)
+        assert (site.settle().files("a"), site.files("a", "hours.parquet")) == (0, 1)
 
 
 @pytest.mark.parametrize("setting", ["window_days", "retention_days"])

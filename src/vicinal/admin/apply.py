@@ -246,7 +246,7 @@ def _wanted(
         levels.require(site.level, 2, f"the [archive] table in {paths.SETTINGS}")
     wanted = files = wanted_settings(site.path, site.settings, in_force)
     if not request.overrule:
-        wanted, outdated = merging.merged(site, files, request.is_bare())
+        wanted, outdated = merging.merged(site, files)
         if outdated:
             say(
                 f"Left as another copy of the folder set them, whatever these files say: {some(outdated)}. "

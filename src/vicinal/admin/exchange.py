@@ -8,6 +8,7 @@ from pathlib import Path
 
 from vicinal.admin.client import AdminClient
 from vicinal.admin.differences import some
+from vicinal.admin.merging import note_if_current
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import InputError, TooNew, Unavailable
 from vicinal.node.messages.cluster import AskNews, Learn, News, Propose
@@ -60,6 +61,7 @@ async def catch_up(
         raise Unavailable("no node answers, and changes are made through running nodes; see `vicinal status`")
     news = await _news_after_gateways(client, list(acceptors))
     check_one_chain(site, news)
+    note_if_current(site)
     await fetch(client, acceptors, site.path)
     waiting = any(each.outdated or each.disk in (Disk.EMPTIED, Disk.LOST) for each in news.values())
     if (waiting or not urgent) and not accept_loss:

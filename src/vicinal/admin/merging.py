@@ -4,6 +4,7 @@ Any copy of the folder can make a change, and the others' files then say what no
 notes what its files said at its last `apply`, and only what has been edited since is asked for.
 """
 
+import math
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -18,8 +19,10 @@ from vicinal.core.errors import Damaged, InputError
 from vicinal.core.kinds import Kinds
 from vicinal.site import paths
 from vicinal.site.files import SECRET, unwrap, wrap, write_atomic
+from vicinal.site.keeping import deleting_periods
 from vicinal.site.plan import Configuration
 from vicinal.site.settings import check_periods
+from vicinal.site.shared import wanted_settings
 from vicinal.site.site import Site
 
 FORMAT = 1
@@ -27,8 +30,6 @@ NOTED_FROM_LEVEL = 3
 """Earlier releases kept no note."""
 _MAGIC = b"VICIAPPL"
 _PLAIN = ("lateness_days", "retention_days", "simulated")
-_DELETING = ("retention_days", "window_days")
-"""A folder with no note may have these from before the site began."""
 _OF_ARCHIVE = {
     "the archive's url": ("url", "endpoint", "region"),
     "mirror_url": ("mirror_url", "mirror_endpoint", "mirror_region"),
@@ -52,8 +53,8 @@ class Merged(NamedTuple):
     """What stays as it is, although the files say otherwise."""
 
 
-def merged(site: Site, files: SharedSettings, bare: bool) -> Merged:
-    """Raises `InputError` where it cannot tell which is meant. A `bare` apply asks for nothing else."""
+def merged(site: Site, files: SharedSettings) -> Merged:
+    """Raises `InputError` where it cannot tell which is meant."""
     if not (signed := [each for each in site.configurations if each.signed_settings]):
         return Merged(files, [])
     base = _last_applied(site)
@@ -70,8 +71,9 @@ def merged(site: Site, files: SharedSettings, bare: bool) -> Merged:
         if base and value == before.get(name):
             outdated.append(name)
         elif not base and value in held:
-            (disputed if bare else outdated).append(name)
-        elif not may_be_own and (changed_since or (not base and name in _DELETING)):
+            if not (may_be_own and _keeps_more(name, files, in_force)):
+                disputed.append(name)
+        elif not may_be_own and (changed_since or (not base and name in deleting_periods(files))):
             disputed.append(name)
     if disputed:
         raise InputError(
@@ -95,6 +97,20 @@ def note_applied(site: Site, files: SharedSettings, number: int, signed: SharedS
     if new != last:
         body = msgspec.msgpack.encode([last, new] if last else [new])
         write_atomic(site.path / paths.APPLIED, wrap(_MAGIC, FORMAT, body), SECRET)
+
+
+def note_if_current(site: Site) -> None:
+    """Gives a folder that has no note one, if its files say what its newest configuration does."""
+    with suppress(InputError, OSError):
+        if site.newest.signed_settings and not _last_applied(site):
+            files = wanted_settings(site.path, site.settings, site.shared)
+            if _parts(files) == _parts(site.shared):
+                note_applied(site, files, site.newest.number, site.shared)
+
+
+def _keeps_more(name: str, new: SharedSettings, old: SharedSettings) -> bool:
+    days, were = (deleting_periods(each).get(name) or math.inf for each in (new, old))
+    return days > were
 
 
 def _last_applied(site: Site) -> _Applied | None:

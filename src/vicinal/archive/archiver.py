@@ -15,7 +15,7 @@ Safety rests on these rules:
 
 import asyncio
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from typing import NamedTuple, Protocol
 
@@ -211,7 +211,8 @@ class Archiver:
     async def _round(self) -> bool:
         store, horizons = self._state.store, self._horizons
         if self._take_up.is_due:
-            await self._take_up.run(self._jobs, self._take)
+            with suppress(Unavailable) if any(self._failing) else nullcontext():  # It stays due.
+                await self._take_up.run(self._jobs, self._take)
         if not self._replica.voting.caught_up:
             return False
         held = await self._state.read(store.spans())
@@ -347,7 +348,12 @@ class Archiver:
             and self._is_quiet(span, self._turn(span))
             and span not in self.damaged
             and span not in self._take_up.forks
+            and not self._is_revision_without_mirror(span)
         )
+
+    def _is_revision_without_mirror(self, span: int) -> bool:
+        """SQL could later go back to the mirror's older generation."""
+        return any(self._failing) and bool(self._uploaded.get(span) or span in self._state.store.pointers)
 
     def _is_to_evict(self, span: int) -> bool:
         return (
@@ -572,7 +578,8 @@ class Archiver:
                 await self._state.adopt_stubs([await self._jobs.stub(span, None, False, False)])
             if self._state.store.pointers.get(span) == pointer:
                 raise
-        self._tidy_later(span)
+        if span not in self._untidy:  # The scrub of a short cell would put it off for ever.
+            self._tidy_later(span)
 
     async def _view(self, spans: Collection[int]) -> Progress:
         """The progress, as far as this replica knows it."""

@@ -51,3 +51,8 @@ def keeping(settings: Sequence[SharedSettings]) -> Keeping:
 
 def longest(days: Sequence[float | None]) -> float:
     return max(math.inf if each is None else each for each in days)
+
+
+def deleting_periods(settings: SharedSettings) -> dict[str, float | None]:
+    window_days = settings.archive.window_days if settings.archive else None
+    return {"window_days": window_days, "retention_days": settings.retention_days}

@@ -16,7 +16,7 @@ from vicinal.core.rules import check_derived, check_districts, check_places, che
 from vicinal.site import paths
 from vicinal.site.cell_lists import CellLists
 from vicinal.site.chain import Chain
-from vicinal.site.keeping import Decision, Keeping, keeping
+from vicinal.site.keeping import Decision, Keeping, deleting_periods, keeping
 from vicinal.site.plan import Configuration, read_configurations
 from vicinal.site.settings import Node, Settings, read_settings
 from vicinal.site.shared import (
@@ -150,9 +150,9 @@ class Site(Chain):
 
     def decisions(self, now_s: float) -> dict[str, Decision]:
         """What `keeping` says of each setting that deletes, and the configuration that last changed it."""
-        kept, made = self.keeping(now_s), dict.fromkeys(_periods(self.shared), self.configurations[0])
+        kept, made = self.keeping(now_s), dict.fromkeys(deleting_periods(self.shared), self.configurations[0])
         for pair in pairwise(self.configurations):
-            old, new = (_periods(self.shared_settings(each)) for each in pair)
+            old, new = (deleting_periods(self.shared_settings(each)) for each in pair)
             made |= {
                 name: pair[1]
                 for name in new
@@ -209,8 +209,3 @@ class Site(Chain):
 
     def reader_urls(self) -> list[str]:
         return self.settings.reader_urls()
-
-
-def _periods(settings: SharedSettings) -> dict[str, float | None]:
-    window_days = settings.archive.window_days if settings.archive else None
-    return {"window_days": window_days, "retention_days": settings.retention_days}

@@ -182,8 +182,8 @@ class LocalReplica:
                 stored = await self._reload(request, stored)
             reload = True
             if stored is None:
-                expired = window is not None and await self._has_expired(window)
-                if expired or await self.confirm(first, end, 0):
+                asked = max(await self.read(BlockReader.extent) or [0]) if window is None else window
+                if await self._has_expired(asked) or await self.confirm(first, end, 0):
                     return None
             elif await self.confirm(stored.window, end, digest_of([(stored.window, stored.serial)])):
                 return stored

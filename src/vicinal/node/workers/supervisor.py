@@ -233,8 +233,9 @@ class WorkerBuilder:
         self._saved = self._in_phase(end) if self._restored else -1
         stored = await state.read(state.store.serials(max(end - jobs.WARM_WINDOWS, 0), end))
         for window, _ in sorted(stored.items() - self._restored.items()):
-            async with self._loading_turn(jobs.Absorb):
-                await self._absorb(window)
+            if window // SPAN not in state.store.pointers:  # An ended cell's may be evicted.
+                async with self._loading_turn(jobs.Absorb):
+                    await self._absorb(window)
         self._worker.loading.pop(self._replica.config.cell, None)
         self._warm.set()
         self._absorbed.set()
