@@ -33,7 +33,7 @@ def kinds(shape, chance, end_s):
     of_level_2 = [
         *run.REPLACEMENTS * 2 * bool(shape.spares),
         *["zone"] * 3 * shape.zones,
-        *catalog.STORE_KINDS * shape.archive,
+        *(of_store := catalog.STORE_KINDS * shape.archive),
     ]
 
     def draw(features):
@@ -45,7 +45,7 @@ def kinds(shape, chance, end_s):
     if shape.old_release:
         yield from ("upgrade", "finish-upgrade")  # The first does nothing if Git lacks that release.
     elif shape.upgrade:
-        yield from (draw(of_level_1) for _ in range(chance.randrange(3)))
+        yield from (draw(of_level_1 + of_store * (shape.old_level > 1)) for _ in range(chance.randrange(3)))
         yield "finish-upgrade"
     if shape.upgrade and shape.spares:
         yield "add-spare"
@@ -67,8 +67,9 @@ def finish_upgrade(s):
     if s.cluster.site.level == levels.NEWEST:
         return Fault("", start_s, start_s)
     operations._await_plan(s)
+    lacks_archive = s.store and s.cluster.site.level < 2
     failure = operations.run_command("upgrade", s.cluster.site.path, "--finish")
-    if s.store and not failure:
+    if lacks_archive and not failure:
         archive.configure(s.cluster.site.path, s.store)
         failure = operations.run_command("apply", s.cluster.site.path)
     s.cluster.follow_site()

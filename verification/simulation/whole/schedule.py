@@ -31,11 +31,11 @@ def run(schedule, folder, kernel, network, old_package):
     chance, site = Random(f"schedule {seed}"), folder / "site"
     print(f"Seed {seed}: {shape}.")
     lighten()
-    store = _prepare(seed, shape, chance, site)
+    store = _prepare(seed, shape, chance, site, old_package)
     began_s = time.time()
     with SimulatedCluster(site, kernel, network, old_package) as cluster:
         print(f"The faults' times count from {cluster.story.start_s}.")
-        if store and shape.upgrade:  # The nodes keep the table. `apply` refuses it during an upgrade.
+        if store and cluster.site.level < 2:  # The nodes keep the table, which `apply` refuses at level 1.
             write_settings(site, msgspec.structs.replace(read_settings(site), archive=None))
         order = iter(kinds) if kinds else faults.kinds(shape, chance, cluster.story.end_s)
         ended = chaos.play(Nemesis(cluster, seed, store), order, faults.STRIKES, READS_PER_S, print)
@@ -55,7 +55,7 @@ def run(schedule, folder, kernel, network, old_package):
     (folder / outcome.FILE).write_bytes(msgspec.json.encode(found))
 
 
-def _prepare(seed, shape, chance, site):
+def _prepare(seed, shape, chance, site, old_package):
     """Writes the site, and returns its store.
 
     An hour ends in the history if it is to be evicted or have a mean, and else during every other run.
@@ -80,7 +80,7 @@ def _prepare(seed, shape, chance, site):
     write_settings(site, msgspec.structs.replace(read_settings(site), reader_tls=shape.reader_tls))
     if not shape.archive:
         return None
-    archive.configure(site, store := FolderStore(site / "data/store"))
+    archive.configure(site, store := FolderStore(site / "data/store", old_package))
     return store
 
 

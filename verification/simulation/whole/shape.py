@@ -1,6 +1,6 @@
 """What site a seed runs, and with which faults. The features are drawn apart, so that they meet."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from random import Random
 
 
@@ -31,8 +31,8 @@ class Shape:
         pool = chance.choices(pools, (45, 30, 15, 7, 3))[0]
         upgrade = chance.random() < 0.3 and "zones" not in pool
         old_release = upgrade and chance.random() < 0.4
-        cells, archive = chance.choice((1, 1, 2)), chance.random() < 0.3 and not old_release
-        return cls(
+        cells, archive = chance.choice((1, 1, 2)), chance.random() < 0.3
+        shape = cls(
             **pool,
             cells=cells,
             archive=archive,
@@ -43,6 +43,7 @@ class Shape:
             mixed=chance.random() < 0.4 and not upgrade,
             old_level=chance.choice((1, 2, 2)),
         )
+        return replace(shape, archive=False) if old_release and shape.old_level == 1 else shape
 
     def __str__(self):
         shown = vars(self) | {"old_level": self.old_level * self.upgrade}

@@ -2,6 +2,7 @@
 
 import signal
 import time
+from importlib import import_module
 
 from vicinal.archive.store import HASTY, Folder
 
@@ -9,14 +10,18 @@ from vicinal.archive.store import HASTY, Folder
 class FolderStore:
     endpoint = ""
 
-    def __init__(self, folder):
+    def __init__(self, folder, old_package=""):
         folder.mkdir(parents=True)
         self.url, self.process = str(folder), self
         self._folder, self._down, self._stalled = folder, False, False
-        files, put = Folder(folder)._files, Folder.put
-        Folder._files = property(lambda _: self._answer() or files)
-        Folder.put = lambda store, name, data: self._put(put, store, name, data)
-        Folder.is_on_own_disk = lambda *_: False
+        for package in filter(None, ("vicinal", old_package)):
+            self._take_over(import_module(f"{package}.archive.store").Folder)
+
+    def _take_over(self, sort):
+        files, put = sort(self._folder)._files, sort.put
+        sort._files = property(lambda _: self._answer() or files)
+        sort.put = lambda store, name, data: self._put(put, store, name, data)
+        sort.is_on_own_disk = lambda *_: False
 
     def write_keys(self, site_path):
         pass
