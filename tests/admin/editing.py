@@ -20,8 +20,8 @@ def decide(site, first_window, city=None, folder=None, **options):
     return write(site, first_window, proposed(site, city, **options), folder)
 
 
-def write(site, first_window, change, folder=None):
-    header = change.header(site, first_window)
+def write(site, first_window, change, folder=None, made_s=0.0):
+    header = change.header(site, first_window, made_s)
     packed = pack_configuration(header, change.contents, Authority.load(site.path).sign, change.patch)
     checked_header(packed, site.newest, site.path)
     site.extend([Configuration.read(write_packed(folder or site.path, packed), site.newest)])

@@ -54,7 +54,7 @@ def test_a_mute_begins_and_ends_while_an_earlier_change_waits_for_its_date(site,
     assert later.retention_days(NOW_S) > 40
 
 
-def test_an_edit_made_in_a_leap_holds_up_none_after_the_calibration(site):
+def test_an_edit_made_in_a_leap_holds_up_none_after_the_correction(site):
     leap_s = NOW_S + 365 * DAY_S
     leapt = decide(site, leap_s // 10 + 2, leap_s, simulated=True)
     assert leapt.earliest_change(NOW_S) == NOW + 2

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from tests.admin.editing import decide
+from tests.admin.editing import proposed, write
 from tests.site.cities import grid_city
 from vicinal.core.timing import DAY_S, SPAN
 from vicinal.node.cell import replica_config
@@ -40,11 +40,12 @@ def sure():
     return True
 
 
-def keep(site, retention_days, from_s, lateness_days=1):
+def keep(site, retention_days, from_s, lateness_days=1, dated=True):
+    """Release 0.2.0 did not date its changes."""
     write_settings(
         site.path, replace(site.settings, lateness_days=lateness_days, retention_days=retention_days)
     )
-    decide(site, from_s // 10)
+    write(site, from_s // 10, proposed(site), made_s=min(from_s, NOW_S) * dated)
 
 
 def ask(retention, deleting=False):
@@ -128,8 +129,8 @@ def test_until_the_first_apply_one_nodes_own_retention_deletes_nothing_that_a_pe
 
 
 def test_what_an_earlier_release_deleted_with_no_note_stays_closed(site, clock, tmp_path):
-    keep(site, 2, NOW_S - 9 * DAY_S)
-    keep(site, None, NOW_S - DAY_S, lateness_days=35)
+    keep(site, 2, NOW_S - 9 * DAY_S, dated=False)
+    keep(site, None, NOW_S - DAY_S, lateness_days=35, dated=False)
     retention, floor = Retention(site, tmp_path, clock, sure), voting_floor(site, tmp_path, clock)
     assert 0 <= NOW_S - 3 * DAY_S - 10 * floor < 10 * SPAN
     assert ask(retention, deleting=True) == 0
