@@ -56,7 +56,10 @@ def reach(
     usual = np.fmax.reduce(typical * before).clip(1e-9)
     share = np.interp(covered * np.abs(middle) / usual, UNUSUAL, (0, 1))
     share = np.where(since & (SIDES[..., None] * middle < -TOGETHER * scatter), np.fmax(share, 0), 0)
-    step, share = np.fmax.reduce(share * np.abs(middle), axis=1, initial=0), share.max(axis=1)
+    # Once blocks have merged, those at either end may hold some of the step.
+    whole = nanmedian((means[(blocks - 1).clip(0)] - means[(older + 1).clip(0, blocks[-1])])[:, around])
+    size = np.fmax(np.abs(middle), np.sign(middle) * whole[:, own])
+    step, share = np.fmax.reduce(share * size, axis=1, initial=0), share.max(axis=1)
     error = KNOT_Z[:, None] * np.sqrt(field.variance[dark])
     found[..., dark] = SLACK * (step[:, None, case] + share[:, None, case] * error)
     return found
