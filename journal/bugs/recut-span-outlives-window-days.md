@@ -6,6 +6,9 @@
 - **Fix:** They go once late data cannot reach the cell. Still open where a district left the site with that cell: its
   past alerts are found from the cell's last blocks, and from a varying number of those before. Expiring them would trade
   a late deletion for lost alerts, so they stay.
+- **First attempt:** Reads of the cell's expired newest window got 503, and the scrub of a cell with one span put its
+  deletion off for ever. A live run showed both. `test_reads_go_on_once_an_ended_cells_newest_window_has_expired` and
+  `test_the_windows_of_a_cells_only_span_are_deleted` cover them.
 - **Cost:** None.
 - **Test:** `tests/archive/test_keeping.py::test_the_last_span_before_a_recut_expires_like_any_other`, whose second case
   is expected to fail.

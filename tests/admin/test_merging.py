@@ -102,6 +102,17 @@ def test_a_folder_from_an_earlier_release_keeps_more_at_once_and_guesses_nothing
     assert operator.node().shared.retention_days is operator.node().shared.archive.window_days is None
 
 
+def test_one_copys_durable_is_not_merged_with_anothers_store(tmp_path):
+    operator = Operator(tmp_path, **KEPT)
+    for folder in (operator.first, operator.second):
+        operator.apply(folder)
+    edit(operator.first, durable=True)
+    operator.apply(operator.first)
+    edit(operator.second, url="s3://b")
+    with pytest.raises(InputError, match="url or durable"):
+        operator.apply(operator.second)
+
+
 def test_windows_are_not_deleted_as_a_side_effect(tmp_path):
     operator = Operator(tmp_path, **KEPT)
     edit(operator.first, window_days=39)

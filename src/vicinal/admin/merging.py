@@ -31,9 +31,9 @@ NOTED_FROM_LEVEL = 3
 _MAGIC = b"VICIAPPL"
 _PLAIN = ("lateness_days", "retention_days", "simulated")
 _OF_ARCHIVE = {
-    "the archive's url": ("url", "endpoint", "region"),
+    "url or durable": ("url", "endpoint", "region", "durable"),
     "mirror_url": ("mirror_url", "mirror_endpoint", "mirror_region"),
-    **{name: (name,) for name in ("durable", "quiet_s", "hot_days", "window_days", "time_zone")},
+    **{name: (name,) for name in ("quiet_s", "hot_days", "window_days", "time_zone")},
 }
 
 Parts = dict[str, Any]

@@ -1,0 +1,10 @@
+# The merge called another store durable
+
+- **Found by:** A model tester.
+- **How it showed:** One copy of the folder set `durable`, another changed `url`, and the nodes evicted to a store that
+  nobody had vouched for. No release had this.
+- **Cause:** The two were merged apart.
+- **Fix:** They count as one setting.
+- **Cost:** None.
+- **Test:** `tests/admin/test_merging.py::test_one_copys_durable_is_not_merged_with_anothers_store`.
+- **Script:** `merge-makes-another-store-durable.py`.
