@@ -135,3 +135,12 @@ def test_heat_on_the_rim_is_a_stronger_source_unless_it_comes_every_day(daily):
     estimator = taught(layout, values[:60], dark_from(values, dark, 57), learn_every=10)
     found = estimator.estimate(60, seen(values[60], dark))
     assert (reaches(found)[: dark.sum(), 0].max() > 16) != daily
+
+
+def test_bounds_hold_from_the_first_window_of_a_step_that_comes_every_night():
+    layout, minute = replace(town(5, 8), timing=Timing(300, 30)), 5 * np.arange(559) % 1440
+    street = hole(layout, 1)
+    values = 0.1 * weather(layout, 559) - 2.5 * np.outer((minute >= 1350) | (minute < 360), street)
+    estimator = taught(layout, values[:-1], dark_from(values, street, 557), learn_every=186)
+    verdict = judge(layout, estimator.estimate(558, seen(values[-1], street)), values[-1], 0.5)
+    assert verdict.held.all() and verdict.district_held.all()

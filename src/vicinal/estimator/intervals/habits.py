@@ -3,7 +3,8 @@
 A park cools every night, and a market is loud every Saturday. The kernel is that of the whole cell, and the
 history's old blocks are too long to show such a *habit*. So sensors' hourly means are kept for eight days.
 A bound reaches as far as the sensor has stood from those that are now live around it, and gets there as fast
-as it has ever moved. A habit errs one way for a whole outage, so that goes for every confidence.
+as it has ever moved, or at once at the time of day when it has moved before. A habit errs one way for a whole
+outage, so that goes for every confidence.
 """
 
 from typing import NamedTuple
@@ -26,6 +27,8 @@ SLACK, DAYS_MIN = 1.6, 2
 """Over the days seen: the share by which the next day may outdo them all."""
 BY_KNOT = np.array([1, 1, 1, 1.05, 1.4, 1.6])[:, None]
 """On the whole reach, since the weather and the sensor's noise come on top of a habit."""
+DUE_HOURS = 4
+"""From two hours before this one to the next, which spans any step in this hour or the last."""
 HASTE = 2.5
 """On how fast, since hourly means spread a step over two hours."""
 SIDES = np.array([-1.0, 1.0])[:, None]
@@ -97,13 +100,14 @@ class Habits:
         series[-2:, np.isnan(past).all(axis=0)] = np.nan
         total, count = sums_over(series, around)
         apart = series[:, len(rim) :] - (total / np.where(count > 0, count, np.nan))[:, home]
-        found[0][:, some] = own = _reach(apart, silent_h)
+        lag_h = self._hour_of(window) - np.array(hours)
+        found[0][:, some] = own = _reach(apart, lag_h, silent_h)
 
         _, first, district = np.unique(
             self._members.district[targets], return_index=True, return_inverse=True
         )
         heard, sums = (np.add.reduceat(each, first, axis=1) for each in (~np.isnan(apart), zeroed(apart)))
-        joint = _reach(np.where(heard, sums, np.nan), np.maximum.reduceat(silent_h, first))
+        joint = _reach(np.where(heard, sums, np.nan), lag_h, np.maximum.reduceat(silent_h, first))
         share = joint / np.add.reduceat(own, first, axis=1).clip(1e-12)
         found[1][:, some] = own * share.clip(0, 1)[:, district]
         return found
@@ -118,7 +122,7 @@ class Habits:
         return window * self._members.window_s // HOUR_S
 
 
-def _reach(apart: Floats, silent_h: Floats) -> Floats:
+def _reach(apart: Floats, lag_h: Ints, silent_h: Floats) -> Floats:
     """(2, columns): from the last row down to the lowest of the others, and up to the highest."""
     past, present = apart[:-1], apart[-1]
     slack = 1 + SLACK / max(len(past) / 24, DAYS_MIN)
@@ -126,5 +130,15 @@ def _reach(apart: Floats, silent_h: Floats) -> Floats:
     fastest = np.fmax.reduce(np.abs(np.diff(past[:-1], axis=0)))
     # An estimate soon returns to the usual, but the sensor sets out from where it last stood.
     last = past[-1 - np.isnan(past[::-1]).argmin(axis=0), np.arange(past.shape[1])]
-    gone = (SIDES * (last - present)).clip(0) + HASTE * fastest * silent_h
+    moved = np.maximum(HASTE * fastest * silent_h, slack * _due(past[:-1], lag_h))
+    gone = (SIDES * (last - present)).clip(0) + moved
     return np.asarray(np.fmax(np.minimum(ends, gone), 0))
+
+
+def _due(past: Floats, lag_h: Ints) -> Floats:
+    """(2, columns): the greatest fall and rise around this hour on an earlier day. It may be a step."""
+    found, (day, hour) = np.zeros((2, past.shape[1])), np.divmod(lag_h + 1, 24)
+    for each in np.unique(day[(day > 0) & (hour < DUE_HOURS)]):
+        course = SIDES[:, None] * past[(day == each) & (hour < DUE_HOURS)]
+        found = np.fmax(found, np.fmax.reduce(course - np.fmin.accumulate(course, axis=1), axis=1))
+    return found
