@@ -37,7 +37,12 @@ class Lone:
         clock = SimpleNamespace(timeline=timeline, restart_due=False, wall_s=lambda: now_s)
         clock.now_s = clock.vouched_s = clock.witnessed_s = lambda _: now_s
         config = ReplicaConfig(past.cell, node, (node,), timing, 100 * SPAN, end_window=end)
-        services = NodeServices(marks=DiskMarks(restored_s=now_s * restored), raise_versions=raised)
+        services = NodeServices(
+            marks=DiskMarks(
+                restored_s=now_s * restored, backed_up_s=timing.start_s(past.windows.stop) * restored
+            ),
+            raise_versions=raised,
+        )
         self.past, self.node, self.retractions, self.horizons = past, node, retractions, Horizons()
         self.store = past.stores[node, past.cell]
 

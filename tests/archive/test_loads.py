@@ -30,8 +30,8 @@ def expiring(past):
     return lone
 
 
-def offer(lone, value):
-    return lone.past.run(loading._offer(lone.replica, value, 0, extends=True))
+def offer(lone, value, expires=True):
+    return lone.past.run(loading._offer(lone.replica, value, 0, lambda _: expires))
 
 
 def record(folder, city, times_s, outages=""):
@@ -97,6 +97,15 @@ def test_recordings_that_share_a_span_give_its_hours_though_it_expired_between_t
                 (queried(past.site, HOURS), answers(past, ["step=hour", "step=hour&tz=Asia/Kolkata"]))
             )
     assert found[0] == found[1] and found[0][0]
+
+
+def test_an_expired_span_takes_windows_only_while_they_would_expire_and_then_sums_them_anyway(tmp_path):
+    with Past(tmp_path, 1) as past:
+        lone = expiring(past).archive(3)
+        assert offer(lone, block(W + 1), expires=False) is Outcome.DELETED
+        assert offer(lone, block(W + 1)) is Outcome.LOADED
+        lone.horizons = Horizons()
+        assert not lone.archive(3).store.has_blocks(W // SPAN)
 
 
 @pytest.mark.parametrize(("gap", "filled"), [(0, 0), (1, 1), (11, 11), (12, 0)])

@@ -47,6 +47,23 @@ def test_a_lost_manifest_never_brings_back_the_generation_before(past):
         windows(past)
 
 
+def test_a_write_of_the_progress_that_was_held_up_takes_no_version_back(past):
+    lone, path = Lone(past, "n1", NOW).commit([block(NOW - 1)]), past.store / "progress" / f"{past.cell}.json"
+    lone.archive()
+    stale, before = path.read_bytes(), queried(past.site, "FROM hours ORDER BY ALL")
+    lone.commit([block(W, 9, shift=20)]).archive()
+    revised = queried(past.site, "FROM hours ORDER BY ALL")
+    path.write_bytes(stale)
+    assert queried(past.site, "FROM hours ORDER BY ALL") == revised != before
+
+
+def test_retracted_windows_of_loaded_history_are_filled_in_so_that_their_span_can_be_archived(past):
+    lone = Lone(past, "n1", NOW, retractions=[Retraction(W + 5, W + 9, 1000, entry=2)]).commit(
+        [block(NOW - 1)]
+    )
+    assert past.run(lone.replica.unfilled()) == [(W + 5, W + 9)]
+
+
 def test_a_replica_that_lags_takes_nothing_out_of_the_progress(past):
     Lone(past, "n1", NOW).commit([block(NOW - 1)]).archive()
     before = queried(past.site, HOURS)
@@ -83,11 +100,13 @@ def test_an_hour_keeps_its_row_while_late_data_or_a_load_waits_to_be_archived(pa
 def test_retracted_results_stay_out_of_sql_when_their_time_comes(past):
     """`n1` has the disk from before the retraction, and `n2` the one after."""
     Lone(past, "n1", NOW).commit(map(block, (W + 5, W + 6, W + SPAN + 5, NOW - 1))).archive()
+    stale = (past.store / "progress" / f"{past.cell}.json").read_bytes()
     retraction = Retraction(W + 5, NOW, 1000)
     lone = Lone(past, "n2", W + 2 * SPAN, retractions=[retraction])
     lone.commit(block(window, 1001) for window in (W + 5, W + SPAN)).archive()
     assert (windows(past), queried(past.site, HOURS), complete_until(past)) == ([W, W + 5], [], W + SPAN)
-    assert len({path.parent for path in past.store.rglob("*.manifest.json")}) == 1
+    (past.store / "progress" / f"{past.cell}.json").write_bytes(stale)
+    assert set(windows(past)) <= {W, W + 5}
     again = [block(window, 1001) for window in (NOW - 1, NOW)]
     Lone(past, "n2", NOW + 1, retractions=[retraction]).commit(again).archive()
     assert windows(past) == [W, W + 5, W + SPAN, NOW - 1]

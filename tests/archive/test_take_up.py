@@ -75,6 +75,18 @@ def test_an_estimate_that_was_made_in_ignorance_of_the_archive_is_revised_from_i
     assert queried(past.site, EVERYTHING) == past.archived and not lone.take_up.forks
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_archive_that_appears_only_after_the_windows_were_filled_is_taken_up(past, restarts):
+    away = past.store.rename(past.store.with_name("away"))
+    lone = Lone(past, "n2", past.now, restored=True).archive(1)
+    lone.commit([past.later[0], *(block(each.window, used=b"", shift=20) for each in past.later[1:-1])])
+    shutil.rmtree(past.store)
+    away.rename(past.store)
+    lone.archiver.start_over(0.0, (False,))
+    lone = (Lone(past, "n2", past.now, restored=True) if restarts else lone).archive(1)
+    assert [lone.value(each.window).used for each in past.later] == [each.used for each in past.later]
+
+
 def test_two_histories_that_each_have_more_are_both_kept_until_the_operator_chooses(past):
     own = block(past.missed, 99, OTHER, shift=20)
     lone = Lone(past, "n2", past.now).commit([own])

@@ -183,7 +183,7 @@ class ArchivingHost(Host):
             raise Damaged("the object is lost")
         return [objects[stub.pointer.generation].values[window] for window in windows]
 
-    async def spans_ahead(self, first, end):
+    async def spans_ahead(self, first, end, doubtful):
         return sorted({value.window // SPAN for value in await self.values_to_take(first, end)}, reverse=True)
 
     async def successor(self, span):

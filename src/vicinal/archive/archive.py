@@ -62,13 +62,16 @@ class Archive:
         folder = manifest.span_folder(cell, span, self.timing)
         return ArchivedSpan(self.copies, (self.site, cell), folder, generation, has_windows, self._index_of)
 
-    def generations(self, store: ObjectStore, cell: str, span: int) -> dict[Generation, bool]:
+    def generations(
+        self, store: ObjectStore, cell: str, span: int, retracted: bool = True
+    ) -> dict[Generation, bool]:
         """The generations that have a manifest, newest first, and whether each still has its windows."""
-        listed = store.list(manifest.span_folder(cell, span, self.timing)).items()
+        listed = store.list(manifest.span_folder(cell, span, self.timing))
         found = sorted(
             (parsed[0].number, parsed[1] == MANIFEST, changed_s, parsed[0])
-            for name, changed_s in listed
+            for name, changed_s in listed.items()
             if (parsed := parse_object(name)) and parsed[1] in (MANIFEST, HOURS_MANIFEST)
+            if retracted or f"{parsed[0]}.{manifest.RETRACTED}" not in listed
         )
         return dict(reversed({generation: has_windows for _, has_windows, _, generation in found}.items()))
 
@@ -187,7 +190,7 @@ class Archive:
     def delete(self, span: ArchivedSpan) -> None:
         """Deletes one generation, the manifests first."""
         for store in self.copies.stores:
-            for file in (MANIFEST, HOURS_MANIFEST, *span.manifest.files):
+            for file in (MANIFEST, HOURS_MANIFEST, *span.manifest.files, manifest.RETRACTED):
                 store.delete(span.name_of(file))
 
     def delete_before(self, cell: str, span: int) -> None:

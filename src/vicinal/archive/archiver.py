@@ -161,6 +161,7 @@ class Archiver:
         self._uploaded, self._unaudited, self._deleted_before = {}, None, 0
         self._republish, self.unsafe, self.failure = True, False, ""
         self._suspects |= self.damaged.keys()
+        self._take_up.look_again()
 
     def want(self, span: int) -> None:
         """Brings an evicted span's blocks back to the disk, since the protocol needs one."""
@@ -463,8 +464,16 @@ class Archiver:
             self._half_loaded.add(pointer.generation)
         await self._replica.scheduler.give_way()
         store = self._state.store
-        if not self._is_open(span) and (end <= self._latest().blocks or not store.has_blocks(span)):
+        is_due = end <= self._latest().blocks or not store.has_blocks(span) or self._is_extended(stub)
+        if is_due and not self._is_open(span):
             await self._state.read(store.evict(stub))
+
+    def _is_extended(self, stub: Stub) -> bool:
+        """Whether it adds loaded windows to an expired span, whose hours cannot be read without it."""
+        return (
+            self._has_expired(stub.span)
+            and self._state.store.pointers[stub.span].digest != stub.pointer.digest
+        )
 
     def _latest(self) -> Horizons:
         """A round can last minutes, so it asks again just before anything goes."""

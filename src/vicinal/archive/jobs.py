@@ -116,9 +116,11 @@ class CellJobs:
         evicted = (w for held in spans for w in held.span.serials(first, end) if not held.is_on_disk(w))
         return _page(filter(None, map(self.blocks.value, evicted)))
 
-    def spans_ahead(self, first: int, end: int) -> list[int]:
+    def spans_ahead(self, first: int, end: int, doubtful: Sequence[Interval]) -> list[int]:
         with suppress(Foreign):
-            return self._lineage.spans_ahead(self._stored_progress(), first, end)
+            if (listed := self._stored_progress()) == Progress([], []):
+                self.archive.claim()  # A bare mount point must not pass for an empty store.
+            return self._lineage.spans_ahead(listed, first, end, doubtful)
         return []
 
     def successor(self, span: int) -> Pointer | None:
@@ -146,6 +148,8 @@ class CellJobs:
         archive, lineage, stored = self.archive, self._lineage, self._stored_progress()
         own, listed = view.current, stored.current
         void = {span: lineage.void(span) for span in own | listed}
+        for generation in itertools.chain(*void.values()):
+            archive.copies.keep(generation.name_of(manifest.RETRACTED), b"\n")
 
         def is_void(span: int, number: int) -> bool:
             if void[span] and not number:
@@ -164,9 +168,6 @@ class CellJobs:
         document = CellProgress(archive.site, self.cell, archive.timing, dict(self.cells), merged)
         for store in archive.copies.stores:
             store.put(progress.name_of(self.cell), progress.encode(document, self.level))
-        for generation in itertools.chain(*void.values()):
-            if not lineage.standing(generation):
-                archive.delete(generation)
 
     def _stored_progress(self) -> Progress:
         """A floor among retracted windows was set by the wrong clocks, and is dropped."""

@@ -18,6 +18,7 @@ from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.take_up import Forked
 from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged, Unavailable
+from vicinal.core.intervals import Interval
 from vicinal.core.threads import ahead
 from vicinal.core.timing import FOREVER, SPAN
 from vicinal.replication.store import Value, split_ids
@@ -50,8 +51,12 @@ class Lineage:
                 generations += [found] * (self.standing(found) != found.manifest.serials)
         return generations
 
-    def spans_ahead(self, listed: Progress, first: int, end: int) -> list[int]:
+    def spans_ahead(self, listed: Progress, first: int, end: int, doubtful: Sequence[Interval]) -> list[int]:
         """The spans among these windows of which the archive may have more than the replica, newest first."""
+
+        def is_doubtful(span: int) -> bool:
+            return any(low < (span + 1) * SPAN and span * SPAN < high for low, high in doubtful)
+
         own, numbers, current = {}, {}, listed.current
         for held in self.blocks.held(0, FOREVER):
             own[held.span.number] = held.span
@@ -63,18 +68,21 @@ class Lineage:
 
         def is_ahead(span: int) -> bool:
             for found in self.archive.in_any_store(self.cell, span):
-                if span in own and found.generation.digest == own[span].digest:
+                if span in own and found.generation.digest == own[span].digest and not is_doubtful(span):
                     return False
                 with suppress(Damaged):
-                    return any(
-                        span not in own or s > own[span].serial(w) for w, s in self.standing(found).items()
-                    )
+                    serials = self.standing(found)
+                    if any(span not in own or s > own[span].serial(w) for w, s in serials.items()):
+                        return True
+                    return is_doubtful(span) and bool(serials and self._lacking(found, max(serials)))
             return False
 
         spans = [
             span
             for span in sorted(self.archive.spans(self.cell), reverse=True)
-            if first < (span + 1) * SPAN and span * SPAN < end and current.get(span) != numbers.get(span, -1)
+            if first < (span + 1) * SPAN
+            and span * SPAN < end
+            and (current.get(span) != numbers.get(span, -1) or is_doubtful(span))
         ]
         looks = ahead(partial(is_ahead, span) for span in spans)
         return [span for span, later in zip(spans, looks, strict=True) if later]
@@ -110,7 +118,7 @@ class Lineage:
         """The windows of which it has more than the replica, and whether its block may take their place."""
         span, lacking = found.manifest.span, {}
         serials, own = self.standing(found), self._serials(span)
-        theirs, ours = found.used() if found.has_windows else {}, self._used(span, first)
+        theirs, ours = found.used(first) if found.has_windows else {}, self._used(span, first)
         for part in found.manifest.parts:
             is_readable = self._knows(part.configuration)
             for window in (w for w in part.windows if w >= first and w in serials):

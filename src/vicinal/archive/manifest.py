@@ -21,6 +21,8 @@ MANIFEST, HOURS_MANIFEST = "manifest.json", "hours-only.json"
 SENSORS, CURVES, BLOCKS = "sensors.parquet", "curves.parquet", "blocks.parquet"
 SUMMARIES, DISTRICTS, HOURS = "summaries.parquet", "districts.parquet", "hours.parquet"
 RECORDS = "records"
+RETRACTED = "retracted"
+"""A file that only says that its generation has a retracted block."""
 WINDOW_FILES = (SENSORS, CURVES, BLOCKS, SUMMARIES, DISTRICTS)
 SCOPES = ("sensor", "district", "place")
 _OBJECT = re.compile(r"(\d{10,})-([0-9a-f]{16})-([0-9a-f]{12})\.(.+)")

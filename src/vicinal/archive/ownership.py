@@ -11,10 +11,9 @@ from vicinal.archive.copies import Copies
 from vicinal.archive.store import Folder, ObjectStore
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.site.files import write_atomic
+from vicinal.site.paths import SHARES
 
 OWNER = "site.json"
-SHARES = "shares"
-"""In a node's data folder: the archive's folders that it has seen mounted, a line for each."""
 
 
 class Foreign(InputError):

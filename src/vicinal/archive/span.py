@@ -126,9 +126,9 @@ class ArchivedSpan:
     def summaries(self, first: int, end: int) -> dict[int, bytes]:
         return {w: blocks.compressed(row[0]) for w, row in self._bytes(manifest.SUMMARIES, first, end)}
 
-    def used(self) -> dict[int, bytes]:
+    def used(self, first: int = 0) -> dict[int, bytes]:
         """Each block's `Value.used`."""
-        return {window: used for window, (used, _) in self._bytes(manifest.BLOCKS, 0, FOREVER)}
+        return {window: used for window, (used, _) in self._bytes(manifest.BLOCKS, first, FOREVER)}
 
     def is_half_loaded(self) -> bool:
         """Whether a load was stopped in the middle of the span, or owes it late readings."""

@@ -5,11 +5,12 @@ has looked, a replica proposes nothing for a window that the archive may have. I
 goes on, but not with windows that it knows its disk may have lost.
 """
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Protocol
 
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import VicinalError
+from vicinal.core.intervals import Interval
 from vicinal.core.timing import FOREVER, HOUR_S, SPAN, time_text
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import Value
@@ -20,8 +21,11 @@ class Forked(VicinalError):
 
 
 class TakeUpJobs(Protocol):
-    async def spans_ahead(self, first: int, end: int) -> list[int]:
-        """The spans among these windows of which the archive has later serials, newest first."""
+    async def spans_ahead(self, first: int, end: int, doubtful: Sequence[Interval]) -> list[int]:
+        """The spans among these windows of which the archive has later serials, newest first.
+
+        The `doubtful` windows may have been published twice, so there it compares each span's last block.
+        """
 
     async def values_to_take(self, first: int, end: int) -> list[Value]:
         """Of one span: the next few archived blocks that have all that the replica's have, and more.
@@ -41,6 +45,7 @@ class TakeUp:
         self._lost_before = FOREVER if is_blank else self._timing.window_at(restored_s)
         self._rebuilt_before = replica.services.rebuilt_before()
         self._unseen_before, self._failed = FOREVER, False
+        self._looks_again, self._loaded_window = False, self._state.newest_window
         self.forks: dict[int, str] = {}
         """The folder of each span that it can neither take up nor replace."""
         replica.proposer.held_before = self.held_before
@@ -49,7 +54,11 @@ class TakeUp:
     def is_due(self) -> bool:
         if (rebuilt_before := self._replica.services.rebuilt_before()) != self._rebuilt_before:
             self._rebuilt_before, self._unseen_before = rebuilt_before, FOREVER
-        return self._unseen_before > 0
+        return self._unseen_before > 0 or self._looks_again
+
+    def look_again(self) -> None:
+        """Call it when the stores may be others. That holds up no window until one is found ahead."""
+        self._looks_again = True
 
     def held_before(self) -> int:
         """The first window that the replica may propose for."""
@@ -69,16 +78,20 @@ class TakeUp:
         """Calls `take` for each span that is ahead. After a failure, it is still due."""
         if (now_s := self._now_s()) is None:
             return
-        end = min(self._timing.window_at(now_s), self._replica.config.end_window, self._unseen_before)
+        window_at, marks = self._timing.window_at, self._replica.services.marks
+        end = min(window_at(now_s), self._replica.config.end_window)
+        doubtful = [(window_at(marks.backed_up_s), window_at(marks.restored_s))] * (marks.backed_up_s > 0)
+        if self._loaded_window >= 0:
+            doubtful.append((self._loaded_window + 1, window_at(now_s - (monotonic_s() - self._booted_s))))
         try:
-            for span in await jobs.spans_ahead(self._replica.voting.floor(), end):
+            for span in await jobs.spans_ahead(self._replica.voting.floor(), end, doubtful):
                 self._unseen_before = (span + 1) * SPAN
                 self._lost_before = max(self._lost_before, self._unseen_before)
                 await take(span)
         except VicinalError:
             self._failed = True
             raise
-        self._unseen_before = 0
+        self._unseen_before, self._looks_again = 0, False
 
     async def take_values(self, jobs: TakeUpJobs, span: int) -> None:
         first, end = span * SPAN, (span + 1) * SPAN

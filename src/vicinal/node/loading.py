@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from vicinal.aio import Background
 from vicinal.core import levels
@@ -20,7 +20,10 @@ LANES = 4
 """Windows that are voted on at once, so that they share their syncs."""
 
 
-async def load(node: NodeContext, replica: Replica, request: Load) -> Loaded:
+async def load(
+    node: NodeContext, replica: Replica, request: Load, expires: Callable[[Replica, int], bool]
+) -> Loaded:
+    """`expires` is `Archiving.expires`."""
     levels.require(node.site.level, LEVEL, "`vicinal load`")
     state, config = replica.state, replica.config
     if (
@@ -30,10 +33,12 @@ async def load(node: NodeContext, replica: Replica, request: Load) -> Loaded:
         await replica.proposer.advance(last)  # Or the past would pass for the newest results.
     expired_s = node.now_s() - node.site.retention_days(node.now_s()) * DAY_S
     first_kept = max(config.timing.window_at(max(expired_s, 0)), replica.voting.floor())
-    extends = node.site.level >= EXTENSION_LEVEL and bool(node.site.archive)
     by_window, outcomes = defaultdict(list), {}
     for at, value in enumerate(request.values):
         by_window[value.window].append(at)
+
+    def extends(span: int) -> bool:
+        return node.site.level >= EXTENSION_LEVEL and expires(replica, span)
 
     async def lane(windows: Iterator[list[int]]) -> None:
         for places in windows:
@@ -60,15 +65,15 @@ async def _published(state: DurableState, first: int, end: int) -> int:
     return total
 
 
-async def _has_expired(state: DurableState, window: int, extends: bool) -> bool:
+async def _has_expired(state: DurableState, window: int, extends: Callable[[int], bool]) -> bool:
     """Whether the archive has summed the hours around the window for good."""
     if not ((pointer := state.store.pointers.get(window // SPAN)) and pointer.expired):
         return False
     stub = await state.read(state.store.stub(window // SPAN))
-    return not (extends and stub) or min(stub.serials) <= window <= max(stub.serials)
+    return not stub or min(stub.serials) <= window <= max(stub.serials) or not extends(stub.span)
 
 
-async def _offer(replica: Replica, value: Value, first_kept: int, extends: bool) -> Outcome:
+async def _offer(replica: Replica, value: Value, first_kept: int, extends: Callable[[int], bool]) -> Outcome:
     """A block goes only into an empty window, or onto the loaded block that it revises."""
     state, window = replica.state, value.window
     serial = await state.serial(window)

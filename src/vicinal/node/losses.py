@@ -15,6 +15,7 @@ from vicinal.replication.recovery.loss import LossFinder
 from vicinal.site.site import Site
 from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.restoration import (
+    backed_up_s,
     blank_s,
     keep_shown,
     mark_blank,
@@ -38,7 +39,13 @@ class LossRecords:
         files, move = CellFiles(self._data_dir, cell), self._site.newest.pool.moves.get(cell)
         if move and move.second:
             self._rebuilt[cell] = set(move.heirs)
-        return DiskMarks(blank_s(files), read_shown(files), restored_s(self._data_dir), read_token(files))
+        return DiskMarks(
+            blank_s(files),
+            read_shown(files),
+            restored_s(self._data_dir),
+            read_token(files),
+            backed_up_s(self._data_dir),
+        )
 
     async def run(self) -> None:
         for turn in itertools.count():

@@ -257,7 +257,7 @@ class Node:
     async def _load(self, request: Load) -> Loaded:
         if request.cell not in self._cells:
             raise Unavailable(f"{self._name} does not hold cell {request.cell}")
-        return await load(self._context, self._cells[request.cell].awake(), request)
+        return await load(self._context, self._cells[request.cell].awake(), request, self._archiving.expires)
 
     def _committed(self, cell: str, value: Value) -> None:
         self._member.epochs.note_window(value.window)

@@ -124,6 +124,8 @@ class DiskMarks:
     restored_s: float = 0.0
     """When the node's files were restored from a backup, if they were."""
     token: StopToken | None = None
+    backed_up_s: float = 0.0
+    """When the backup was taken from which they were restored."""
 
 
 @dataclass(frozen=True)

@@ -26,7 +26,7 @@ class Contents:
         """`cells` has the windows of those that the site's folder knows. The archive may know later ones."""
         self.archive, self.cells = archive, dict(cells)
         self._found: dict[str, Progress | None] = {}
-        self._generations: dict[CellSpan, tuple[manifest.Generation, bool]] = {}
+        self._generations: dict[CellSpan, tuple[manifest.Generation, bool] | None] = {}
         while unread := sorted(self.cells.keys() - self._found.keys()):
             reads = (partial(archive.progress, cell) for cell in unread)
             for cell, found in zip(unread, ahead(reads), strict=True):
@@ -68,17 +68,24 @@ class Contents:
             self._unfinished[cell] = [(0, found.deleted_before), *waiting.ranges]
         return not any(low < end and first < high for low, high in self._unfinished[cell])
 
-    def open(self, place: CellSpan) -> ArchivedSpan:
-        """The generation that the progress names, or else a later one. All of a query's scans agree."""
+    def open(self, place: CellSpan) -> ArchivedSpan | None:
+        """The newest generation, which is not before the one that the progress names. All scans agree.
+
+        None if that one has since been retracted, and there is no other yet.
+        """
         number = self._current[place.cell][place.span]
 
-        def current(store: ObjectStore) -> tuple[manifest.Generation, bool]:
-            listed = self.archive.generations(store, place.cell, place.span).items()
-            for found in sorted(listed, key=lambda each: each[0].number != number):
+        def newest(store: ObjectStore) -> tuple[manifest.Generation, bool] | None:
+            generations = partial(self.archive.generations, store, place.cell, place.span)
+            for found in generations(retracted=False).items():
                 if found[0].number >= number:
                     return found
+            if any(number in (0, each.number) for each in generations()):
+                return None
             folder = manifest.span_folder(place.cell, place.span, self.archive.timing)
             raise Damaged(f"{store.url} has lost the manifest in {folder}")
 
-        found = self._generations.get(place) or self.archive.copies.read(current)
-        return self.archive.open(place.cell, place.span, *self._generations.setdefault(place, found))
+        if place not in self._generations:
+            self._generations.setdefault(place, self.archive.copies.read(newest))
+        found = self._generations[place]
+        return self.archive.open(place.cell, place.span, *found) if found else None

@@ -31,7 +31,9 @@ def scan_windows(contents: Contents, wanted: Wanted) -> Iterator[pa.Table]:
     def jobs_of(place: CellSpan) -> list[Job]:
         span = contents.open(place)
         return (
-            [*_stored(span, manifest.DISTRICTS, wanted), *_sensors(span, wanted)] if span.has_windows else []
+            [*_stored(span, manifest.DISTRICTS, wanted), *_sensors(span, wanted)]
+            if span and span.has_windows
+            else []
         )
 
     places = wanted.among(
@@ -56,7 +58,7 @@ def scan_hours(contents: Contents, wanted: Wanted) -> Iterator[pa.Table]:
     def stored(place: CellSpan) -> list[Job]:
         span = contents.open(place)
         for hour_s in hours_of(place):
-            if hour_s not in range(*span.manifest.hours_s):
+            if not span or hour_s not in range(*span.manifest.hours_s):
                 first, end = windows_of(timing, (hour_s, hour_s + HOUR_S))
                 recut = any(first < each < end for each in recuts)
                 if all(
@@ -64,10 +66,11 @@ def scan_hours(contents: Contents, wanted: Wanted) -> Iterator[pa.Table]:
                     for cell in (contents.cells if recut else [place.cell])
                 ):
                     sharing[hour_s, "" if recut else place.cell].append(place)
-        return _stored(span, manifest.HOURS, wanted)
+        return _stored(span, manifest.HOURS, wanted) if span else []
 
     def summed(hour_s: int, places: list[CellSpan]) -> Iterator[pa.Table]:
-        spans = list(map(contents.open, sorted(places)))
+        if len(spans := list(filter(None, map(contents.open, sorted(places))))) < len(places):
+            return
         for scope in filter(lambda each: wanted.admits({"scope": each}), manifest.SCOPES):
             files = ahead(partial(span.all_tallies, scope) for span in spans)
             sources = [hours.Source(file, span.indexes) for file, span in zip(files, spans, strict=True)]

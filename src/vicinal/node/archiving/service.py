@@ -113,6 +113,15 @@ class Archiving:
         if archiver := self._archivers.get(cell):
             archiver.suspect(window // SPAN)
 
+    def expires(self, replica: Replica, span: int) -> bool:
+        """Whether the span's windows are due for deletion. Raises `Unavailable` while that must wait."""
+        if not self._site.keeping(self._node.now_s()).archive:
+            return False
+        horizons, archiver = self._horizons(replica), self._archivers.get(replica.config.cell)
+        if not (horizons and horizons.sure and archiver) or any(self._watch.failures) or archiver.failure:
+            raise Unavailable("the archive has only the hours of that time, and cannot add to them just now")
+        return (span + 1) * SPAN <= horizons.windows and not archiver.unsafe
+
     def complete_before(self) -> dict[str, int]:
         """By cell, the first window that the archive still waits for."""
         reached = ((cell, each.progress) for cell, each in self._archivers.items())

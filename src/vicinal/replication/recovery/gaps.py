@@ -27,13 +27,16 @@ async def missing_windows(
     """The windows that are to be filled in, span by span from the newest.
 
     The first plan's history begins when the site first ran, and a later plan's where it applies. A span
-    whose windows have expired is left as it is, since its hours could not be summed again.
+    whose windows have expired is left as it is, since its hours could not be summed again. Loaded
+    history from before the site ran is filled in only where it was retracted.
     """
     extent = await state.read(state.store.extent())
     started = config.timing.window_at(clock.timeline.start_s or 0)
     oldest = config.first_window or max(started, extent[0] if extent else present)
     spans = await state.read(state.store.spans())
-    for first, end in reversed(among.between(max(oldest, present - config.lateness_windows), present).ranges):
+    retracted = Windows.of((each.first, each.end) for each in clock.timeline.retractions if each.entry)
+    owed = retracted.between(extent[0] if extent else oldest, oldest).and_from(oldest)
+    for first, end in reversed((among & owed).between(present - config.lateness_windows, present).ranges):
         for span in range((end - 1) // SPAN, first // SPAN - 1, -1):
             pointer = state.store.pointers.get(span)
             if spans.get(span, (0, 0))[0] < SPAN and not (pointer and pointer.expired):

@@ -33,6 +33,7 @@ from vicinal.storage.maintenance.copying import (
     drop_log,
     finish_copy,
     no_progress,
+    salvage,
     sha256_of,
 )
 from vicinal.storage.maintenance.manifest import (
@@ -79,6 +80,7 @@ def back_up(
         site.extend(site.unread())
         keep_configurations(site.configurations, draft)
         copy_started(data_dir, draft)
+        salvage(data_dir / paths.SHARES, draft / paths.SHARES)
         write_floor(draft, read_floor(data_dir))
         if site.level >= RECORDS_LEVEL:
             records = filter(Path.is_file, [*draft.iterdir(), *(draft / paths.LEARNED).rglob("*")])
