@@ -14,7 +14,7 @@ def test_a_rebuilt_cell_has_every_report_that_was_sent_again_and_no_read_goes_ba
 @pytest.mark.parametrize("name", rebuilds.MUTANTS)
 def test_the_removal_of_a_rule_is_caught(name):
     with rebuilds.MUTANTS[name]():
-        assert any("went back" in str(rebuilds.run(seed).violations) for seed in range(3))
+        assert all("went back" in str(rebuilds.run(seed).violations) for seed in range(3))
 
 
 def test_two_lost_nodes_that_are_started_together_publish_nothing_unless_they_are_most_of_the_registrars():
