@@ -80,3 +80,18 @@ Of about ten million results in each run, none lacked a reading, counted one twi
 while the nodes were starved. So at this size overload loses nothing and does not sustain itself. That is evidence for the large runs, and no proof.
 
 The 10,945 are the sensors of the dead gateways. A revision adds readings and never asks the estimator, so they stay unknown.
+
+### From outside
+
+`verification.blackbox.overload` asks the same of a small site, with the outside checks. Three nodes run for only a share of each 0.2 s, for three
+minutes. Six of the 60 gateways are real. The others forget each report once it is acknowledged, so no resend can mend a loss, and each has an
+hour of backlog. Each row is one run, at b3ddfde4.
+
+| Share of the time | Worst wait | Most `overloaded` of 3,000 sensors: first, last | Backlog acknowledged, after the load was lifted | Acknowledged reports lost |
+|---|---|---|---|---|
+| 2% | 141 s | 2,900; 250 | 3.5 s | 0 of 20,149 |
+| 4%, with a node killed halfway and started on an empty disk | 71 s | 2,350; 250 | 5.0 s | 0 of 20,139 |
+
+Every reading of the real gateways counted, none twice, and no version went back. The first window to close after the overload was read within a second. The 250 had
+no gateway at the time, and 355826c1 has since had such windows estimated. The first run ended as `INCOMPLETE` only because the checker
+still expected a backup. The large runs remain unproved.

@@ -95,3 +95,22 @@ A model tester tightened these in 3ebe6a03 and 4f56df72.
 | `tests/alerts/test_live.py` | When the node that it killed had sent nothing | It kills the node whose log has the most openings, once all three have the receipts. It passed ten times of ten on busy cores |
 | The outside check of an alert's deadline | An alert that was withdrawn or replaced in the middle of a spell | One must be open at the deadline, unless it cleared after the spell |
 | The outside check's verdict | A promise that had no case | Such a run is `INCOMPLETE`, and exits 1 |
+
+## Since 4dece0a
+
+A model read every change that others made to existing tests, checkers and simulations from 4dece0a to ce08a931. Those not listed only follow a
+name or a signature, add a case, or take out an excuse or an expected failure. The reader's [own changes](eased-checks.md) had no second reader.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 0c14323e | An open alert may be missing from a district that the answer calls `incomplete`. Schedule 3191 loses its expected failure | **Weaker.** It passes by that excuse, and nothing checks when or for how long an answer may say so. Reported |
+| 24038b5e | The test of a hand-over first publishes four windows in place of one | **Weaker.** The old form fails in its stand-in, which forbids a request to a former replica. The new one no longer tries a hand-over during a start. Reported |
+| 46e13a5d | Two expected failures now assert the opposite: old results get 503, and fences stay, while a third node is down | They pin limits that the guarantees state. **Nothing was fixed** |
+| 56f8e2c9, 109485dd and others | Limits on widths rise, for one dark gateway's PM2.5 from 1.8 to 330. Five tests allow room for a source | **Looser about sharpness,** as the price of bounds that hold. Most keep their old limit on the likely range. Reported |
+| 809b0548 | The story `stay` swaps seed 18003 for another | That seed still passes, and the reader put it back |
+| ae2d40cf | The live upgrade starts from level 2 | The simulation runs both levels, but no live test of a roll starts from level 1 any more |
+| 355826c1 | A version may rise from unknown to estimated with no new reading | The rule changed on purpose. It excuses any unknown result, and not only an `overloaded` one. The way back is still refused |
+| eafe4cc3 | A test of the start read expects `apply` to fail on its move | As strict about the confirmation that it is for. Its nodes run no replicas |
+| | Chaos runs the default stamps, and excuses no gateway in `clocks-jump`. The roll has its short lead-in again. Reads wait for no worker. A revocation holds at once | Stricter |
+| | A rebuilt cell must serve the archive's revision; `load` must fill an evicted hour; both withdrawals are told; a partial day may be over its limit | As strict, by new rules |
+| | Chaos compares and resends reports without their parts, where the level lacks them | As strict about results. Two reports that differ only in parts share their first times |
