@@ -6,5 +6,5 @@
 - **Cause:** The two were merged apart.
 - **Fix:** They count as one setting.
 - **Cost:** None.
-- **Test:** `tests/admin/test_merging.py::test_one_copys_durable_is_not_merged_with_anothers_store`.
+- **Test:** `tests/admin/test_merging.py::test_edits_that_assume_different_stores_are_not_merged`.
 - **Script:** `merge-makes-another-store-durable.py`.

@@ -102,14 +102,17 @@ def test_a_folder_from_an_earlier_release_keeps_more_at_once_and_guesses_nothing
     assert operator.node().shared.retention_days is operator.node().shared.archive.window_days is None
 
 
-def test_one_copys_durable_is_not_merged_with_anothers_store(tmp_path):
+@pytest.mark.parametrize(
+    ("first", "second"), [({"durable": True}, {"url": "s3://b"}), ({"url": None}, {"mirror_url": "s3://b"})]
+)
+def test_edits_that_assume_different_stores_are_not_merged(tmp_path, first, second):
     operator = Operator(tmp_path, **KEPT)
     for folder in (operator.first, operator.second):
         operator.apply(folder)
-    edit(operator.first, durable=True)
+    edit(operator.first, **first)
     operator.apply(operator.first)
-    edit(operator.second, url="s3://b")
-    with pytest.raises(InputError, match="url or durable"):
+    edit(operator.second, **second)
+    with pytest.raises(InputError, match="url"):
         operator.apply(operator.second)
 
 

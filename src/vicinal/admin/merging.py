@@ -30,8 +30,9 @@ NOTED_FROM_LEVEL = 3
 """Earlier releases kept no note."""
 _MAGIC = b"VICIAPPL"
 _PLAIN = ("lateness_days", "retention_days", "simulated")
+_STORE = "url or durable"
 _OF_ARCHIVE = {
-    "url or durable": ("url", "endpoint", "region", "durable"),
+    _STORE: ("url", "endpoint", "region", "durable"),
     "mirror_url": ("mirror_url", "mirror_endpoint", "mirror_region"),
     **{name: (name,) for name in ("quiet_s", "hot_days", "window_days", "time_zone")},
 }
@@ -75,6 +76,8 @@ def merged(site: Site, files: SharedSettings) -> Merged:
                 disputed.append(name)
         elif not may_be_own and (changed_since or (not base and name in deleting_periods(files))):
             disputed.append(name)
+    if files.archive and not in_force.archive and _STORE in outdated:
+        disputed += (name for name in _OF_ARCHIVE if ours[name] != before[name] and name not in disputed)
     if disputed:
         raise InputError(
             f"nothing is changed, since the files in {site.path} may be older than the last change of "
