@@ -13,7 +13,7 @@ storage:
   # It must honour fsync, and bind with WaitForFirstConsumer. Empty is the cluster's default.
   className: ""
 
-# A Secret holds 1 MiB, which is about 15,000 sensors. For more, move bundle/plans to a volume that all
+# The Secret takes 700 kB, or about 15,000 sensors. For more, move bundle/plans to a volume that all
 # nodes can read, and give its source here, such as {persistentVolumeClaim: {claimName: plans}}.
 plansVolume: {}
 

@@ -1,4 +1,4 @@
-# If the heir dies just after a handover, the cell's history cannot be read (open)
+# If the heir dies just after a handover, the cell's history cannot be read (open at level 1)
 
 - **Found by:** A model tester, on 0.3.2.
 - **How it showed:** The heir was killed as `apply --hand-over` returned. The other two replicas had never been restarted,
@@ -9,5 +9,6 @@
 - **Fix:** **Open.** `level.pml` finds no violation if a replica that had caught up stays trusted (2 ballots, any number
   of restarts, 2.8 million states). That was not built. The boot also opens the store again, which may repair damage and
   so forget votes, and the model has no such step. A fix must keep the store open, or know that nothing was repaired.
-- **Test:** The expected failure in `tests/replication/test_reassignment.py`
+- **Since then:** From level 2 a hand-over is a move, and the replicas that stay run on. Level 1 keeps the fault.
+- **Test:** `tests/replication/test_reassignment.py`, for the move
 - **Script:** `hand-over-hides-history.py`
