@@ -113,7 +113,7 @@ def test_a_district_with_no_sound_sensor_of_a_kind_is_dark_until_they_recover(fa
     assert town.run(8, calm)[-1] and town.story(("dark", "mill")) == ["opened", "cleared"]
 
 
-@pytest.mark.parametrize("calm", [4, 10])
+@pytest.mark.parametrize("calm", [2, 4, 10])
 @pytest.mark.parametrize("within_m", [150, 1000])
 def test_sensors_that_fail_to_zero_in_a_small_fire_hold_its_alert(calm, within_m):
     town = Borough(SMOKE, seed=1)
@@ -124,6 +124,31 @@ def test_sensors_that_fail_to_zero_in_a_small_fire_hold_its_alert(calm, within_m
     town.run(1, np.where(failed, fire / 10, fire))  # They fail just after a window's start.
     assert not any(town.run(30, fire, lambda values: values * ~failed))
     assert "opened" in town.story() and "cleared" not in town.story()
+
+
+def test_sensors_whose_clean_air_is_zero_let_an_alert_clear():
+    town = Borough(SMOKE)
+    usual = np.random.default_rng(0).choice([0, 3, 3, 4, 5], len(town.mill))
+    town.run(8, 3)
+    rise(town, 12, 3, 300)
+    assert town.run(30, 3, lambda values: usual + 0 * values)[-1] and not town.suspect.any()
+    assert town.story()[-1] == "cleared"
+
+
+def test_thermometers_that_cool_to_zero_with_the_town_are_believed():
+    town = Borough(replace(SMOKE, kind="temperature", threshold=35))
+    for level in (6, 4, 2, 0, 0, 0):
+        town.run(1, level + 2 * ~town.mill, lambda values, level=level: level + 2 * ~town.mill + 0 * values)
+    assert not town.suspect.any()
+
+
+def test_dead_sensors_do_not_outvote_the_sound_ones_of_their_district():
+    town = Borough(SMOKE)
+    dead = town.mill & (town.mill.cumsum() % 5 < 3)
+    town.run(8, 30)
+    for level in [30] * 4 + [*np.linspace(30, 1.5 * SMOKE.threshold, 8)] + [1.5 * SMOKE.threshold] * 20:
+        town.run(1, level, lambda values: values * ~dead)
+    assert town.suspect[dead].all() and town.story()[-1] == "opened"
 
 
 def test_air_that_cleans_to_zero_everywhere_is_believed():

@@ -6,11 +6,13 @@ The buddy check would take a minute over them, or never tell them from clean air
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.screening.buddy import DEAD, GROSS, BuddyCheck
+from vicinal.screening.buddy import DEAD, GROSS, QUORUM, BuddyCheck
 from vicinal.screening.doubts import WHOLE_MIN
 
 FALL = 2.0
 """In margins. One is enough for several sensors of a gateway at once."""
+COMMON = 0.1
+"""The share of a network from which a reading of just nothing is ordinary."""
 
 
 def dropped_out(check: BuddyCheck, gateway: Ints, values: Floats, before: Floats, failed: Bools) -> Bools:
@@ -31,8 +33,24 @@ def dropped_out(check: BuddyCheck, gateway: Ints, values: Floats, before: Floats
     found[at] = fallen | failed[at] | exact & (in_gateway(exact & fallen) > 0) & (fall > 0)
     if not found.any():
         return found
-    others = values[(values == values) & ~found]
-    usual = np.median(others, keepdims=True) if len(others) else np.full(1, np.nan)
-    # Clean air may read nearly nothing, so that is a fault only in a network that reads well above it.
-    found[at] &= np.where(exact, ~check.reads_dead(usual), check.compared(usual) - x > check.margin)
+    if not len(others := np.flatnonzero((values == values) & ~found)):
+        found[at] &= exact
+        return found
+    usual = np.median(values[others], keepdims=True)
+    # Clean air may read nearly nothing, but just nothing only where other sensors do so too.
+    is_common = check.reads_dead(usual) & (np.isin(values[others], DEAD).mean() >= COMMON)
+    found[at] &= np.where(exact, ~is_common, check.compared(usual) - x > check.margin)
+    if (left := found[at]).any() and len(others) >= QUORUM:
+        found[at[left]] = ~_fell_with_the_air(check, at[left], others, values, before, fall[left])
     return found
+
+
+def _fell_with_the_air(
+    check: BuddyCheck, sensors: Ints, others: Ints, values: Floats, before: Floats, fall: Floats
+) -> Bools:
+    """Whether the nearest of the `others` have made half of each one's fall, and some to about its value."""
+    near = check.neighbours.among(sensors, others)
+    now = check.compared(values[near])
+    theirs = np.median(np.nan_to_num(np.abs(check.compared(before[near]) - now)), axis=1) / check.margin
+    apart = np.quantile(np.abs(now - check.compared(values[sensors, None])), 0.25, axis=1) / check.margin
+    return np.asarray((apart <= 1) & (2 * theirs >= np.fmax(fall, 1)))

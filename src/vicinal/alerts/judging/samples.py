@@ -19,6 +19,7 @@ from vicinal.core.spread import KNOT_Z
 from vicinal.results import rollup
 from vicinal.results.block import Cause, Heard, Summary, View
 from vicinal.results.derived import measured
+from vicinal.screening.buddy import DEAD
 
 HEARD_SHARE_MIN = 0.75
 """Of a row's sensors. With fewer, their mean can warn, but decides nothing."""
@@ -261,6 +262,8 @@ def _suspects(
     read = np.select([fresh, slow], [read, last_read], np.nan)
     pull = linear(read, leq) - linear(np.where(np.isnan(estimate), mean[at], estimate), leq)
     pull = (np.nan_to_num(pull)[:, None] * rollup.SIDES).clip(0)
+    # A dead value shows no change of the air, and outvotes no sound sensor.
+    fresh &= (suspects.cause[ours] != Cause.SENTINEL.value) & ~np.isin(suspects.read[ours], DEAD)
     return at, layout.city.names(sensor), np.column_stack([pull, pull * fresh[:, None], fresh])
 
 
