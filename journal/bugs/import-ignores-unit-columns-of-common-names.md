@@ -7,3 +7,5 @@
 - **Cost:** None.
 - **Test:** `tests/recording/test_quantities.py::test_a_unit_is_found_under_any_usual_heading`.
 - **Script:** `import-ignores-unit-columns-of-common-names.py`.
+- **Then:** A model tester showed that another column's unit was taken. One that is named after another column is now that one's,
+  and a numbered copy counts only where units follow their values.

@@ -8,3 +8,4 @@
 - **Cost:** None.
 - **Test:** `tests/admin/test_scheduling.py::test_a_mute_that_was_made_under_a_wrong_time_moves_with_the_accepted_step`, and
   the test after it.
+- **Then:** A model tester showed that a step forward lengthened a mute's true `--until`. Only a step back now moves one.

@@ -8,3 +8,5 @@
   the reading and is named.
 - **Cost:** None.
 - **Test:** `tests/gateway/test_statements.py::test_the_time_of_sending_does_not_date_an_older_value`.
+- **Then:** A model tester showed that `last_cleaning` lost a sound reading, and that a time under `values` or with no zone was
+  missed. Only whole names of a stamp or a measurement count now, in those places too.

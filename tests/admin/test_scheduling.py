@@ -104,7 +104,8 @@ def test_a_mute_that_was_made_under_a_wrong_time_moves_with_the_accepted_step(si
     wrong = Mute("sensor", "s1", "broken", wrong_s - 60, wrong_s + 7200)
     muted = decide(site, wrong_s // 10, wrong_s - 60, mutes=(right, wrong))
     header = header_of(muted, TimeEntry(NOW_S, step_s), misdated_from_s=wrong_s - 600)
-    assert header.settings.mutes == (right, replace(wrong, start_s=NOW_S - 60, end_s=NOW_S + 7200))
+    moved = replace(wrong, start_s=NOW_S - 60, end_s=NOW_S + 7200)
+    assert header.settings.mutes == (right, moved if step_s < 0 else wrong)
     checked_header(
         pack_configuration(header, Contents(), Authority.load(site.path).sign), muted.newest, site.path
     )

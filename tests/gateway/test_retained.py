@@ -102,14 +102,16 @@ def test_the_brokers_queue_outlasts_a_change_of_the_topic_and_a_new_disk(tmp_pat
     async def story(broker):
         async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/old") as core:
             await until(lambda: send(broker, "old", 0) or core.counters["readings"])
+        async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/typo") as core:
+            await until(lambda: broker.publish("typo", "no reading") or core.counters["bad_messages"] > 3)
         for second in range(100, 160):  # More than the broker has in flight.
             send(broker, "old", second)
         async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/new") as core:
-            await until(lambda: core.counters["readings"] == 60)
+            await until(lambda: send(broker, "new", 1) or core.counters["readings"] == 61)
             await until(lambda: b"old" not in (core.spool.data_dir / "session").read_bytes())
             send(broker, "old", 2)
             await until(lambda: broker.publish("new", "the last") or core.counters["bad_messages"])
-            assert core.counters["readings"] == 60
+            assert core.counters["readings"] == 61
         shutil.rmtree(core.spool.data_dir)
         send(broker, "new", 3)
         async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/new") as core:

@@ -195,6 +195,7 @@ def test_a_time_under_a_usual_name_dates_the_reading(receiver, stamp):
         {"meta": {"observedAt": "2027-01-15T07:50:00Z"}},
         {"date": "15/01/2027", "hour": "07:50"},
         {"x": NOW - 600},
+        {"DateObserved": "2027-01-15", "HourObserved": 0},
         {"timestamp": "202701150750"},
         {"timestamp": 12 * 86_400_000},
         {"observed": "Fri, 15 Jan 2027 07:50:00 GMT"},
@@ -365,3 +366,19 @@ def test_a_label_is_heeded_whatever_the_number_is_called(receiver, path, label, 
 def test_what_a_message_says_of_other_things_spoils_no_value(receiver, path, values):
     found = read(receiver(format="json", fields={path: "pm25"}), {"id": "pier:dust"} | values)
     assert found == ([("pier:dust", "pm25", 0, 8)], "")
+
+
+@pytest.mark.parametrize(
+    ("key", "time", "counts"),
+    [
+        *(
+            (key, NOW - 9000, True)
+            for key in ("last_cleaning", "max_time", "recording_since", "previous_reading_at")
+        ),
+        ("time", NOW - 9000, False),
+        ("measured_at", "2027-01-12T08:00:00", False),
+    ],
+)
+def test_only_the_time_of_its_measurement_casts_doubt_on_a_dated_value(receiver, key, time, counts):
+    document = {"id": "pier:dust", "time": NOW, "data": {"pm25": 8, key: time}}
+    assert bool(read(receiver(format="json", values="data"), document)[0]) == counts

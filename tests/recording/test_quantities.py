@@ -5,6 +5,7 @@ import pytest
 
 from tests.recording.test_importer import run
 from vicinal.core.errors import InputError
+from vicinal.core.headings import unit_column
 
 
 def table(column, cells):
@@ -88,7 +89,7 @@ def test_a_quantity_may_be_written_out_or_have_its_unit(tmp_path, column, cells)
         ("ozone", "ozone", "o3_unit", "ppb", 20),
         ("ozone", "Value", "ReportingUnits", "PPB", 20),
         ("ozone", "Value", "UnitName", "ppb", 20),
-        ("ozone", "o3", "unit.1", "ppb", 20),
+        ("no2", "corrected", "no2,no2_unit", "21,ppb", 10),
         ("ozone", "O3_parts_per_billion", "note", "", 20),
         ("ozone", "ozone", "no2_unit", "ppb", 10),
         ("temperature", "Temperature_(deg._C)", "note", "", 10),
@@ -100,3 +101,8 @@ def test_a_quantity_may_be_written_out_or_have_its_unit(tmp_path, column, cells)
 def test_a_unit_is_found_under_any_usual_heading(tmp_path, kind, heading, column, cell, wanted):
     run(tmp_path, {"a.csv": table(column, {0: cell}).replace("Value", heading)}, f"--{kind} {heading}")
     assert values(tmp_path)[0][1] == pytest.approx(wanted, abs=0.1)
+
+
+@pytest.mark.parametrize(("names", "wanted"), [("lon no2 unit o3 unit.1", 4), ("lon unit o3 unit.1 no2", 1)])
+def test_repeated_columns_of_units_go_with_their_own_values(names, wanted):
+    assert unit_column(names.split(), "o3", kind="ozone").position == wanted

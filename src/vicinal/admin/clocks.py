@@ -131,10 +131,10 @@ def _windows(site: Site, step: Step, options: AcceptOptions) -> range | None:
 def header_of(site: Site, entry: TimeEntry, misdated_from_s: float = 0.0) -> Header:
     """The header of the edit, dated by the earlier of the two times so that it holds up no later change.
 
-    A mute that was made under the wrong time moves with the step, and so keeps its length.
+    A mute that was made under the wrong time moves with a step back. None ever ends later for a step.
     """
     header = empty_edit(site, min(entry.at_s, entry.at_s - entry.step_s))
-    if settings := header.settings:
+    if (settings := header.settings) and entry.step_s < 0:
         moved = (
             replace(each, start_s=each.start_s + entry.step_s, end_s=each.end_s + entry.step_s)
             if misdated_from_s <= each.start_s <= entry.at_s - entry.step_s

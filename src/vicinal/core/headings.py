@@ -169,7 +169,20 @@ def unit_column(
         # A number may only tell apart headings that were the same, as in pandas' `unit.1`.
         rest = "".join(word for word in subject if word not in own | LABELS)
         of_kind = bool(kind and _QUANTITY.fullmatch(rest)) and not is_other_quantity(kind, rest)
-        if not rest or of_kind or re.search(rf"\.{rest}$", name if rest.isdecimal() else ""):
+        of_kind &= not any("".join(words_of(each)) == rest for each in names if each != values)
+        if (
+            not rest
+            or of_kind
+            or (rest.isdecimal() and _follows_values(names, name.removesuffix(f".{rest}")))
+        ):
             order = own.isdisjoint(subject + words_of(name)), not of_kind, (at - start) % len(names)
             found.append((order, UnitColumn(at, LABELS.isdisjoint(subject))))
     return min(found)[1] if found else None
+
+
+def _follows_values(names: Sequence[str], first: str) -> bool:
+    """Whether the first of several columns of units has its values before it, and so do the others."""
+    if f"{first}.1" not in names or first not in names[1:]:
+        return False
+    before = names[names.index(first) - 1]
+    return is_value_name(before) or any(stands_for(kind, before) for kind in KIND_NAMES)

@@ -271,19 +271,19 @@ class MappedParser:
             return self._by_own_times(entry._replace(stamp=stamps_s.pop()), came_s)
         else:
             due_s, slack_s = came_s, ARRIVAL_SLACK_S
-        others = (keys for keys, each in times.items() if not unread.agrees(each, due_s or 0, slack_s))
+        others = (
+            keys for keys, each in times.items() if not unread.agrees(keys[-1], each, due_s or 0, slack_s)
+        )
         return entry._replace(other_time=path_of(next(others, ())))
 
     def _by_own_times(self, entry: _Entry, came_s: float) -> _Entry:
         """The stamp may be that of the sending, if a value has an earlier time of its own."""
         fields = filter(None, (find(entry.values, path) for path in self._fields))
-        objects = {(*entry.keys, *keys[:-1]) for keys, _ in fields if len(keys) > 1}
-        near = {
-            k: each for k, each in entry.leaves.items() if k[:-1] in objects or unread.says_measured(k[-1])
-        }
+        objects = {entry.keys, *((*entry.keys, *keys[:-1]) for keys, _ in fields)} - {()}
+        near = {k: each for k, each in entry.leaves.items() if unread.says_measured(k[-1], k[:-1] in objects)}
         sent_s = (time_in(entry.stamp) or 0) - max(self._period_s, NETWORK_SLACK_S)
         for keys, each in unread.times_in(near, came_s).items():
-            if (time_in(each) or sent_s) < sent_s and not self._dates_other_values(entry, keys):
+            if unread.latest_time(each) < sent_s and not self._dates_other_values(entry, keys):
                 return entry._replace(other_time=path_of(keys))
         return entry
 

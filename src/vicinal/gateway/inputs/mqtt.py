@@ -99,7 +99,7 @@ class Subscriber:
         self._broker = broker = broker_of(settings, core.gateway)
         self._receiver, self._notices, self._loop = receiver, core.notices, asyncio.get_running_loop()
         self._settings, self._tasks = settings, tasks
-        self._former, self._drained = former, asyncio.Event()
+        self._former, self._drained, self._heard = former, asyncio.Event(), asyncio.Event()
         may_lack_time = settings.format == "senml" or (settings.format == "json" and not settings.time)
         self._probes = may_lack_time or bool(former)
         self._bridges, self._asking, self._hangups = Bridges(), False, 0
@@ -215,6 +215,7 @@ class Subscriber:
             await self._disconnect()
 
     async def _drain(self, topic: str) -> None:
+        await self._heard.wait()  # The new topic may be mistyped, and the old one be put back.
         async with (former := Subscriber(self._settings, self._receiver, self._tasks, topic)):
             await former._drained.wait()
         self._subscriptions.forget(topic)
@@ -277,7 +278,8 @@ class Subscriber:
         if parsed.lacks_time and not copy and self._settings.undated == "check":
             self._copies.note(topic, payload, retained, came_s, self._receiver.period_s(parsed))
         self._receiver.hold(content, parsed)
-        found = parsed.readings or parsed.undated
+        if found := parsed.readings or parsed.undated:
+            self._heard.set()
         return self._receiver.take(parsed, now_s, kept=message.qos > 0) if found else None
 
     def _may_be_forwarded(self, came_s: float) -> bool:

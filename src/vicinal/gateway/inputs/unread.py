@@ -25,9 +25,13 @@ _DATE_AND_HOUR = re.compile(r"(\d+[-/.]\d+[-/.]\d+|[A-Z][a-z]{2} (\d\d?,? )?\d{1
 _RUN_TOGETHER = re.compile(r"20\d\d[01]\d[0-3]\d([0-5]\d){1,3}")
 _STAMP = re.compile(r"(unix|utc)?(time|timestamp|ts|datetime|epoch)(utc|s|ms)?")
 _TIMELY = re.compile(
-    r"(?<!up)time|date|stamp|epoch|zeit|fecha|heure|(?<![a-z])(t|ts|dt|at|utc|when|hour)(?![a-z])"
+    r"(?<!up)time|date|stamp|epoch|zeit|fecha|heure|(?<![a-z])(t|ts|dt|at|utc|when|hour|hora)(?![a-z])"
 )
-_MEASURED = re.compile(r"measur|observ|sampl|reading|record|taken|phenomenon")
+_MEASURED = re.compile(
+    r"((time|date)_)?(measured|measurement|observed|observation|sampled?|reading|recorded|taken|phenomenon)"
+    r"(_(at|time|timestamp|utc))*"
+)
+_UPDATED = re.compile(r"(last_)?(seen|updated?)(_at)?")
 _OTHER_EVENT = re.compile(
     r"boot|uptime|runtime|time_?zone|started|maint|servic|manufact|install|calibr|firmware|build|version|expir|next|sunrise|sunset|sync|serial"
     r"|(?<![a-z])(id|sn|fw|bytes|count|counter|offset)(?![a-z])"
@@ -44,9 +48,20 @@ def is_stamp_name(key: str | int) -> bool:
     return bool(_STAMP.fullmatch(_plain(str(key)).replace("_", "")))
 
 
-def says_measured(key: str | int) -> bool:
+def says_measured(key: str | int, in_own_object: bool = False) -> bool:
     """Whether a time under this name is that of a measurement, and not of its sending."""
-    return bool(_MEASURED.search(_plain(str(key))))
+    name = _plain(str(key))
+    return bool(
+        _MEASURED.fullmatch(name) or (in_own_object and (is_stamp_name(key) or _UPDATED.fullmatch(name)))
+    )
+
+
+def latest_time(value: Any) -> float:
+    """The latest that a field can mean, in whichever zone."""
+    try:
+        return time_in(value) or parse_iso(value).replace(tzinfo=UTC).timestamp() + DAY_S / 2
+    except (ValueError, TypeError, OverflowError):
+        return math.inf
 
 
 def _is_time(name: str, value: Any, now_s: float) -> bool:
@@ -67,7 +82,7 @@ def recent_time(value: Any, now_s: float) -> float | None:
     return next((number / each for each in _PER_S if -RECENT_S <= number / each - now_s <= DAY_S), None)
 
 
-def agrees(value: Any, due_s: float, slack_s: float) -> bool:
+def agrees(key: str | int, value: Any, due_s: float, slack_s: float) -> bool:
     """Whether a field gives just that time. One with no zone must do so in UTC, as must a date alone."""
     if (time_s := recent_time(value, due_s)) is not None:
         return abs(time_s - due_s) <= slack_s
@@ -75,7 +90,9 @@ def agrees(value: Any, due_s: float, slack_s: float) -> bool:
         ahead_s = parse_iso(value).replace(tzinfo=UTC).timestamp() - due_s
     except (ValueError, TypeError, OverflowError):
         return False
-    return -DAY_S < ahead_s <= 0 if len(value) == len("2000-01-01") else abs(ahead_s) <= slack_s
+    if len(value) == len("2000-01-01"):  # That of a measurement has its hour elsewhere, or is a whole day's.
+        return -DAY_S < ahead_s <= 0 and not says_measured(key)
+    return abs(ahead_s) <= slack_s
 
 
 class Counters:
