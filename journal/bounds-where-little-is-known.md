@@ -1,0 +1,67 @@
+# Bounds where little is known
+
+Testers, who are models, broke the promise of coverage on 4dece0a in eight ways. Each bug has a file in `bugs/`. This one has the campaigns, and what the fixes cost.
+
+## The stories
+
+`benchmarks.accuracy.stories` draws each bug's case with random kinds, sizes and times. These are the runs that hold at all eight confidences.
+Each set of seeds was fresh when it was run. The code was then changed for its misses, and each column has the count from before that.
+
+| Story | 4dece0a, of 10 | From 5000000, of 60 | From 5200000, of 40 | From 5300000, of 40 |
+|---|---|---|---|---|
+| [`station`](bugs/station-that-sends-means-gets-false-bounds.md) | 1 | 60 | 40 | 40 |
+| [`village`](bugs/hour-is-sure-of-its-unknown-windows.md) | 0 | 60 | 40 | 40 |
+| [`habit`](bugs/bounds-forget-a-places-daily-habit.md) | 0 | 55 | 40 | 40 |
+| [`interference`](bugs/readings-lost-together-get-narrow-bounds.md) | 7 | 60 | 40 | 40 |
+| [`hotspots`](bugs/places-leave-no-room-for-hot-spots.md) | 8 | 59 | 37 | 39 |
+| [`stranger`](bugs/never-heard-sensor-always-misses.md) | 2 | 60 | 40 | 40 |
+| [`narrow`](bugs/small-fire-at-one-dead-gateway-breaks-bounds.md) | 6 | 60 | 40 | 40 |
+| [`blaze`](bugs/strong-fire-on-the-rim-leaves-bounds-narrow.md) | 10 | 60 | 39 | 40 |
+| [`stay`](bugs/silent-area-stays-while-the-town-steps.md) | 3 | | 40 | 38 |
+
+`blaze` seldom breaks 4dece0a, but the two seeds in the tests do. Five of these runs still miss:
+
+- Three of `hotspots` have hot places and no hot sensor.
+- `hotspots` 5300021 has 4 hot sensors and 8 hot places. It holds at 0.95 and 0.99, and is 0.3 points short at 0.98.
+- `stay` 5300019 holds 28% at 0.95. Its step of about 4 µg/m³ of ozone is too like the town's own moves to be found.
+
+## Beside 4dece0a
+
+These are the campaign's first 33 runs from seed 3500000, of up to 200 gateways, at `75ca4745`. Scores are geometric means over runs and kinds, at 0.95.
+
+| | Sensors | Districts |
+|---|---|---|
+| Interval score, over 4dece0a's | 1.37 | 1.30 |
+| The same, in `synth`'s substation outage | 1.05 | 1.08 |
+| The likely range's score, and the mean error, over 4dece0a's | 1.00 | 1.00 |
+| Unknown, in both | 0.07% | 0.49% |
+
+All 330 runs hold over all estimates, as before. The later changes only widen bounds. One of them about doubles the score of `faulty`, which adds some 2% to the first row.
+
+On real data, from seed 3530000, the errors, the shares unknown and the likely ranges' scores are the same as 4dece0a's.
+
+| Recording | Sensors' mean error | Sensors' score: 4dece0a, now | Districts' |
+|---|---|---|---|
+| `aqi36` | 14.8 | 395, 414 | 64.7, 81.8 |
+| `dublin-noise`, at `5beb3f36` | 1.45 | 31.9, 35.0 | 13.7, 15.2 |
+| `intel-lab` | 0.174 | 1.71, 4.53 | 0.61, 1.70 |
+| The same, in 5-minute windows | 0.458 | 4.61, 8.45 | 1.81, 2.85 |
+| That, on seed 3530001 | 0.214 | 2.28, 7.14 | 0.60, 1.68 |
+
+## What each fix costs
+
+The first three were switched off in turn, on up to seven runs of `synth` and on `intel-lab` in 5-minute windows. Factors are on the score, for sensors and then districts.
+
+| Fix | Synthetic cities | `intel-lab` |
+|---|---|---|
+| Narrow sources | 1.23, 1.19. With scattered gateways dead, 1.5 and 2.7 | 1.04 |
+| A stronger source on the rim | 1.0 without a fire or faults. With broken sensors on the rim, 3.1 and 6.7 | About 1.05 |
+| Habits | Nothing in a site's first two hours | 1.6 to 2.7, and 1.4 to 2.4 |
+| Steps | With narrow sources off, the calm runs and the front score as on 4dece0a | Not run alone |
+| Stations, sensors never heard, shared gaps | Only where they occur, and not measured alone | |
+
+## Knowing less
+
+Two property tests hide more and more of one recording: of some sensors' past, and of their neighbours. They allow a bound to shrink by a quarter, since each history has its own fit.
+The second holds for districts only. A lone silent sensor needs room for a whole narrow source, so if a sensor's room never shrank as its outage grew, every silent sensor would
+have 330 µg/m³ of it. The likely range fails that test too, by up to a half in some towns.
