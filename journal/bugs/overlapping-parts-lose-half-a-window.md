@@ -7,3 +7,5 @@
 - **Cost:** None.
 - **Test:**
   `tests/publisher/test_parts.py::test_parts_that_overlap_count_in_every_period_that_either_has_and_are_never_exact`.
+- **Then:** A model tester showed that a sum's wide error was taken for a gateway's absurd claim, and cut to about ±1. Sums are now
+  left out of that check.

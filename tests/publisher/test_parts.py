@@ -132,3 +132,11 @@ def test_parts_that_overlap_count_in_every_period_that_either_has_and_are_never_
     rows = built(make_publisher(), *parts).sensors.take(np.arange(6))
     assert (rows.count == 9).all() and rows.sd.all()
     assert (np.abs(rows.mean - VALUES.mean(axis=1)) < 2 * rows.sd).all()
+
+
+def test_the_error_of_a_sum_is_not_taken_for_a_gateways_absurd_claim(tmp_path):
+    parts = reports_of(tmp_path / "a", range(6)), reports_of(tmp_path / "b", range(5, 9))
+    calm = make_publisher()
+    calm.screen.memory.step[:], calm.screen.memory.value[:] = 1e-4, VALUES.mean(axis=1)
+    fresh, learned = (built(each, [*parts[0], *parts[1]]).sensors for each in (make_publisher(), calm))
+    assert learned.sd == pytest.approx(fresh.sd)

@@ -46,6 +46,8 @@ class Received:
     """The added reports that have means of longer periods, which the above leave out, by gateway."""
     parts: list[Parts] = field(default_factory=list)
     """Those of the added reports, whether or not their sensors were taken from them."""
+    joined: list[int] = field(default_factory=list)
+    """The sensors whose figures are a sum of parts, and so no gateway's claim."""
 
     @classmethod
     def nothing(cls, indices: Indices) -> "Received":

@@ -102,3 +102,4 @@ def _join(received: Received, parts: Parts, whole: bool) -> None:
     )
     received.suspect[sensor] = parts.suspect.any()
     received.overrule(sensor, sd)
+    received.joined.append(sensor.item())

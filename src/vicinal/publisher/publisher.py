@@ -377,6 +377,8 @@ class Publisher:
             part = part[received.reported[self.layout.city.gateway[part]]]
             claimed = count[part], received.mean[part], received.sd[part], received.leq_sd[part]
             absurd, sd = absurd_errors(self.layout, self.screen.memory, part, *claimed)
+            if received.joined:
+                absurd &= ~np.isin(part, received.joined)
             if absurd.any():
                 received.overrule(part[absurd], sd[absurd])
                 city = self.layout.city
