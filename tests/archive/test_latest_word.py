@@ -41,6 +41,7 @@ class Story:
         """The windows that each period has at some time allowed to go."""
         self.backups = [site.back_up("backup0")]
         self.copy_folder()
+        self.check()
 
     def change(self):
         site, chance = self.site, self.chance
@@ -131,6 +132,6 @@ def play(root, monkeypatch, seed):
         story.end()
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), 48, 61])
 def test_nothing_goes_that_the_operators_latest_word_keeps(tmp_path, monkeypatch, seed):
     play(tmp_path, monkeypatch, seed)

@@ -6,7 +6,7 @@ nodes remember the furthest that any of them has deleted, whatever the settings 
 
 import asyncio
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from itertools import pairwise, takewhile
 from pathlib import Path
@@ -48,11 +48,9 @@ class Retention(KeepsAll):
         """Until the first `apply` each node has its own retention, and the longest holds."""
         self._floor, self._peers_days[peer] = max(self._floor, deleted_before), days
 
-    def hear_archive(self, table: ArchiveSettings, answers: Sequence[Mapping[str, Decision]]) -> None:
-        """`answers` has each store's `Seen.unknown`."""
-        self._heard_stores, self._unknown_days = table.stores, {}
-        for name, each in (pair for answer in answers for pair in answer.items()):
-            self._unknown_days[name] = longest([each.days, self._unknown_days.get(name, 0)])
+    def hear_archive(self, table: ArchiveSettings, unknown: Mapping[str, Decision]) -> None:
+        self._heard_stores = table.stores
+        self._unknown_days = {name: longest([each.days]) for name, each in unknown.items()}
 
     def keeping(self, now_s: float) -> Keeping:
         """`Site.keeping`, or longer where a peer or the archive knows better."""
@@ -60,6 +58,7 @@ class Retention(KeepsAll):
         signed = self._site.due(self._site.settings.timing.window_at(now_s)).signed_settings
         peers_days = () if signed else self._peers_days.values()
         return kept._replace(
+            hot_days=max(kept.hot_days, unknown.get("hot_days", 0)),
             window_days=max(kept.window_days, unknown.get("window_days", 0)),
             retention_days=max(kept.retention_days, unknown.get("retention_days", 0), *peers_days),
         )

@@ -22,7 +22,7 @@ class Keeping(NamedTuple):
 
 
 class Decision(NamedTuple):
-    """The operator's last word on `window_days` or `retention_days`."""
+    """The operator's last word on one of the `periods`."""
 
     days: float | None
     configuration: Name
@@ -56,3 +56,7 @@ def longest(days: Sequence[float | None]) -> float:
 def deleting_periods(settings: SharedSettings) -> dict[str, float | None]:
     window_days = settings.archive.window_days if settings.archive else None
     return {"window_days": window_days, "retention_days": settings.retention_days}
+
+
+def periods(settings: SharedSettings) -> dict[str, float | None]:
+    return deleting_periods(settings) | {"hot_days": settings.archive.hot_days if settings.archive else None}

@@ -16,7 +16,7 @@ from vicinal.core.rules import check_derived, check_districts, check_places, che
 from vicinal.site import paths
 from vicinal.site.cell_lists import CellLists
 from vicinal.site.chain import Chain
-from vicinal.site.keeping import Decision, Keeping, deleting_periods, keeping
+from vicinal.site.keeping import Decision, Keeping, keeping, periods
 from vicinal.site.plan import Configuration, read_configurations
 from vicinal.site.settings import Node, Settings, read_settings
 from vicinal.site.shared import (
@@ -149,19 +149,20 @@ class Site(Chain):
         ]
 
     def decisions(self, now_s: float) -> dict[str, Decision]:
-        """What `keeping` says of each setting that deletes, and the configuration that last changed it."""
-        kept, made = self.keeping(now_s), dict.fromkeys(deleting_periods(self.shared), self.configurations[0])
-        for pair in pairwise(self.configurations):
-            old, new = (deleting_periods(self.shared_settings(each)) for each in pair)
-            made |= {
-                name: pair[1]
-                for name in new
-                if new[name] != old[name] or pair[1].number == self.first_to_sign_archive
-            }
+        """What `keeping` says of each period, and the configuration that last changed it."""
+        kept = self.keeping(now_s)
         return {
             name: Decision(days if (days := getattr(kept, name)) < math.inf else None, each.name, each.made_s)
-            for name, each in made.items()
+            for name, each in self.last_to_change_periods(self.newest).items()
         }
+
+    def last_to_change_periods(self, until: Configuration) -> dict[str, Configuration]:
+        made = dict.fromkeys(periods(self.shared), self.configurations[0])
+        for before, each in pairwise(self.configurations[: until.number]):
+            old, new = periods(self.shared_settings(before)), periods(self.shared_settings(each))
+            is_first = each.number == self.first_to_sign_archive
+            made |= {name: each for name in new if is_first or new[name] != old[name]}
+        return made
 
     def lateness_days(self, now_s: float) -> int:
         return self.keeping(now_s).lateness_days

@@ -37,8 +37,8 @@ class Work:
         self._site.extend(self._site.unread())
         return getattr(self, method)(*arguments)
 
-    def probe(self, table: ArchiveSettings, decisions: Mapping[str, Decision]) -> list[Seen]:
-        return [probe(self._probed(each), self._site, self._data_dir, decisions) for each in table.stores]
+    def probe(self, table: ArchiveSettings, now_s: float, heard: Mapping[str, Decision]) -> list[Seen]:
+        return [probe(self._probed(each), self._site, self._data_dir, now_s, heard) for each in table.stores]
 
     def do(self, stores: Stores, cell: str, job: str, *arguments: object) -> object:
         site, catalog, table = self._site, self._catalog, stores.table

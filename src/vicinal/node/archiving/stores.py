@@ -3,10 +3,11 @@
 from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple
 
-from vicinal.archive.probe import Seen
+from vicinal.archive.probe import Seen, latest_of
 from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.errors import VicinalError
 from vicinal.node.retention import Retention
+from vicinal.site.keeping import Decision
 from vicinal.site.site import Site
 
 LEVEL = 2
@@ -26,6 +27,7 @@ class StoreWatch:
         self._site, self._retention, self._call = site, retention, call
         self.stores: Stores | None = None
         self.failures: list[str] = []
+        self._heard: dict[str, Decision] = {}
 
     async def look(self, now_s: float) -> None:
         """An archive that has just been turned off is looked at once more, to note that it must keep all."""
@@ -33,7 +35,7 @@ class StoreWatch:
         seen: list[Seen] = []
         if last := table or (self.stores.table if self.stores else None):
             try:
-                seen = await self._call("probe", last, self._site.decisions(now_s))
+                seen = await self._call("probe", last, now_s, self._heard)
             except VicinalError as error:
                 seen = [Seen(failure=str(error)) for _ in last.stores]
         if not table:
@@ -42,4 +44,5 @@ class StoreWatch:
         self.failures = [each.failure for each in seen]
         self.stores = Stores(table, tuple(each.mark for each in seen), tuple(map(bool, self.failures)))
         if answers := [each.unknown for each in seen if not each.failure]:
-            self._retention.hear_archive(table, answers)
+            self._heard = latest_of(answers)
+            self._retention.hear_archive(table, self._heard)
