@@ -71,7 +71,9 @@ async def loading(cells, leads=True):
             replica = SimpleNamespace(
                 config=ReplicaConfig(f"p1-c{number}", "n1", ("n1", "n3", "n2"), Timing(), 100),
                 state=SimpleNamespace(
-                    newest_window=999, read=read, store=SimpleNamespace(serials=lambda *_: STORED)
+                    newest_window=999,
+                    read=read,
+                    store=SimpleNamespace(serials=lambda *_: STORED, pointers={}),
                 ),
                 peers=SimpleNamespace(
                     heard=lambda: {"n2": SimpleNamespace(able=True)}, ahead=lambda _: not leads
