@@ -43,7 +43,7 @@ On real data, from seed 3530000, the errors, the shares unknown and the likely r
 | Recording | Sensors' mean error | Sensors' score: 4dece0a, now | Districts' |
 |---|---|---|---|
 | `aqi36` | 14.8 | 395, 414 | 64.7, 81.8 |
-| `dublin-noise`, at `5beb3f36` | 1.45 | 31.9, 35.0 | 13.7, 15.2 |
+| `dublin-noise` | 1.45 | 31.9, 35.0 | 13.7, 15.2 |
 | `intel-lab` | 0.174 | 1.71, 4.53 | 0.61, 1.70 |
 | The same, in 5-minute windows | 0.458 | 4.61, 8.45 | 1.81, 2.85 |
 | That, on seed 3530001 | 0.214 | 2.28, 7.14 | 0.60, 1.68 |
