@@ -60,6 +60,18 @@ The children's growth nearly stopped at minute 84, when their caches were due to
 0.2 to 0.3 MiB a minute, at five times the usual rate of windows and with a mute each minute. That was not traced again. By the end the one core was
 saturated, and n1 did not give the closing status within 2 s.
 
+## Traced
+
+Thirteen minutes with `tracemalloc` on one node. This is the growth in the last five that were measured.
+
+| Process | MiB a minute | Mostly |
+|---|---|---|
+| Main | 0.18 | Decoded alert states |
+| Worker | 0.16 | The alerts' running averages, and their notes of recent windows |
+| Read process | 4 | Rendered answers and decoded blocks, whose caches were not yet full |
+
+The first two are near the growth seen above. They are meant to reach back a day at most, but no run has been long enough to show them level off.
+
 ## By reading
 
 Certificates end in the year 9999. Call numbers have 64 bits. A retraction is refused before versions would pass 32 bits. The timeline and

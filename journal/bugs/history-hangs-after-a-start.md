@@ -1,4 +1,4 @@
-# Reads of history hung, and windows were late, after a start
+# Reads of history hung, and windows were late, after a start (partly open)
 
 - **Found by:** `vicinal chaos`.
 - **How it showed:** On busy cores, a restarted node gave no history in 8 s, or 503. Publishing once took 46.5 s to resume.
@@ -11,6 +11,10 @@
   worker. A second starts only if the first is getting CPU. A replica that is passed over goes on, and its answer counts if
   no other comes. Corrections wait until the model is loaded. Forking workers from a template was not built, since it adds a
   process to every node to save what is now spent once.
+- **What is left:** On saturated cores, history still takes over 8 s, and nine restored nodes took up to 47.8 s to publish. Reads have the lowest
+  priority on purpose. `tests/node/test_starved.py` still fails as expected with these fixes.
+- **Runs of the test of rolls, on two cores:** One failed before the change to the second worker. After it, one passed, and one failed as its nodes took
+  over a minute to start, probably since another program had those cores. CI therefore still gives such tests six cores each.
 - **Cost:** Imports compete with catching up for about a second. After a start, a correction can come one window later.
 - **Test:**
   `tests/node/test_reads.py::test_a_node_loads_its_code_at_full_priority_and_is_ready_only_with_a_worker_for_history`,

@@ -8,6 +8,8 @@
 - **Fix:** Only the nodes' time dates an overlap or ends one for good. If no node gives one, `rotate` uses its own and says
   so. A node with no agreed time answers a rotated reader token with 503. It still hears peers and gateways by its own clock,
   since it needs them to find the time, but it takes no report.
+- **A second find:** Nodes that all restarted 30 minutes behind agreed with each other, and admitted the token again
+  (`ended-token-returns-on-a-clock-that-is-known-wrong.py`). A time that they refuse, or have run through, now counts as none.
 - **Cost:** That 503, for a moment after each start.
 - **Test:** `tests/node/test_revocation.py::test_a_node_with_a_slow_clock_admits_no_token_whose_overlap_has_ended` and
   `::test_an_overlap_is_dated_by_the_nodes_time`, and

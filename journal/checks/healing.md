@@ -37,6 +37,11 @@ fault, which is counted too.
 | 29 | dca63f04 | All, 35 | 21 | 71 | 5 | Pass |
 | 30 | dca63f04 | Healing, 37 | 20 | 57 | 19 | Pass |
 | 31 | 1e7b9839 | All, 39 | 22 | 84 | 4 | Pass |
+| 32 | 12c91b07 | Healing, 34 | 21 | 41 | 14 | **Fail:** 713 slow reads, 28 late windows, and twice no 503 |
+| 33 | 12c91b07 | All, 38 | 24 | 55 | | **Fail:** 207 slow reads, 7 late windows, and 33.6 s to resume |
+| 34 | 5a0f8071 | Healing, 37 | 10 of 20 | 13 | | Stopped, with no verdict |
+| 35 | 809b0548 | All, 38 | 24 | 73 | | **Fail:** 20 slow reads, and 34.3 and 47.8 s to resume |
+| 36 | 809b0548 | Healing, 40 | 22 | 48 | | **Fail:** 40 slow reads, and a window that took 15.3 s |
 
 On six nodes and three spares, runs 7, 11, 16, 20 and 23 passed with 325 faults and 34 replacements, against a target of 200 with 20. But they are of five commits, and
 most long runs failed, nearly all on slow reads of history. None up to 28 has the fix for run 25, which is 8a68f408. No judged run lost an acknowledged report, or gave
@@ -104,6 +109,11 @@ also run at a low priority, and three sites shared the cores.
 
 **Runs 29 to 31** repeated 24, 25 and 27 with both fixes, and the same source. Each also had four cores to itself, so they do not tell how much the
 workers' priority helped. The worst wait was 5.2 s, and 3.6 s in 27 losses of a zone. Seeds 38 and 40 were not repeated.
+
+**Runs 32 to 36** have [the fixes to a node's start](../bugs/history-hangs-after-a-start.md), and do not prove them. The cores of runs 25 to 28 were not to be had.
+Runs 32 to 34 shared four, which were saturated once the third site ran. The first violations that 32 and 33 list are from then, after eight minutes with two sites.
+Runs 35 and 36 shared four with a third, small site and other programs: they were 95% busy, and saturated in half of the samples. All that failed was time, and the slow
+resumptions followed `restore-all`. Seeds 34 and 37 to 40 have yet to pass on two or three cores each.
 
 ## Dropping a dead registrar
 

@@ -156,12 +156,19 @@ def test_status_finds_an_undelivered_revocation_although_the_nodes_know_of_more(
     assert "n1: it still admits a credential" in vicinal("status", old.path, code=1)
 
 
-def test_a_node_with_a_slow_clock_admits_no_token_whose_overlap_has_ended(tier, monkeypatch):
+@pytest.mark.parametrize("both", [False, True])
+def test_a_node_with_a_slow_clock_admits_no_token_whose_overlap_has_ended(tier, monkeypatch, both):
+    def has_run():
+        tier.post("n2", next(iter(tier.files)), [])
+        return (tier.root / "n2/data/timeline").exists()
+
+    until(has_run)
     vicinal("credentials", "rotate", tier.site.path, "--reader", "leaver", "--overlap-hours", 1e-6)
     tier.kill()
-    tier.start("n1")
+    if not both:
+        tier.start("n1")
     (tier.root / "sitecustomize.py").write_text("import time\ntime.time = lambda t=time.time: t() - 7200\n")
     monkeypatch.setenv("PYTHONPATH", str(tier.root), prepend=":")
-    tier.start("n2")
+    tier.start("n2", *["n1"] * both)
     until(lambda: tier.answer("n2", (tier.site.path / "readers/leaver.token").read_text().strip()) == 200)
     assert tier.answer("n2", tier.leaver) in (401, 503)

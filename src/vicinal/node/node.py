@@ -49,6 +49,7 @@ from vicinal.node.rpc.listener import Link
 from vicinal.node.rpc.peers import SITE, CellRequest, Halo, Mesh, ToCell
 from vicinal.node.timekeeper import Restart, Timekeeper
 from vicinal.node.workers.pool import Pool
+from vicinal.replication.clock import AGREEMENT_S
 from vicinal.replication.interfaces import NodeServices
 from vicinal.replication.messages import Check, Done
 from vicinal.replication.store import Value
@@ -142,7 +143,7 @@ class Node:
             member.is_steady,
             self._stop_safety.obstacles,
             lambda: self._notifier.stoppages.known(),
-            lambda: self._clock.now_s(monotonic_s()),
+            self._has_credible_time,
         )
         self._notifier: Notifier = Notifier(
             site,
@@ -183,6 +184,13 @@ class Node:
 
     def _now_s(self) -> float:
         return self._clock.now_s(monotonic_s()) or time.time()
+
+    def _has_credible_time(self) -> bool:
+        """Whether the nodes agree on a time which they neither refuse nor have already run through."""
+        clock, now_s = self._clock, self._clock.now_s(monotonic_s())
+        if now_s is None or (clock.refused_s and not clock.witnessed):
+            return False
+        return now_s >= (clock.timeline.end_s or 0) - AGREEMENT_S
 
     def _edit_in_use(self) -> int:
         return self._member.epochs.edit_in_use

@@ -50,7 +50,7 @@ class ReadProcess:
         may_last: Callable[[int], bool],
         obstacles: Callable[[], Awaitable[list[str]]],
         stoppages: Callable[[], Awaitable[list[Stoppage]]],
-        agreed_s: Callable[[], float | None],
+        has_time: Callable[[], bool],
     ) -> None:
         """`check_plan` refuses an asker who knows too few plans. Every answer is checked once it is made.
 
@@ -59,7 +59,7 @@ class ReadProcess:
         self._arguments = arguments
         self._cells = cells
         self._access = access
-        self._agreed_s = agreed_s
+        self._has_time = has_time
         self.credentials_changed, self._credentials_shared = Signal(), Signal()
         self._revision_obeyed: int | None = None
         """Of the credentials by which the read process may admit readers. None if there is no process."""
@@ -101,7 +101,7 @@ class ReadProcess:
         while True:
             state = access.revision, access.confirmed
             data = None if access.revision == shared[0] else access.data
-            view = asks.Credentials(data, access.confirmed, access.now_s(), self._agreed_s() is not None)
+            view = asks.Credentials(data, access.confirmed, access.now_s(), self._has_time())
             with suppress(Unavailable):
                 await connection.call(view, HINT_S)
                 shared, self._revision_obeyed = state, state[0]
