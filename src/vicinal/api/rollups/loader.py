@@ -167,8 +167,11 @@ class _Loader:
         found = [(i, t.with_room(i.gap_room(self._scope, self._rows(i))), own) for i, t, own in found]
         keys, tally = self._chosen(found[0][0])[1], found[0][1]
         if len(found) > 1:
-            keys = np.concatenate([self._chosen(index)[1] for index, _, _ in found])
-            keys, tally = merged_alike(Tally.concatenate([each for _, each, _ in found]), keys)
+            # Each list's share is made one first, so that it does not matter how it was cut.
+            lists = {index: at for at, (index, _, _) in enumerate(found)}
+            keys = np.concatenate([self._chosen(i)[1] * np.int64(len(found)) + lists[i] for i, _, _ in found])
+            keys, tally = Tally.concatenate([each for _, each, _ in found]).merged_by(keys)
+            keys, tally = merged_alike(tally, keys // len(found))
         return digest, Tallied(keys.tolist(), tally.to_bytes())
 
     def _choose(self, index: Index) -> tuple[Ints, Ints]:
