@@ -48,11 +48,13 @@ def test_it_returns_only_once_the_late_data_is_published(tmp_path, monkeypatch, 
     )
     shares, starts = [0.0, 0.5, 1.0 if comes else 0.9], []
 
-    def history(*_, **__):
+    def history():
         row = {"id": "b", "kind": "pm25", "observed": shares.pop(0) if shares else 0.9}
         return pa.Table.from_pylist([row | {"window_start": datetime.fromtimestamp(starts[0], UTC)}])
 
-    client = SimpleNamespace(history=history, window=lambda start, **_: starts.append(start))
+    client = SimpleNamespace(
+        history_pages=lambda *_, **__: [history()], window=lambda start, **_: starts.append(start)
+    )
     fed = SimpleNamespace(datagrams=0, overdue=0)
     feeder = SimpleNamespace(timing=Timing(), traits=SAMPLES, play=lambda frames, _: list(frames) and fed)
     monkeypatch.setattr("vicinal.live.field.feeder.Feeder", lambda *_: feeder)

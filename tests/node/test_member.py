@@ -120,7 +120,7 @@ def test_only_a_node_with_no_window_takes_the_retractions_of_nodes_that_share_no
     site, now_s = create_site(tmp_path / "site", make_city(4, 1), loopback_addresses(4)), 10 * FENCE
     theirs = Timeline((Stretch(0, now_s),), (Retraction(5, 2 * FENCE, 1000),))
     states = ([SimpleNamespace(newest_window=window) for window in each] for each in newest)
-    cells = {number: SimpleNamespace(states=each) for number, each in enumerate(states)}
+    cells = {number: SimpleNamespace(states=each, outage=lambda: None) for number, each in enumerate(states)}
 
     async def call(*_):
         return News(now_s, now_s, None, witnessed_s=now_s, timeline=theirs)

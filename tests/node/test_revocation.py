@@ -4,6 +4,7 @@ import shutil
 import time
 import urllib.error
 import urllib.request
+from contextlib import suppress
 from unittest import mock
 
 import psutil
@@ -123,11 +124,16 @@ def test_an_old_copy_of_the_folder_does_not_list_a_revoked_holder(tier):
 
 
 def test_a_node_confirms_no_revocation_that_its_read_process_lacks(tier):
-    for process in psutil.Process(tier.processes["n2"].pid).children(recursive=True):
+    children = psutil.Process(tier.processes["n2"].pid).children(recursive=True)
+    for process in children:
         process.suspend()
-    assert "In force on n1. " in vicinal(
-        "credentials", "revoke", tier.site.path, "--reader", "leaver", code=1
-    )
+    try:
+        said = vicinal("credentials", "revoke", tier.site.path, "--reader", "leaver", code=1)
+    finally:  # One that was still starting has yet to tie its life to its parent's.
+        for process in children:
+            with suppress(psutil.NoSuchProcess):
+                process.resume()
+    assert "In force on n1. " in said
 
 
 def test_an_old_copy_of_the_folder_misses_no_added_node(tier):
