@@ -262,3 +262,10 @@ def widest_district(layout, estimates):
 def test_widths_with_the_room_do_not_run_away(kind, gateways, of_sensors, of_districts):
     """A change that adds over a quarter to one of these figures should be a choice."""
     assert (np.array(widths(kind, gateways)) < 1.25 * np.array([of_sensors, of_districts])).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the room is sized for all estimates together")
+def test_a_districts_own_bound_holds_the_whole_stated_source():
+    layout, values, dark = with_source(Kind.PM25, 300, 40, each=16)
+    estimator = taught(layout, values[:79], dark_from(values, dark, 40), learn_every=10)
+    assert judge(layout, estimator.estimate(79, seen(values[79], dark)), values[79], 0.8).district_held.all()

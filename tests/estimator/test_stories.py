@@ -41,3 +41,8 @@ def test_places_hold_through_a_source_that_reaches_no_sensor():
     town.xy_m, town.has_sensor = 8 * town.xy_m, ~np.isin(np.arange(50), (12, 24, 36))
     town.truth[24] += 200 * (town.time_s / 120).clip(0, 1)
     assert judge(town).holds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so small a step looks like the weather")
+def test_bounds_hold_where_silent_sensors_stay_through_a_small_step():
+    assert judge(STORIES["stay"](np.random.default_rng(18_053))).holds

@@ -147,3 +147,17 @@ def test_a_notice_says_when_a_reading_is_not_even_kept_by_name(pole, monkeypatch
     for value in (1, 2):
         pole.core.spool.keep_uncounted("s000/temperature", START, value)
     assert "is full" in pole.core.notices.current()["uncounted"] and len(uncounted(pole)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log is filed again into forgotten windows")
+def test_a_crash_on_a_full_disk_calls_no_counted_reading_uncounted(pole):
+    pole.disk_full = True
+    for second in range(0, 120, 10):
+        pole.post([("s000", START + second + 1, 20)])
+        pole.run(10)
+        pole.tidy()
+    pole.disk_full = False
+    pole.start()
+    pole.prove()
+    pole.run(10)
+    assert not [time_s for sensor, time_s, _ in uncounted(pole) if pole.result(sensor, time_s)]

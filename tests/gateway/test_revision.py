@@ -278,3 +278,15 @@ def test_the_readings_of_complete_windows_take_a_bounded_share_of_the_disk(tmp_p
     monkeypatch.setattr(time, "monotonic", lambda: later_s)
     kept.tidy()
     assert found() == [6, 7] and len(list(tmp_path.iterdir())) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is left to compare it with")
+def test_a_repeat_is_not_refused_once_its_window_has_left_the_disk(pole):
+    pole.run(10)
+    post(pole, readings := window_of(ROSTER.sensors))
+    pole.run(100)
+    pole.stop()
+    shutil.rmtree(pole.folder / "spool" / "recent")
+    pole.start()
+    pole.prove()
+    assert post(pole, readings) == set()

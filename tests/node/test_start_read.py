@@ -602,3 +602,20 @@ def test_a_dead_one_of_three_registrars_is_given_up_after_another_has_restarted(
         assert "n1" not in site.nodes["n2"].node.site.registrars
 
     starting.play(tmp_path, story, 4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mute is confirmed on only a majority")
+@pytest.mark.parametrize("disk", ["empty", "copied"])
+def test_no_node_acts_without_a_confirmed_mute_after_one_lost_disk(play, disk):
+    async def story(site):
+        await site.start()
+        site.report()
+        site.copy_disks()
+        await site.stop("n3")
+        await mute(site)
+        await site.stop("n1")
+        await site.lose(disk, "n2")
+        await site.start("n2", "n3")
+        assert 1 not in site.acting().values()
+
+    play(story)

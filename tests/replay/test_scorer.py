@@ -209,3 +209,9 @@ def test_scoring_blocks_agrees_with_scoring_their_table(cell_sensors):
 
 def test_an_unknown_result_may_get_an_estimate_under_a_higher_version():
     assert not broken([*but(LOST, status="unknown", **valued(None)), LOST | {"version": 2}])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scorer knows of no conflict")
+def test_observed_may_fall_when_a_second_value_makes_an_exact_result_partial():
+    doubted = EXACT | {"version": 2, "status": "partial", "observed": 0.9, "hi": EXACT["mean"] + 1}
+    assert broken([EXACT, doubted], partial=True) == set()
