@@ -2,7 +2,7 @@
 
 A model listed 34 places where the manual of 0.4.0.dev1 disagreed with itself, and another model judged each. The stronger promise stands unless it
 is impossible. Where the product falls short of it, the README has a known issue. Verdicts come from reading the pages, the code, its tests and
-this journal. Only those marked "run" were run.
+this journal. Only those marked "run", and the tests at the end, were run.
 
 ## Durability and operation
 
@@ -40,7 +40,7 @@ this journal. Only those marked "run" were run.
 | 3 | One value for an alert's version | It stands. `latest` is not part of what `settling.stamped` compares: a known issue |
 | 4 | How much of a fire bounds cover | The stated strength stands, and runs keep their coverage through it. One district's bound may not hold it all (`DISTRICT_SHARE`): a known issue |
 | 5 | Who gets no room | Sensors near live ones, and narrow networks, [now have it](../bugs/small-fire-at-one-dead-gateway-breaks-bounds.md). A sparse sensor in a large outage may not: the same known issue |
-| 6 | A history with no start | "Goes around the gap" stands. CSV is refused: a known issue |
+| 6 | A history with no start | A table of CSV cannot name a gap, and leaving rows out in silence would break a stronger promise. It is refused, as `tests/api/test_gaps.py` shows and the guarantees now say |
 | 7 | Whether a history is whole | Missed windows are [now named or refused](../bugs/history-silently-lacks-missed-windows.md). A period that retention cuts can have no row, since [its version would fall](../bugs/sql-sums-an-hour-that-retention-has-cut.md) |
 | 8 | Causes of a revision | The results' page is right. `observed_rises` allows no fall, so `score` can reject a sound site: a known issue |
 | 9 | `undecided` | Both are right. The map goes by the all-clear's 99%, as the runbook now says |
@@ -48,4 +48,15 @@ this journal. Only those marked "run" were run.
 | 11 | Exposure's rows | One window cannot judge a daily rule, or one outside its hours. The page on places now says so |
 | 12 | The age of figures | The page on accuracy must say of each figure which code it was measured on |
 
-The known issues from 2, 6 and 9 in the first table, and from 3 to 6 and 8 in the second, have no expected failure yet, and no fix was tried.
+## The bugs that this found
+
+No fix was tried for any. Each test is an expected failure, and was seen to fail on its last assertion.
+
+| Bug | Cause | Test |
+|---|---|---|
+| A mute or a rule lapses after a lost disk | `apply` confirms it on only a majority | `tests/node/test_start_read.py::test_no_node_acts_without_a_confirmed_mute_after_one_lost_disk` |
+| A district's bound misses the stated source | The room is sized for all estimates together | `tests/estimator/test_room.py::test_a_districts_own_bound_holds_the_whole_stated_source`, at 0.8 |
+| `score` rejects a fall of `observed` | It knows of no conflict or retraction | `tests/replay/test_scorer.py::test_observed_may_fall_when_a_second_value_makes_an_exact_result_partial` |
+| An old repeat gets 422 | The gateway has nothing left to compare it with | `tests/gateway/test_revision.py::test_a_repeat_is_not_refused_once_its_window_has_left_the_disk` |
+| An alert's `latest` changes under one version | The version goes by the alert's steps | None yet. Run: one version had means of 36 and then 37 |
+| An older `export` or `sql` fails after an upgrade | They read stored formats | None, since it needs the earlier release |

@@ -123,3 +123,25 @@ def test_the_brokers_queue_outlasts_a_change_of_the_topic_and_a_new_disk(tmp_pat
 
 def publish(broker, value):
     broker.publish("city/g/a", [{"n": "s000", "v": value}], retain=True)
+
+
+@needs_mosquitto
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a former topic is read by the new settings")
+def test_a_former_topics_queue_is_read_by_the_settings_of_its_time(tmp_path):
+    centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
+    inputs = '[mqtt]\nurl = "mqtt://127.0.0.1:{}/{}/+"\nformat = "json"\nid = "topic[{}]"\n'
+
+    def send(broker, topic, second):
+        broker.publish(f"{topic}/s000", {"time": start_s + second, "temperature": 20})
+
+    async def story(broker):
+        async with gateway_of(centre, inputs.format(broker.port, "old", 1)) as core:
+            await until(lambda: send(broker, "old", 0) or core.counters["readings"])
+        send(broker, "old", 100)
+        async with gateway_of(centre, inputs.format(broker.port, "city/new", 2)) as core:
+            await until(lambda: send(broker, "city/new", 1) or core.counters["readings"])
+            await until(lambda: b"old" not in (core.spool.data_dir / "session").read_bytes())
+        assert core.counters["readings"] == 2
+
+    with Mosquitto(tmp_path) as broker:
+        uvloop.run(story(broker))
