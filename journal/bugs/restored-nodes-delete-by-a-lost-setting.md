@@ -8,7 +8,7 @@
   goes by a later decision that its chain lacks. Windows that have expired, but are not yet deleted, also come back if the
   period is lengthened.
 - **First attempt:** It left out `hot_days`, forgot a lost decision at a move (both seed 61), and let a scheduled change
-  overrule it early (seed 48).
+  overrule it early (seed 48). The second did not note a scheduled longer period over a lost shorter one (seed 40).
 - **Cost:** A node that starts while every store is down applies no retention until one answers.
 - **Test:** `tests/archive/test_latest_word.py`, and
   `test_restored_nodes_do_not_delete_by_a_period_that_a_lost_change_lengthened` in `tests/archive/test_keeping.py`.

@@ -132,6 +132,6 @@ def play(root, monkeypatch, seed):
         story.end()
 
 
-@pytest.mark.parametrize("seed", [*range(8), 48, 61])
+@pytest.mark.parametrize("seed", [*range(8), 40, 48, 61])
 def test_nothing_goes_that_the_operators_latest_word_keeps(tmp_path, monkeypatch, seed):
     play(tmp_path, monkeypatch, seed)

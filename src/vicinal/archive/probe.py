@@ -14,7 +14,7 @@ import msgspec
 from vicinal.archive import documents, ownership
 from vicinal.archive.store import ObjectStore
 from vicinal.core.errors import Damaged, Refused, VicinalError
-from vicinal.site.keeping import Decision
+from vicinal.site.keeping import Decision, longest
 from vicinal.site.site import Site
 
 DECISIONS = "kept.json"
@@ -60,11 +60,13 @@ def _read(store: ObjectStore) -> dict[str, Decision]:
 
 
 def _later(stored: Mapping[str, Decision], site: Site, now_s: float) -> dict[str, Decision]:
-    """A scheduled change overrules a lost one only once it is due."""
+    """A scheduled change overrules a lost one only once it is due, unless it keeps more."""
+    own = site.decisions(now_s)
     chain = {each.name for each in site.configurations}
     due = site.last_to_change_periods(site.due(site.timing.window_at(now_s)))
     return {
         name: each
         for name, each in stored.items()
         if name in due and each.configuration not in chain and each.made_s >= due[name].made_s
+        if each.made_s >= own[name].made_s or longest([each.days]) > longest([own[name].days])
     }
