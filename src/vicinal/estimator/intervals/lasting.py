@@ -52,6 +52,8 @@ class LastingErrors:
             likely, BY_KNOT * real(self.habits.reach(window, values, field, silent_s)[:, :, None])
         )
         stayed = steps.reach(self._geometry, self._history, window, values, field, members.window_s)
+        if members.spec.transform == "root":
+            stayed[0] = 0  # Smoke that rises all around an outage enters it, and its alert must not wait.
         if stayed.any():
             least = np.maximum(least, real(stayed * sound))
         if (unheard & sound).any():
