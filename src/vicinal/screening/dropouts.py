@@ -48,9 +48,9 @@ def dropped_out(check: BuddyCheck, gateway: Ints, values: Floats, before: Floats
 def _fell_with_the_air(
     check: BuddyCheck, sensors: Ints, others: Ints, values: Floats, before: Floats, fall: Floats
 ) -> Bools:
-    """Whether the nearest of the `others` have made half of each one's fall, and some to about its value."""
+    """Whether two of the nearest `others` have made half of each one's fall, to about its value."""
     near = check.neighbours.among(sensors, others)
     now = check.compared(values[near])
-    theirs = np.median(np.nan_to_num(np.abs(check.compared(before[near]) - now)), axis=1) / check.margin
-    apart = np.quantile(np.abs(now - check.compared(values[sensors, None])), 0.25, axis=1) / check.margin
-    return np.asarray((apart <= 1) & (2 * theirs >= np.fmax(fall, 1)))
+    theirs = np.abs(check.compared(before[near]) - now) / check.margin
+    apart = np.abs(now - check.compared(values[sensors, None])) / check.margin
+    return np.asarray(((apart <= 1) & (2 * theirs >= np.fmax(fall, 1)[:, None])).sum(axis=1) >= 2)
