@@ -7,3 +7,5 @@
 - **Cost:** [Little](../bounds-where-little-is-known.md#what-each-fix-costs), and nothing in the likely range.
 - **Left:** A step as small as the weather cannot be told from it. One of 0.4 °C (story 18053) holds 87% at 0.95. Windows of over two minutes keep the old rule.
 - **Test:** The story `stay` in `tests/estimator/test_stories.py`.
+- **Undone in part:** With room below a rise of a pollutant, the demo's smoke gave only a warning until its gateways returned, with the air at
+  106 and a bound from 59. That room is gone again, so story 5300038 holds 84%, and is an expected failure. The campaign's figure for `stay` is from before that.

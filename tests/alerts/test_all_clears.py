@@ -126,11 +126,15 @@ def test_sensors_that_fail_to_zero_in_a_small_fire_hold_its_alert(calm, within_m
     assert "opened" in town.story() and "cleared" not in town.story()
 
 
-def test_sensors_whose_clean_air_is_zero_let_an_alert_clear():
+@pytest.mark.parametrize("windows", [1, 12])
+def test_sensors_whose_clean_air_is_zero_let_an_alert_clear(windows):
     town = Borough(SMOKE)
     usual = np.random.default_rng(0).choice([0, 3, 3, 4, 5], len(town.mill))
     town.run(8, 3)
     rise(town, 12, 3, 300)
+    for reached_m in np.linspace(0, town.from_school_m.max(), windows)[1:]:
+        clean = town.from_school_m <= reached_m
+        town.run(1, np.where(clean, 3, 300), lambda values, clean=clean: np.where(clean, usual, values))
     assert town.run(30, 3, lambda values: usual + 0 * values)[-1] and not town.suspect.any()
     assert town.story()[-1] == "cleared"
 
