@@ -15,10 +15,11 @@ COMMON = 0.1
 """The share of a network from which a reading of just nothing is ordinary."""
 
 
-def dropped_out(check: BuddyCheck, gateway: Ints, values: Floats, before: Floats, failed: Bools) -> Bools:
+def dropped_out(check: BuddyCheck, gateway: Ints, values: Floats, before: Floats, failed_at: Floats) -> Bools:
     """`before` is the higher of each sensor's last two values, since a leap may straddle two windows.
 
-    The `failed` had dropped out by their last reading. Nobody has if the other sensors read as they do.
+    `failed_at` is the last sound value of each that had dropped out already, and otherwise NaN. Nobody has if
+    the other sensors read as they do.
     """
     dead, found = check.reads_dead(values), np.zeros(len(values), bool)
     if not len(at := np.flatnonzero(dead)):
@@ -30,7 +31,7 @@ def dropped_out(check: BuddyCheck, gateway: Ints, values: Floats, before: Floats
         return np.asarray(np.bincount(gateway[at], chosen)[gateway[at]])
 
     fallen = exact & ((fall > FALL) | (in_gateway(exact & (fall > 1)) >= WHOLE_MIN)) | (fall > GROSS)
-    found[at] = fallen | failed[at] | exact & (in_gateway(exact & fallen) > 0) & (fall > 0)
+    found[at] = fallen | np.isfinite(failed_at[at]) | exact & (in_gateway(exact & fallen) > 0) & (fall > 0)
     if not found.any():
         return found
     if not len(others := np.flatnonzero((values == values) & ~found)):
@@ -41,6 +42,7 @@ def dropped_out(check: BuddyCheck, gateway: Ints, values: Floats, before: Floats
     is_common = check.reads_dead(usual) & (np.isin(values[others], DEAD).mean() >= COMMON)
     found[at] &= np.where(exact, ~is_common, check.compared(usual) - x > check.margin)
     if (left := found[at]).any() and len(others) >= QUORUM:
+        fall = np.fmax(fall, np.abs(check.compared(failed_at[at]) - x) / check.margin)
         found[at[left]] = ~_fell_with_the_air(check, at[left], others, values, before, fall[left])
     return found
 
@@ -48,9 +50,9 @@ def dropped_out(check: BuddyCheck, gateway: Ints, values: Floats, before: Floats
 def _fell_with_the_air(
     check: BuddyCheck, sensors: Ints, others: Ints, values: Floats, before: Floats, fall: Floats
 ) -> Bools:
-    """Whether two of the nearest `others` have made half of each one's fall, to about its value."""
+    """Whether any of the nearest `others` has just made half of each one's fall, to about its value."""
     near = check.neighbours.among(sensors, others)
     now = check.compared(values[near])
     theirs = np.abs(check.compared(before[near]) - now) / check.margin
     apart = np.abs(now - check.compared(values[sensors, None])) / check.margin
-    return np.asarray(((apart <= 1) & (2 * theirs >= np.fmax(fall, 1)[:, None])).sum(axis=1) >= 2)
+    return np.asarray(((apart <= 1) & (2 * theirs >= np.fmax(fall, 1)[:, None])).any(axis=1))

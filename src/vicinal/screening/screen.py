@@ -143,9 +143,11 @@ class Screen:
                 # A suspect that comes down to nothing has more likely recovered.
                 before[(memory.window[sensors] >= window) | (memory.cause[sensors] > 0) & (own != 0)] = np.nan
                 failed = (memory.cause[sensors] == Cause.SENTINEL) & np.isfinite(memory.instead[sensors])
-                failed &= memory.since[sensors] <= window
+                failed_at = np.where(
+                    failed & (memory.since[sensors] <= window), memory.instead[sensors], np.nan
+                )
                 found.append(
-                    sensors[dropped_out(check, self._layout.city.gateway[sensors], own, before, failed)]
+                    sensors[dropped_out(check, self._layout.city.gateway[sensors], own, before, failed_at)]
                 )
         return np.concatenate(found)
 
