@@ -736,6 +736,10 @@ def test_when_publishing_stops_every_alertmanager_loses_the_watchdog_but_no_aler
         ("http://am.city.example:9093", "http://proxy.example:3128", "other,.city.example", None),
         ("http://localhost:9093", "http://proxy.example:3128", "", None),
         ("http://127.0.0.1:9093", "http://127.0.0.1:3128", "127.0.0.1", None),
+        ("http://10.1.2.3:9093", "http://proxy.example:3128", ".svc, 10.0.0.0/8", None),
+        ("http://[fd00::5]:9093", "http://proxy.example:3128", "10.0.0.0/8,fd00::/8", None),
+        ("http://[fd00::5]:9093", "http://proxy.example:3128", "fd00::5", None),
+        ("http://11.1.2.3:9093", "http://proxy.example:3128", "10.0.0.0/8", "http://proxy.example:3128"),
     ],
 )
 def test_a_proxy_is_used_as_the_environment_says(monkeypatch, url, proxy, no_proxy, used):

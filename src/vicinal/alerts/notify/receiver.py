@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
+from ipaddress import ip_address, ip_network
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import quote, unquote_to_bytes, urlsplit
@@ -97,11 +98,20 @@ def proxy_for(url: str) -> str | None:
     parts = urlsplit(url)
     if not (proxy := getproxies().get(parts.scheme)) or proxy_bypass(parts.netloc):
         return None
+    if any(_is_within(parts.hostname or "", each) for each in getproxies().get("no", "").split(",")):
+        return None
     proxy = proxy if "://" in proxy else f"http://{proxy}"
     with suppress(ValueError):  # A malformed address is reported by each post.
         if is_loopback(parts.hostname or "") and not is_loopback(urlsplit(proxy).hostname or ""):
             return None
     return proxy
+
+
+def _is_within(host: str, network: str) -> bool:
+    """`proxy_bypass` knows neither ranges nor bare IPv6 addresses."""
+    with suppress(ValueError):
+        return ip_address(host) in ip_network(network.strip(), strict=False)
+    return False
 
 
 def receivers_of(settings: AlertSettings) -> list[Receiver]:
