@@ -424,12 +424,12 @@ def test_the_list_says_that_it_may_lack_something_until_missed_windows_have_been
 
     async def story(get):
         answer = await get("/v1/alerts")
-        assert answer["incomplete"] == ["north", "south"]
+        assert answer["incomplete"] == ["north", "south"] and answer["open"][0]["unconfirmed"]
         for window in missed:
             cell.commit(cell.build(window, mean=36))
         cell.run(2, mean=36)
         answer = await get("/v1/alerts")
-        assert answer["incomplete"] == []
+        assert answer["incomplete"] == [] and "unconfirmed" not in answer["open"][0]
 
     ask((site, cells, None), story, now_s=lambda: just_after(cell))
 

@@ -98,10 +98,24 @@ def test_an_ending_whose_every_copy_is_out_of_reach_is_undone_until_one_returns(
     [(name, told)] = fork.told.items()
     assert not told.is_open
     fork.run([20], 1)
-    assert fork.listed()[name].is_open
+    seen = Reader(fork.site, fork.cells).read(just_after(fork.cell))
+    assert [(each.id, seen.status.is_unconfirmed(each)) for each in seen.open] == [(name, True)]
     fork.heal(restarted=False)
     fork.run([20], 8)
     assert fork.listed() == {name: told}
+
+
+def test_an_alert_is_unconfirmed_while_a_new_cell_lacks_the_old_ones_last_blocks(tmp_path):
+    site, cells = make_site(tmp_path, rules=(AT_ONCE,))
+    [old] = cells.values()
+    old.run(5, mean=36)
+    old.run(2)
+    for window in (old.window - 2, old.window - 1):
+        del old.summaries[window]
+    site, new = replan(site, cells, ("north", "south"), old)
+    new.run(5, mean=36)
+    seen = Reader(site, cells).read(just_after(new))
+    assert list(map(seen.status.is_unconfirmed, seen.open)) == [True]
 
 
 def test_a_new_cell_lists_an_alert_from_a_gap_that_the_old_cell_had_yet_to_look_at(tmp_path):

@@ -404,3 +404,21 @@ def test_a_node_that_restarts_cut_off_or_is_paused_while_it_asks_posts_no_old_bl
         assert not node.fired()
 
     play(node.run(story()))
+
+
+@pytest.mark.parametrize("running", [(1, 2), (2,)])
+def test_a_dead_replica_has_no_turn_to_send(tmp_path, inbox, running):
+    nodes = Nodes(tmp_path, webhooks=("http://hook.invalid/",))
+    nodes.intervals = Intervals()
+
+    async def story():
+        nodes.start(*running)
+        await publish(nodes.cell, 5, mean=36)
+        nodes.cell.run(4)
+        await asyncio.sleep(1)
+        assert [each.event for each in inbox] == ["opened", "cleared"]
+        await asyncio.sleep(30)
+        assert len(inbox) == 2
+        await nodes.stop()
+
+    play(story())

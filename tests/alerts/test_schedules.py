@@ -157,13 +157,8 @@ def ids_in(summaries):
     return {each.id for each in (*alerts, *(link.record for state in states for link in state.records))}
 
 
-@pytest.mark.parametrize(
-    ("seed", "asks_majority"),
-    [
-        *((seed, True) for seed in (20, 22, 26, 32, 38, 40, 47, 60, 124, 193, 1001, 2078)),
-        *((seed, False) for seed in (20, 32, 38, 40, 47)),
-    ],
-)
+@pytest.mark.parametrize("seed", [20, 22, 26, 32, 38, 40, 47, 60, 124, 193, 1001, 2078])
+@pytest.mark.parametrize("asks_majority", [True, False])
 def test_on_long_windows_no_alert_leaves_the_list_and_no_ending_changes(tmp_path, seed, asks_majority):
     schedule, findings = Schedule(tmp_path, seed, Timing(120, 12), asks_majority), Findings()
     asyncio.run(schedule.run())
@@ -216,10 +211,7 @@ def test_a_checkpoint_does_not_withdraw_an_alert_that_it_raises_again(tmp_path):
     assert len(ended) >= 5
 
 
-VANISHES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an alert leaves the list unended")
-
-
-@pytest.mark.parametrize(("seed", "has_disk"), [(64, True), pytest.param(1102, False, marks=VANISHES)])
+@pytest.mark.parametrize(("seed", "has_disk"), [(64, True), (1102, False), (1102, True)])
 def test_it_is_one_story_when_a_checkpoint_finds_an_alert_that_was_left_out(tmp_path, seed, has_disk):
     schedule, findings = Schedule(tmp_path, seed, has_disk=has_disk), Findings()
     asyncio.run(schedule.run())

@@ -94,6 +94,9 @@ def _followed(ours: Track | None, later: Track, our_epoch: int, epoch: int) -> T
             later = replace(later, closings=ours.closings, closed_at=ours.closed_at)
         elif later.trigger and later.trigger.step.window > ended:
             ours = lifecycle.raised(ours, replace(later.trigger, epoch=our_epoch))
+    elif later.closings > ours.closings and ours.trigger and ours.trigger.step.window > later.last_ending:
+        # The same, where the checkpoint with that ending is void. Readers may have been given this alert.
+        later = later if later.alert else lifecycle.raised(later, replace(ours.trigger, epoch=epoch))
     track = max(ours, later, key=lambda each: (each.progress, -each.alert.raised_at if each.alert else 0))
     if ours.alert and later.alert and ours.alert.id != later.alert.id and ours.progress == later.progress:
         track = ours  # Of twins the first stands, so that no later block brings back the other.

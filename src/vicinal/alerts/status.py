@@ -131,6 +131,12 @@ class Status:
         doubts = map(frozenset, (self.stale, self.unavailable, self.doubtful))
         return self.sources, *doubts, self.as_of, len(self.ended)
 
+    def is_unconfirmed(self, alert: Alert) -> bool:
+        """Whether a block that cannot be read may have ended this open alert, or told more of it."""
+        if alert.district in self.unavailable or alert.district in self.doubtful:
+            return True
+        return alert.steps[0].window < self.incomplete.get(alert.district, 0)
+
     @cached_property
     def open(self) -> list[tuple[Track, Alert]]:
         return sorted(

@@ -1,7 +1,8 @@
 """Tells a webhook of each step of an alert, each correction and each heartbeat.
 
 A district's replicas send in order of rank: each waits its time, asks the others what they have delivered,
-and sends the rest. So a message is normally sent once, and whatever fails, at least once.
+and sends the rest. One that does not answer has no turn. So a message is normally sent once, and whatever
+fails, at least once.
 
 Where no node has receipts, as after all were restored, nobody knows what the webhook was told last.
 It then gets the present first, and what had already ended after that. It may also hold alerts that the
@@ -14,6 +15,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Container, Iterable, Iterator
 from datetime import UTC, datetime
+from itertools import takewhile
 from typing import Any, Literal, NamedTuple
 from urllib.parse import quote
 
@@ -149,6 +151,8 @@ class WebhookSender:
         self._ours_s: dict[str, float] = {}
         """When each owed message falls to this node, by the monotonic clock."""
         self._owed_since_s: dict[str, float] = {}
+        self._silent: set[str] = set()
+        """The earlier replicas that did not answer when a message last fell due."""
         self._failures: Counter[str] = Counter()
         self._sending: dict[tuple[Key, bool], asyncio.Task[bool]] = {}
         self._accepts, self._surveyed = True, False
@@ -201,6 +205,8 @@ class WebhookSender:
         """One round. Returns how soon it wants the next, if it has not failed."""
         snapshot, context = await self._context.snapshot(), self._context
         owed, now_s = self._owed(snapshot), monotonic_s()
+        if new := [item for item in owed if item.key not in self._ours_s]:
+            self._silent = await self._silent_before_us(new)
         self._ours_s = {item.key: self._ours_s.get(item.key) or now_s + self._delay_s(item) for item in owed}
         self._owed_since_s = {key: self._owed_since_s.get(key, now_s) for key in self._ours_s}
         self._keep_order(owed)
@@ -271,8 +277,16 @@ class WebhookSender:
     def _replicas(self, item: _Item) -> list[str]:
         return list(self._context.replicas(item.track[1] or None))
 
+    def _before_us(self, item: _Item) -> set[str]:
+        return set(takewhile(self._context.node.__ne__, self._replicas(item)))
+
+    async def _silent_before_us(self, items: list[_Item]) -> set[str]:
+        peers = sorted({name for item in items for name in self._before_us(item)})
+        answers = await self._context.ask_all(peers, self.receiver.id, [])
+        return {peer for peer, answer in zip(peers, answers, strict=True) if answer == SILENCE}
+
     def _rank(self, item: _Item) -> int:
-        return [*self._replicas(item), self._context.node].index(self._context.node)
+        return len(self._before_us(item) - self._silent)
 
     def _delay_s(self, item: _Item) -> float:
         """How long to leave it to earlier replicas. A heartbeat must reach the last before it is replaced."""

@@ -100,7 +100,7 @@ class AlertReader:
         unseen = alert.district in status.stale or alert.district in status.unavailable
         view = views.present(alert, track, self.verdicts(head), unseen)
         view.provisional = head.is_provisional(alert)
-        if alert.district in status.unavailable or alert.district in status.doubtful:
+        if status.is_unconfirmed(alert):
             view.unconfirmed = True
         return view
 
