@@ -47,3 +47,16 @@ The run with 4.3% showed a bug: a window that was being gathered when the stall 
 
 So a gateway spends about 1.6 times as much. Its writes to flash are in [the manual](../docs/connect.md#what-is-confirmed).
 The alerts' cost was not compared: `benchmarks.alerts.cost` has other options in 0.2.0.
+
+## Since 0.4.0.dev1
+
+`vicinal bench --minutes 0.7` and `benchmarks.gateway.hearing`, at 4dece0a and 8e8afe82, three alternating runs each on a machine that ran nothing
+else. Later fixes are not in these figures. [What bounds cost](bounds-where-little-is-known.md) is measured apart.
+
+| Median | 4dece0a | 8e8afe82 |
+|---|---|---|
+| Usual wait at 800 gateways | 0.77 s (0.76 to 0.78) | 0.82 s (0.74 to 0.90) |
+| Worst wait at 800 gateways | 0.90 s | 0.93 s |
+| Usual wait at 60 gateways | 0.47 s | 0.47 s |
+| A gateway hears a datagram a second, with 2% lost | 858 µs | 1,035 µs |
+| It closes that window | 1,968 µs | 2,412 µs |
