@@ -115,3 +115,16 @@ name or a signature, add a case, or take out an excuse or an expected failure. T
 | | Chaos runs the default stamps, and excuses no gateway in `clocks-jump`. The roll has its short lead-in again. Reads wait for no worker. A revocation holds at once | Stricter |
 | | A rebuilt cell must serve the archive's revision; `load` must fill an evicted hour; both withdrawals are told; a partial day may be over its limit | As strict, by new rules |
 | | Chaos compares and resends reports without their parts, where the level lacks them | As strict about results. Two reports that differ only in parts share their first times |
+
+Another model, which wrote none of them, later read the diffs below. It ran none of these tests.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 338798c2, 806425eb, bd2e6cb1 | Every seed must catch a mutant; each window has one plan; a kill spares the children | Stricter |
+| 2c0540d0 | The tests of retention date their changes | As strict. The test of 0.2.0 keeps undated ones |
+| d4b3f9b1 | Upgrades from level 2 run with an archive | More is tried, and no check changed. Some seeds now draw other faults |
+| a9638861 | Store faults under a mixed fleet, and means of one window | Stricter. The fault's own comparison leaves out an hour of means |
+| fc585ed3 | An overload run needs cases of the common promises only | As strict for the other sorts of run |
+| b2fbc3fe | An order to resend must outlast the loss of its file | Stricter in its faults. **Looser in its check:** the orders had to be equal, and now only their number and the newest one's range are checked, even if the file is kept |
+| 3ab14f2d | A rebuilt cell serves the archive's revision; the eviction's simulation takes up the archive | As strict, by the new rule |
+| d9bfaaed | The simulation takes a real lock on a folder | No check changed. A simulated death would not free that lock |
