@@ -310,14 +310,13 @@ def test_part_of_a_gateways_id_finds_it(town):
     assert [each["id"] for each in matches] == [f"g3{north}" for north in range(6)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a label matches only its first sensor")
 def test_a_label_that_many_sensors_share_finds_more_than_one(town):
     assert len(town.rig.get("/map/find?id=F2")["matches"]) > 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search goes by the newest sensor list")
 def test_a_retired_sensor_is_found_at_a_time_when_it_existed(tmp_path):
     decide((rig := Rig(tmp_path / "site")).site, W + 1, WITHOUT_S9)
     with rig:
         rig.publish([W, W + 1])
         assert rig.get(f"/map/find?id=s9&at={START_S + 10}")["found"]
+        assert not rig.get("/map/find?id=s9")["found"]

@@ -147,7 +147,8 @@ async def frame(node: ReadNode, request: web.Request) -> web.StreamResponse:
 async def find(node: ReadNode, request: web.Request) -> web.StreamResponse:
     text, scope = request.query.get("id", ""), request.query.get("scope")
     scope = scope and one_of("scope", scope, search.SCOPES)
-    shown = await _shown_configuration(node)
+    window = _past_window(node, request)
+    shown = await _shown_configuration(node) if window is None else node.site.due(window)
 
     def look() -> dict[str, object]:
         kinds = node.site.shared_settings(shown).kinds
@@ -272,6 +273,7 @@ ROUTES = [
             ID,
             Param("scope", "Which of those it is. Without this, case and stray spaces are forgiven"),
             Param("kind", "Which sensor of the id to go to"),
+            AT,
         ),
     ),
     Route("/map/cells/{cell}/newest", pointer, "For the map only: the name of a cell's newest frame", (AT,)),

@@ -83,12 +83,9 @@ def matches(shown: Configuration, text: str) -> list[Match]:
         seen = set[str]()
         for district in filter(lambda name: fits(shown.labels.text_of(name)), districts):
             for (sensor, _), labels in shown.labels.of_sensors(district).items():
-                yield from (
-                    Match("sensor", sensor, each)
-                    for each in labels.values()
-                    if each not in seen and fits(each)
-                )
-                seen.update(labels.values())
+                if sensor not in seen and (label := next(filter(fits, labels.values()), None)):
+                    seen.add(sensor)
+                    yield Match("sensor", sensor, label)
 
     return list(islice(found(), MATCHES_MAX)) if words else []
 

@@ -318,12 +318,12 @@ export class City {
 
   /** {scope, id, kinds, at}, or null. */
   async find(id, scope, kind) {
-    return (await this.#nodes.get("/map/find", { id, scope, ...(kind && { kind }) })).found;
+    return (await this.#nodes.get("/map/find", { id, scope, ...(kind && { kind }), ...timed() })).found;
   }
 
   /** {found, matches}: as `find`, or else those with a name or label that has the text in it. */
   search(text) {
-    return this.#nodes.get("/map/find", { id: text });
+    return this.#nodes.get("/map/find", { id: text, ...timed() });
   }
 
   nameOf(district) {

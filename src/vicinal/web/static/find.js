@@ -23,7 +23,7 @@ async function find(city, text) {
   else if (spot) location.hash = addressOf("point", spotId(spot));
   else if (matches.length === 1) location.hash = addressOf(matches[0].scope, matches[0].id);
   else if (!matches.length) say("Nothing has that name. Try a part of it, or click the map.");
-  else fill("matches", matches.map(({ scope, id, text: name }) => element("li", link(scope, id, null, [name, element("span.quiet", ` ${scope}`)]))));
+  else fill("matches", matches.map(({ scope, id, text: name }) => element("li", link(scope, id, null, [name, element("span.quiet", scope === "sensor" ? ` sensor ${id}` : ` ${scope}`)]))));
 }
 
 export function offerSearch(city) {
