@@ -18,8 +18,10 @@ SLACK_S = 3.0
 """A reading is on time from this long before its stamp until this long after its period's length."""
 STEADY_S = 5.0
 CADENCE_S_MAX = 900.0
-FIRST_GAP_S = 4500.0
-"""The gap that is allowed to a sensor which has been heard only once, and so may be hourly."""
+FIRST_GAP_S = 900.0
+"""The gap that is allowed to a sensor which has been heard only once."""
+HOURLY_GAP_S = 4500.0
+"""The same, from that reading's stamp, while no sensor's pace is known and so all may be hourly."""
 OVERDUE_GAPS = 2.5
 """So that one lost message does not make a slow sensor silent."""
 
@@ -45,6 +47,8 @@ class Arrivals:
         self._closed_s = -np.inf
         self.inherited_end = 0
         """`in_touch_end` by what was heard before these arrivals began."""
+        self.were_overdue = False
+        """Whether every sensor was overdue before these arrivals began."""
         self._heard = np.full(sensors, -np.inf)
         """The last window in which it was heard."""
         self._gaps = np.full((sensors, 3), np.nan)
@@ -78,8 +82,8 @@ class Arrivals:
     def close(self, window: int, values: Floats | None, now_s: float) -> None:
         """Learns the cadences. A new sensor with several of the window's `values` is taken to be quick."""
         heard = np.maximum(self._prompt_s, self._off_s) > self._closed_s
-        if self._closed_s == -np.inf:  # One that is known to be slow may have sent just before the start.
-            heard |= self._stated > 1
+        if self._closed_s == -np.inf and not self.were_overdue:
+            heard |= self._stated > 1  # One that is known to be slow may have sent just before the start.
         gaps = window - self._heard
         if np.count_nonzero(self._gaps != gaps[:, None]):
             if values is not None:
@@ -97,7 +101,9 @@ class Arrivals:
         """The first window in which every sensor is overdue, unless one is heard again."""
         gaps = np.where(self._stated > 0, self._stated, np.sort(self._gaps, axis=1)[:, 1])
         allowed = np.where(gaps == 1, 1, OVERDUE_GAPS * gaps)
-        allowed[np.isnan(gaps)] = max(FIRST_GAP_S / self._timing.window_s, 1)
+        if (new := np.isnan(gaps)).any():
+            hourly_s = HOURLY_GAP_S - self.latest_lag_s[new].clip(0) if new.all() else 0
+            allowed[new] = np.maximum(np.maximum(hourly_s, FIRST_GAP_S) / self._timing.window_s, 1)
         return int(max((self._heard + allowed).max() + 1, self.inherited_end))
 
     def caught_up(self, now_s: float) -> Bools:

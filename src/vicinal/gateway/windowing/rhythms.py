@@ -21,6 +21,10 @@ class _Saved(msgspec.Struct):
     fast: dict[str, Cadence] = {}
     """By `ID/KIND`."""
 
+    @property
+    def overdue(self) -> bool:
+        return bool(self.since_s) and self.until_s <= self.since_s
+
 
 class Rhythms:
     """A new buffer has heard no one, so it is told which sensors are fast, and when slow ones fall overdue.
@@ -44,6 +48,7 @@ class Rhythms:
     def before_close(self, buffer: ReadingBuffer, window: int) -> None:
         if buffer is not self._buffer:
             self._buffer, buffer.arrivals.inherited_end = buffer, window + self._left
+            buffer.arrivals.were_overdue = self._saved.overdue
             self.teach(buffer)
 
     def after_close(self, buffer: ReadingBuffer, window: int) -> None:
@@ -52,6 +57,7 @@ class Rhythms:
         self._fast = {buffer.full_names[row]: cadence for row, cadence in buffer.cadences.fast.items()}
         if (
             abs(self._left - self._saved_left(window + 1)) > max(SLACK * self._left, 1)
+            or self._saved.overdue != (self._left == 0)
             or self._fast.keys() != saved.keys()
             or any(
                 abs(c.usual_ms - saved[name].usual_ms) > SLACK * c.usual_ms for name, c in self._fast.items()

@@ -1,0 +1,37 @@
+"""When a gateway counts as silent."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.gateway import pole as poles
+from vicinal.core.timing import Timing
+from vicinal.core.traits import Traits
+from vicinal.gateway.windowing.arrivals import Arrivals
+
+
+@pytest.mark.parametrize(
+    ("others_heard", "age_s", "minutes"), [(True, 0, 15), (True, 3600, 15), (False, 0, 75), (False, 9000, 15)]
+)
+def test_one_reading_keeps_a_gateway_in_touch_for_over_an_hour_only_if_all_may_be_hourly(
+    others_heard, age_s, minutes
+):
+    arrivals = Arrivals(2, Timing(60, 60))
+    for window in range(5):
+        now_s = 60 * window + 1
+        if others_heard and window < 3:
+            arrivals.note(0, now_s, now_s, now_s)
+        if window == 4:
+            arrivals.note(1, now_s - age_s, now_s - age_s, now_s)
+        arrivals.close(window, None, now_s + 59)
+    assert arrivals.in_touch_end() == 5 + minutes
+
+
+@pytest.mark.parametrize(("silent_s", "reports"), [(100, True), (200, False)])
+def test_overdue_sensors_stay_overdue_through_a_restart(tmp_path, monkeypatch, silent_s, reports):
+    monkeypatch.setattr(poles, "ROSTER", replace(poles.ROSTER, traits=(Traits(60).packed(),) * 6))
+    pole = poles.Pole(tmp_path, monkeypatch, Timing(10))
+    pole.run(silent_s)
+    pole.start()
+    pole.run(60)
+    pole.true_s += 11
+    assert bool(pole.core.step(pole.true_s)[0]) == reports
