@@ -375,6 +375,12 @@ def test_what_a_message_says_of_other_things_spoils_no_value(receiver, path, val
             (key, NOW - 9000, True)
             for key in ("last_cleaning", "max_time", "recording_since", "previous_reading_at")
         ),
+        *((key, NOW - 9000, True) for key in ("record_high_time", "first_sample_ts", "sampling_start")),
+        *(
+            (form.format(stem), NOW - 9000, False)
+            for stem in ("measurement", "measured", "observation", "sampling", "sample", "record", "reading")
+            for form in ("{}_date", "{}_on", "{}DateTime", "{}_epoch", "{}_ts", "last_{}_at", "pm25_{}_at")
+        ),
         ("time", NOW - 9000, False),
         ("measured_at", "2027-01-12T08:00:00", False),
     ],
@@ -382,3 +388,25 @@ def test_what_a_message_says_of_other_things_spoils_no_value(receiver, path, val
 def test_only_the_time_of_its_measurement_casts_doubt_on_a_dated_value(receiver, key, time, counts):
     document = {"id": "pier:dust", "time": NOW, "data": {"pm25": 8, key: time}}
     assert bool(read(receiver(format="json", values="data"), document)[0]) == counts
+
+
+@pytest.mark.parametrize(
+    ("path", "values", "wanted"),
+    [
+        ("imperial.temp", {"imperial": {"temp": 50}}, 10),
+        ("metric.temp", {"imperial": {"temp": 122}, "metric": {"temp": 50}}, 50),
+        ("Temperature.Imperial.Value", {"Temperature": {"Imperial": {"Value": 50}}}, 10),
+        ("currently.temperature", {"currently": {"temperature": 50}, "flags": {"units": "us"}}, 10),
+        *((name, {name: 50}, 10) for name in ("tmpf", "tempinf", "tempOutF", "soiltemp1f")),
+        ("temperature.F", {"temperature": {"F": 50, "C": 10}}, 10),
+        ("temperature.C", {"temperature": {"F": 122, "C": 50}}, 50),
+        ("probes.F", {"probes": {"E": 49, "F": 50}}, 50),
+        ("temperature.v", {"temperature": {"v": 50, "u": "degF"}}, 10),
+        ("temperature.v", {"temperature": {"v": 50}, "dew": {"v": 40, "u": "degF"}}, 50),
+        ("temperature.0", {"temperature": [50, "°F"]}, 10),
+        ("temperature.0", {"temperature": [50, "ok"], "dew": [40, "°F"], "grades": ["F"]}, 50),
+    ],
+)
+def test_fahrenheit_is_heeded_however_a_message_says_it(receiver, path, values, wanted):
+    found = read(receiver(format="json", fields={path: "temperature"}), {"id": "pier:air"} | values)
+    assert found == ([("pier:air", "temperature", 0, wanted)], "")

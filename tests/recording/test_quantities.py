@@ -103,6 +103,32 @@ def test_a_unit_is_found_under_any_usual_heading(tmp_path, kind, heading, column
     assert values(tmp_path)[0][1] == pytest.approx(wanted, abs=0.1)
 
 
-@pytest.mark.parametrize(("names", "wanted"), [("lon no2 unit o3 unit.1", 4), ("lon unit o3 unit.1 no2", 1)])
-def test_repeated_columns_of_units_go_with_their_own_values(names, wanted):
-    assert unit_column(names.split(), "o3", kind="ozone").position == wanted
+@pytest.mark.parametrize("again", ["{}", "{}.{}", "{}_{}", "{}{}", "{}...{}"])
+@pytest.mark.parametrize("group", ["* unit", "* status unit", "* unit status", "* *_flag units", "unit *"])
+def test_repeated_columns_of_units_go_with_their_own_values(group, again):
+    others = ["carbon_monoxide", "so2", "no2", "pm10", "o3", "nox", "co"]
+    for quantities in ([*others[:at], "pm2.5", *others[at:end]] for end in (1, 7) for at in range(end + 1)):
+        names = ["lon"] + [
+            name.replace("*", quantity) if "*" in name or not count else again.format(name, count)
+            for count, quantity in enumerate(quantities)
+            for name in group.split()
+        ]
+        units = [at for at, name in enumerate(names) if name.startswith("unit")]
+        assert unit_column(names, "pm2.5", kind="pm25").position == units[quantities.index("pm2.5")], names
+
+
+@pytest.mark.parametrize(
+    ("names", "values", "wanted"),
+    [
+        ("benzene unit o3 unit.1 toluene unit.2", "o3", 3),
+        ("value1 value2 unit1 unit2", "value2", 3),
+        ("value_1 value_2 unit_1 unit_2", "value_1", 2),
+        ("o3 no2 unit", "o3", 2),
+        ("no2 unit no unit2", "no2", 1),
+        ("benzene unit o3 unit.1 temperature", "o3", 3),
+        ("no2 unit so2 unit.1 o3", "o3", None),
+        ("value value2 unit2", "value", None),
+    ],
+)
+def test_no_values_take_the_unit_of_others(names, values, wanted):
+    assert (unit_column(names.split(), values, kind="ozone") or [None])[0] == wanted

@@ -1,6 +1,7 @@
 """What the name of a file's column, or of a message's field, says of its unit and its quantity."""
 
 import re
+import string
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
@@ -43,6 +44,11 @@ _UNIT_WORD = re.compile(
 _RUN_ON_UNIT = re.compile(r"(?<=.{4})(units?)$|^(units?)(?=(?:name|code|symbol|label)$)")
 """A file's headings come in lower case, as `temperatureunit` does."""
 _PLACE_HEADING = re.compile(r"state|site|station|country|county|city|region|province|district|location|place")
+_KEY_HEADING = re.compile(
+    rf"(?<![a-z])({_PLACE_HEADING.pattern}|gateway|device|id|name|(date)?time(stamp)?|date|utc"
+    r"|lat(itude)?|lon(g|gitude)?|lng)$"
+)
+"""That of a column which says where or when, and so has no unit."""
 _QUANTITY_HEADING = re.compile(
     r"(?!propertyid)(air|observed|measured)?(parameter|param|pollutant|variable|species|kind|phenomenon|property|quantity"
     r"|component|compound|substance|analyte|measurand|metric|polluant|contaminante|inquinante|schadstoff"
@@ -56,7 +62,7 @@ _IN_HEADING = re.compile(
 )
 """What is surely a unit, of whichever kind and wherever in a heading it stands."""
 _BRACKET = re.compile(r"[(\[]((?:[^()\[\]]|\([^()]*\))+)[)\]]")
-_ENDING = re.compile(r"[_/]([^_(\[]+)$|^(?:t|temp|temperature)\d*([cfk])$", re.IGNORECASE)
+_ENDING = re.compile(r"[_/]([^_(\[]+)$|(?:^t|te?mp(?:erature)?_?(?:in|out)?)\d*([cfk])$", re.IGNORECASE)
 _REMARK_WORD = re.compile(
     r"mean|avg|average|median|min|max|raw|corrected|calibrated|adjusted|validated|ratified|provisional|final"
     r"|hourly|daily|\d+|\d*(h|hrs?|hours?|mins?|minutes?|m)|[ab]|channel|sensor|indoor|outdoor|ambient|air|dry"
@@ -161,28 +167,42 @@ def _without_remarks(kind: KindSpec, bracket: str) -> str:
 def unit_column(
     names: Sequence[str], values: str, taken: Collection[str] = (), kind: str = ""
 ) -> UnitColumn | None:
-    """The column that gives the unit of `values`: one named after it or its kind, or else the next."""
-    own, start, found = set(words_of(values)), names.index(values), []
+    """The column that gives the unit of `values`: one named after it or its kind, or else by its place."""
+    own, start, found, unnamed = set(words_of(values)), names.index(values), [], []
     for at, name in enumerate(names):
-        if (subject := unit_subject(name)) is None or name in (values, *taken):
+        if name in (values, *taken):
             continue
-        # A number may only tell apart headings that were the same, as in pandas' `unit.1`.
-        rest = "".join(word for word in subject if word not in own | LABELS)
-        of_kind = bool(kind and _QUANTITY.fullmatch(rest)) and not is_other_quantity(kind, rest)
-        of_kind &= not any("".join(words_of(each)) == rest for each in names if each != values)
-        if (
-            not rest
-            or of_kind
-            or (rest.isdecimal() and _follows_values(names, name.removesuffix(f".{rest}")))
-        ):
-            order = own.isdisjoint(subject + words_of(name)), not of_kind, (at - start) % len(names)
-            found.append((order, UnitColumn(at, LABELS.isdisjoint(subject))))
+        if unit_subject(_numbered(name)[0]) == [] and own.isdisjoint(words_of(_numbered(name)[0])):
+            unnamed.append(at)
+        elif (subject := unit_subject(name)) is not None:
+            rest = "".join(word for word in subject if word not in own | LABELS)
+            of_kind = bool(kind and _QUANTITY.fullmatch(rest)) and not is_other_quantity(kind, rest)
+            of_kind &= not any("".join(words_of(each)) == rest for each in names if each != values)
+            if not rest or of_kind:
+                order = own.isdisjoint(subject + words_of(name)), not of_kind, (at - start) % len(names)
+                found.append((order, UnitColumn(at, LABELS.isdisjoint(subject))))
+    if (placed := _by_place(names, start, unnamed)) is not None:
+        found.append(((True, True, 0), UnitColumn(placed, sure=True)))
     return min(found)[1] if found else None
 
 
-def _follows_values(names: Sequence[str], first: str) -> bool:
-    """Whether the first of several columns of units has its values before it, and so do the others."""
-    if f"{first}.1" not in names or first not in names[1:]:
-        return False
-    before = names[names.index(first) - 1]
-    return is_value_name(before) or any(stands_for(kind, before) for kind in KIND_NAMES)
+def _numbered(name: str) -> tuple[str, str]:
+    """Splits off the number by which programs tell equal headings apart, as in `unit.1` or `unit2`."""
+    stem = name.rstrip(string.digits)
+    return stem.rstrip("._ "), name[len(stem) :]
+
+
+def _by_place(names: Sequence[str], start: int, units: list[int]) -> int | None:
+    """Which of these columns of units, whose names say no more, is that of the values at `start`."""
+    by_number = {_numbered(names[at])[1]: at for at in units}
+    if not units or (len(units) == 1 and "" in by_number):
+        return by_number.get("")
+    stem, number = _numbered(names[start])
+    alike = [name for name in names if _numbered(name)[0] == stem]
+    numbers = {_numbered(name)[1] for name in alike if name == stem or not _QUANTITY.fullmatch(name)}
+    if len(by_number) == len(units) and numbers >= set(by_number):
+        return by_number.get(number)
+    before = names[units[0] - 1] if units[0] else "id"
+    if _KEY_HEADING.search(before) and units[-1] < len(names) - 1:  # Each unit stands before its values.
+        return max((at for at in units if at < start), default=None)
+    return min((at for at in units if at > start), default=None)

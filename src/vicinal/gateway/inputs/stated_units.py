@@ -4,6 +4,7 @@ import re
 from collections.abc import Sequence
 from enum import IntEnum
 from functools import lru_cache
+from itertools import pairwise
 from typing import NamedTuple
 
 from vicinal.core import headings
@@ -24,6 +25,7 @@ _VAGUE = frozenset({"name", "code", "label", "type", "sensor", "engineering", "e
 """Words that may stand beside "unit" without saying whose it is. The text may then be no unit at all."""
 _DURATION = re.compile(r"m?s|h|(sec|second|min|minute|hour|day)s?", re.I)
 _NOT_MEASURED = re.compile(r"display|convert|cpu|chip|board")
+_US_CUSTOMARY = re.compile(r"imperial|english|us|(us[ _-]?)?customary", re.I)
 _COMMON_CODES = {"GQ": "µg/m³", "GP": "mg/m³", "59": "ppm", "61": "ppb", "P1": "%", "2N": "dB"}
 """Of UN/CEFACT, which NGSI uses."""
 
@@ -59,7 +61,10 @@ _subject_of = lru_cache(maxsize=1024)(headings.unit_subject)
 @lru_cache(maxsize=1024)
 def _in_names(kind: KindSpec, *names: str) -> str:
     """The unit in the nearest of the keys that lead to a value."""
-    for name in reversed(names) if is_unit(kind.unit) else ():
+    for outer, name in reversed(list(pairwise(("", *names)))) if is_unit(kind.unit) else ():
+        if name.lower() == "imperial" and fits(kind, "°F"):
+            return "°F"
+        name = f"{outer}_{name}" if fits(kind, name) else name
         unit = headings.unit_in_name(kind, name)
         # The letter in `channel_f` is none.
         if len(unit) > 1 or (unit and re.match(r"t_?\d*.$|.*te?mp", name, re.IGNORECASE)):
@@ -102,7 +107,8 @@ class StatedUnits:
             for each in part._units
             if (claim := part._claim(each, keys, kind, beside))
         ]
-        own = _in_names(kind, *(names := names_in(keys)))
+        names = names_in(keys)
+        own = self._paired_with(keys) or _in_names(kind, *names)
         if own and (fits(kind, own) or not claims or _in_names(kind, *names[-1:])):
             # A unit in its own name goes before any but one that is stated for this very field.
             claims = [((_Claim.NAMED, 0), each) for _, each in claims if each.subject == _squashed(keys[-1])]
@@ -119,6 +125,11 @@ class StatedUnits:
         if best[0] is _Claim.NEARBY or any(conversion_of(kind, each.text) != found for each in others):
             raise InputError(f"it may or may not be in {first.text!r:.40}, {where}")
         return found
+
+    def _paired_with(self, keys: Keys) -> str:
+        """The unit in an array of just a value and that."""
+        is_pair = keys[-1] == 0 and (*keys[:-1], 2) not in self._leaves
+        return text if is_pair and is_unit(text := self._texts.get((*keys[:-1], 1), "")) else ""
 
     def _claim(
         self, unit: _Statement, keys: Keys, kind: KindSpec, beside: Sequence[KindSpec]
@@ -180,11 +191,12 @@ class StatedUnits:
 
 def _statement(keys: Keys, text: str) -> _Statement | None:
     for depth, key in enumerate(keys):
-        name = re.sub("(?i)scale$", "_unit", str(key)) if str(key).endswith("cale") and is_unit(text) else key
+        is_other_word = (key == "u" or str(key).endswith("cale")) and is_unit(text)
+        name = re.sub("(?i)scale$|^u$", "_unit", str(key)) if is_other_word else key
         if isinstance(name, str) and (subject := _subject_of(name)) is not None:
             words = [*subject, *headings.words_of(path_of(keys[depth + 1 :]))]
             about = "".join(word for word in words if word not in headings.LABELS | _VAGUE)
-            if text.lower() == "imperial":
+            if _US_CUSTOMARY.fullmatch(text):
                 return _Statement(keys, "°F", depth, about or "temperature", sure=True)
             text = _COMMON_CODES.get(text, text) if "code" in words else text
             if _NO_UNIT.fullmatch(text[:KEY_CHARACTERS_MAX].strip()):

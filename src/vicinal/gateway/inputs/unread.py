@@ -27,9 +27,10 @@ _STAMP = re.compile(r"(unix|utc)?(time|timestamp|ts|datetime|epoch)(utc|s|ms)?")
 _TIMELY = re.compile(
     r"(?<!up)time|date|stamp|epoch|zeit|fecha|heure|(?<![a-z])(t|ts|dt|at|utc|when|hour|hora)(?![a-z])"
 )
-_MEASURED = re.compile(
-    r"((time|date)_)?(measured|measurement|observed|observation|sampled?|reading|recorded|taken|phenomenon)"
-    r"(_(at|time|timestamp|utc))*"
+_MEASURED = re.compile(r"measur|observ|sampl|reading|record|taken|phenomenon|acqui|captur|(?<![a-z])obs_")
+_NOT_THIS_ONE = re.compile(
+    r"prev|prior|since|first|earliest|oldest|start|begin|reset|error|fail|peak|highest|lowest"
+    r"|(?<![a-z])((max|min)(imum)?|high|low|from)(?![a-z])"
 )
 _UPDATED = re.compile(r"(last_)?(seen|updated?)(_at)?")
 _OTHER_EVENT = re.compile(
@@ -51,9 +52,9 @@ def is_stamp_name(key: str | int) -> bool:
 def says_measured(key: str | int, in_own_object: bool = False) -> bool:
     """Whether a time under this name is that of a measurement, and not of its sending."""
     name = _plain(str(key))
-    return bool(
-        _MEASURED.fullmatch(name) or (in_own_object and (is_stamp_name(key) or _UPDATED.fullmatch(name)))
-    )
+    if _MEASURED.search(name):
+        return not _NOT_THIS_ONE.search(name)
+    return in_own_object and (is_stamp_name(key) or bool(_UPDATED.fullmatch(name)))
 
 
 def latest_time(value: Any) -> float:
