@@ -27,7 +27,7 @@ A state that was simply "the previous block's, stepped once" could drop an open 
    cut short was decided minutes later, when the third node returned, and its ending won. An open alert then vanished,
    and its successor came 22 to 25 s late: 3 of 22 fault runs. A hold also waited for missed windows (35 s at worst).
 4. **Checkpoints** (now). A block whose builder had the last 30 s of windows is a checkpoint. Only checkpoints end
-   alerts or announce corrections, and other blocks only raise. The present is the newest checkpoint plus what later
+   alerts, and other blocks only raise, or [tell of a missed hazard](bugs/alert-in-missed-window-is-late.md). The present is the newest checkpoint plus what later
    blocks raised, so a block that turns up behind a checkpoint ends and re-dates nothing.
 
 ### What cannot be had

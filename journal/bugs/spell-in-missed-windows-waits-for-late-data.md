@@ -15,5 +15,5 @@
   longer than the judge's memory of 64 to 96 windows, or one that had run out of time, was not reviewed before the next block.
   In a mixed fleet's record, four checkpoints listed such a run as unreviewed, and the spell came after 84 s. Seed 13005 fits
   too, but its record was not kept. The urgent windows of such a run are now reviewed by themselves first.
-- **Still open:** The correction [waits for a checkpoint](alert-in-missed-window-is-late.md).
+- **Related:** The correction also [waited for a checkpoint](alert-in-missed-window-is-late.md).
 - **Tests:** Those that follow the first expected failure in `tests/alerts/test_gaps.py`

@@ -1,12 +1,14 @@
 """The nodes go on without some windows, as when one is down and another has lost its disk."""
 
 import itertools
+from functools import partial
 
 import pytest
 from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reader, just_after, make_site, replan
 from tests.alerts.town import HEAT, NORTH, Cell, events, open_alerts
+from vicinal.alerts import loader
 from vicinal.alerts.notify.cap import Writer
 from vicinal.alerts.state import Alert, decode
 from vicinal.alerts.views import Views
@@ -167,15 +169,72 @@ def test_an_alert_that_only_the_block_before_a_short_gap_told_is_listed_and_its_
     assert name in {link.record.id for link in Reader(site, cells).read(just_after(cell)).recent}
 
 
-@pytest.mark.xfail(strict=True, reason="only a checkpoint may announce a correction")
-def test_a_spell_that_came_and_went_in_a_gap_is_told_while_the_rest_of_the_gap_is_still_missing():
-    cell = Cell([AT_ONCE])
+@pytest.mark.parametrize("level", [2, 3])
+def test_a_spell_that_came_and_went_in_a_gap_is_told_while_the_rest_of_the_gap_is_still_missing(
+    tmp_path, level
+):
+    """Nodes of the release before would not list it, so at their level it waits."""
+    site, cells = make_site(tmp_path, rules=(AT_ONCE,))
+    [cell] = cells.values()
+    cell.evaluator.decide = partial(cell.evaluator.decide, level=level)
     missed = cell.run(4).window + 1
     cell.miss(6)
     cell.run(1)
     for step, mean in enumerate([36, 20]):
         cell.commit(cell.build(missed + step, mean=mean))
-    assert cell.run(1).records
+    told = cell.run(1 if level == 3 else 3)
+    assert corrected(told) == {missed} and told.is_checkpoint == (level == 2)
+    for _ in range(12):
+        assert Reader(site, cells).read(just_after(cell)).recent == cell.records() == list(told.records)
+        cell.run(1)
+    cell.revise(missed, mean=20)
+    cell.run(8)
+    undone, first = Reader(site, cells).read(just_after(cell)).recent
+    assert undone.record.supersedes and (first,) == told.records
+
+
+def test_a_builder_that_lacks_a_block_since_the_gap_does_not_tell_its_spell_again(tmp_path):
+    site, cells = make_site(tmp_path, rules=(AT_ONCE,))
+    [cell] = cells.values()
+    missed = cell.run(4).window + 1
+    cell.miss(6)
+    cell.run(1)
+    cell.commit(cell.build(missed, mean=36))
+    other, told = cell.cut_off(), cell.run(1).records
+    cell.evaluator = other
+    for _ in range(3):
+        cell.run(1)
+        assert told and Reader(site, cells).read(just_after(cell)).recent == list(told)
+
+
+def test_a_spell_in_missed_windows_does_not_wait_until_a_days_history_has_been_read(monkeypatch):
+    monkeypatch.setattr(loader, "STEP_WINDOWS", 20)
+    cell = Cell([AT_ONCE, edit(HEAT, name="long", average_s=3000)])
+    missed = cell.run(200).window + 1
+    cell.miss(2)
+    cell.evaluator = cell.replica()
+    cell.run(1)
+    cell.commit(cell.build(missed, mean=36))
+    assert corrected(cell.run(1)) == {missed}
+    cell.run(20)
+    assert len([link for link in cell.records() if link.record.is_news]) == 1
+
+
+def test_corrections_that_were_told_on_both_sides_of_a_gap_are_all_listed(tmp_path):
+    site, cells = make_site(tmp_path, rules=(AT_ONCE,))
+    [cell] = cells.values()
+    early = cell.run(8).window - 4
+    lost = range(cell.window, cell.window + 12)
+    cell.revise(cell.run(4).window, mean=36)
+    cell.run(8)
+    cell.evaluator = cell.replica(hidden=lost)
+    cell.run(4)
+    cell.revise(early, mean=36)
+    cell.run(8)
+    cell.evaluator = cell.replica()
+    cell.run(8)
+    assert Reader(site, cells).read(just_after(cell)).recent[::-1] == cell.records()
+    assert len(cell.records()) == 2
 
 
 def corrected(state):

@@ -15,6 +15,7 @@ from vicinal.alerts import lifecycle, merge, settling
 from vicinal.alerts.gaps import GAPS_MAX, Gaps
 from vicinal.alerts.history import History
 from vicinal.alerts.judging.assessment import RECEDE_S, Assessment
+from vicinal.alerts.judging.corrections import Finding
 from vicinal.alerts.judging.drafts import Draft, Drafts
 from vicinal.alerts.judging.ledger import Ledger
 from vicinal.alerts.judging.recent import Recent, may_differ
@@ -89,6 +90,8 @@ class Evaluator:
         self._loader = Loader(history, self.reach) if history else None
         self._noted: dict[int, set[tuple[int, int]]] = {}
         """For each window, hashes of the versions and the state of each summary."""
+        self._filled: dict[int, int] = {}
+        """For each window that has lately been filled in, the newest live one at that time."""
         self._reviews = Reviews(self._recent, history, self._tracks) if history else None
         self._drafts = Drafts(judge, history) if history else None
         self._reviewed = -1
@@ -152,6 +155,8 @@ class Evaluator:
     ) -> None:
         window = state.window
         reviews.note(state)
+        if state.behind:
+            self._filled[window] = window + state.behind
         if is_new and self._history and 0 < self._history.first_window - window <= self._settle:
             for first, last in state.unreviewed:  # The cell that has ended can announce no more.
                 reviews.touch(first, last, max(window, self._newest))
@@ -167,13 +172,13 @@ class Evaluator:
         """Works between windows. The first calls read the history, and later ones look for corrections."""
         if not self._is_warm:
             self._pull(self._newest + 1)
+            self._search_gaps()
         elif self._is_reading:
             self._read_on()
-        elif self._reviews and self._loader and self._gaps and self._newest > self._reviewed:
+        elif self._reviews and self._loader and self._newest > self._reviewed:
             self._reviewed = self._newest
             self._pull(self._newest + 1)
-            for state in self._gaps.search(self._merger.gaps, self._newest):
-                self._merger.add(state, self._inherited(state, self._layout))
+            self._search_gaps()
             # A span that is about to be left behind may be revised before the next look.
             followed_from = self._loader.followed_from(self._newest + 1 + self._settle)
             hours_are_read = not (self._ledger and self._ledger.is_behind)
@@ -200,6 +205,8 @@ class Evaluator:
         self._proposed = {
             at: its for at, its in self._proposed.items() if at > since and at not in self._noted
         }
+        if window > self._newest:
+            self._filled = {at: then for at, then in self._filled.items() if then >= since}
         proposed = {at: each.verdicts for at, each in self._proposed.items()}
         now = Assessment(judge, self._recent, self._tracks, proposed, summary, trial, self._ledger)
         near = now.unopened(judge.excess(now.judgement.judged["mean"]) >= 0).any()
@@ -217,6 +224,7 @@ class Evaluator:
             index=judge.index,
             marks=now.marks.tobytes(),
             as_read=b"" if np.isnan(as_read).all() else as_read.astype("<f4").tobytes(),
+            behind=max(self._newest - window, 0),
         )
         if not state.live:
             return encode(state, level)
@@ -234,7 +242,10 @@ class Evaluator:
         if self._gaps and not missed:
             gaps = tuple(gap for gap in gaps if not self._gaps.join(gap, window, tracks, records))
         if self._reviews:
-            records += () if missed or self._is_reading else self._corrections(self._reviews, window, tracks)
+            if not missed:
+                records += _announced(self._findings(self._reviews), window, tracks, apart=False)
+            elif level >= 3:
+                records += _announced(self._missed_hazards(self._reviews, window), window, tracks, apart=True)
             announced = {(r.first, r.last) for link in records if not isinstance(r := link.record, Alert)}
             unreviewed = tuple(run for run in self._reviews.unreviewed if run not in announced)
             state = replace(state, unreviewed=unreviewed, reviewed=self._reviews.reviewed.to_carry(window))
@@ -385,16 +396,48 @@ class Evaluator:
                 self._merger.add(state, self._inherited(state, layout))
                 self._recent.oldest = min(self._recent.oldest, state.window)
 
+    def _search_gaps(self) -> None:
+        for state in self._gaps.search(self._merger.gaps, self._newest) if self._gaps else ():
+            self._merger.add(state, self._inherited(state, self._layout))
+
     def _read_on(self) -> None:
         for summary, layout in self._loader.read_on() if self._loader else ():
             self._note(summary, layout, behind=False)
 
-    def _corrections(self, reviews: Reviews, window: int, tracks: dict[Key, Track]) -> list[Link]:
-        reviews.review_urgent(self._newest)
-        links = [Link(window, finding.after, finding.correction) for finding in reviews.findings]
-        for key in {(link.record.rule, link.record.district) for link in links}:
-            tracks[key] = replace(tracks.get(key) or Track(*key), corrected_at=window)
-        return links
+    def _findings(self, reviews: Reviews) -> list[Finding]:
+        unread = self._loader.unread if self._loader else range(0)
+        reviews.review_urgent(self._newest, unread.stop if unread else -FOREVER)
+        return reviews.findings
+
+    def _missed_hazards(self, reviews: Reviews, window: int) -> list[Finding]:
+        """The corrections that cannot wait for a checkpoint, which needs the rest of their gap filled in.
+
+        The builder must have every block that may have told them, so that none is told twice.
+        """
+
+        def has_all_after(earlier: int) -> bool:
+            return not self._recent.lacks(window, min(window - 1 - earlier, LOOK_BACK_WINDOWS))
+
+        if window <= self._newest or not self._filled or not has_all_after(max(self._filled.values())):
+            return []
+        return [
+            finding
+            for finding in self._findings(reviews)
+            if (each := finding.correction).now == Verdict.OVER
+            if has_all_after(min(self._filled.get(at, at) for at in range(each.first, each.last + 1)))
+        ]
+
+
+def _announced(findings: list[Finding], window: int, tracks: dict[Key, Track], apart: bool) -> list[Link]:
+    """Links them to the tracks. Those that are `apart` stay listed whatever other blocks have linked."""
+    before, links = dict(tracks), []
+    for finding in findings:
+        key = finding.correction.rule, finding.correction.district
+        if (track := before.get(key) or Track(*key)).correction_heads == finding.after:
+            forked = replace(track, correction_forks=(*track.correction_forks, window))
+            tracks[key] = forked if apart else replace(track, corrected_at=window)
+            links.append(Link(window, track.corrected_at, finding.correction))
+    return links
 
 
 def _without_trigger(track: Track) -> Track:

@@ -12,7 +12,7 @@ from functools import cache, partial
 from msgspec.structs import replace
 
 from vicinal.alerts import lifecycle
-from vicinal.alerts.history import History, linked
+from vicinal.alerts.history import History, linked, records_in
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS, merged
 from vicinal.alerts.state import Alert, Gap, Key, Link, State, Track, decode
 from vicinal.core.errors import Unavailable
@@ -61,34 +61,25 @@ class Gaps:
         if (search := self._searches.get(gap)) is None or search.end > gap[0]:
             return False
 
-        @cache
-        def states_at(at: int) -> list[State]:
-            return [
-                state for each, _ in self._history.summaries(at, at + 1) if (state := decode(each.alerts))
-            ]
+        stored = cache(partial(records_in, self._history))
 
-        def records_of(district: str, at: int) -> list[Link]:
-            """Before a recut, the disk may have a window of one cell and lack that of another."""
-            if at == window:
-                return records
-            for state in states_at(at):
-                if state.index is None or district in state.index.districts:
-                    return list(state.records)
-            raise Unavailable("a record has yet to reach this disk")
+        def records_at(district: str, at: int) -> list[Link]:
+            return records if at == window else stored(district, at)
 
         for key, theirs in merged(search.states).items():
             ours, head = tracks.get(key) or Track(*key), theirs.closed_at
             since = min(gap[0], theirs.alert.steps[0].window if theirs.alert else window) - LOOK_BACK_WINDOWS
-            records_at = partial(records_of, key[1])
             try:
-                ended = {alert.id for alert in linked(key, head, Alert, gap[0], records_at)}
-                heads = (ours.closed_at, *ours.forks) if ended or theirs.alert else ()
-                listed = {alert.id for at in heads for alert in linked(key, at, Alert, since, records_at)}
+                ended = {alert.id for alert in linked(key, filter(None, [head]), Alert, gap[0], records_at)}
+                heads = ours.ending_heads if ended or theirs.alert else ()
+                listed = {alert.id for alert in linked(key, heads, Alert, since, records_at)}
             except Unavailable:
                 return False
             listed |= {ours.alert.id} if ours.alert else set()
             if head is not None and ended - listed:
                 tracks[key] = ours = replace(ours, forks=(*ours.forks, head))
+            if (at := theirs.corrected_at or -1) >= gap[0] and at not in ours.correction_heads:
+                tracks[key] = ours = replace(ours, correction_forks=(*ours.correction_forks, at))
             if theirs.alert and theirs.alert.id not in listed:
                 twin = ours.alert or _just_ended(key, records)
                 tracks[key], record = lifecycle.set_aside(ours, theirs.alert, twin, window)

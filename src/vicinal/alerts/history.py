@@ -9,8 +9,8 @@ from vicinal.core.layout import Layout
 from vicinal.results.block import Summary
 
 R = TypeVar("R", Alert, Correction)
-Records = Callable[[int], list[Link]]
-"""Gives the records of a window."""
+Records = Callable[[str, int], list[Link]]
+"""Gives the records in a district's block of a window."""
 
 
 class History(Protocol):
@@ -62,19 +62,26 @@ class History(Protocol):
         """Keeps, through a restart, the editions that owe no correction."""
 
 
-def records_in(history: History, window: int, patient: bool) -> list[Link]:
-    """The records in a window's blocks. If it is `patient`, it refuses a window that is missing."""
-    states = [decode(summary.alerts) for summary, _ in history.summaries(window, window + 1)]
-    if patient and not states:
+def records_in(history: History, district: str, window: int, patient: bool = True) -> list[Link]:
+    """The records in a district's block. If it is `patient`, it refuses one that is missing.
+
+    Before a recut, the disk may have a window of one cell and lack that of another.
+    """
+    for summary, _ in history.summaries(window, window + 1):
+        if (state := decode(summary.alerts)) and any(track.district == district for track in state.tracks):
+            return list(state.records)
+    if patient:
         raise Unavailable("a record has yet to reach this disk")
-    return [link for state in states if state for link in state.records]
+    return []
 
 
-def linked(key: Key, window: int | None, kind: type[R], first: int, records: Records) -> Iterator[R]:
-    """A track's records of one kind, from that window back to the `first`."""
-    while window is not None and window >= first:
-        links, window = records(window), None
-        for link in links:
+def linked(key: Key, heads: Iterable[int], kind: type[R], first: int, records: Records) -> Iterator[R]:
+    """A track's records of one kind, from those windows back to the `first`, newest first."""
+    windows = set(heads)
+    while windows and (window := max(windows)) >= first:
+        windows.remove(window)
+        for link in records(key[1], window):
             if isinstance(record := link.record, kind) and (record.rule, record.district) == key:
-                window = window if link.previous is None else link.previous
+                if link.previous is not None and link.previous < window:
+                    windows.add(link.previous)
                 yield record

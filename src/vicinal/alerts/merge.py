@@ -26,7 +26,7 @@ GAP_SPANS_MAX = 3
 
 def is_lasting(track: Track) -> bool:
     """Whether the track says anything that a later state cannot have dropped on purpose."""
-    return bool(track.alert or track.closings or track.forks or track.corrected_at is not None)
+    return bool(track.alert or track.closings or track.forks or track.correction_heads)
 
 
 def since_checkpoint(states: Iterable[State]) -> list[State]:
@@ -59,6 +59,8 @@ def merged(states: Iterable[State]) -> dict[Key, Track]:
         tracks = earlier | {t.key: _followed(earlier.get(t.key), t, *epochs) for t in state.tracks}
     for track in (track for state in void for track in state.tracks if track.alert):
         tracks[track.key] = _raised_as(tracks.get(track.key) or Track(*track.key), track)
+    for track in (track for state in void for track in state.tracks if track.correction_heads):
+        tracks[track.key] = _with_corrections(tracks.get(track.key) or Track(*track.key), track)
     return tracks
 
 
@@ -111,9 +113,14 @@ def _followed(ours: Track | None, later: Track, our_epoch: int, epoch: int) -> T
 
 def _with_past(track: Track, *others: Track) -> Track:
     """The track, with the others' corrections and forks."""
-    corrected_at = _latest(*(each.corrected_at for each in (track, *others)))
     forks = {window for each in (track, *others) for window in each.forks}
-    return replace(track, corrected_at=corrected_at, forks=tuple(sorted(forks)))
+    return replace(_with_corrections(track, *others), forks=tuple(sorted(forks)))
+
+
+def _with_corrections(track: Track, *others: Track) -> Track:
+    corrected_at = _latest(*(each.corrected_at for each in (track, *others)))
+    forks = {window for each in (track, *others) for window in each.correction_forks}
+    return replace(track, corrected_at=corrected_at, correction_forks=tuple(sorted(forks)))
 
 
 class Merger:

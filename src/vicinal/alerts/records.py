@@ -156,9 +156,9 @@ class RecordReader:
         known = {name for cell in whole for name in self._site().cell(cell).districts}
         starts: dict[int, set[Walk]] = {}
         for track in [*tracks, *(track for state in then.values() for track in state.tracks)]:
-            endings = ((True, window) for window in (track.closed_at, *track.forks))
-            for closed, window in (*endings, (False, track.corrected_at)):
-                if window is not None and not (end is not None and window >= end and track.district in known):
+            endings = ((True, window) for window in track.ending_heads)
+            for closed, window in (*endings, *((False, at) for at in track.correction_heads)):
+                if not (end is not None and window >= end and track.district in known):
                     starts.setdefault(window, set()).add((track.key, closed))
         return starts
 

@@ -23,8 +23,8 @@ from vicinal.core.spread import KNOTS
 
 FORMAT, CALENDAR_FORMAT, PLAIN_FORMAT = 6, 5, 4
 """Those of levels 3, 2 and 1. Below level 3, a state none of whose rules has a calendar is in the last."""
-CALENDAR_FIELDS = 19
-"""How many of a state's fields the formats before 6 have."""
+CALENDAR_FIELDS, CALENDAR_TRACK_FIELDS = 19, 10
+"""How many of a state's fields, and of a track's, the formats before 6 have."""
 SUSPECTS_MAX = 20
 """How many a verdict names."""
 VERSIONS_A_WINDOW = 32
@@ -334,10 +334,25 @@ class Track(msgspec.Struct, frozen=True, array_like=True):
     """Other windows from which ended alerts are linked. Those alerts were told across a gap."""
     version: int = 0
     """The version of `alert`. Only a checkpoint's counts, and formats before 4 have none."""
+    correction_forks: tuple[int, ...] = ()
+    """Other windows from which corrections are linked. They were told between checkpoints, or in a gap."""
 
     @property
     def key(self) -> Key:
         return self.rule, self.district
+
+    @property
+    def ending_heads(self) -> frozenset[int]:
+        """The windows from which its ended alerts are linked."""
+        return frozenset(at for at in (self.closed_at, *self.forks) if at is not None)
+
+    @property
+    def correction_heads(self) -> frozenset[int]:
+        return frozenset(at for at in (self.corrected_at, *self.correction_forks) if at is not None)
+
+    @property
+    def last_correction(self) -> int | None:
+        return max(self.correction_heads, default=None)
 
     @property
     def last_ending(self) -> int:
@@ -425,6 +440,8 @@ class State(msgspec.Struct, frozen=True, array_like=True):
     """Whose the `suspects_room` of those is: an hour's last window, a place in its `HOUR`, and the shares."""
     reviewed: tuple[Edition, ...] = ()
     """Some old spans, of this cell or earlier ones, that owe this cell's districts no correction."""
+    behind: int = 0
+    """How many windows later its builder's newest live block was. Only a still later one can tell of it."""
 
     @property
     def is_checkpoint(self) -> bool:
@@ -487,11 +504,12 @@ _DECODER, _DECODER_1 = msgspec.msgpack.Decoder(State), msgspec.msgpack.Decoder(_
 
 
 def encode(state: State, level: int = levels.NEWEST) -> bytes:
-    number, fields = FORMAT, msgspec.structs.astuple(state)
+    number, fields = FORMAT, msgspec.structs.asdict(state)
     if level < 3:
         number = CALENDAR_FORMAT if any(terms.calendar for terms in state.rules) else PLAIN_FORMAT
-        fields = fields[:CALENDAR_FIELDS]
-    return bytes([number]) + zstandard.compress(msgspec.msgpack.encode(fields), 1)
+        fields["tracks"] = [msgspec.structs.astuple(each)[:CALENDAR_TRACK_FIELDS] for each in state.tracks]
+    values = list(fields.values())[: CALENDAR_FIELDS if level < 3 else None]
+    return bytes([number]) + zstandard.compress(msgspec.msgpack.encode(values), 1)
 
 
 def decode(data: bytes) -> State | None:

@@ -72,8 +72,8 @@ class _Run:
 @dataclass(frozen=True)
 class Finding:
     correction: Correction
-    after: int | None
-    """The track's `corrected_at` when it was found."""
+    after: frozenset[int]
+    """The track's `correction_heads` when it was found."""
     urgent: bool
     """As its run was. If it is dropped untold, its windows are reviewed again at once."""
 
@@ -164,25 +164,32 @@ class Reviewer:
         at_once = run.urgent and run.tried < newest
         return at_once or newest - run.latest >= self._settle or newest - run.since >= self._wait_max
 
-    def review_urgent(self, newest: int) -> None:
+    def review_urgent(self, newest: int, read_from: int) -> None:
         """Reviews the urgent runs that need nothing from the disk, for a block that is about to be built.
 
         Of a run that is longer or is under way, it reviews only the urgent part, and the rest takes its time.
+        The windows before `read_from` have yet to be read.
         """
-        slow = [run for run in self._runs if not self._is_at_hand(run.first, newest)]
+
+        def is_at_hand(first: int) -> bool:
+            return (
+                self._is_at_hand(first, newest) and first - self._judge.hold - self._judge.reach >= read_from
+            )
+
+        slow = [run for run in self._runs if not is_at_hand(run.first)]
         slow += [self._under_way[0]] if self._under_way else []
-        spans, self._urgent = [span for span in self._urgent if self._is_at_hand(span[0], newest)], set()
+        spans, self._urgent = [span for span in self._urgent if is_at_hand(span[0])], set()
         if ends := [at for span in spans for at in span if any(run.first <= at <= run.last for run in slow)]:
             deque(self._review(_Run(min(ends), max(ends), newest, newest, urgent=True), newest), 0)
         for run in [run for run in self._runs if run.urgent]:
-            if run in self._runs and self._is_at_hand(run.first, newest):
+            if run in self._runs and is_at_hand(run.first):
                 self._runs.remove(run)
                 deque(self._review(run, newest), 0)
 
     def note(self, state: State) -> None:
         """Drops the findings that have been announced, and reviews again those that others may overlap."""
         announced = {link.record.id for link in state.records}
-        for finding in [each for each in self.findings if self._corrected_at(each.correction) != each.after]:
+        for finding in [each for each in self.findings if self._heads(each.correction) != each.after]:
             self.findings.remove(finding)
             if finding.correction.id not in announced:
                 self.touch(finding.correction.first, finding.correction.last, state.window, finding.urgent)
@@ -277,7 +284,7 @@ class Reviewer:
             for spell in _spells(table, series, told, windows_in(judge.layout, terms.duration_s)):
                 if first + spell.stop < run.end:
                     correction = self._correction(table, series, spell, told, track)
-                    self.findings.append(Finding(correction, track.corrected_at, run.urgent))
+                    self.findings.append(Finding(correction, track.correction_heads, run.urgent))
                 elif first + spell.start < run.end:
                     rest = _Run(
                         first + spell.start, run.end - 1, run.since, newest - self._settle, run.urgent
@@ -341,7 +348,7 @@ class Reviewer:
                 chosen[series] = over[series] = False
             elif track := self._tracks.get((terms.name, district)):
                 raised = table.filled.any() and (track.alert or (track.closed_at or -1) >= table.first)
-                chosen[series] |= bool(raised) or (track.corrected_at or -1) >= table.first
+                chosen[series] |= bool(raised) or (track.last_correction or -1) >= table.first
                 over[series] &= not (
                     track.alert and track.alert.opening and track.alert.raised_at <= table.first
                 )
@@ -353,22 +360,23 @@ class Reviewer:
         was = Verdict(told.verdict[spell].min() if now == Verdict.OVER else told.verdict[spell].max())
         first, last = table.first + spell.start, table.first + spell.stop - 1
         furthest = int(np.nan_to_num(np.abs(final["mean"] - terms.threshold)).argmax())
-        name = identity("correction", *track.key, now, first, last, track.corrected_at)
+        name = identity("correction", *track.key, now, first, last, track.last_correction)
         known, simulated = Known.of(first + furthest, final[furthest]), table.simulated[spell, series].any()
         was = Verdict.OVER if level == Level.ALERT else Verdict.UNDECIDED if was == now else was
         correction = Correction(name, *track.key, terms, was, now, first, last, known, level, bool(simulated))
         return replace(correction, supersedes=bool(told.sent[spell].any()))
 
-    def _corrected_at(self, correction: Correction) -> int | None:
+    def _heads(self, correction: Correction) -> frozenset[int]:
         track = self._tracks.get((correction.rule, correction.district))
-        return track.corrected_at if track else None
+        return track.correction_heads if track else frozenset()
 
 
 def _told(table: _Table, series: int, terms: Terms, track: Track, records: Records) -> _Told:
     """Works out what has been told, from the first verdicts and the track's alerts and corrections."""
     first, verdict = table.first, table.verdicts[:, series].copy()
     level, (corrected, sent) = np.zeros(len(verdict), int), np.zeros((2, len(verdict)), bool)
-    for alert in (*linked(track.key, track.closed_at, Alert, first, records), *filter(None, [track.alert])):
+    ended = linked(track.key, filter(None, [track.closed_at]), Alert, first, records)
+    for alert in (*ended, *filter(None, [track.alert])):
         end = None if alert.is_open else max(alert.steps[-1].window - first, 0)
         for step in (step for step in alert.steps if step.event in _LEVEL_AFTER):
             stood = slice(max(step.window - first, 0), end)
@@ -379,7 +387,7 @@ def _told(table: _Table, series: int, terms: Terms, track: Track, records: Recor
         (table.final["verdict"][:, series] == Verdict.UNDER.value) & (level == 0),
     )
     verdict[filled] = np.where(calm, Verdict.UNDER.value, Verdict.UNDECIDED.value)[filled]
-    for earlier in reversed(list(linked(track.key, track.corrected_at, Correction, first, records))):
+    for earlier in reversed(list(linked(track.key, track.correction_heads, Correction, first, records))):
         if earlier.terms.question == terms.question:
             windows = slice(max(earlier.first - first, 0), max(earlier.last + 1 - first, 0))
             verdict[windows] = np.where(verdict[windows] == ABSENT, ABSENT, earlier.now)

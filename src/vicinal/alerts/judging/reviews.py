@@ -50,9 +50,9 @@ class Reviews:
         for each in self._reviewers:
             each.touch(first, last, now, urgent)
 
-    def review_urgent(self, newest: int) -> None:
+    def review_urgent(self, newest: int, read_from: int) -> None:
         for each in self._reviewers:
-            each.review_urgent(newest)
+            each.review_urgent(newest, read_from)
 
     def work(self, newest: int, followed_from: int, for_s: float, hours_are_read: bool) -> None:
         """Does a bounded share. It finds the revisions before `followed_from`, which begins a span.

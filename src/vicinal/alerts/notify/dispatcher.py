@@ -173,7 +173,7 @@ class Dispatcher:
         tracks = (*status.tracks.values(), *status.ended)
         starts = (
             first,
-            {(track.key, track.closed_at, track.corrected_at, track.forks) for track in tracks},
+            {(track.key, track.ending_heads, track.correction_heads) for track in tracks},
             {link.record.id for link in status.orphans},
             status.unsettled,
         )

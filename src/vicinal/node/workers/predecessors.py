@@ -59,6 +59,8 @@ class PredecessorRevisions:
             for span in sorted(chosen):
                 if self._around([span]) <= self._whole and await self._recall_span(span, revised=True):
                     self._handed[span] = {each for each in present if each[0][1] == span}
+        if owed:  # A still earlier cell on this disk may have been corrected in these.
+            await self._search(range(min(self._around(owed)), self._searched_from))
 
     def _around(self, spans: Iterable[int]) -> set[int]:
         """A review needs the windows that its averages and holds span. The recent ones are always kept."""
@@ -84,10 +86,14 @@ class PredecessorRevisions:
     async def _hold(self, spans: set[int]) -> None:
         """Gives the worker these spans whole, and every record between them, as far back as it can."""
         await self._keep(spans)
-        for span in sorted({*spans - self._whole, *range(min(spans), self._searched_from)}, reverse=True):
+        await self._search({*spans - self._whole, *range(min(spans), self._searched_from)}, kept=spans)
+
+    async def _search(self, spans: Iterable[int], kept: Iterable[int] = ()) -> None:
+        """Gives the worker these spans, of which it drops all but the records unless they are `kept`."""
+        for span in sorted(spans, reverse=True):
             if not await self._recall_span(span, revised=False):
                 return
-            self._whole |= spans & {span}
+            self._whole |= {span}.intersection(kept)
             self._searched_from = min(self._searched_from, span)
 
     async def _recall_span(self, span: int, revised: bool) -> bool:
