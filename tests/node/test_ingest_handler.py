@@ -138,6 +138,26 @@ def test_a_report_is_refused_for_its_age_only_by_a_node_that_lacks_no_configurat
     asyncio.run(asyncio.wait_for(story(), 120))
 
 
+def test_a_gateway_of_a_change_that_was_given_up_is_told_so_and_stops_no_node(tmp_path, monkeypatch):
+    lone = Lone(tmp_path / "site", monkeypatch)
+    file = GatewayFile.load(lone.site.path, lone.site.plans[0].cells[0].gateways[0])
+    monkeypatch.setattr(Routes, "has_given_up", lambda _, number, made_s: (number, made_s) == (3, 1.0))
+
+    async def story():
+        async with lone.running():
+            await lone.publishes()
+            reports = [report_of(file, file.timing.window_at(time.time()) - 1)]
+            batch = Batch(
+                file.roster.gateway, time.time(), reports, plan=3, schedule=3, newest=3, newest_made_s=1.0
+            )
+            _, answer = await lone.node._ingest.submit(f"Bearer {file.token}", encode(batch))
+            assert not lone.node._ingest._member.witnesses._start_read.lacking()
+            return msgspec.msgpack.decode(answer, type=Receipt)
+
+    receipt = asyncio.run(asyncio.wait_for(story(), 120))
+    assert (receipt.forked, receipt.outcomes, receipt.schedule.number) == (True, [Outcome.RETRY], 1)
+
+
 def test_a_receipt_says_unwritten_only_if_no_write_began(tmp_path, monkeypatch):
     lone = Lone(tmp_path / "site", monkeypatch)
     file = GatewayFile.load(lone.site.path, lone.site.plans[0].cells[0].gateways[0])

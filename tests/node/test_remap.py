@@ -14,8 +14,9 @@ from vicinal.core.reportcheck import RosterFacts
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.core.traits import ReadingType, Traits
+from vicinal.core.translation import translated
 from vicinal.gateway.windowing.aggregate import Aggregator
-from vicinal.node.workers.remap import Remapper, in_range, translated
+from vicinal.node.workers.remap import Remapper, in_range
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.rosters import Rosters
 

@@ -12,14 +12,16 @@ import pytest
 from tests.admin.editing import decide
 from tests.node import starting
 from tests.node.starting import now_s
-from vicinal.admin import write_off
+from vicinal.admin import apply, write_off
 from vicinal.admin.imposing import propose_or_impose
-from vicinal.aio import monotonic_s
+from vicinal.admin.request import Request
+from vicinal.aio import Background, monotonic_s
 from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.quorums import Quorum, read_quorum, write_quorum
 from vicinal.core.report import Batch
 from vicinal.node.cluster.start_read import StartRead
+from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.ingest.schedules import Changes
 from vicinal.replication.reconfiguration.messages import AcceptorState
 from vicinal.site import paths
@@ -446,6 +448,23 @@ def test_changes_that_are_written_off_keep_their_numbers_and_gateways_get_higher
         await site.apply(accept_loss=True)
         assert Changes.of(site.site).number > 4 and site.site.last_to_concern([]) > 4
         assert site.acting() == dict.fromkeys(ALL, site.site.newest.number) and not site.problems()
+
+    play(story)
+
+
+def test_a_loss_that_is_accepted_before_any_gateway_is_heard_covers_all_earlier_changes(play):
+    async def story(site):
+        await site.start()
+        site.report()
+        lost_s = now_s()
+        await asyncio.sleep(60)
+        await apply._dry_run(site, Request(accept_loss=True, dry_run=True), site.said.append)
+        assert "written off, in edit 2" in site.said[0] and site.site.newest.number == 1
+        await site.apply(accept_loss=True)
+        routes, made_s = Routes(site.site, Background(), now_s), site.site.newest.made_s
+        assert site.site.listing.number == 2
+        assert routes.has_given_up(2, lost_s) and routes.has_given_up(7, lost_s)
+        assert not (routes.has_given_up(2, made_s) or routes.has_given_up(3, made_s + 1))
 
     play(story)
 

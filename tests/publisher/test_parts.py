@@ -14,11 +14,11 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.report import decode_report, without_parts
 from vicinal.core.roster import Roster
+from vicinal.core.translation import translated
 from vicinal.gateway import datagram
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool, read_spool
-from vicinal.node.workers.remap import translated
 from vicinal.results import codec
 
 WINDOW = 180_000_000

@@ -22,12 +22,13 @@ from vicinal.admin.exchange import (
     catch_up,
     check_one_chain,
     fetch,
+    refuse_lost_change,
     title,
 )
 from vicinal.admin.imposing import propose_or_impose
 from vicinal.admin.request import Request
 from vicinal.admin.stragglers import advice_on
-from vicinal.admin.write_off import write_off
+from vicinal.admin.write_off import describe_loss, last_lost, write_off
 from vicinal.core import levels
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Unavailable
@@ -72,6 +73,10 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
         await fetch(client, acceptors, Path(scratch))
         if acceptors and all(each.attempt[0] < site.newest.number for each in acceptors.values()):
             say(f"The nodes have lost {title(site.newest).lower()}, and would be sent it from this folder.")
+        if not (request.mute or request.accept_loss):
+            refuse_lost_change(site, news)
+        if not request.mute and (last := last_lost(site, request, news)):
+            say(describe_loss(site, last))
         change = _describe(site, request, news, say)
     if change is None:
         return
@@ -215,7 +220,8 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
     if files and not request.dry_run:
         merging.note_applied(site, files, site.newest.number + bool(differences), wanted)
     if not differences:
-        say(f"Nothing to change: {title(site.newest).lower()} already has these sensors, nodes and settings.")
+        nothing, newest = "Nothing else" if request.accept_loss else "Nothing", title(site.newest).lower()
+        say(f"{nothing} to change: {newest} already has these sensors, nodes and settings.")
         return None
     for difference in differences:
         say(difference)

@@ -65,7 +65,7 @@ async def catch_up(
     await fetch(client, acceptors, site.path)
     waiting = any(each.outdated or each.disk in (Disk.EMPTIED, Disk.LOST) for each in news.values())
     if (waiting or not urgent) and not accept_loss:
-        _refuse_lost_change(site, news)
+        refuse_lost_change(site, news)
     newest = max((site.newest.number, 0), *(each.attempt for each in acceptors.values()))
     await asyncio.gather(*(_pass_on(client, name, each.attempt, newest) for name, each in acceptors.items()))
     if all(each.attempt[0] < newest[0] for each in acceptors.values()):
@@ -88,7 +88,7 @@ async def _news_after_gateways(client: AdminClient, names: list[str]) -> dict[st
     return news
 
 
-def _refuse_lost_change(site: Site, news: dict[str, News]) -> None:
+def refuse_lost_change(site: Site, news: dict[str, News]) -> None:
     """Raises if only gateways know of a change, since another must not be given its number.
 
     An absent registrar may have it, and the others then know of it by their votes, unless one is blank.

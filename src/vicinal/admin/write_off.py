@@ -2,6 +2,7 @@
 
 Gateways compare changes by number, and keep the highest. So each lost number gets an empty edit,
 and one more edit stores the sensor list again, which makes every gateway fetch its terms and its nodes anew.
+A gateway that was not heard in time learns of it from `Receipt.forked`.
 """
 
 import msgspec
@@ -12,12 +13,31 @@ from vicinal.admin.exchange import Say, agreed_now_s, ask_news
 from vicinal.admin.imposing import propose_or_impose
 from vicinal.admin.request import Request
 from vicinal.core.errors import InputError
+from vicinal.node.messages.cluster import News
 from vicinal.replication.reconfiguration.messages import AcceptorState, AskAcceptor
 from vicinal.site.plan import Contents, pack_configuration
+from vicinal.site.site import Site
 
 LEVEL = 3
 """From it on the edits say what they are for, so that a second run finishes what a killed one began."""
 CHANGES_MAX = 10_000
+
+
+def last_lost(site: Site, request: Request, news: dict[str, News]) -> int:
+    """The number above which the sensor list must be stored again, or 0."""
+    last = max(each.written_off or 0 for each in site.configurations)
+    for each in news.values() if request.accept_loss else ():
+        number, source = each.lacking or (0, "")
+        if number > site.newest.number + CHANGES_MAX:
+            raise InputError(f"{source} names change {number:,}, which cannot be true; revoke that gateway")
+        last = max(last, number, site.newest.number)
+    return last if site.listing.number <= last else 0
+
+
+def describe_loss(site: Site, last: int) -> str:
+    if last > site.newest.number:
+        return f"The lost changes up to {last} are written off, in edits up to {last + 1}."
+    return f"Any lost change that a gateway may yet name is written off, in edit {last + 1}."
 
 
 async def write_off(
@@ -25,14 +45,9 @@ async def write_off(
 ) -> dict[str, AcceptorState]:
     """Does nothing unless changes are to be given up. Returns the nodes' states afterwards."""
     site, names = client.site, list(acceptors)
-    last = max(each.written_off or 0 for each in site.configurations)
-    for news in (await ask_news(client, names)).values() if request.accept_loss else ():
-        number, source = news.lacking or (0, "")
-        if number > site.newest.number + CHANGES_MAX:
-            raise InputError(f"{source} names change {number:,}, which cannot be true; revoke that gateway")
-        last = max(last, number if number > site.newest.number else 0)
-    if site.listing.number > last:
+    if not (last := last_lost(site, request, await ask_news(client, names) if request.accept_loss else {})):
         return acceptors
+    outcome = describe_loss(site, last)
 
     async def dated() -> bytes:
         header = empty_edit(site, agreed_now_s(await ask_news(client, names)))
@@ -44,5 +59,5 @@ async def write_off(
     while site.listing.number <= last:
         await propose_or_impose(client, dated, acceptors, request.lost, say)
         acceptors = await client.call_all(AskAcceptor(False), names)
-    say(f"The lost changes up to {last} are written off. Gateways now take up edit {site.listing.number}.")
+    say(outcome)
     return acceptors

@@ -237,6 +237,8 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """How far this process has seen a proved clock be set, if no drift explains that."""
     newest: int = 0
     """The highest `Receipt.plan` that it has had, if above 1, so that any lost change is noticed."""
+    newest_made_s: float = 0.0
+    """That receipt's `plan_made_s`, which tells a lost change from another that has taken its number."""
 
 
 class Outcome(StrEnum):
@@ -321,6 +323,10 @@ class Receipt(msgspec.Struct, frozen=True):
     """The newest format of report that the nodes take."""
     schedule_number: int = 0
     """That of the newest `Schedule`, even if the node cannot give it yet. Format 5 does not say."""
+    plan_made_s: float = 0.0
+    """When `plan` was made."""
+    forked: bool = False
+    """The site has gone on without `Batch.newest`, so the gateway's numbers say nothing of what it has."""
 
 
 def content_type(answer: bytes) -> str:

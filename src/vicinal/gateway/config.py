@@ -9,7 +9,7 @@ import msgspec
 from vicinal.core.errors import Damaged, InputError
 from vicinal.core.report import Assignment
 from vicinal.core.roster import Roster
-from vicinal.core.schedule import Schedule
+from vicinal.core.schedule import Schedule, Term
 from vicinal.site import paths
 from vicinal.site.files import version_of, write_atomic
 from vicinal.site.gateway_file import GatewayFile, Link
@@ -19,6 +19,7 @@ FORMAT = 4
 NAME = "plan.json"
 PAST_TERMS = 2
 """Kept from before a schedule's first, since a gateway that was cut off went on filing under those."""
+FORMER_TERMS_MAX = 32
 
 
 class Kept(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -31,7 +32,27 @@ class Kept(msgspec.Struct, frozen=True, omit_defaults=True):
     schedule: Schedule | None = None
     """Formats 1 and 2 have none."""
     newest: int = 0
-    """`Batch.newest`, from format 4."""
+    """`Batch.newest`, from format 4, like the rest."""
+    newest_made_s: float = 0.0
+    overruled: int = 0
+    """Up to this plan, the gateway's own file may be of a change that the site has lost."""
+    former: tuple[Term, ...] = ()
+    """`GatewayFile.former`"""
+
+    def disowning(self, file: GatewayFile) -> "Kept":
+        """A copy that goes by the same terms and nodes, but takes any that the centre sends for newer."""
+        replace, given = msgspec.structs.replace, self.assignment
+        return replace(
+            self,
+            format=FORMAT,
+            assignment=replace(given, plan=1) if given and given.plan > self._plan_of(file) else None,
+            schedule=Schedule(1, self.over(file).terms),
+            newest=0,
+            overruled=max(self.overruled, file.plan),
+        )
+
+    def _plan_of(self, file: GatewayFile) -> int:
+        return file.plan if file.plan > self.overruled else 0
 
     def assigned(self, assignment: Assignment, file: GatewayFile) -> "Kept":
         """A copy with a later plan than that of `file`, which is the one in use."""
@@ -44,15 +65,24 @@ class Kept(msgspec.Struct, frozen=True, omit_defaults=True):
     def scheduled(self, schedule: Schedule, file: GatewayFile) -> "Kept":
         """A copy with a later schedule than that of `file`, which is the one in use."""
         past = [term for term in file.terms if term.first_window < schedule.terms[0].first_window]
-        schedule = Schedule(schedule.number, (*past[-PAST_TERMS:], *schedule.terms))
-        return msgspec.structs.replace(self, format=FORMAT, schedule=schedule)
+        return self._with(Schedule(schedule.number, (*past[-PAST_TERMS:], *schedule.terms)), file.terms)
+
+    def _with(self, schedule: Schedule, used: tuple[Term, ...]) -> "Kept":
+        displaced = [term for term in used if term.first_window >= schedule.terms[0].first_window]
+        former = {term.roster.digest(): term for term in (*self.former, *displaced)}
+        for term in schedule.terms:
+            former.pop(term.roster.digest(), None)
+        latest = tuple(former.values())[-FORMER_TERMS_MAX:]
+        return msgspec.structs.replace(self, format=FORMAT, schedule=schedule, former=latest)
 
     def remembering(self, file: GatewayFile) -> "Kept":
         """A copy whose schedule has every term in use. A file names only its own list and the one before."""
-        if len(terms := self.over(file).terms) == 1 or self.format == 1 or not self.is_for(file):
+        terms, old = self.over(file).terms, self.schedule or Schedule(0, ())
+        if (len(terms) == 1 and not old.terms) or terms == old.terms:
             return self
-        schedule = Schedule(self.schedule.number if self.schedule else 0, terms)
-        return msgspec.structs.replace(self, format=FORMAT, schedule=schedule)
+        if self.format == 1 or not self.is_for(file):
+            return self
+        return self._with(Schedule(old.number, terms), old.terms)
 
     def is_for(self, file: GatewayFile) -> bool:
         given = self.assignment or (self.schedule.terms[-1] if self.schedule else None)
@@ -62,8 +92,9 @@ class Kept(msgspec.Struct, frozen=True, omit_defaults=True):
         """The file's own address for a node wins, as it may lead through a relay."""
         if not self.is_for(file):
             return file
-        file, given = msgspec.structs.replace(file, schedule=self.schedule), self.assignment
-        if given is None or given.plan <= file.plan:
+        plan, given = self._plan_of(file), self.assignment
+        file = msgspec.structs.replace(file, plan=max(plan, 1), schedule=self.schedule, former=self.former)
+        if given is None or given.plan <= plan:
             return file
         known = {link.name: link for link in file.links}
         return msgspec.structs.replace(

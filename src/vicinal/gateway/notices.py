@@ -20,6 +20,7 @@ _TROUBLES = {
     "impossible": "readings were outside their kind's range, and count as missing",
     "conflicts": "readings were dropped because another value has the same stamp",
     "gone": "readings were withheld in uncounted.csv, as their window's earlier ones have left the disk",
+    "written_off": "readings are only in uncounted.csv, as the change that added their sensors was lost",
     "fast": "windows had more readings than periods, and their sums count one a period",
     "undated": "readings did not count because they have no time, and may have waited long",
     "full": "messages were dropped because the spool is full of undelivered reports",

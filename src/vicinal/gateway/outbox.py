@@ -36,8 +36,10 @@ class Outbox:
         """Both are from a receipt, until the service takes them up."""
         self.schedule_number = file.schedule.number if file.schedule and file.schedule.number > 1 else 0
         """The first is asked for at each start, since it has the settings that the nodes started with."""
-        self.newest = 0
-        """`Batch.newest`"""
+        self.newest, self.newest_made_s = 0, 0.0
+        """See `Batch`."""
+        self.forked = False
+        """`Receipt.forked`, until the service has heeded it."""
         self._held_at: int | None = None
         self.confirmed_s = -math.inf
         """When, by the monotonic clock, a node last stored a report and knew of no later terms."""
@@ -77,6 +79,9 @@ class Outbox:
     def settle(self, entries: list[Entry], receipt: Receipt) -> list[Entry]:
         """Records the outcomes, and returns the entries that were stored."""
         pairs = [pair for pair in zip(entries, receipt.outcomes, strict=True) if pair[1] is not Outcome.RETRY]
+        if receipt.forked:
+            self.forked, self.assignment, self.schedule, self._held_at = True, None, None, None
+            self.newest = self.schedule_number = self._nodes_plan = 0
         self.assignment = receipt.assignment or self.assignment
         if receipt.schedule and receipt.schedule.terms and receipt.schedule.number > self.schedule_number:
             self.schedule, self.schedule_number = receipt.schedule, receipt.schedule.number
@@ -85,8 +90,9 @@ class Outbox:
             self.confirmed_s = time.monotonic()
         if self.is_new_plan(receipt):
             self._nodes_plan = receipt.plan
-            self.newest = max(self.newest, receipt.plan * (receipt.plan > 1))
             self._spool.offer_refused()
+        if receipt.plan > 1 and (receipt.plan, receipt.plan_made_s) > (self.newest, self.newest_made_s):
+            self.newest, self.newest_made_s = receipt.plan, receipt.plan_made_s
         if receipt.resend and self.is_new_order(receipt):
             self._resent.add(receipt.resend)
             self._spool.resend(*receipt.resend)
@@ -111,7 +117,7 @@ class Outbox:
 
     def is_new_plan(self, receipt: Receipt) -> bool:
         """A new configuration may admit what the last one refused."""
-        return receipt.plan > self._nodes_plan
+        return receipt.plan > self._nodes_plan or receipt.forked
 
     def unreachable(self, error: str) -> None:
         self._counters["failed_requests"] += 1

@@ -28,6 +28,7 @@ from vicinal.gateway.intake import TIDY_S, Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.patience import KeptPatience
 from vicinal.gateway.rework import changed_since, rework
+from vicinal.gateway.salvage import salvage
 from vicinal.gateway.spool.spool import Entry, Spool
 from vicinal.gateway.spool.trial import set_trial_aside
 from vicinal.gateway.uplink.http import Link, tls_context
@@ -85,6 +86,8 @@ class Gateway(asyncio.DatagramProtocol):
         self._unmended_for: int | None = None
         """The number of an earlier schedule, by which reports in the spool may still be made."""
         self._withdrawn: list[Entry] = []
+        self._salvaged: object = None
+        """What had been refused, and which terms were displaced, when it last looked at both."""
         self._saving_terms = asyncio.Lock()
         self._stopping = self._was_held = False
         self.ready = asyncio.Event()
@@ -114,7 +117,8 @@ class Gateway(asyncio.DatagramProtocol):
             set_trial_aside(self._data_dir, self._file, self._notices)
             spool = Spool(self._data_dir, self._notices, site=self._file.site)
             core = GatewayCore(self._file, spool, self._notices, time.time())
-            core.outbox.newest = self._kept.newest if self._kept.is_for(self._file) else 0
+            if self._kept.is_for(self._file):
+                core.outbox.newest, core.outbox.newest_made_s = self._kept.newest, self._kept.newest_made_s
             await asyncio.to_thread(core.clock_check.sync_clocks)
             self._intake = intake = Intake(core, self._nudge.set, self._inputs.udp)
             intake.save_terms = partial(self._save_terms, core)
@@ -296,10 +300,26 @@ class Gateway(asyncio.DatagramProtocol):
         self._follow_file(core)
         self._follow_receipt(core)
         await self._save_terms(core)
+        if self._file.former and self._salvaged != (news := (core.counters["refused"], self._file.former)):
+            with contextlib.suppress(OSError):  # The spool reports it.
+                self._salvaged = news if await self._salvage(core) else None
+            self._uplink.wake()
+
+    async def _salvage(self, core: GatewayCore) -> bool:
+        """Returns False if the disk or the clock cut it short."""
+        for entries in salvage(core.filing, time.time) if core.clock_check.verified else ():
+            if not await asyncio.shield(self._start_sync(core)) or core.spool.unsaved_bytes():
+                return False
+            core.spool.drop_refiled(entries)
+            if not core.spool.refused():
+                core.notices.withdraw("refused")
+            if not core.clock_check.verified:
+                break
+        return core.clock_check.verified
 
     def _follow_receipt(self, core: GatewayCore) -> None:
         """Nodes take reports of changed windows once it names the schedule, so it mends them first."""
-        if core.outbox.schedule or core.outbox.assignment:
+        if core.outbox.schedule or core.outbox.assignment or core.outbox.forked:
             self._take_assignment(core)
             self._take_terms(core)
         if self._unmended_for is not None and core.clock_check.verified:
@@ -323,8 +343,9 @@ class Gateway(asyncio.DatagramProtocol):
             if self._withdrawn or self._unmended_for is not None:
                 return
             own = self._kept if self._kept.is_for(self._file) else Kept(FORMAT, self._file.site)
-            if core.outbox.newest > own.newest and own.format > 1:
-                self._kept = msgspec.structs.replace(own, format=FORMAT, newest=core.outbox.newest)
+            newest, made_s = core.outbox.newest, core.outbox.newest_made_s
+            if (newest, made_s) > (own.newest, own.newest_made_s) and own.format > 1:
+                self._kept = msgspec.structs.replace(own, format=FORMAT, newest=newest, newest_made_s=made_s)
             if (kept := self._kept) != self._saved:
                 with contextlib.suppress(OSError):  # It is tried again with the next chores.
                     await asyncio.to_thread(kept.save, self._data_dir)
@@ -345,6 +366,11 @@ class Gateway(asyncio.DatagramProtocol):
         # Format 1 has no checksum, and may be the cause. The centre sends the plan again.
         if not kept.is_for(file) or (kept.format == 1 and core.counters["refused"]):
             kept = Kept(FORMAT, file.site)
+        if core.outbox.forked:
+            text = "it went by a change that the site has lost, and now goes by the site's; make that again"
+            core.notices.tell("forked", text)
+            core.outbox.forked, kept = False, kept.disowning(self._given)
+            file = kept.over(self._given)
         given, schedule, core.outbox.assignment, core.outbox.schedule = (
             core.outbox.assignment,
             core.outbox.schedule,

@@ -191,13 +191,14 @@ class Spool:
         self.forgotten.foresee(self._unsaved[each] for each in sorted(stored - self._foreseen, reverse=True))
         self._foreseen = stored
 
-    def keep_uncounted(self, name: str, time_s: float, value: float) -> None:
-        """Raises `OSError` if the disk does not take the reading."""
-        if self.making_room(partial(self._uncounted.keep, name, time_s, value)):
+    def keep_uncounted(self, name: str, time_s: float, value: float) -> bool:
+        """Returns whether the file had room. Raises `OSError` if the disk does not take the reading."""
+        if kept := self.making_room(partial(self._uncounted.keep, name, time_s, value)):
             self._notices.withdraw("uncounted")
         else:
             text = f"it does not keep further readings, such as those of {name!r}"
             self._notices.tell("uncounted", f"uncounted.csv is full; until you move it away, {text}")
+        return kept
 
     def _stored(self) -> set[int]:
         return {offset for offset, (outcome, _) in self._answered.items() if outcome is Outcome.STORED}
@@ -374,6 +375,14 @@ class Spool:
         self._answered = {offset: self._answered[offset] for offset in self._stored()}
         for number in [number for number, segment in self._segments.items() if segment.refused]:
             self._segment(number).once_readable(_offer_refused)
+
+    def refused_records(self) -> Iterator[tuple[Entry, ReportRecord]]:
+        """Oldest first. Others may write meanwhile. Raises `OSError`."""
+        for number in sorted(number for number, segment in self._segments.items() if segment.refused):
+            for offset in list(self._segment(number).items):
+                item = (segment := self._segment(number)).items.get(offset)
+                if item and item.outcome is Outcome.REFUSED and (record := segment.read(item)):
+                    yield Entry(item.window, record.report, origin=item.origin, offset=offset), record
 
     def withheld(self) -> Iterator[tuple[list[Entry], ReportRecord]]:
         """For each window, unverified clock and roster: its undelivered reports, and the record of the last.

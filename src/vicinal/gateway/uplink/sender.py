@@ -253,6 +253,7 @@ class Uplink:
                 else None,
                 acknowledged=core.spool.acknowledged,
                 newest=core.outbox.newest,
+                newest_made_s=core.outbox.newest_made_s,
             )
             started_s = time.monotonic()
             receipt = await link.post(replica, batch)

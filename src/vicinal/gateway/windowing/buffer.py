@@ -43,7 +43,7 @@ class ReadingBuffer:
         recall: Callable[[int], Sheet],
         elsewhere: Callable[[int], Sheet],
         tally: Tally,
-        withhold: Callable[[str, float, float], None],
+        withhold: Callable[[str, float, float], object],
     ) -> None:
         self.windows = range(sys.maxsize)
         """Those that this roster applies to."""

@@ -287,7 +287,7 @@ class OpenWindows:
         return other.buffer.sheet(window).moved(other.roster, self.roster)
 
     def _roster_of(self, digest: int) -> Roster | None:
-        rosters = (self.roster, *(term.roster for term in self._gateway_file.terms))
+        rosters = (term.roster for term in (self.term, *self._gateway_file.terms, *self._gateway_file.former))
         return next((each for each in rosters if each.digest() == digest), None)
 
     def _rows_in(self, bits_by_roster: dict[int, bytes] | None) -> Bools:

@@ -173,6 +173,8 @@ class Ingest:
                 )
                 outcomes, current = retry * len(batch.reports), batch.plan <= plan_max
                 submissions.append(Submission(batch, reply, outcomes, current, at_s - waited_s))
+                if self._routes.has_given_up(batch.newest, batch.newest_made_s):
+                    submissions[-1].disown()
             else:
                 reply(*batch)
         self._member.witnesses.hear_gateways([each.batch for each in submissions])
@@ -196,6 +198,8 @@ class Ingest:
         self._quota.release_published()
         for submission in submissions:
             batch = submission.batch
+            if submission.forked:
+                continue
             if not submission.is_timely(now_s):
                 submission.detail = skew_text(batch, now_s)
                 continue

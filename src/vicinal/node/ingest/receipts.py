@@ -47,7 +47,7 @@ class Receipts:
             if len(periods) > 1 or batch.gateway in apart:
                 resend = resends.next_for(batch.gateway, apart.get(batch.gateway, ()))
             behind = 0 < batch.plan < plan or (batch.schedule is not None and batch.schedule < schedule)
-            if behind or each.refusal or (ordered and batch.gateway in ordered):
+            if behind or each.forked or each.refusal or (ordered and batch.gateway in ordered):
                 each.reply(*self._answer(common, each, held_s, resend))
                 continue
             trouble = each.detail, each.retry_s, each.written
@@ -71,6 +71,7 @@ class Receipts:
             retractions=retractions,
             format=format_at(self._node.site.level),
             schedule_number=self._routes.schedule_to_know(),
+            plan_made_s=newest.made_s,
         )
 
     def _answer(
@@ -95,5 +96,6 @@ class Receipts:
             shifts_s=self.orders.shifts_s(batch),
             unwritten=not submission.written,
             held_s=max(held_s, 0.0),
+            forked=submission.forked,
         )
         return int(status), msgspec.msgpack.encode(receipt)

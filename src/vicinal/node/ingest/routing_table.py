@@ -159,6 +159,15 @@ class Routes:
             raise RuledOut(f"gateway {batch.gateway!r} had no sensors in that window")
         return Route(RosterFacts.of(roster, due.site), owners, all(each))
 
+    def has_given_up(self, number: int, made_s: float) -> bool:
+        """Whether a later change has taken this one's number, or `--accept-loss` came after it."""
+        chain = self._site.configurations
+        if not (number > 1 and made_s > 0):
+            return False
+        if number <= len(chain):
+            return chain[number - 1].made_s > made_s
+        return any(each.written_off and each.made_s > made_s for each in chain)
+
     def plan_to_know(self) -> int:
         """A gateway that knows this plan has neither an `assignment` nor `trouble`."""
         return max(self._site.listing.number, self._site.epochs.newest)
@@ -285,7 +294,10 @@ class Routes:
             raise Unavailable("this node is looking for the report's list of sensors")
         if roster := self._searched[key]:
             return roster
-        raise RuledOut("the report was made for another list of sensors: update the gateway's file")
+        raise RuledOut(
+            "the report was made for another list of sensors: update the gateway's file, "
+            "or after a lost change run `vicinal apply --accept-loss`"
+        )
 
     def _list_of(self, configuration: Configuration) -> Configuration:
         return self._site.configurations[configuration.listed_in - 1]

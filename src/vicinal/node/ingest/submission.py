@@ -29,6 +29,13 @@ class Submission(msgspec.Struct, gc=False):
     detail: str = ""
     refusal: str = ""
     retry_s: float = RETRY_S
+    forked: bool = False
+    """See `Receipt.forked`."""
+
+    def disown(self) -> None:
+        """Takes its gateway for one that knows of no change. The reports wait until it has new terms."""
+        self.batch = msgspec.structs.replace(self.batch, plan=1, schedule=0, newest=0)
+        self.forked, self.detail = True, "the gateway goes by a change that the site has lost"
 
     def is_timely(self, now_s: float, stalled_s: float = 0.0) -> bool:
         """Whether the gateway's clock may be right. A large batch can take minutes to come."""

@@ -1,0 +1,62 @@
+"""Rewrites the reports that nodes refuse because the change that made their sensor list is lost.
+
+The sensors that their window's list has keep all their figures. The others' readings are kept by name.
+Rewriting a report twice changes nothing.
+"""
+
+from collections.abc import Callable, Iterator
+
+import numpy as np
+
+from vicinal.core.report import Report, decode_report
+from vicinal.core.schedule import Term
+from vicinal.core.translation import translated
+from vicinal.gateway.filing import Filing
+from vicinal.gateway.spool.records import ReportRecord
+from vicinal.gateway.spool.spool import Entry
+from vicinal.gateway.windowing.sheet import Sheet
+
+REPORTS_AT_ONCE = 16
+
+
+def salvage(filing: Filing, now_s: Callable[[], float]) -> Iterator[list[Entry]]:
+    """Yields the reports that are needless once the spool is synced. Raises `OSError`."""
+    former = {term.roster.digest(): term for term in filing.file.former}
+    needless: list[Entry] = []
+    for number, (entry, record) in enumerate(filing.spool.refused_records(), 1):
+        if term := former.get((report := decode_report(record.report)).roster):
+            needless += [entry] * _keep_unlisted(filing, term, record, report)
+            _spool_again(filing, term, entry, report, now_s())
+        if number % REPORTS_AT_ONCE == 0:
+            yield needless
+            needless = []
+    yield needless
+
+
+def _spool_again(filing: Filing, term: Term, entry: Entry, report: Report, now_s: float) -> None:
+    """It becomes the window's latest record, so it needs every reading that the window has by now."""
+    window, windows = entry.window, filing.windows_at(entry.window)
+    if window in windows.buffer.changed:
+        windows.report(window, now_s)
+    readings, kinds = filing.timing.readings, windows.term.kinds
+    body = translated(report, term.roster, windows.roster, readings, kinds, made_with=term.kinds)
+    filing.spool.add(window, entry.origin, body, windows.buffer.sheet(window).to_bytes())
+
+
+def _keep_unlisted(filing: Filing, term: Term, record: ReportRecord, report: Report) -> bool:
+    """Returns whether all are kept. A window's mean stands for readings that have left the disk."""
+    roster, timing, listed = term.roster, filing.timing, filing.windows_at(record.window).buffer.full_rows
+    data = record.sheet or filing.spool.recent.find(record.window, timing.readings, record.report)
+    sheet, start_s = (
+        Sheet.from_bytes(data, (len(roster.sensors), timing.readings)),
+        timing.start_s(record.window),
+    )
+    means, kept = np.frombuffer(report.means, "<f4"), True
+    for row in np.flatnonzero(np.frombuffer(report.counts, "<u2")).tolist():
+        if (name := f"{roster.sensors[row]}/{term.kinds[roster.kinds[row]].name}") in listed:
+            continue
+        for stamp, value in [(0, means.item(row))] if sheet.gone[row] else sheet.readings(row):
+            later_ms, _ = (sheet.means or {}).get(row, {}).get(stamp, (0, 0))
+            kept &= filing.spool.keep_uncounted(name, start_s + (stamp + later_ms) / 1000, value)
+            filing.tally.add("written_off", name)
+    return kept
