@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import random
 import time
 from pathlib import Path
 
@@ -112,8 +113,10 @@ def test_a_reading_that_cannot_count_stays_in_the_log_until_it_is_kept_by_name(p
     pole.run(60)
     pole.tidy()
     pole.disk_full = True
+    assert pole.core.spool.recent.drop_oldest()
     pole.post([("s000", START + 3, 60)])
     pole.run(30)
+    assert pole.result("s000", START) == (2, 20)
     pole.tidy()
     pole.disk_full = False
     for _ in range(2):
@@ -149,7 +152,6 @@ def test_a_notice_says_when_a_reading_is_not_even_kept_by_name(pole, monkeypatch
     assert "is full" in pole.core.notices.current()["uncounted"] and len(uncounted(pole)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log is filed again into forgotten windows")
 def test_a_crash_on_a_full_disk_calls_no_counted_reading_uncounted(pole):
     pole.disk_full = True
     for second in range(0, 120, 10):
@@ -160,4 +162,26 @@ def test_a_crash_on_a_full_disk_calls_no_counted_reading_uncounted(pole):
     pole.start()
     pole.prove()
     pole.run(10)
-    assert not [time_s for sensor, time_s, _ in uncounted(pole) if pole.result(sensor, time_s)]
+    assert all(pole.result("s000", START + second) for second in range(0, 120, 10))
+    assert not (pole.folder / "uncounted.csv").exists() and not pole.core.dropped()
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_after_a_crash_on_a_full_disk_each_late_reading_counts_or_is_named(pole, seed):
+    rng, sent = random.Random(seed), set()
+    pole.disk_full = True
+    for _ in range(rng.randrange(10, 40)):
+        stamp_s = pole.true_s // 5 * 5 - rng.choice([0, 0, 0, 15, 25])
+        sent.add(reading := (rng.choice(["s000", "s003"]), stamp_s, 20))
+        pole.post([reading])
+        pole.run(rng.choice([0.1, 3, 6]), online=rng.random() < 0.7)
+        if rng.random() < 0.6:
+            pole.tidy()
+    pole.disk_full = False
+    pole.start()
+    pole.prove()
+    pole.run(30)
+    named = set(uncounted(pole)) if (pole.folder / "uncounted.csv").exists() else set()
+    for sensor, stamp_s, _ in (others := sent - named):
+        beside = [each for each in others if each[0] == sensor and each[1] // 10 == stamp_s // 10]
+        assert pole.result(sensor, stamp_s)[0] >= len(beside)

@@ -9,9 +9,14 @@ import uvloop
 
 from tests.gateway.broker import Mosquitto, needs_mosquitto
 from tests.gateway.centre import Centre, until
+from tests.gateway.pole import START, Pole
 from tests.gateway.test_inputs import gateway_of
 from vicinal.core.timing import Timing
+from vicinal.gateway.inputs.readings import Message
+from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.retained import RetainedCopies
+from vicinal.gateway.inputs.settings import Field, MqttSettings
+from vicinal.gateway.inputs.subscription import Subscriptions
 
 
 def counted(messages, retains=True, stated_s=0):
@@ -108,7 +113,7 @@ def test_the_brokers_queue_outlasts_a_change_of_the_topic_and_a_new_disk(tmp_pat
             send(broker, "old", second)
         async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/new") as core:
             await until(lambda: send(broker, "new", 1) or core.counters["readings"] == 61)
-            await until(lambda: b"old" not in (core.spool.data_dir / "session").read_bytes())
+            await until(lambda: is_drained(core))
             send(broker, "old", 2)
             await until(lambda: broker.publish("new", "the last") or core.counters["bad_messages"])
             assert core.counters["readings"] == 61
@@ -121,12 +126,15 @@ def test_the_brokers_queue_outlasts_a_change_of_the_topic_and_a_new_disk(tmp_pat
         uvloop.run(story(broker))
 
 
+def is_drained(core):
+    return b'["old' not in (core.spool.data_dir / "session").read_bytes()
+
+
 def publish(broker, value):
     broker.publish("city/g/a", [{"n": "s000", "v": value}], retain=True)
 
 
 @needs_mosquitto
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a former topic is read by the new settings")
 def test_a_former_topics_queue_is_read_by_the_settings_of_its_time(tmp_path):
     centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
     inputs = '[mqtt]\nurl = "mqtt://127.0.0.1:{}/{}/+"\nformat = "json"\nid = "topic[{}]"\n'
@@ -140,8 +148,20 @@ def test_a_former_topics_queue_is_read_by_the_settings_of_its_time(tmp_path):
         send(broker, "old", 100)
         async with gateway_of(centre, inputs.format(broker.port, "city/new", 2)) as core:
             await until(lambda: send(broker, "city/new", 1) or core.counters["readings"])
-            await until(lambda: b"old" not in (core.spool.data_dir / "session").read_bytes())
+            await until(lambda: is_drained(core))
         assert core.counters["readings"] == 2
 
     with Mosquitto(tmp_path) as broker:
         uvloop.run(story(broker))
+
+
+def test_a_message_is_read_by_the_settings_of_the_latest_topic_that_matches_it(tmp_path, monkeypatch):
+    pole, payload = Pole(tmp_path, monkeypatch, Timing()), b'{"id": "s000", "time": %d, "x": 10}' % START
+    for topic, scale in ("$share/g/a/+", 1), ("b/+", 2), ("+/both", 3), ("+/both", 4):
+        pole.start()
+        settings = MqttSettings(format="json", fields={"x": Field("temperature", scale)}, password="hunter2")
+        receiver = Receiver(pole.intake, settings)
+        receiver.settings_for = Subscriptions(receiver, topic).settings_for
+    parsed = [receiver.parse(Message(payload, START, topic)) for topic in ("a/1", "b/1", "a/both")]
+    assert [each.readings[0].value for each in parsed] == [10, 20, 40]
+    assert b"hunter2" not in (tmp_path / "session").read_bytes()

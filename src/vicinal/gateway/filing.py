@@ -465,7 +465,7 @@ class Filing:
             parts = [each for part in parts for each in self._listed_then(part, buffer, job.came_s)]
         sheets, filings = len(buffer.sheets), buffer.filings
         for part in parts:
-            buffer.hear(part, job.came_s, self._allowed_at(job.came_s))
+            buffer.hear(part, job.came_s, self._allowed_at(job.came_s), job.is_repeat)
         if self.tally.drop:
             job.drops.setdefault((piece.sensors[0], self.tally.drop), stamp_s)
         return work + buffer.filings - filings + WINDOW_WORK * (len(buffer.sheets) - sheets)

@@ -10,7 +10,7 @@ import contextlib
 import errno
 import time
 from collections.abc import Awaitable, Callable, Hashable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -26,7 +26,8 @@ from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.settings import UdpSettings
 from vicinal.gateway.inputs.strangers import Held, Strangers
 from vicinal.gateway.spool.disk import sync
-from vicinal.gateway.spool.message_log import LogFile, Logged, MessageLog, RawDatagram, Readings
+from vicinal.gateway.spool.forgotten import PREFIXES_MAX
+from vicinal.gateway.spool.message_log import LogFile, Logged, MessageLog, Prefix, RawDatagram, Readings
 from vicinal.gateway.stamper import BY_SETTING, Stamper
 from vicinal.gateway.windowing.fair_queue import BYTES_MAX, MESSAGE_BYTES, Job
 from vicinal.site.gateway_file import GatewayFile
@@ -52,7 +53,8 @@ class Taken(NamedTuple):
 class _Progress:
     """How far the messages of one file of the log have come."""
 
-    jobs: list[Job] = field(default_factory=list)
+    jobs: list[tuple[Job, Prefix]] = field(default_factory=list)
+    """Each with a part of the file that lies before its message."""
     unproved: set[TimeBase] = field(default_factory=set)
     """The clocks that the file does not yet know to be right."""
     unreported: set[Hashable] | None = None
@@ -243,7 +245,7 @@ class Intake:
                 raise
             file = self._log.append(basis, proved, ended, logged)
         progress, spool.forgotten.is_wanted = self._files.setdefault(file, _Progress()), True
-        progress.jobs += [each.job for each in messages if not each.job.done]
+        progress.jobs += [(each.job, file.before_last) for each in messages if not each.job.done]
         if not proved:
             progress.unproved.add(basis)
 
@@ -282,7 +284,7 @@ class Intake:
         """Files again what the log holds and memory does not."""
         for file in list(self._unread):
             try:
-                messages, proved = self._log.read(file)
+                messages, proved = self._log.read(file, self.core.spool.forgotten.reported)
             except FileNotFoundError:
                 messages, proved = [], set()
             except OSError as error:
@@ -290,8 +292,12 @@ class Intake:
                 continue
             self._unread.remove(file)
             self._proved |= proved
-            jobs = [(self._job(message, True, heading.ended), heading.basis) for heading, message in messages]
-            self._files[file] = _Progress([job for job, _ in jobs], {basis for _, basis in jobs} - proved)
+            jobs = [
+                (replace(self._job(message, True, heading.ended), is_repeat=is_repeat), heading.basis)
+                for heading, message, is_repeat in messages
+            ]
+            waiting = [(job, Prefix(0, 0)) for job, _ in jobs]
+            self._files[file] = _Progress(waiting, {basis for _, basis in jobs} - proved)
             self._parked += jobs
         self._resume_parked(now_s)
 
@@ -348,7 +354,7 @@ class Intake:
             self.keep_spares()
         self.replay(time.time())
         for progress in self._files.values():
-            progress.jobs = [job for job in progress.jobs if not job.done]
+            progress.jobs = [each for each in progress.jobs if not each[0].done]
         filed = {
             file: progress
             for file, progress in self._files.items()
@@ -398,9 +404,21 @@ class Intake:
             or sum(f.size for f in self._files) > OPEN_BYTES_MAX
         ):
             with contextlib.suppress(OSError):
-                spool.note_unsaved()
+                spool.note_unsaved(self._reported())
                 return not spool.unsaved_bytes()
         return False
+
+    def _reported(self) -> list[Prefix]:
+        """How far each file of the log adds nothing to a window that a restart would find forgotten."""
+        spool = self.core.spool
+        changed = (window for each in self.core.filing.lists for window in each.buffer.changed)
+        in_doubt = spool.losses != self._losses or spool.awaits_sync or not self.core.clock_check.verified
+        if in_doubt or spool.may_forget_part(changed):
+            return []
+        return [
+            next((before for job, before in progress.jobs if not job.done), file.whole)
+            for file, progress in list(self._files.items())[-PREFIXES_MAX // 2 :]
+        ]
 
     async def save(self, stopping: bool = False) -> None:
         """Logs the unconfirmed messages that only memory holds, as far as the disk allows."""

@@ -92,7 +92,12 @@ class Subscriber:
     """
 
     def __init__(
-        self, settings: MqttSettings, receiver: Receiver, tasks: Background, former: str = ""
+        self,
+        settings: MqttSettings,
+        receiver: Receiver,
+        tasks: Background,
+        former: str = "",
+        subscriptions: Subscriptions | None = None,
     ) -> None:
         """With a `former` topic it only takes what that one's session has queued."""
         core = receiver.core
@@ -115,7 +120,8 @@ class Subscriber:
         self._unacknowledged, self._wide = 0, False
         self._newest: Taken | None = None
         self._narrow, self._attempted, self._may_jam = asyncio.Event(), asyncio.Event(), True
-        self._subscriptions, self._tls = Subscriptions(receiver, broker.topic), None
+        self._subscriptions, self._tls = subscriptions or Subscriptions(receiver, broker.topic), None
+        receiver.settings_for = self._subscriptions.settings_for
         self._name = self._subscriptions.client_id(former or broker.topic)
         self._session = f"{boot_id()} {broker.host} {broker.port} {self._name}"
         self._stop: Memo[dict[str, float]] = Memo(
@@ -192,6 +198,7 @@ class Subscriber:
 
     async def __aenter__(self) -> None:
         self._receiver.intake.keep_spares()
+        self._tasks.spawn(asyncio.to_thread(self._subscriptions.memo.sync))
         loops = [self._handle_events(), self._acknowledge(), self._widen()]
         loops += [self._keep_probing()] if self._probes else []
         if not self._former:
@@ -216,7 +223,8 @@ class Subscriber:
 
     async def _drain(self, topic: str) -> None:
         await self._heard.wait()  # The new topic may be mistyped, and the old one be put back.
-        async with (former := Subscriber(self._settings, self._receiver, self._tasks, topic)):
+        former = Subscriber(self._settings, self._receiver, self._tasks, topic, self._subscriptions)
+        async with former:
             await former._drained.wait()
         self._subscriptions.forget(topic)
 
@@ -258,7 +266,8 @@ class Subscriber:
         if message.retain and self._copies.take_answer(topic, payload):
             return None
         copy = not message.retain and self._copies.is_copy(topic, payload, came_s)
-        forwarded = self._may_be_forwarded(came_s)
+        settings = self._receiver.settings_for(topic)
+        forwarded = self._may_be_forwarded(came_s) or settings.undated == "withhold"
         # With no sign of a bridge, a copy may be a steady device's new reading, and so is withheld.
         retained = bool(message.retain) or (copy and forwarded)
         received_s = now_s - (elapsed_s() - came_s)
@@ -274,7 +283,7 @@ class Subscriber:
         again = retained or bool(message.dup)
         waited = not again and (forwarded or age_s > core.timing.period_s + self._probe_gap_s)
         content = Message(payload, received_s, topic, again or not fresh, retained, waited)
-        parsed = self._receiver.parse(content, bool(self._settings.shared))
+        parsed = self._receiver.parse(content, bool(settings.shared))
         if parsed.lacks_time and not copy and self._settings.undated == "check":
             self._copies.note(topic, payload, retained, came_s, self._receiver.period_s(parsed))
         self._receiver.hold(content, parsed)

@@ -74,6 +74,7 @@ class Parsed:
     undated: list[Reading] = field(default_factory=list)
     """Readings of unknown age, with the time of their arrival."""
     received_s: float = 0.0
+    topic: str = ""
     waited: bool = False
     by_arrival: set[int] = field(default_factory=set)
     """The places of the readings that are dated by their arrival, and would count again if sent again."""

@@ -3,6 +3,7 @@
 import asyncio
 import re
 import time
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -44,14 +45,10 @@ class Receiver:
             self.core.notices,
         )
         self._counters = Counters(self._sizes.read() or {})
-        self._parse = (
-            parse_senml
-            if settings.format == "senml"
-            else MappedParser(
-                settings, self._file.kind_table, intake.frames, self.core.timing.period_s, self._counters
-            )
-        )
-        self._stamper, self._delay_s = BY_SETTING[settings.stamped_by], settings.delay_s
+        self.settings = settings
+        self.settings_for: Callable[[str], PayloadSettings] = lambda _: settings
+        """By a message's topic."""
+        self._parsers = {id(settings): self._parser_of(settings)}
         self._harmless: Memo[Harmless] = Memo(
             self.core.spool.data_dir / self.own(f"fields-{protocol}"), Harmless, self.core.notices
         )
@@ -64,6 +61,19 @@ class Receiver:
         """Messages with other fields. Most only have a battery's voltage, and must not crowd out the rest."""
         intake.held += [self.strangers, self._unread]
         self.core.tally.losses.retract(UNLISTED, lambda name: bool(self._sensors.owner(name)))
+
+    def _parser_of(self, settings: PayloadSettings) -> Callable[[Message, Sensors], Parsed]:
+        if settings.format == "senml":
+            return parse_senml
+        period_s = self.core.timing.period_s
+        return MappedParser(settings, self._file.kind_table, self.intake.frames, period_s, self._counters)
+
+    def _parse(self, message: Message, sensors: Sensors) -> Parsed:
+        if id(settings := self.settings_for(message.topic)) not in self._parsers:
+            self._parsers[id(settings)] = self._parser_of(settings)
+        parsed = self._parsers[id(settings)](message, sensors)
+        parsed.topic = message.topic
+        return parsed
 
     def own(self, name: str) -> str:
         """The name of a file or of a notice's topic, made distinct from other sources'."""
@@ -199,7 +209,7 @@ class Receiver:
         if pairs:
             held.taken.update(_name(each) for each, _ in pairs)
             pairs = self._kept_apart(pairs, round(1000 * message.received_s))
-            self.intake.take_late(self._logged(message.received_s, pairs, message.waited), held, now_s)
+            self.intake.take_late(self._logged(message, pairs, message.waited), held, now_s)
             self.core.tally.retract("unknown_sensor", self.core.notices)
         return True
 
@@ -211,7 +221,7 @@ class Receiver:
         pairs = self._all_stamped(parsed)
         if parsed.lacks_time:
             pairs = self._kept_apart(pairs, round(1000 * parsed.received_s))
-        return self.intake.take(self._logged(parsed.received_s, pairs, parsed.waited), now_s, kept)
+        return self.intake.take(self._logged(parsed, pairs, parsed.waited), now_s, kept)
 
     def _kept_apart(
         self, pairs: list[tuple[Reading, Stamper]], came_ms: int
@@ -232,20 +242,24 @@ class Receiver:
 
     def readings_of(self, parsed: Parsed) -> Readings:
         """Without those of unknown age."""
-        return self._logged(parsed.received_s, self._stamped(parsed))
+        return self._logged(parsed, self._stamped(parsed))
 
     def _stamped(self, parsed: Parsed) -> list[tuple[Reading, Stamper]]:
+        stamper = BY_SETTING[self.settings_for(parsed.topic).stamped_by]
         return [
-            (each, Stamper.ARRIVAL if place in parsed.by_arrival else self._stamper)
+            (each, Stamper.ARRIVAL if place in parsed.by_arrival else stamper)
             for place, each in enumerate(parsed.readings)
         ]
 
     def _all_stamped(self, parsed: Parsed) -> list[tuple[Reading, Stamper]]:
         return self._stamped(parsed) + [(each, Stamper.UNDATED) for each in parsed.undated]
 
-    def _logged(self, came_s: float, pairs: list[tuple[Reading, Stamper]], waited: bool = False) -> Readings:
+    def _logged(
+        self, source: Message | Parsed, pairs: list[tuple[Reading, Stamper]], waited: bool = False
+    ) -> Readings:
         readings, stampers = zip(*pairs, strict=True)
-        return replace(Readings.of(came_s, readings, stampers=stampers, delay_s=self._delay_s), waited=waited)
+        came_s, delay_s = source.received_s, self.settings_for(source.topic).delay_s
+        return replace(Readings.of(came_s, readings, stampers=stampers, delay_s=delay_s), waited=waited)
 
     def drops(self, parsed: Parsed, taken: Taken) -> list[str]:
         """Says which of its readings did not count, and which of those that wait are sure not to."""

@@ -1,37 +1,64 @@
-"""Names a gateway's sessions with a broker, and remembers those of former topics until they are drained.
+"""Names a gateway's sessions with a broker, and remembers former topics, each with the settings of its time.
 
 A session's name follows from the settings alone, so that a gateway with a new disk finds its queue.
 """
 
 import hashlib
+import re
 from typing import NamedTuple
 
+from paho.mqtt.client import topic_matches_sub
+
 from vicinal.gateway.inputs.receiver import Receiver
+from vicinal.gateway.inputs.settings import PayloadSettings
 from vicinal.gateway.memo import Memo
+
+DRAINED_KEPT = 4
+"""Held messages may be read again after their topic's queue is drained."""
+_SHARE = re.compile(r"^\$(share/[^/]+|queue)/")
 
 
 class _Record(NamedTuple):
     owner: str
     topics: list[str]
+    settings: dict[str, PayloadSettings] = {}  # noqa: RUF012
+    """By topic, the latest last."""
 
 
 class Subscriptions:
     def __init__(self, receiver: Receiver, topic: str) -> None:
-        core, self.topic = receiver.core, topic
+        core, self.topic, self._present = receiver.core, topic, receiver.settings
         self._owner = f"{receiver.own(core.site)} {core.gateway}"
-        self._memo: Memo[_Record] = Memo(core.spool.data_dir / receiver.own("session"), _Record, core.notices)
-        topics = kept.topics if (kept := self._memo.read()) and kept.owner == self._owner else []
-        self.former = [each for each in topics if each != topic]
+        self.memo: Memo[_Record] = Memo(core.spool.data_dir / receiver.own("session"), _Record, core.notices)
+        if not (kept := self.memo.read()) or kept.owner != self._owner:
+            kept = _Record(self._owner, [])
+        self.former = [each for each in kept.topics if each != topic]
         """The topics whose sessions may still have a queue."""
-        if topic not in topics:
-            self._save()
+        wanted = {*self.former, *list(kept.settings)[-DRAINED_KEPT - 1 :]} - {topic}
+        self._settings = {name: each for name, each in kept.settings.items() if name in wanted}
+        if kept != self._record():
+            self.memo.write(self._record())
 
     def client_id(self, topic: str) -> str:
         return "vicinal" + hashlib.sha256(f"{self._owner} {topic}".encode()).hexdigest()[:16]
 
+    def settings_for(self, published_on: str) -> PayloadSettings:
+        """Those of the latest topic that matches, so that a message in two sessions has one meaning."""
+        latest_first = (
+            [(self.topic, self._present), *reversed(self._settings.items())] if self._settings else []
+        )
+        for topic, settings in latest_first:
+            if topic_matches_sub(_SHARE.sub("", topic), published_on):
+                return settings
+        return self._present
+
     def forget(self, topic: str) -> None:
         self.former.remove(topic)
-        self._save()
+        self.memo.write(self._record())
 
-    def _save(self) -> None:
-        self._memo.write(_Record(self._owner, [*self.former, self.topic]))
+    def _record(self) -> _Record:
+        """It leaves out the broker's address and password."""
+        own = PayloadSettings(
+            **{name: getattr(self._present, name) for name in PayloadSettings.__struct_fields__}
+        )
+        return _Record(self._owner, [*self.former, self.topic], self._settings | {self.topic: own})

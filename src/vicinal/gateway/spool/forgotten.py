@@ -1,7 +1,8 @@
 """Which sensors had readings in reports that the nodes took and the disk did not.
 
 A further reading of such a window is refused by name. It would otherwise make a report of its own, which the
-nodes cannot add to the first.
+nodes cannot add to the first. A message that is filed again from the log brings no further reading, if it is
+known to be `reported`.
 """
 
 from collections.abc import Callable, Iterable
@@ -13,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.gateway.spool.departed import heard_in, joined
+from vicinal.gateway.spool.message_log import Prefix
 from vicinal.gateway.spool.records import Framing, ReportRecord
 from vicinal.site.files import write_atomic
 
@@ -20,6 +22,7 @@ NAME = "forgotten"
 ROOM_BYTES = 256 << 10
 """Zeros at the file's end, which are written over when the disk is full."""
 RUNS_MAX = 256
+PREFIXES_MAX = 64
 
 
 class Run(NamedTuple):
@@ -31,7 +34,8 @@ class Run(NamedTuple):
     """Likewise for `Sheet.endings`."""
 
 
-_FRAMING: Framing[list[Run]] = Framing((b"\xc1VG1",), list[Run])
+_Record = tuple[list[Run], list[Prefix]]
+_FRAMING: Framing[_Record] = Framing((b"\xc1VG1",), _Record)
 
 
 class Forgotten:
@@ -39,6 +43,8 @@ class Forgotten:
         self._path, self._unsynced = folder / NAME, unsynced
         self._runs: list[Run] = []
         self._unwritten: list[Run] = []
+        self.reported: list[Prefix] = []
+        """Parts of the log, all of whose readings of these windows were counted or kept by name."""
         self._end, self._is_tidy = 0, False
         self.is_wanted = False
         """Whether to keep room on the disk. A gateway that confirms nothing needs none."""
@@ -50,10 +56,11 @@ class Forgotten:
         if self.is_read:
             return
         data = self._path.read_bytes() if self._path.exists() else b""
-        for offset, size, runs in _FRAMING.unpack(data):
-            for run in runs or ():
-                _add(self._runs, run)
-                self._end = offset + size
+        for offset, size, record in _FRAMING.unpack(data):
+            if record:
+                for run in record[0]:
+                    _add(self._runs, run)
+                self._end, self.reported = offset + size, (self.reported + record[1])[-PREFIXES_MAX:]
         self._is_tidy = len(data) - self._end >= ROOM_BYTES and not self._unwritten
         self.is_read, self.is_wanted = True, self.is_wanted or bool(data)
 
@@ -70,18 +77,20 @@ class Forgotten:
             _add(runs, _run_of(record))
         self._is_tidy, self.is_wanted = False, True
 
-    def foresee(self, records: Iterable[ReportRecord]) -> None:
+    def foresee(self, records: Iterable[ReportRecord], reported: Iterable[Prefix] = ()) -> None:
         """Writes that a restart would forget these reports too. Raises `OSError`."""
         runs = list(self._unwritten)
         for record in records:
             _add(runs, _run_of(record))
-        if runs:
+        new = [each for each in reported if each.size and each not in self.reported]
+        if runs or new:
             self._read()
             self._is_tidy = False
             with self._path.open("r+b") as file:
                 file.seek(self._end)
-                size = file.write(_FRAMING.pack(runs))
+                size = file.write(_FRAMING.pack((runs, new)))
             self._end, self._unwritten = self._end + size, []
+            self.reported = (self.reported + new)[-PREFIXES_MAX:]
             self._unsynced({self._path})
 
     def reserve(self) -> None:
@@ -95,7 +104,7 @@ class Forgotten:
         """Takes back what was foreseen, and renews the room. Call it once every report is synced."""
         self._read()
         if self.is_wanted and not self._is_tidy:
-            data = _FRAMING.pack(self._runs) if self._runs else b""
+            data = _FRAMING.pack((self._runs, self.reported)) if self._runs else b""
             self._end = max(self._end, len(data))  # Either file may be there if the write fails.
             write_atomic(self._path, data + bytes(ROOM_BYTES))
             self._end, self._unwritten, self._is_tidy = len(data), [], True

@@ -2,11 +2,12 @@
 
 import os
 import time
-from collections.abc import Callable, Iterator, Sequence
+import zlib
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import compress
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
 
 import msgspec
 import numpy as np
@@ -141,6 +142,13 @@ _ROW = np.dtype([("place", "<u2"), ("time_s", "<f8"), ("value", "<f4")])
 _FRAMING: Framing[Heading | Logged] = Framing((b"\xc1VM1", b"\xc1VM2", b"\xc1VM3"), Heading | Logged)
 
 
+class Prefix(NamedTuple):
+    """The start of a file of the log. It goes by content, since files' numbers are used again."""
+
+    size: int
+    crc: int
+
+
 @dataclass(eq=False)
 class LogFile:
     path: Path
@@ -148,6 +156,13 @@ class LogFile:
     basis: TimeBase | None = None
     """The time base of its last message."""
     spare: bool = False
+    crc: int = 0
+    before_last: Prefix = Prefix(0, 0)  # noqa: RUF009
+    """What it held before its last write."""
+
+    @property
+    def whole(self) -> Prefix:
+        return Prefix(self.size, self.crc)
 
 
 def _fits(file: LogFile, messages: Sequence[Logged]) -> bool:
@@ -229,7 +244,7 @@ class MessageLog:
                 elif not file.spare:
                     file.path.unlink()
                 raise
-        file.size += len(data)
+        file.before_last, file.size, file.crc = file.whole, file.size + len(data), zlib.crc32(data, file.crc)
         self._unsynced.add(file.path)
 
     def take_unsynced(self) -> set[Path]:
@@ -250,9 +265,12 @@ class MessageLog:
             self.seal()
         return self._open
 
-    def read(self, file: LogFile) -> tuple[list[tuple[Heading, Logged]], set[TimeBase]]:
-        """Its intact messages, each with its clock's first heading, and the clocks known to be proved.
+    def read(
+        self, file: LogFile, prefixes: Iterable[Prefix] = ()
+    ) -> tuple[list[tuple[Heading, Logged, bool]], set[TimeBase]]:
+        """Its intact messages, and the clocks known to be proved.
 
+        Each message comes with its clock's first heading, and whether it is in one of the `prefixes`.
         Another site's file is set aside. Raises `OSError`.
         """
         data = file.path.read_bytes()
@@ -260,6 +278,8 @@ class MessageLog:
             each for each in _FRAMING.unpack(data) if each[2] or any(data[each[0] : each[0] + each[1]])
         ]
         file.size = sum(size for _, size, _ in records) if file.spare else len(data)
+        file.crc = zlib.crc32(data[: file.size])
+        end = max((size for size, crc in prefixes if zlib.crc32(memoryview(data)[:size]) == crc), default=0)
         headings = [record for _, _, record in records if isinstance(record, Heading)]
         if headings and headings[0].site != self._site:
             folder = self._folder.with_name(f"spool-of-{safe_name(headings[0].site)}")
@@ -272,9 +292,9 @@ class MessageLog:
             self._notices.tell("damage", f"{text}; the rest is filed")
         firsts = {each.basis: each for each in reversed(headings)}
         heading, found = headings[0] if headings else Heading(self._site, TimeBase("", 0.0), False), []
-        for _, _, record in records:
+        for offset, _, record in records:
             if isinstance(record, Heading):
                 heading = firsts[record.basis]
             elif record is not None:
-                found.append((heading, record))
+                found.append((heading, record, offset < end))
         return found, {each.basis for each in headings if each.proved}

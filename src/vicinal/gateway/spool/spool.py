@@ -2,7 +2,7 @@
 
 import errno
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
@@ -19,6 +19,7 @@ from vicinal.gateway.spool import forgotten
 from vicinal.gateway.spool.departed import Departed
 from vicinal.gateway.spool.disk import Unsynced, numbered
 from vicinal.gateway.spool.forgotten import Forgotten
+from vicinal.gateway.spool.message_log import Prefix
 from vicinal.gateway.spool.old_segments import OldSegments
 from vicinal.gateway.spool.recent import RecentReadings
 from vicinal.gateway.spool.records import (
@@ -185,11 +186,19 @@ class Spool:
         """Whether a power cut would lose readings that are withheld, or kept by name."""
         return self._unsynced.has_only_copy
 
-    def note_unsaved(self) -> None:
+    def note_unsaved(self, reported: Iterable[Prefix] = ()) -> None:
         """Writes which sensors the delivered reports in memory have heard, in room that is kept for it."""
         stored = self._stored()
-        self.forgotten.foresee(self._unsaved[each] for each in sorted(stored - self._foreseen, reverse=True))
+        records = (self._unsaved[each] for each in sorted(stored - self._foreseen, reverse=True))
+        self.forgotten.foresee(records, reported)
         self._foreseen = stored
+
+    def may_forget_part(self, changed: Iterable[int]) -> bool:
+        """Whether a window may be forgotten with readings undelivered. The `changed` have some unreported."""
+        stored = self._stored()
+        delivered = {self._unsaved[offset].window for offset in stored}
+        waiting = Counter([*changed, *(self._unsaved[each].window for each in self._unsaved.keys() - stored)])
+        return any(n > 1 or w in delivered or self.forgotten.find(w, fresh=True) for w, n in waiting.items())
 
     def keep_uncounted(self, name: str, time_s: float, value: float) -> bool:
         """Returns whether the file had room. Raises `OSError` if the disk does not take the reading."""

@@ -75,6 +75,8 @@ class ReadingBuffer:
         """How many readings have been taken one by one, which is most of the work."""
         self.stamper: int = Stamper.EITHER
         """Of the readings that are being filed."""
+        self._is_repeat = False
+        """Their `Job.is_repeat`."""
         self._extras = 0
 
     def crowded(self) -> bool:
@@ -84,8 +86,15 @@ class ReadingBuffer:
     def window_of(self, piece: Datagram) -> int:
         return round(1000 * piece.time_s) // self._window_ms
 
-    def hear(self, piece: Datagram, now_s: float, allowed: range) -> None:
+    def hear(self, piece: Datagram, now_s: float, allowed: range, is_repeat: bool = False) -> None:
         """Files the readings that belong to `allowed` windows. A run of them must be a period apart."""
+        self._is_repeat = is_repeat
+        try:
+            self._hear(piece, now_s, allowed)
+        finally:
+            self._is_repeat = False
+
+    def _hear(self, piece: Datagram, now_s: float, allowed: range) -> None:
         window, stamp = divmod(round(1000 * piece.time_s), self._window_ms)
         rows = self.full_rows if piece.qualified else self.rows
         self.stamper = piece.stamper if piece.stamper is Stamper.ARRIVAL else piece.stamper & Stamper.EITHER
@@ -287,7 +296,9 @@ class ReadingBuffer:
 
         Around an upgrade the log, brokers and senders all repeat such readings, so those are no sign of loss.
         """
-        if value < math.inf:
+        if self._is_repeat:
+            self._tally.add("repeats")
+        elif value < math.inf:
             self._tally.add("gone", self.names[row], lost=not emptied.inherited)
             self._withhold(self.full_names[row], self._timing.start_s(window) + stamp / 1000, value)
 

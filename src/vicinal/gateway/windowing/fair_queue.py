@@ -53,6 +53,8 @@ class Job:
     """Those that are to be tried again, last first."""
     timed_by: TimeBase | None = None
     """For one that has stalled: the clock of its arrival, if that has ended since."""
+    is_repeat: bool = False
+    """Whether it comes from a part of the log that is in `Forgotten.reported`."""
 
     def abandon(self) -> None:
         """Nothing more of it is filed."""
