@@ -9,4 +9,4 @@
 - **Test:** `tests/alerts/test_all_clears.py::test_sensors_whose_clean_air_is_zero_let_an_alert_clear`.
 - **Script:** `clean-air-at-zero-never-clears.py`.
 - **Then:** A model tester let the clean air cross the town as a front, so most neighbours fell in other windows. One is now enough,
-  whenever it falls. The alert then clears, though in the test some sensors were still suspect 30 windows later.
+  whenever it falls. The alert then clears, though in the test some sensors [stayed suspect](sensors-stay-suspect-behind-a-front.md).

@@ -8,4 +8,4 @@
 - **Cost:** None.
 - **Test:** `tests/alerts/test_all_clears.py::test_sensors_that_fail_to_zero_in_a_small_fire_hold_its_alert`.
 - **Script:** `zeros-clear-an-alert-on-a-clean-day.py`.
-- **Open:** A model tester showed that it still happens where zeros are that common. It has no test yet.
+- **Then:** It [still happened](common-zeros-clear-an-alert.md) where zeros are that common.

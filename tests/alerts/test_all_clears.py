@@ -126,7 +126,7 @@ def test_sensors_that_fail_to_zero_in_a_small_fire_hold_its_alert(calm, within_m
     assert "opened" in town.story() and "cleared" not in town.story()
 
 
-@pytest.mark.parametrize("windows", [1, 12])
+@pytest.mark.parametrize("windows", [1, 12, 40])
 def test_sensors_whose_clean_air_is_zero_let_an_alert_clear(windows):
     town = Borough(SMOKE)
     usual = np.random.default_rng(0).choice([0, 3, 3, 4, 5], len(town.mill))
@@ -137,7 +137,75 @@ def test_sensors_whose_clean_air_is_zero_let_an_alert_clear(windows):
         town.run(1, np.where(clean, 3, 300), lambda values, clean=clean: np.where(clean, usual, values))
     assert town.run(30, 3, lambda values: usual + 0 * values)[-1]
     assert town.story()[-1] == "cleared"
-    assert windows > 1 or not town.suspect.any()
+    assert not town.suspect.any()
+
+
+def whole(values):
+    return values.round().clip(0)
+
+
+def burning(calm, width_m=130, read=lambda values: values, rule=SMOKE):
+    """A town with an open alert, and its air. Sensors differ by about 1 in the `calm`."""
+    town = Borough(rule, seed=1)
+    calm = calm + np.random.default_rng(2).normal(size=len(town.mill))
+    fire = calm + 600 * np.exp(-0.5 * (town.from_school_m / width_m) ** 2)
+    for share in [0] * 12 + [0.05, 0.1, 0.2, 0.4, 0.7] + [1] * 6:
+        town.run(1, calm + share * (fire - calm), read)
+    assert town.story()[-1] == "opened"
+    return town, calm, fire
+
+
+@pytest.mark.parametrize("calm", [1.3, 0.3, -5], ids=["a fifth", "half", "all"])
+@pytest.mark.parametrize("within_m", [200, 1000])
+def test_sensors_that_fail_to_zero_hold_an_alert_however_many_others_read_zero(calm, within_m):
+    town, calm, fire = burning(calm, read=whole)
+    failed = town.mill & (town.from_school_m < within_m)
+    assert not any(town.run(30, fire, lambda values: whole(values) * ~failed))
+    assert "cleared" not in town.story()
+    assert town.run(8, calm, whole)[-1] and town.story()[-1] == "cleared" and not town.suspect.any()
+
+
+def test_zeros_hold_an_alert_where_they_are_common_though_no_live_sensor_smells_the_fire():
+    town, calm, fire = burning(1.3, read=whole)
+    assert not any(town.run(30, fire, lambda values: whole(values) * (fire < calm + 0.5)))
+
+
+def test_a_gust_that_cleans_the_air_at_one_witness_frees_no_dead_sensor():
+    town, _, fire = burning(1.3, 200, whole)
+    gust = np.where(fire == fire[~town.mill].max(), 2, fire)
+    for air in (fire, gust, fire):
+        assert not any(town.run(6, air, lambda values: whole(values) * ~town.mill))
+        assert town.suspect[town.mill].all()
+
+
+@pytest.mark.parametrize("stuck_at", [3, 10, "its own"])
+@pytest.mark.parametrize("first_share", [0, 0.02, 0.5])
+def test_sensors_that_leap_to_the_towns_level_and_stand_still_hold_an_alert(stuck_at, first_share):
+    """That shows only with the first repeat, so the average must be longer than the leap."""
+    town, calm, fire = burning(10, rule=replace(SMOKE, average_s=90))
+    stuck_at = calm if stuck_at == "its own" else stuck_at
+    for share in [first_share] + [0] * 30:
+        wrong = stuck_at + share * (fire - stuck_at)
+        assert town.run(1, fire, lambda values, wrong=wrong: np.where(town.mill, wrong, values)) == [False]
+    assert town.run(8, calm)[-1] and town.story()[-1] == "cleared" and not town.suspect.any()
+
+
+@pytest.mark.parametrize("calm", [10, 3, 1.3, 0.3, -5])
+@pytest.mark.parametrize("read", [whole, lambda values: values.clip(0)], ids=["whole", "fine"])
+def test_a_fire_that_ends_at_once_clears_at_once(calm, read):
+    """So would sensors that all failed to just what they read in clean air, with its noise."""
+    town, calm, _ = burning(calm, read=read)
+    assert all(town.run(6, calm, read)[2:]) and town.story()[-1] == "cleared" and not town.suspect.any()
+
+
+@pytest.mark.parametrize("windows", [1, 12])
+def test_a_town_that_read_only_zero_before_the_smoke_may_do_so_after_it(windows):
+    town = Borough(SMOKE)
+    town.run(8, -5, whole)
+    rise(town, 12, 0, 300)
+    for reached_m in np.linspace(0, town.from_school_m.max(), windows + 1)[1:]:
+        town.run(1, np.where(town.from_school_m <= reached_m, -5, 300), whole)
+    assert town.run(8, -5, whole)[-1] and town.story()[-1] == "cleared" and not town.suspect.any()
 
 
 def test_thermometers_that_cool_to_zero_with_the_town_are_believed():

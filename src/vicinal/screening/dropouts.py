@@ -1,58 +1,98 @@
-"""Finds sensors of one kind that have leapt to what a dead sensor reads, and stay there.
+"""Finds sensors of one kind that have leapt to a value, and show no life there.
 
 The buddy check would take a minute over them, or never tell them from clean air. An alert can clear in less.
+So such a leap is not believed for what the rest of the town reads, which was never in the smoke. It needs a
+live witness that came down too, or to be what those very sensors are likely to read in clean air.
 """
 
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.results.block import Cause
 from vicinal.screening.buddy import DEAD, GROSS, QUORUM, BuddyCheck
 from vicinal.screening.doubts import WHOLE_MIN
+from vicinal.screening.memory import Memory
+from vicinal.screening.persistence import repeat_chance
 
 FALL = 2.0
 """In margins. One is enough for several sensors of a gateway at once."""
-COMMON = 0.1
-"""The share of a network from which a reading of just nothing is ordinary."""
+ZEROS_CHANCE, STILL_CHANCE = 0.1, 0.01
+"""Neighbours that all leap to just nothing, or all leap and then stand still, must be this likely to."""
 
 
-def dropped_out(check: BuddyCheck, gateway: Ints, values: Floats, before: Floats, failed_at: Floats) -> Bools:
-    """`before` is the higher of each sensor's last two values, since a leap may straddle two windows.
+def before_leap(memory: Memory, sensors: Ints, values: Floats, window: int) -> Floats:
+    """The higher of each one's two values before this one, since a leap may straddle two windows.
 
-    `failed_at` is the last sound value of each that had dropped out already, and otherwise NaN. Nobody has if
-    the other sensors read as they do.
+    A first repeat still has that of the value which it repeats. A late reading has NaN.
     """
-    dead, found = check.reads_dead(values), np.zeros(len(values), bool)
-    if not len(at := np.flatnonzero(dead)):
-        return found
-    x, exact = check.compared(values[at]), np.isin(values[at], DEAD)
-    fall = np.abs(check.compared(before[at]) - x) / check.margin
-
-    def in_gateway(chosen: Bools) -> Floats:
-        return np.asarray(np.bincount(gateway[at], chosen)[gateway[at]])
-
-    fallen = exact & ((fall > FALL) | (in_gateway(exact & (fall > 1)) >= WHOLE_MIN)) | (fall > GROSS)
-    found[at] = fallen | np.isfinite(failed_at[at]) | exact & (in_gateway(exact & fallen) > 0) & (fall > 0)
-    if not found.any():
-        return found
-    if not len(others := np.flatnonzero((values == values) & ~found)):
-        found[at] &= exact
-        return found
-    usual = np.median(values[others], keepdims=True)
-    # Clean air may read nearly nothing, but just nothing only where other sensors do so too.
-    is_common = check.reads_dead(usual) & (np.isin(values[others], DEAD).mean() >= COMMON)
-    found[at] &= np.where(exact, ~is_common, check.compared(usual) - x > check.margin)
-    if (left := found[at]).any() and len(others) >= QUORUM:
-        fall = np.fmax(fall, np.abs(check.compared(failed_at[at]) - x) / check.margin)
-        found[at[left]] = ~_fell_with_the_air(check, at[left], others, values, before, fall[left])
-    return found
+    last = memory.value[sensors]
+    again = (values == last) & (memory.repeats[sensors] == 0) & ~np.isin(values, DEAD)
+    before = np.where(again, memory.former[sensors], np.fmax(last, memory.earlier[sensors]))
+    return np.where(memory.window[sensors] < window, before, np.nan)
 
 
-def _fell_with_the_air(
-    check: BuddyCheck, sensors: Ints, others: Ints, values: Floats, before: Floats, fall: Floats
-) -> Bools:
-    """Whether any of the nearest `others` has just made half of each one's fall, to about its value."""
-    near = check.neighbours.among(sensors, others)
-    now = check.compared(values[near])
-    theirs = np.abs(check.compared(before[near]) - now) / check.margin
-    apart = np.abs(now - check.compared(values[sensors, None])) / check.margin
-    return np.asarray(((apart <= 1) & (2 * theirs >= np.fmax(fall, 1)[:, None])).any(axis=1))
+class Dropouts:
+    """For these `sensors` of a layout. Other arrays have an entry for each of them."""
+
+    def __init__(self, sensors: Ints, gateway: Ints, check: BuddyCheck) -> None:
+        self.sensors, self._gateway, self._check = sensors, gateway, check
+
+    def find(self, memory: Memory, window: int, values: Floats, old: Bools) -> Bools:
+        """The `old` values are those of slow sensors between two readings."""
+        check, sensors = self._check, self.sensors
+        dead, same = check.reads_dead(values), values == memory.value.take(sensors)
+        if not (dead | same).any():
+            return dead
+        before, cause = before_leap(memory, sensors, values, window), memory.cause[sensors]
+        # A suspect that comes down has more likely recovered.
+        before[(cause > 0) & (values != 0)] = np.nan
+        failed = (cause == Cause.SENTINEL) & (memory.since[sensors] <= window)
+        failed &= np.isfinite(memory.instead[sensors])
+        before[failed] = memory.instead[sensors[failed]]
+        x, exact, heard = self._in_margins(values), np.isin(values, DEAD), values == values
+        fall = self._in_margins(before) - x
+        zeroed = self._leapt(exact, np.abs(fall), failed)
+        blocked = dead & ~exact & (failed | (fall > GROSS))
+        still = same & (failed | (memory.repeats[sensors] > 0) | ~old & (memory.window[sensors] < window))
+        frozen = self._leapt(still & ~exact, fall, failed)
+        if not (zeroed | blocked | frozen).any():
+            return zeroed
+        peers = heard & ~frozen if 2 * frozen.sum() < heard.sum() else heard
+        chance = repeat_chance(memory.habit[sensors], still[peers].mean())
+        frozen &= self._joint(frozen, chance.clip(2 * STILL_CHANCE)) < STILL_CHANCE
+        if not len(others := np.flatnonzero(heard & ~(zeroed | blocked | frozen))):
+            return zeroed & (self._joint(zeroed, np.nan_to_num(memory.zeros[sensors])) < ZEROS_CHANCE)
+        off = np.median(x[others]) - x
+        zeros = np.fmax(memory.zeros[sensors], exact[others].mean())
+        usual = zeroed & (np.abs(off) <= 1) & (self._joint(zeroed, zeros) >= ZEROS_CHANCE)
+        found = zeroed | frozen | blocked & (off > 1)
+        if len(others) < QUORUM or not len(at := np.flatnonzero(found)):
+            return np.asarray(found & ~usual)
+        near, alive = check.neighbours.among(at, others), ~exact & (~still | (chance >= 1))
+        apart, half = np.abs(x[near] - x[at, None]), np.fmax(np.abs(fall[at, None]), 1) / 2
+        beside, stayed = alive[near] & (apart <= 1), apart > FALL
+        with_it = beside & (np.abs(fall[near]) >= half)
+        fallen = with_it | beside & (self._in_margins(memory.peak[sensors[near]]) - x[near] >= half)
+        # Smoke also wanders. So a fall at another time must be nearer than the smoke, or the commoner.
+        at_once = (with_it | fallen & ~np.logical_or.accumulate(stayed, axis=1)).any(axis=1) & ~failed[at]
+        vouched = at_once | (fallen.sum(axis=1) > stayed.sum(axis=1))
+        found[at] = ~(vouched | usual[at] & ~stayed.any(axis=1))
+        return np.asarray(found)
+
+    def _in_margins(self, values: Floats) -> Floats:
+        return np.asarray(self._check.compared(values) / self._check.margin)
+
+    def _leapt(self, chosen: Bools, fall: Floats, failed: Bools) -> Bools:
+        """Those of the `chosen` that fell far or had `failed` before, and all that fell on their gateways."""
+
+        def in_gateway(marked: Bools) -> Floats:
+            return np.asarray(np.bincount(self._gateway, chosen & marked & ~failed)[self._gateway])
+
+        far = (in_gateway(fall > FALL) > 0) & (fall > 0) | (in_gateway(fall > 1) >= WHOLE_MIN)
+        return chosen & (far | failed)
+
+    def _joint(self, chosen: Bools, chance: Floats) -> Floats:
+        """For each of the `chosen`, the product of its own `chance` and those of its chosen neighbours."""
+        at, joint = np.flatnonzero(chosen), np.where(chosen, chance, 1.0)
+        joint[at] *= joint[self._check.neighbours.of(at)].prod(axis=1)
+        return joint

@@ -14,10 +14,11 @@ from vicinal.core.layout import Layout
 from vicinal.estimator.snapshot import MOVED_M
 from vicinal.results.block import Cause, Standing
 from vicinal.results.columns import Column, pack, unpack
+from vicinal.screening.buddy import KNEES
 from vicinal.screening.persistence import HABIT_AT_FIRST, next_habit
 
 NEVER = -(1 << 48)
-STEP_RATE = np.float32(0.1)
+STEP_RATE, PEAK_RATE = np.float32(0.1), np.float32(0.03)
 SLOWING_MAX = 3
 """A gap between readings that is more than this many times the one before was an outage."""
 
@@ -37,6 +38,12 @@ class Memory:
     value: Floats
     earlier: Floats
     """The value before that."""
+    former: Floats
+    """The higher of that and the one before it."""
+    peak: Floats
+    """Its highest value, fading toward the later ones."""
+    zeros: Floats
+    """How many of its sound readings in clean air were just nothing, as a share. NaN if it has had none."""
     step: Floats
     """How far its mean usually moves from one window to the next."""
     repeats: Ints
@@ -53,10 +60,14 @@ class Memory:
     """The first window of which it was asked, heard or not."""
     stated: Ints
     """The pace that the sensor list gives it, or zero. That replaces what its gaps suggest."""
+    clean: Floats
+    """Clean air reads less than this."""
 
     @classmethod
     def blank(cls, layout: Layout) -> "Memory":
-        size = len(layout.city)
+        size, margins = len(layout.city), np.zeros(CODES, np.float32)
+        for kind in layout.kinds:
+            margins[kind.code] = kind.margin
         return cls(
             window=np.full(size, NEVER),
             cadence=np.zeros(size, np.int64),
@@ -65,6 +76,9 @@ class Memory:
             made_up=np.zeros(size, bool),
             value=np.full(size, np.nan, np.float32),
             earlier=np.full(size, np.nan, np.float32),
+            former=np.full(size, np.nan, np.float32),
+            peak=np.full(size, np.nan, np.float32),
+            zeros=np.full(size, np.nan, np.float32),
             step=first_steps(layout.kinds)[layout.city.kind],
             repeats=np.zeros(size, np.int32),
             habit=np.full(size, HABIT_AT_FIRST, np.float32),
@@ -76,6 +90,7 @@ class Memory:
             instead=np.full(size, np.nan, np.float32),
             listed=np.full(size, -NEVER),
             stated=-(-layout.city.period_s // layout.timing.window_s),
+            clean=margins[layout.city.kind] / KNEES,
         )
 
     def observe(self, window: int, values: Floats, standing: Standing, made_up: Bools | bool = False) -> None:
@@ -102,11 +117,19 @@ class Memory:
         np.copyto(self.longest, np.maximum(gap, self.longest - 1), where=new & (self.window != NEVER))
         np.copyto(self.cadence, gap, where=new)
         np.copyto(self.made_up, made_up, where=new)
+        self._note_extremes(values, new, cause == 0)
+        np.fmax(self.value, self.earlier, out=self.former, where=new)
         np.copyto(self.earlier, self.value, where=new)
         np.copyto(self.value, values, where=new)
         np.minimum(self.listed, window, out=self.listed)
         np.copyto(self.window, window, where=new)
         self._take_stated()
+
+    def _note_extremes(self, values: Floats, new: Bools, sound: Bools) -> None:
+        np.copyto(self.peak, np.fmax(values, self.peak + PEAK_RATE * (values - self.peak)), where=new)
+        at = np.flatnonzero(new & sound & (np.abs(values) < self.clean))
+        zero, share = values[at] == 0, self.zeros[at]
+        self.zeros[at] = np.where(share == share, share + STEP_RATE * (zero - share), zero)
 
     def _take_stated(self) -> None:
         at = np.flatnonzero(self.stated)
@@ -128,7 +151,7 @@ class Memory:
         return {
             name: pack(column)
             for name, column in (vars(self) | {"id": _ids(layout), "place": _places(layout)}).items()
-            if name != "stated"
+            if name not in ("stated", "clean")
         }
 
     @classmethod

@@ -15,7 +15,12 @@ def improbable(repeats: Ints, habit: Floats, peers: float) -> Bools:
 
     `habit` is how often it gave the same mean twice running before, and `peers` the share that do so now.
     """
-    return (repeats >= REPEATS_MIN) & (np.maximum(habit, min(5 * peers, 1)) ** repeats < CHANCE_MAX)
+    return (repeats >= REPEATS_MIN) & (repeat_chance(habit, peers) ** repeats < CHANCE_MAX)
+
+
+def repeat_chance(habit: Floats, peers: float) -> Floats:
+    """At most how likely a sound sensor is to give its last mean again."""
+    return np.maximum(habit, min(5 * peers, 1))
 
 
 def frozen(repeats: Ints, habit: Floats) -> Bools:

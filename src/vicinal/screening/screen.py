@@ -14,7 +14,7 @@ from vicinal.core.sentinels import sentinels
 from vicinal.results.block import Cause, Doubt, Standing
 from vicinal.screening.buddy import GROSS, RELEASE, BuddyCheck, Scores
 from vicinal.screening.doubts import Doubts
-from vicinal.screening.dropouts import dropped_out
+from vicinal.screening.dropouts import Dropouts, before_leap
 from vicinal.screening.memory import Memory
 from vicinal.screening.persistence import frozen, improbable, rounded, saturated
 
@@ -38,8 +38,8 @@ class _Checks(NamedTuple):
     """Places among `sensors`."""
     among_members: BuddyCheck | None
     """None if all are members, or too few to judge each other."""
-    has_dead_values: bool
-    """A site's own kind, such as rain, may well stop dead."""
+    dropouts: Dropouts | None
+    """None for a site's own kind, such as rain, which may well stop dead."""
 
     def scores(self, *given: Any) -> Scores:
         """As `BuddyCheck.scores`. Evidence may vouch for a member, but only members can make one odd."""
@@ -72,8 +72,8 @@ class Screen:
                 check, inner = BuddyCheck(xy_m, gateway, kind, is_member), None
                 if 3 <= len(members) < len(sensors):
                     inner = BuddyCheck(xy_m[members], gateway[members], kind, is_member[members])
-                shipped = kind.name in DEFAULT_KINDS.by_name
-                checks.append(_Checks(sensors, check, Doubts(xy_m, gateway, check), members, inner, shipped))
+                dropouts = Dropouts(sensors, gateway, check) if kind.name in DEFAULT_KINDS.by_name else None
+                checks.append(_Checks(sensors, check, Doubts(xy_m, gateway, check), members, inner, dropouts))
         return checks
 
     def judge(
@@ -135,27 +135,11 @@ class Screen:
             return replace(standing, doubt=doubt[listed], instead=instead[listed])
         return standing
 
-    def _dropped_out(self, window: int, values: Floats) -> Ints:
-        memory, found = self.memory, list[Ints]([np.zeros(0, np.int64)])
-        for sensors, check, *_ in (each for each in self._checks if each.has_dead_values):
-            if check.reads_dead(own := values.take(sensors)).any():
-                before = np.fmax(memory.value[sensors], memory.earlier[sensors])
-                # A suspect that comes down to nothing has more likely recovered.
-                before[(memory.window[sensors] >= window) | (memory.cause[sensors] > 0) & (own != 0)] = np.nan
-                failed = (memory.cause[sensors] == Cause.SENTINEL) & np.isfinite(memory.instead[sensors])
-                failed_at = np.where(
-                    failed & (memory.since[sensors] <= window), memory.instead[sensors], np.nan
-                )
-                found.append(
-                    sensors[dropped_out(check, self._layout.city.gateway[sensors], own, before, failed_at)]
-                )
-        return np.concatenate(found)
-
     def _before_failing(self, window: int, sensors: Ints, values: Floats) -> Floats:
         """What those of these sensors that have dropped out last read before that."""
         memory = self.memory
-        before = np.fmax(memory.value[sensors], memory.earlier[sensors])
-        before[sentinels(values)] = before[memory.window[sensors] >= window] = np.nan
+        before = before_leap(memory, sensors, values, window)
+        before[sentinels(values)] = np.nan
         return np.where(memory.cause[sensors] == Cause.SENTINEL, memory.instead[sensors], before)
 
     def _doubts(
@@ -223,8 +207,9 @@ class Screen:
         values[current] = memory.value[current]
         stopped = same & frozen(memory.repeats, memory.habit)
         coded = sentinels(values)
-        if len(dropped := self._dropped_out(window, values)):
-            coded = np.union1d(coded, dropped)
+        for dropouts in filter(None, (each.dropouts for each in self._checks)):
+            at = dropouts.sensors
+            coded = np.union1d(coded, at[dropouts.find(memory, window, values.take(at), current.take(at))])
         values[coded] = np.nan
         for checks in self._checks:
             sensors, check, doubts, *_ = checks
@@ -259,11 +244,19 @@ class Screen:
             odd = np.flatnonzero((found.score != 0) | found.raised | found.reviewed)
             for name, column in vars(scores).items():
                 column[sensors[odd]] = getattr(found, name)[odd]
-        chronic = np.flatnonzero(same & (memory.cause > Cause.MUTED))
-        chronic = chronic[(window - memory.since[chronic]) * self._layout.timing.window_s >= CHRONIC_S]
+        chronic = self._chronic(window, values, same)
         scores.score[chronic], scores.cause[chronic] = np.inf, memory.cause[chronic]
         scores.score[coded], scores.cause[coded] = np.inf, Cause.SENTINEL
         return scores, overruled
+
+    def _chronic(self, window: int, values: Floats, same: Bools) -> Ints:
+        """The old suspects that repeat an odd value. Zero is none while sound sensors read it too."""
+        memory, kind = self.memory, self._layout.city.kind
+        at = np.flatnonzero(same & (memory.strikes == self.strikes_max) & (memory.cause != Cause.SENTINEL))
+        at = at[(window - memory.since[at]) * self._layout.timing.window_s >= CHRONIC_S]
+        if (zero := values[at] == 0).any():
+            at = at[~(zero & np.isin(kind[at], kind[(values == 0) & (memory.cause == 0)]))]
+        return at
 
     def _step(
         self, window: int, at: Ints, scores: Scores, flagged: Bools, listed: Bools
