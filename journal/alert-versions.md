@@ -17,9 +17,9 @@ Every node must work out the same version from whichever blocks it has, and a bu
 | The newest window | An earlier block that lands later changes the record under that number. Not built |
 | **32 times the checkpoint's window, plus each later block's distance from it** | Built. It rises with every block that joins the chain, and a chain has at most 30 |
 
-A checkpoint that directly follows another keeps the version of an unchanged alert, so in calm times it rises only with a
-step. Ended records begin at 10¹², since an ending from a gap may be older than the open record that it overtakes. The
-price is large numbers, and a rise with no change after each gap.
+At first a checkpoint kept the version of an unchanged alert, which was [a bug](bugs/latest-changes-under-one-version.md).
+Ended records begin at 10¹², since an ending from a gap may be older than the open record that it overtakes. The
+price is large numbers.
 
 A builder still repeats the opening of its own undecided block, so that a stall tells one time. If that block then loses
 its vote, the next checkpoint moves the opening to the first window that was published as over.

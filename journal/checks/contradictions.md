@@ -37,7 +37,7 @@ this journal. Only those marked "run", and the tests at the end, were run.
 |---|---|---|
 | 1 | How long outages are kept | They outlast `window_days`, as `tests/archive/test_records.py` shows. Their page is corrected |
 | 2 | Whether late data opens alerts | As 17 above |
-| 3 | One value for an alert's version | It stands. `latest` is not part of what `settling.stamped` compares: a known issue |
+| 3 | One value for an alert's version | It stands. That `latest` changed under one was [a bug](../bugs/latest-changes-under-one-version.md) |
 | 4 | How much of a fire bounds cover | The stated strength stands, and runs keep their coverage through it. One district's bound may not hold it all (`DISTRICT_SHARE`): a known issue |
 | 5 | Who gets no room | Sensors near live ones, and narrow networks, [now have it](../bugs/small-fire-at-one-dead-gateway-breaks-bounds.md). A sparse sensor in a large outage may not: the same known issue |
 | 6 | A history with no start | A table of CSV cannot name a gap, and leaving rows out in silence would break a stronger promise. It is refused, as `tests/api/test_gaps.py` shows and the guarantees now say |
@@ -58,5 +58,5 @@ No fix was tried for any. Each test is an expected failure, and was seen to fail
 | A district's bound misses the stated source | The room is sized for all estimates together | `tests/estimator/test_room.py::test_a_districts_own_bound_holds_the_whole_stated_source`, at 0.8 |
 | `score` rejects a fall of `observed` | It knows of no conflict or retraction | `tests/replay/test_scorer.py::test_observed_may_fall_when_a_second_value_makes_an_exact_result_partial` |
 | An old repeat gets 422 | The gateway has nothing left to compare it with | `tests/gateway/test_revision.py::test_a_repeat_is_not_refused_once_its_window_has_left_the_disk` |
-| An alert's `latest` changes under one version | The version goes by the alert's steps | None yet. Run: one version had means of 36 and then 37 |
+| An alert's `latest` changes under one version | The version goes by the alert's steps | [Fixed](../bugs/latest-changes-under-one-version.md) |
 | An older `export` or `sql` fails after an upgrade | They read stored formats | None, since it needs the earlier release |

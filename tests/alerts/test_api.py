@@ -447,3 +447,18 @@ def test_made_up_readings_give_no_all_clear_before_a_scheduled_trial_begins(tmp_
         assert not (await get("/v1/alerts"))["clear"]
 
     ask((site, cells, None), story, now_s=lambda: just_after(cell))
+
+
+def test_one_version_of_an_open_alert_has_one_value_with_its_latest_verdict_and_its_words(tmp_path):
+    site, cells = make_site(tmp_path, windows_ago=9)
+    [cell], listed = cells.values(), []
+
+    async def story(get):
+        listed.append((await get("/v1/alerts"))["open"][0])
+
+    for windows, mean in (8, 36), (1, 37), (1, 20):
+        cell.run(windows, mean=mean)
+        for _ in range(2):
+            ask((site, cells, None), story)
+    assert listed[::2] == listed[1::2] and [each["latest"]["mean"] for each in listed[::2]] == [36, 37, 20]
+    assert listed[0]["version"] < listed[2]["version"] < listed[4]["version"]

@@ -190,7 +190,7 @@ def test_an_opening_that_lost_its_vote_is_provisional_and_is_revised_under_a_hig
     assert after.version > before.version
 
 
-def test_a_version_rises_with_each_step_and_with_no_other_window_and_an_ending_waits_for_the_next(tmp_path):
+def test_a_version_rises_with_each_window_until_the_end_and_an_ending_waits_for_the_next(tmp_path):
     site, cells = make_site(tmp_path, rules=(WARY,))
     [cell], views, shown = cells.values(), Views(site.settings.timing, "http://map"), []
     cell.run(4)
@@ -200,16 +200,15 @@ def test_a_version_rises_with_each_step_and_with_no_other_window_and_an_ending_w
         present = (views.present(alert, track, None, False) for track, alert in seen.status.open)
         [view] = [*present, *map(views.record, seen.recent)]
         shown.append((view.version, type(view).__name__, view.state, view.clearing))
-    stages = [(*stage, len(list(same))) for (_, *stage), same in groupby(shown)]
+    stages = [(*stage, len(list(same))) for stage, same in groupby(shown, lambda each: each[1:])]
     assert stages == [
         ("WarningView", "open", False, 2),
         ("AlertView", "open", False, 3),
-        ("AlertView", "open", True, 5),
-        ("AlertView", "open", True, 1),  # This block has ended it.
+        ("AlertView", "open", True, 6),  # The last of these blocks has ended it.
         ("AlertView", "cleared", False, 2),
     ]
     versions = [version for version, *_ in shown]
-    assert versions == sorted(versions) and len(set(versions)) == 4
+    assert versions == sorted(versions) and len(set(versions)) == 12 and versions[-2] == versions[-1]
 
 
 def test_a_builder_that_missed_a_whole_alert_does_not_use_its_id_again():

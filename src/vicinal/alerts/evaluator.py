@@ -261,10 +261,8 @@ class Evaluator:
         if missed:  # An ending that is not held may have been told, so its block is never void.
             void = self._merger.void(window, self._proposed) if self._holds_endings else None
             return encode(replace(state, void=void), level)
-        follows = 0 <= self._merger.checkpoint == window - 1
-        before = {track.key: track for track in self._merger.chain[0].tracks} if follows else {}
-        stamped = (settling.stamped(_without_trigger(each), window, before.get(each.key)) for each in kept)
-        return encode(replace(state, tracks=tuple(stamped)), level)
+        settled = (replace(each, trigger=None, version=0) for each in kept)
+        return encode(replace(state, tracks=tuple(settled)), level)
 
     def revised(self, previous: bytes) -> bytes:
         """The state for a revision. It changes only from format 1, whose corrected verdicts are now stale."""

@@ -81,10 +81,3 @@ def version_of(chain: list[State]) -> int:
     """
     checkpoint = max(checkpoint_of(chain), 0)
     return version_at(checkpoint) + sum(state.window - checkpoint for state in chain)
-
-
-def stamped(track: Track, window: int, before: Track | None) -> Track:
-    """A checkpoint's track. It keeps the version that it had in a checkpoint just `before`, if unchanged."""
-    kept = before.version if before and before.alert == track.alert else 0
-    version = (kept or version_at(window)) if track.alert else 0
-    return track if version == track.version else replace(track, version=version)

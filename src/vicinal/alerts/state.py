@@ -333,7 +333,7 @@ class Track(msgspec.Struct, frozen=True, array_like=True):
     forks: tuple[int, ...] = ()
     """Other windows from which ended alerts are linked. Those alerts were told across a gap."""
     version: int = 0
-    """The version of `alert`. Only a checkpoint's counts, and formats before 4 have none."""
+    """The version of `alert` in an earlier release's checkpoint. With none, it goes by the window."""
     correction_forks: tuple[int, ...] = ()
     """Other windows from which corrections are linked. They were told between checkpoints, or in a gap."""
 
