@@ -109,7 +109,7 @@ name or a signature, add a case, or take out an excuse or an expected failure. T
 | 56f8e2c9, 109485dd and others | Limits on widths rise, for one dark gateway's PM2.5 from 1.8 to 330. Five tests allow room for a source | **Looser about sharpness,** as the price of bounds that hold. Most keep their old limit on the likely range. Reported |
 | 809b0548 | The story `stay` swaps seed 18003 for another | That seed still passes, and the reader put it back |
 | ae2d40cf | The live upgrade starts from level 2 | The simulation runs both levels, but no live test of a roll starts from level 1 any more |
-| 355826c1 | A version may rise from unknown to estimated with no new reading | The rule changed on purpose. It excuses any unknown result, and not only an `overloaded` one. The way back is still refused |
+| 355826c1 | A version may rise from unknown to estimated with no new reading | The rule changed on purpose. At first it excused any unknown result, and now only an `overloaded` one. The way back is still refused |
 | eafe4cc3 | A test of the start read expects `apply` to fail on its move | As strict about the confirmation that it is for. Its nodes run no replicas |
 | 01d98250 | A test of a retraction no longer demands that only one span is left in the store | It still demands that SQL has no retracted result, and now also under a stale progress file. It no longer shows that their objects are gone |
 | | Chaos runs the default stamps, and excuses no gateway in `clocks-jump`. The roll has its short lead-in again. Reads wait for no worker. A revocation holds at once | Stricter |
@@ -125,6 +125,6 @@ Another model, which wrote none of them, later read the diffs below. It ran none
 | d4b3f9b1 | Upgrades from level 2 run with an archive | More is tried, and no check changed. Some seeds now draw other faults |
 | a9638861 | Store faults under a mixed fleet, and means of one window | Stricter. The fault's own comparison leaves out an hour of means |
 | fc585ed3 | An overload run needs cases of the common promises only | As strict for the other sorts of run |
-| b2fbc3fe | An order to resend must outlast the loss of its file | Stricter in its faults. **Looser in its check:** the orders had to be equal, and now only their number and the newest one's range are checked, even if the file is kept |
+| b2fbc3fe | An order to resend must outlast the loss of its file | Stricter in its faults. Its check was looser, even where the file was kept. There the orders must now be equal again |
 | 3ab14f2d | A rebuilt cell serves the archive's revision; the eviction's simulation takes up the archive | As strict, by the new rule |
 | d9bfaaed | The simulation takes a real lock on a folder | No check changed. A simulated death would not free that lock |

@@ -42,7 +42,7 @@ this journal. Only those marked "run", and the tests at the end, were run.
 | 5 | Who gets no room | Sensors near live ones, and narrow networks, [now have it](../bugs/small-fire-at-one-dead-gateway-breaks-bounds.md). A sparse sensor in a large outage may not: the same known issue |
 | 6 | A history with no start | A table of CSV cannot name a gap, and leaving rows out in silence would break a stronger promise. It is refused, as `tests/api/test_gaps.py` shows and the guarantees now say |
 | 7 | Whether a history is whole | Missed windows are [now named or refused](../bugs/history-silently-lacks-missed-windows.md). A period that retention cuts can have no row, since [its version would fall](../bugs/sql-sums-an-hour-that-retention-has-cut.md) |
-| 8 | Causes of a revision | The results' page is right. `observed_rises` allows no fall, so `score` can reject a sound site: a known issue |
+| 8 | Causes of a revision | Both are right. `score` compares with a recording, which has one value for each period. A site that got a second was not fed that recording |
 | 9 | `undecided` | Both are right. The map goes by the all-clear's 99%, as the runbook now says |
 | 10 | The Toronto example | `warm-nights` now has `days = 2` |
 | 11 | Exposure's rows | One window cannot judge a daily rule, or one outside its hours. The page on places now says so |

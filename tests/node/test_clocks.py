@@ -16,7 +16,7 @@ from tests.node.tier import Tier, until
 from tests.site.cities import vicinal
 from vicinal.client import Client, NotFound, NotPublished, Unavailable
 from vicinal.node.resends import NAME as ORDERS
-from vicinal.node.resends import PERIODS_MAX
+from vicinal.node.resends import PERIODS_MAX, Resends
 from vicinal.recording.sensors import write_sensors
 from vicinal.storage.reader import BlockReader
 
@@ -207,10 +207,11 @@ def test_after_a_blackout_gateways_are_asked_for_what_old_disks_would_lack(tier)
         return len(found) == len(orders) and newest < after_s <= newest + 2 and stopped_s < before_s < told_s
 
     assert are_the_same(orders)
+    until(lambda: orders <= set(Resends(tier.site.data_dir("n1"), tuple).own()))  # Saved once a second.
     for unsaved in False, True:
         tier.kill("n1")
         if unsaved:
             (tier.site.data_dir("n1") / ORDERS).unlink(missing_ok=True)
         tier.start("n1")
         until(tier.live_row)
-        assert are_the_same(ordered())
+        assert are_the_same(ordered()) if unsaved else ordered() == orders  # A peer's times differ a little.

@@ -207,11 +207,14 @@ def test_scoring_blocks_agrees_with_scoring_their_table(cell_sensors):
             )
 
 
-def test_an_unknown_result_may_get_an_estimate_under_a_higher_version():
-    assert not broken([*but(LOST, status="unknown", **valued(None)), LOST | {"version": 2}])
+@pytest.mark.parametrize(("reason", "wanted"), [("overloaded", set()), ("never_seen", {"revised_for_cause"})])
+def test_only_a_result_that_there_was_no_time_for_may_get_its_estimate_later(reason, wanted):
+    rows = [*but(LOST, status="unknown", **valued(None)), LOST | {"version": 2}]
+    assert (
+        broken([row | {"reason": reason if row["status"] == "unknown" else None} for row in rows]) == wanted
+    )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scorer knows of no conflict")
-def test_observed_may_fall_when_a_second_value_makes_an_exact_result_partial():
+def test_a_second_value_that_the_recording_does_not_have_is_caught():
     doubted = EXACT | {"version": 2, "status": "partial", "observed": 0.9, "hi": EXACT["mean"] + 1}
-    assert broken([EXACT, doubted], partial=True) == set()
+    assert broken([EXACT, doubted], partial=True) == {"revised_for_cause", "observed_rises"}

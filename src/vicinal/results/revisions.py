@@ -11,7 +11,7 @@ from vicinal.results.table import Status
 
 def first_estimate(before: NDArray[Any], after: NDArray[Any]) -> Bools:
     """Whether an unknown result has got the estimate that there was no time for."""
-    estimated = (before["status"] == Status.UNKNOWN) & (after["status"] == Status.PARTIAL)
+    estimated = before["overloaded"] & (after["status"] == Status.PARTIAL)
     return np.asarray(estimated & (before["observed"] == after["observed"]))
 
 

@@ -13,7 +13,7 @@ from vicinal.core.channels import leq_channel
 from vicinal.core.errors import InputError
 from vicinal.recording.tables.times import parse_time_s
 from vicinal.replay.scoring.truth import ResultNumbering
-from vicinal.results.table import SCOPES, STATS, STATUSES
+from vicinal.results.table import SCOPES, STATS, STATUSES, Status
 
 LABELS = ("scope", "id", "kind", "stat", "status")
 NUMBERS = ("mean", "lo", "hi", "confidence", "observed", "version")
@@ -26,6 +26,7 @@ RECORD = np.dtype(
         ("slot", "<i4"),  # twice the numbering's row, plus one for a sum; -1 if there is no such result
         ("status", "i1"),
         ("suspect", "?"),
+        ("overloaded", "?"),
         ("confidence", "<f4"),
         *((name, "<f8") for name in ("mean", "lo", "hi", "observed", "version")),
     ]
@@ -48,6 +49,9 @@ class RecordMaker:
         records["status"] = _codes(_column(table, "status"), STATUSES)
         flags = _column(table, "suspect").cast(pa.string()) if "suspect" in table.schema.names else None
         records["suspect"] = flags is not None and _codes(pc.utf8_lower(flags), ["true", "1"]) >= 0
+        records["overloaded"] = records["status"] == Status.UNKNOWN
+        if "reason" in table.schema.names:
+            records["overloaded"] &= _codes(_column(table, "reason").cast(pa.string()), ["overloaded"]) == 0
         kinds = self._numbering.layout.kinds
         scope, kind, stat = (
             _codes(_column(table, name), labels)

@@ -28,7 +28,7 @@ _NUMBERS = ("version", "observed", "confidence", "mean", "lo", "hi", "suspect")
 ROW = np.dtype(
     [
         *[("start_s", "i8"), ("end_s", "i8"), ("thing", "i4"), ("read", "i4"), ("version", "i8")],
-        *[("stat", "u1"), ("status", "u1"), ("suspect", "?")],
+        *[("stat", "u1"), ("status", "u1"), ("suspect", "?"), ("overloaded", "?")],
         *[(name, "f8") for name in ("observed", "confidence", "mean", "lo", "hi")],
     ]
 )
@@ -51,6 +51,7 @@ class _Row(msgspec.Struct):
     observed: float
     version: int
     suspect: bool
+    reason: str | None = None
 
 
 class _Answer(msgspec.Struct):
@@ -126,7 +127,7 @@ class Things:
                 if _CODES["scope"][row.scope]
                 else city.key_index[row.id, DEFAULT_KINDS.by_name[row.kind].code],
                 *(0, row.version, _CODES["stat"][row.stat], _CODES["status"][row.status], row.suspect),
-                *(row.observed, row.confidence),
+                *(row.reason == "overloaded", row.observed, row.confidence),
                 *(nan if value is None else value for value in (row.mean, row.lo, row.hi)),
             )
             for row in _decode(body).results
@@ -140,6 +141,7 @@ class Things:
             rows[f"{name}_s"] = table[f"window_{name}"].to_numpy().astype("datetime64[s]").astype(np.int64)
         for name in _NUMBERS:
             rows[name] = table[name].to_numpy()
+        rows["overloaded"] = pc.is_in(table["reason"].cast(pa.string()), pa.array(["overloaded"])).to_numpy()
         codes = {name: _places(table[name], labels) for name, labels in self._labels.items()}
         rows["stat"], rows["status"] = codes["stat"], codes["status"]
         districts = codes["scope"] == 1
