@@ -15,6 +15,7 @@ from vicinal.replication.store import NotOnDisk
 from vicinal.rpc.jobs import JobProcess
 from vicinal.schema.errors import Overloaded
 
+READ_WORKER = "vicinal.api.worker_main"
 WORKERS = 2
 QUEUED_MAX = 32
 SECOND_AFTER_S = 0.2
@@ -31,7 +32,7 @@ class Worker(JobProcess):
         self, site_path: Path, data_dir: Path, niceness: int = 0, reads_archive: bool = False
     ) -> None:
         arguments = [str(site_path), str(data_dir), *["archive"] * reads_archive]
-        super().__init__("vicinal.api.worker_main", arguments, niceness)
+        super().__init__(READ_WORKER, arguments, niceness)
 
     async def run(
         self, job: Callable[Concatenate[Catalog, Args], Result], /, *args: Args.args, **kwargs: Args.kwargs
@@ -102,12 +103,11 @@ class Workers:
     async def _add_if_it_helps(self) -> None:
         """Where a job waits only for want of a core, the start of another child would take what is left."""
         await self._ready.wait()
-        before_s = self._cpu_s()
-        await asyncio.sleep(SECOND_AFTER_S)
-        while (
-            self._unstarted and self.for_archive is not self and self._cpu_s() < before_s + SECOND_AFTER_S / 2
-        ):
+        while self._unstarted:
+            before_s = self._cpu_s()
             await asyncio.sleep(SECOND_AFTER_S)
+            if self.for_archive is self or self._cpu_s() >= before_s + SECOND_AFTER_S / 2:
+                break
         self._add()
 
     def _cpu_s(self) -> float:

@@ -42,18 +42,19 @@ from vicinal.node.messages.alerts import AlertRequest
 from vicinal.node.messages.cluster import SiteRequest
 from vicinal.node.messages.loading import Load, Loaded
 from vicinal.node.messages.restarts import RestartRequest
-from vicinal.node.reads import ReadProcess
+from vicinal.node.reads import READER, ReadProcess
 from vicinal.node.restarts.safety import StopSafety
 from vicinal.node.restarts.stop import CleanStop
 from vicinal.node.rpc.listener import Link
 from vicinal.node.rpc.peers import SITE, CellRequest, Halo, Mesh, ToCell
 from vicinal.node.timekeeper import Restart, Timekeeper
-from vicinal.node.workers.pool import Pool
+from vicinal.node.workers.pool import WORKER, Pool
 from vicinal.replication.clock import AGREEMENT_S
 from vicinal.replication.interfaces import NodeServices
 from vicinal.replication.messages import Check, Done
 from vicinal.replication.store import Value
 from vicinal.results.versions import raised
+from vicinal.rpc.prefork import preforked
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Configuration
@@ -335,6 +336,19 @@ def run(site_path: Path, name: str, data_dir: Path | None = None, bind: str | No
     """Runs until SIGINT or SIGTERM, and then stops cleanly. A second signal stops it at once."""
     if bind is not None and not ip_address(bind):
         raise InputError(f"--bind takes an IP address with no port, such as 0.0.0.0 or ::, not {bind!r}")
+    raise_file_limit()
+    try:
+        with preforked(READER, WORKER):
+            _run_once(site_path, name, data_dir, bind)
+    except Restart as reason:
+        log.warning("starting again, %s", reason)
+        command = ["-Pm", "vicinal", "central", str(site_path), "--node", name]
+        command += ["--data", str(data_dir)] if data_dir else []
+        os.environ[_INTACT] = json.dumps(reason.intact)
+        os.execv(sys.executable, [sys.executable, *command, *(["--bind", bind] if bind else [])])
+
+
+def _run_once(site_path: Path, name: str, data_dir: Path | None, bind: str | None) -> None:
     if data_dir is None:
         data_dir = Site.open(site_path).data_dir(name)
         if not (data_dir.exists() or os.access(site_path, os.W_OK)):
@@ -344,7 +358,6 @@ def run(site_path: Path, name: str, data_dir: Path | None = None, bind: str | No
     site.settings.check_exposure(name, site.configurations[0].nodes, bind)
     start_logging(name)
     sys.setswitchinterval(SWITCH_INTERVAL_S)
-    raise_file_limit()
 
     async def serve() -> None:
         signals = asyncio.Semaphore(0)
@@ -364,13 +377,7 @@ def run(site_path: Path, name: str, data_dir: Path | None = None, bind: str | No
 
         await together(node.run(), stop())
 
-    try:
-        with datadir.claim(data_dir, site.id, name):
-            tend_ballast(data_dir / datadir.BALLAST)
-            label_files(data_dir)
-            uvloop.run(serve())
-    except Restart as reason:
-        log.warning("starting again, %s", reason)
-        command = ["-Pm", "vicinal", "central", str(site_path), "--node", name, "--data", str(data_dir)]
-        os.environ[_INTACT] = json.dumps(reason.intact)
-        os.execv(sys.executable, [sys.executable, *command, *(["--bind", bind] if bind else [])])
+    with datadir.claim(data_dir, site.id, name):
+        tend_ballast(data_dir / datadir.BALLAST)
+        label_files(data_dir)
+        uvloop.run(serve())

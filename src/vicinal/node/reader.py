@@ -15,7 +15,7 @@ import msgspec
 from vicinal.aio import Background, together
 from vicinal.alerts.stoppages import Stoppage
 from vicinal.api.http.server import Drain, serve
-from vicinal.api.workers import Workers
+from vicinal.api.workers import READ_WORKER, Workers
 from vicinal.core.errors import Unavailable
 from vicinal.core.process import start_logging
 from vicinal.node.messages import reader
@@ -26,6 +26,7 @@ from vicinal.replication.store import Claim
 from vicinal.replication.trust import Windows
 from vicinal.rpc.child import join_parent, run_child
 from vicinal.rpc.connection import RpcConnection
+from vicinal.rpc.prefork import preforked
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
@@ -227,9 +228,8 @@ async def main(
     site = Site.open(site_path, data)
     upstream = ParentUpstream(site, node, data, int(withdrawals))
     workers = Workers(site.path, data)
-    await (
-        workers.launch_one()
-    )  # Before the priority falls, or on busy cores its start takes ten times as long.
+    # Before the priority falls, or on busy cores its start takes ten times as long.
+    await workers.launch_one()
     os.nice(NICENESS)
 
     async def serve_once_joined() -> None:
@@ -246,4 +246,5 @@ async def main(
 
 
 if __name__ == "__main__":
-    run_child(main)
+    with preforked(READ_WORKER):
+        run_child(main)

@@ -23,13 +23,13 @@ from vicinal.schema.upstream import OUTAGE_NEWS, NodeStatus
 from vicinal.site.auth.tokens import RELOAD_S, Access
 
 log = logging.getLogger(__name__)
+READER = "vicinal.node.reader"
 RESTART_S = 1.0
 HINT_S = 5.0
 OUTAGES_S = 60.0
 SILENCE_S = 120.0
 """A read process that has answered no hint for this long has hung."""
 ALLOCATORS = {
-    "ARROW_DEFAULT_MEMORY_POOL": "system",
     "MALLOC_ARENA_MAX": "1",
     "MALLOC_MMAP_THRESHOLD_": str(2 << 20),
     "MALLOC_TRIM_THRESHOLD_": str(16 << 20),
@@ -84,9 +84,7 @@ class ReadProcess:
                 with _pipe() as (theirs, self._withdrawals):
                     arguments, self._revision_obeyed = [*self._arguments, str(theirs)], self._access.revision
                     try:
-                        async with child(
-                            "vicinal.node.reader", arguments, self._connection, 0, [theirs], ALLOCATORS
-                        ):
+                        async with child(READER, arguments, self._connection, 0, [theirs], ALLOCATORS):
                             await together(self._connection.closed.wait(), self._share(self._connection))
                     finally:
                         self._withdrawals = self.listening_since_s = self._revision_obeyed = None

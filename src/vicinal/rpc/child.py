@@ -17,6 +17,7 @@ import uvloop
 from vicinal.core.errors import VicinalError
 from vicinal.core.process import die_with_parent
 from vicinal.rpc.connection import RpcConnection
+from vicinal.rpc.prefork import resumed
 
 log = logging.getLogger(__name__)
 BUFFER_BYTES = 1 << 20
@@ -35,17 +36,17 @@ async def child(
     """Runs `python -Pm module arguments`, connected to `connection`, and ends it on the way out.
 
     It gives the process id. The child inherits the descriptors that are `shared`. This process's own
-    variables win over `environment`.
+    variables win over `environment`. A `preforked` child is used if one waits.
     """
     ours, theirs = socket.socketpair()
     with theirs:
         for end in ours, theirs:
             with suppress(OSError):
                 end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
-        command = [sys.executable, "-Pm", module, str(theirs.fileno()), *arguments]
-        process = subprocess.Popen(
-            command,
-            pass_fds=[theirs.fileno(), *shared],
+        arguments, descriptors = [str(theirs.fileno()), *arguments], [theirs.fileno(), *shared]
+        process = resumed(module, arguments, descriptors, environment or {}) or subprocess.Popen(
+            [sys.executable, "-Pm", module, *arguments],
+            pass_fds=descriptors,
             stdin=subprocess.DEVNULL,
             env={**(environment or {}), **os.environ},
         )

@@ -1,5 +1,6 @@
 """`vicinal central`"""
 
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -20,6 +21,8 @@ def command(
     ] = None,
 ) -> None:
     """Run one central node."""
+    # Arrow reads this when it is imported. Its own pool would keep the most that any answer has needed.
+    os.environ.setdefault("ARROW_DEFAULT_MEMORY_POOL", "system")
     from vicinal.node.node import run
 
     run(site, node, data, bind)

@@ -91,11 +91,14 @@ def _threads(kernel):
 
 
 def _processes(kernel):
+    def fork():
+        raise OSError("simulated processes share one interpreter")
+
     programs = Programs(kernel)
     subprocess.Popen = type(
         "Popen", (subprocess.Popen,), {"__new__": lambda _, *a, **k: programs.popen(*a, **k)}
     )
-    subprocess.run, os.execv = programs.run, programs.execv
+    subprocess.run, os.execv, os.fork = programs.run, programs.execv, fork
     os._exit = lambda code: kernel.process.exit(code)
     os.getpid = lambda: kernel.process.pid
     os.nice = os.setpriority = signal.signal = _ignore
