@@ -1,13 +1,12 @@
 """The process behind a `workers.Worker`."""
 
-import os
 import socket
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-import vicinal.api.http.server  # noqa: F401 - so that no job has to load its code at a low priority
+import vicinal.api.http.server  # noqa: F401 - so that no reader waits while a job loads its code
 from vicinal.api.query.catalog import Catalog
 from vicinal.core.errors import VicinalError
 from vicinal.core.process import start_logging
@@ -15,17 +14,12 @@ from vicinal.rpc.child import run_child
 from vicinal.rpc.jobs import serve_jobs
 from vicinal.site.site import Site
 
-NICENESS = 5
-"""Below the parent's. It applies only once the worker is ready, since reads of history wait for that."""
-
 
 async def main(link: socket.socket, site_path: str, data_dir: str, reads_archive: str = "") -> None:
     start_logging("heavy reads")
     catalog = Catalog(Site.open(site_path, Path(data_dir)), Path(data_dir), bool(reads_archive))
     with suppress(VicinalError, OSError):  # A job that needs them will meet that again, and report it.
         _load_sensors(catalog)
-    with suppress(OSError):
-        os.setpriority(os.PRIO_PROCESS, 0, os.getpriority(os.PRIO_PROCESS, os.getppid()) + NICENESS)
 
     def work(job: Callable[..., object], args: tuple[Any, ...], kwargs: dict[str, Any]) -> object:
         catalog.site.extend(catalog.site.unread())

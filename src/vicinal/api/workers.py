@@ -1,7 +1,8 @@
 """Child processes for heavy reads.
 
 A thread would not do. The event loop gives up the interpreter lock at every socket call, and would then wait
-for a busy thread to hand it back.
+for a busy thread to hand it back. They keep the read process's priority, since history has the same
+deadline as other reads.
 """
 
 import asyncio
@@ -58,11 +59,6 @@ class Workers:
     def ready_one(self) -> None:
         if len(self._unstarted) == len(self._all):
             self._add()
-
-    async def launch_one(self) -> None:
-        """As `ready_one`, but on return the child exists, and has this process's present priority."""
-        await self._all[-1].start()
-        self.ready_one()
 
     @property
     def is_starting(self) -> bool:

@@ -228,9 +228,8 @@ async def main(
     site = Site.open(site_path, data)
     upstream = ParentUpstream(site, node, data, int(withdrawals))
     workers = Workers(site.path, data)
-    # Before the priority falls, or on busy cores its start takes ten times as long.
-    await workers.launch_one()
     os.nice(NICENESS)
+    workers.ready_one()
 
     async def serve_once_joined() -> None:
         await upstream.connection.opened.wait()
