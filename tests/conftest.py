@@ -71,7 +71,7 @@ def locked(path, exclusive):
 def pytest_runtest_protocol(item):
     """With under four cores, no live test runs beside a `loaded` one, and none at all beside an `alone` one.
 
-    Priorities are not enough: Linux shares the cores among sessions first, and each node has its own.
+    Priorities are not enough: Linux shares the cores among sessions first, and each live city has its own.
     The wait is outside the test's timeout.
     """
     with ExitStack() as locks:

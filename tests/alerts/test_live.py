@@ -12,6 +12,7 @@ from vicinal.alerts.notify.webhook import Receipts
 from vicinal.core.timing import Timing
 from vicinal.live.harness import LiveCity, prepare
 from vicinal.site import paths
+from vicinal.testing.chaos.checkers.reads import NOTICE_S
 
 SETTINGS = """
 webhooks = ["{url}"]
@@ -29,8 +30,14 @@ warn = false
 
 
 async def get(url):
-    async with aiohttp.request("GET", url) as answer:
-        return await (answer.json() if "json" in answer.content_type else answer.text())
+    """A node may refuse reads for a few seconds after it has lost a peer."""
+    until_s = time.monotonic() + NOTICE_S
+    while True:
+        async with aiohttp.request("GET", url) as answer:
+            if answer.ok:
+                return await (answer.json() if "json" in answer.content_type else answer.text())
+            assert answer.status == 503 and time.monotonic() < until_s, await answer.text()
+        await asyncio.sleep(0.1)
 
 
 async def has_problem(url, words):
@@ -38,8 +45,7 @@ async def has_problem(url, words):
 
 
 async def open_ids(url):
-    async with aiohttp.request("GET", url + "/v1/alerts?rule=mild") as answer:
-        return {alert["id"] for alert in (await answer.json()).get("open", ())}
+    return {alert["id"] for alert in (await get(url + "/v1/alerts?rule=mild"))["open"]}
 
 
 def beats_after(hook, time_s):

@@ -18,7 +18,6 @@ from yarl import URL
 from tests.api.rig import DARK, REMOTE, START_S, Rig, Stream, W, until
 from tests.node.test_workers import run_virtual
 from tests.site.cities import vicinal
-from vicinal.api import worker_main
 from vicinal.api.feed import sse
 from vicinal.api.http import admission, server
 from vicinal.api.http.routing import JSON
@@ -271,7 +270,7 @@ asyncio.run(Worker({str(town.site.path)!r}, {str(tmp_path)!r}).run(endless))"""
     until(lambda: not psutil.pid_exists(worker.pid) or worker.status() == "zombie")
 
 
-@pytest.mark.parametrize(("share", "children"), [(0.01, 1), (1.0, 2)])
+@pytest.mark.parametrize(("share", "children"), [(0.01, 1), (0.3, 1), (1.0, 2)])
 def test_a_second_worker_starts_only_if_the_first_is_getting_a_core(monkeypatch, tmp_path, share, children):
     started = set()
 
@@ -294,10 +293,8 @@ def niceness(_):
     return os.nice(0)
 
 
-def test_a_worker_starts_at_its_parents_priority_and_works_below_it(town, tmp_path, monkeypatch):
-    at_start = []
+def test_a_worker_has_the_priority_of_other_reads(town, tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(ROOT))
-    monkeypatch.setattr(os, "setpriority", lambda *given: at_start.append(given[-1]))
 
     async def at_work():
         pool = Workers(town.site.path, tmp_path)
@@ -306,5 +303,4 @@ def test_a_worker_starts_at_its_parents_priority_and_works_below_it(town, tmp_pa
         finally:
             await pool.close()
 
-    assert asyncio.run(at_work()) == min(os.nice(0) + worker_main.NICENESS, 19)
-    assert os.nice(0) in at_start
+    assert asyncio.run(at_work()) == os.nice(0)

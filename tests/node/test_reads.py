@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import sys
 from contextlib import suppress
 from types import SimpleNamespace
 from unittest import mock
@@ -14,6 +15,7 @@ from tests.node.tier import Tier, status_of, until
 from vicinal.aio import Background
 from vicinal.client import Client, Unavailable
 from vicinal.core.errors import VicinalError
+from vicinal.core.timing import Timing
 from vicinal.node.messages.reader import Confirm
 from vicinal.node.reader import LastingAnswers
 from vicinal.node.reads import ReadProcess, _pipe
@@ -32,6 +34,17 @@ def succeeds(read):
     return until(attempt)
 
 
+def refusal(read, *arguments):
+    """Its text, which may only be that a busy node was silent. An answer fails the test."""
+    with pytest.raises(Unavailable) as refused:
+        read(*arguments)
+    return str(refused.value)
+
+
+def is_degraded(client):
+    return any("degraded" in problem for problem in succeeds(client.status)["problems"])
+
+
 def test_with_one_node_down_and_another_restarted_the_feed_is_served_and_older_history_is_refused(tmp_path):
     tier = Tier(tmp_path / "site")
     gateway, urls = next(iter(tier.files)), tier.site.reader_urls()
@@ -48,11 +61,10 @@ def test_with_one_node_down_and_another_restarted_the_feed_is_served_and_older_h
             tier.start("n2")
             change = succeeds(lambda: next(client.changes(form="notice")))
             assert change.window_start.timestamp() > window
-            with pytest.raises(Unavailable, match="no earlier than"):
-                client.sensor_history(sensor, window - 5, window + 1)
-            assert any("degraded" in problem for problem in client.status()["problems"])
+            until(lambda: "no earlier than" in refusal(client.sensor_history, sensor, window - 5, window + 1))
+            assert is_degraded(client)
             tier.processes["n3"].send_signal(signal.SIGCONT)
-            until(lambda: not any("degraded" in problem for problem in client.status()["problems"]))
+            until(lambda: not is_degraded(client))
             table = succeeds(lambda: client.sensor_history(sensor, window, window + 1, stat="avg"))
             assert [(row["status"], row["mean"]) for row in table.to_pylist()] == [("exact", 20.0)]
             # Windows that the pair could not decide are filled in now, and may be announced first.
@@ -115,25 +127,35 @@ def test_a_resting_cell_does_not_speak_for_its_peers():
     assert ReadProcess._trusted_from(SimpleNamespace(_cells=cells)) == {"c": [0]}
 
 
-def test_a_node_loads_its_code_at_full_priority_and_is_ready_only_with_a_worker_for_history(
-    tmp_path, monkeypatch
-):
-    (tmp_path / "sitecustomize.py").write_text(
-        f"import os, sys\nprint(sys.orig_argv[2], os.nice(0), file=open({str(tmp_path / 'starts')!r}, 'a'))\n"
-    )
+NOTE_IMPORTS = """
+import sys
+
+def note(event, details):
+    if event == "import" and details[0] in ("numpy", "aiohttp"):
+        with open({path!r}, "a") as file:
+            print(details[0], file=file)
+
+sys.addaudithook(note)
+"""
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="elsewhere each child is a new interpreter")
+def test_a_node_loads_its_code_once_and_is_ready_only_with_a_worker_for_history(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(NOTE_IMPORTS.format(path=str(tmp_path / "imports")))
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
-    tier, base = Tier(tmp_path / "site", nodes=1), os.nice(0)
-    at_work = {"vicinal.node.reader": 9, "vicinal.api.worker_main": 14, "vicinal.node.workers.main": 7}
+    # With such windows no span ends, which would start one more child to sum it.
+    tier, base = Tier(tmp_path / "site", nodes=1, timing=Timing(3600, 3600)), os.nice(0)
+    at_work = {"vicinal.node.reader": 9, "vicinal.api.worker_main": 9, "vicinal.node.workers.main": 7}
 
     def running():
         children = psutil.Process(tier.processes["n1"].pid).children(recursive=True)
-        return {(each.cmdline()[2], each.nice()) for each in children}
+        return {(" ".join(each.cmdline()).split()[2], each.nice()) for each in children}
 
     tier.start()
     try:
         until(lambda: status_of(f"{tier.site.reader_urls()[0]}/readyz")[0] == 200)
-        assert ("vicinal.api.worker_main", min(base + 14, 19)) in running()
-        until(lambda: running() >= {(name, min(base + more, 19)) for name, more in at_work.items()})
-        assert set((tmp_path / "starts").read_text().splitlines()) >= {f"{name} {base}" for name in at_work}
+        assert ("vicinal.api.worker_main", min(base + 9, 19)) in running()
+        until(lambda: running() == {(name, min(base + more, 19)) for name, more in at_work.items()})
+        assert (tmp_path / "imports").read_text().split() == ["numpy", "aiohttp"]
     finally:
         tier.kill()

@@ -38,9 +38,10 @@ async def main(link):
 run_child(main)
 """
 PARENT = """
-import asyncio, msgspec
+import asyncio, msgspec, sys
 from vicinal.rpc.child import child
 from vicinal.rpc.connection import RpcConnection
+from vicinal.rpc.prefork import preforked
 
 async def main():
     connection = RpcConnection("a child", msgspec.msgpack.Decoder())
@@ -48,16 +49,22 @@ async def main():
         print(pid, flush=True)
         await connection.closed.wait()
 
-asyncio.run(main())
+with preforked(*sys.argv[1:]):
+    asyncio.run(main())
 """
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="elsewhere a child first finishes its job")
 @pytest.mark.parametrize("working", [False, True])
-def test_a_child_that_is_starting_or_busy_does_not_outlive_its_killed_parent(tmp_path, monkeypatch, working):
+@pytest.mark.parametrize("forks", [[], ["busy"]])
+def test_a_child_that_is_starting_or_busy_does_not_outlive_its_killed_parent(
+    tmp_path, monkeypatch, working, forks
+):
     (tmp_path / "busy.py").write_text(BUSY)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
-    with subprocess.Popen([sys.executable, "-c", PARENT], cwd=tmp_path, stdout=subprocess.PIPE) as parent:
+    with subprocess.Popen(
+        [sys.executable, "-c", PARENT, *forks], cwd=tmp_path, stdout=subprocess.PIPE
+    ) as parent:
         orphan = psutil.Process(int(parent.stdout.readline()))
         try:
             until(lambda: not working or (tmp_path / "working").exists())
@@ -67,3 +74,48 @@ def test_a_child_that_is_starting_or_busy_does_not_outlive_its_killed_parent(tmp
             parent.kill()
             with suppress(psutil.NoSuchProcess):
                 orphan.kill()
+
+
+TELLING = """
+import os, sys
+
+def is_open(descriptor):
+    return os.path.exists(f"/proc/self/fd/{descriptor}")
+
+link, shared = map(int, sys.argv[1:])
+others = set(filter(is_open, range(3, 100))) - {link, shared}
+os.write(shared, f"{'msgspec' in sys.modules} {os.environ['MALLOC_ARENA_MAX']} {len(others)}".encode())
+"""
+ASKING = """
+import asyncio, msgspec, os, psutil, sys
+from vicinal.rpc.child import child
+from vicinal.rpc.connection import RpcConnection
+from vicinal.rpc.prefork import preforked
+
+async def ask():
+    connection, (ours, theirs) = RpcConnection("a child", msgspec.msgpack.Decoder()), os.pipe()
+    async with child("telling", [str(theirs)], connection, 0, [theirs], {"MALLOC_ARENA_MAX": "3"}):
+        os.close(theirs)
+        print(os.read(ours, 100).decode())
+
+os.pipe()
+with preforked("unused", "telling"):
+    for fork in psutil.Process().children() if "killed" in sys.argv else ():
+        fork.kill()
+        os.waitid(os.P_PID, fork.pid, os.WEXITED | os.WNOWAIT)
+    asyncio.run(ask())
+    asyncio.run(ask())
+print(psutil.Process().children())
+"""
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="elsewhere nothing is forked")
+@pytest.mark.parametrize("fate", ["used", "killed"])
+def test_a_fork_has_its_parents_code_and_is_otherwise_like_the_child_that_follows_it(
+    tmp_path, monkeypatch, fate
+):
+    (tmp_path / "telling.py").write_text(TELLING)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    monkeypatch.delenv("MALLOC_ARENA_MAX", raising=False)
+    told = subprocess.check_output([sys.executable, "-c", ASKING, fate], text=True)
+    assert told.splitlines() == [f"{fate == 'used'} 3 0", "False 3 0", "[]"]

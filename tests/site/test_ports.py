@@ -78,3 +78,10 @@ def test_ports_that_clash_are_refused(tmp_path, nodes, ports, refusal):
     with pytest.raises(InputError, match=refusal):
         create_site(tmp_path, grid_city(4), nodes, **ports)
     assert not list(tmp_path.iterdir())
+
+
+def test_a_link_port_that_is_taken_is_replaced_from_this_workers_share():
+    (address,) = port_allocation.loopback_addresses(1)
+    (first,) = port_allocation.name_nodes([address])
+    (second,) = port_allocation.name_nodes([address], reserved=[first.link_port])
+    assert first.link_port != second.link_port and second.link_port in SHARE

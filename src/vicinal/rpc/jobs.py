@@ -33,7 +33,7 @@ class JobProcess:
     async def call(self, *job: object) -> Any:
         """Returns what the child's `work` does for these arguments, or raises what that raised."""
         try:
-            connection = await self.start()
+            connection = await self._start()
             result = pickle.loads(await connection.call(pickle.dumps(job), JOB_S_MAX))
         except (Unavailable, OSError) as error:
             await self.stop()
@@ -42,7 +42,7 @@ class JobProcess:
             raise result
         return result
 
-    async def start(self) -> RpcConnection:
+    async def _start(self) -> RpcConnection:
         """Starts the child unless it runs, and does not wait for it to be ready."""
         if self._connection is None or self._connection.closed.is_set():
             await self.stop()
