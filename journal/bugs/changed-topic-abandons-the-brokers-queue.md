@@ -10,4 +10,4 @@
 - **Test:** `tests/gateway/test_retained.py::test_the_brokers_queue_outlasts_a_change_of_the_topic_and_a_new_disk`.
 - **Script:** `changed-topic-abandons-the-brokers-queue.py`.
 - **Then:** A model tester showed that a mistyped topic ended the right one's session. A former one is now left only once the new one has given a
-  reading. **Open:** its queue is read by the new settings, so a changed `id` path drops it.
+  reading.

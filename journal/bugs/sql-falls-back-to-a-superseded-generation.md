@@ -5,7 +5,7 @@
 - **Cause:** The progress named the spans, but not their generations.
 - **Fix:** It has each current generation's number, and SQL takes no lower one, from either store. A replica merges its view
   with the stored one, so that one which lags lowers nothing.
-- **Cost:** Format 2 of `progress/`, from level 3, which an older `vicinal sql` refuses. It grows by about five bytes a
+- **Cost:** Edition 2 of `progress/`, from level 3. It grows by about five bytes a
   span.
 - **Test:** `tests/archive/test_progress.py::test_a_lost_manifest_never_brings_back_the_generation_before`.
 - **Script:** `sql-falls-back-to-superseded-generation.py`.

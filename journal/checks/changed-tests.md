@@ -111,7 +111,7 @@ name or a signature, add a case, or take out an excuse or an expected failure. T
 | ae2d40cf | The live upgrade starts from level 2 | The simulation runs both levels, but no live test of a roll starts from level 1 any more |
 | 355826c1 | A version may rise from unknown to estimated with no new reading | The rule changed on purpose. At first it excused any unknown result, and now only an `overloaded` one. The way back is still refused |
 | eafe4cc3 | A test of the start read expects `apply` to fail on its move | As strict about the confirmation that it is for. Its nodes run no replicas |
-| 01d98250 | A test of a retraction no longer demands that only one span is left in the store | It still demands that SQL has no retracted result, and now also under a stale progress file. It no longer shows that their objects are gone |
+| 01d98250 | A test of a retraction no longer demands that only one span is left in the store | It still demands that SQL has no retracted result, and now also under a stale progress file. It has since been made strict again: only one generation may be unmarked, and every retracted object must be gone once its span is archived anew |
 | | Chaos runs the default stamps, and excuses no gateway in `clocks-jump`. The roll has its short lead-in again. Reads wait for no worker. A revocation holds at once | Stricter |
 | | A rebuilt cell must serve the archive's revision; `load` must fill an evicted hour; both withdrawals are told; a partial day may be over its limit | As strict, by new rules |
 | | Chaos compares and resends reports without their parts, where the level lacks them | As strict about results. Two reports that differ only in parts share their first times |

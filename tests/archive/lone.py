@@ -6,7 +6,6 @@ from types import SimpleNamespace
 import msgspec
 
 from tests.archive.past import value_at
-from vicinal.archive.archive import Archive, cells_of
 from vicinal.archive.archiver import Archiver, Horizons
 from vicinal.archive.sql.contents import Contents
 from vicinal.archive.sql.query import connected
@@ -19,7 +18,7 @@ from vicinal.results.versions import raised
 
 
 def queried(site, query):
-    with connected(Contents(Archive.of(site), cells_of(site)), site) as database:
+    with connected(Contents.of(site), site) as database:
         return database.sql(query).fetchall()
 
 

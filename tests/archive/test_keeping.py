@@ -14,11 +14,16 @@ from tests.node.changing import city_of, rows_of
 from vicinal.archive import archiver
 from vicinal.archive.jobs import CellJobs
 from vicinal.core.timing import DAY_S, HOUR_S, SPAN
+from vicinal.node.archiving import main
 from vicinal.replication.store import StoredReport, Vote
+from vicinal.replication.timeline import Retraction
 from vicinal.site.plan import Contents
 
 OLD, OLDER = window_at(3), window_at(6)
 WINDOWS = "SELECT count(DISTINCT window_start) FROM windows"
+UNTOLD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing that SQL can reach knows of it"
+)
 
 
 @pytest.fixture
@@ -102,13 +107,35 @@ def test_one_stores_outage_is_told_and_holds_up_no_late_data(keeper, tmp_path, d
         site.change(quiet_s=HOUR_S).shares.down.add(tmp_path / down)
         assert "it is down" in site.settle(20).status()
         site.revise(OLD)
-        site.commit([block(window_at(2))])
+        site.commit([block(window_at(0.01))])  # It ends the span of the two newest windows.
         assert site.change(quiet_s=8).store.has_blocks(OLD // SPAN)
-        assert queried(site.site, WINDOWS) == [(4 + (down == "b"),)]
+        assert queried(site.site, WINDOWS) == [(4 + 2 * (down == "b"),)]
         assert site.files("a") == 2 + (down == "b"), "a revision waits for both"
         site.shares.down.clear()
         assert not site.settle().status() and not site.store.has_blocks(OLD // SPAN)
         assert site.files("a") == site.files("b") == 3
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_load_waits_for_a_mirror_that_calls_its_time_complete(keeper, tmp_path, restarts):
+    with keeper(mirror_url=str(tmp_path / "b")) as site:
+        site.shares.down.add(tmp_path / "b")
+        site.settle(20).commit([block(window_at(5))])
+        if restarts:
+            site.back_up("backup")
+        assert queried(site.settle().site, WINDOWS) == [(4,)]
+        site.shares.down.clear()
+        site.settle().shares.down.add(tmp_path / "a")
+        assert queried(site.site, WINDOWS) == [(5,)]
+
+
+@pytest.mark.parametrize("reached", [True, pytest.param(False, marks=UNTOLD)])
+def test_a_mirror_that_answers_alone_is_told_of_a_retraction(keeper, tmp_path, monkeypatch, reached):
+    """The folder that the query uses lacks it."""
+    with keeper(mirror_url=str(tmp_path / "b")) as site:
+        site.shares.down.add(tmp_path / "a")
+        monkeypatch.setattr(main, "retractions_of", lambda _: [Retraction(OLD, OLD + 1, 1000)])
+        assert queried(site.settle(30 * reached).site, WINDOWS) == [(2,)]
 
 
 def test_a_cell_that_the_archive_has_nothing_of_uploads_without_the_mirror(keeper, tmp_path):

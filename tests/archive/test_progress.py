@@ -9,6 +9,7 @@ from tests.archive.lone import Lone, block, queried
 from tests.archive.past import MIDNIGHT_S, Past
 from vicinal.archive.archiver import Archiver, Horizons
 from vicinal.archive.progress import Progress
+from vicinal.archive.sql import contents
 from vicinal.core.errors import Damaged
 from vicinal.core.timing import FOREVER, HOUR_S, SPAN, Timing
 from vicinal.replication.timeline import Retraction
@@ -97,22 +98,52 @@ def test_an_hour_keeps_its_row_while_late_data_or_a_load_waits_to_be_archived(pa
     assert (complete_until(past) == NOW) == (added == W)
 
 
-def test_retracted_results_stay_out_of_sql_when_their_time_comes(past):
+def test_retracted_results_stay_out_of_sql_when_their_time_comes(past, monkeypatch):
     """`n1` has the disk from before the retraction, and `n2` the one after."""
+
+    def generations(file="*"):
+        return {path.parent / path.name.partition(".")[0] for path in past.store.glob(f"spans/*/*/*.{file}")}
+
+    monkeypatch.setattr("vicinal.archive.archiver.TURN_S", 0.0)
     Lone(past, "n1", NOW).commit(map(block, (W + 5, W + 6, W + SPAN + 5, NOW - 1))).archive()
     stale = (past.store / "progress" / f"{past.cell}.json").read_bytes()
-    retraction = Retraction(W + 5, NOW, 1000)
+    retraction, void = Retraction(W + 5, NOW, 1000), generations()
     lone = Lone(past, "n2", W + 2 * SPAN, retractions=[retraction])
     lone.commit(block(window, 1001) for window in (W + 5, W + SPAN)).archive()
     assert (windows(past), queried(past.site, HOURS), complete_until(past)) == ([W, W + 5], [], W + SPAN)
+    assert len(unmarked := generations() - generations("retracted")) == 1 and unmarked.isdisjoint(void)
     (past.store / "progress" / f"{past.cell}.json").write_bytes(stale)
     assert set(windows(past)) <= {W, W + 5}
     again = [block(window, 1001) for window in (NOW - 1, NOW)]
     Lone(past, "n2", NOW + 1, retractions=[retraction]).commit(again).archive()
     assert windows(past) == [W, W + 5, W + SPAN, NOW - 1]
+    assert len(void) == len(generations()) == 3 and generations().isdisjoint(void)
 
 
 def test_below_level_3_the_progress_has_the_format_of_the_release_before(past):
     replace(past.jobs(), level=2).publish(Progress([], [(W, FOREVER)], deleted_before=5).listing({7: 360}))
     written = json.loads((past.store / "progress" / f"{past.cell}.json").read_text())
     assert (written["format"], written["progress"]) == (1, {"spans": [[7, 8]], "waiting": [[W, FOREVER]]})
+
+
+def test_the_release_before_can_read_the_progress_of_level_3(past):
+    past.jobs().publish(Progress([], [(W, FOREVER)]).listing({7: 360}))
+    written = json.loads((past.store / "progress" / f"{past.cell}.json").read_text())
+    assert (written["format"], written["edition"], written["progress"]["spans"]) == (1, 2, [[7, 8]])
+
+
+@pytest.mark.parametrize("first", [W + HOUR_S, NOW], ids=["loaded", "new"])
+def test_a_write_of_the_progress_that_was_held_up_leaves_no_span_out(past, first):
+    Lone(past, "n1", NOW).commit([block(NOW - 1)]).archive()
+    stale = (path := past.store / "progress" / f"{past.cell}.json").read_bytes()
+    Lone(past, "n1", NOW + SPAN).commit(map(block, range(first, first + SPAN))).archive()
+    before = windows(past), queried(past.site, HOURS), complete_until(past)
+    path.write_bytes(stale)
+    assert (windows(past), queried(past.site, HOURS), complete_until(past)) == before and first in before[0]
+
+
+def test_sql_heeds_a_retraction_that_its_store_has_missed(past, monkeypatch):
+    Lone(past, "n1", NOW).commit(map(block, (W + SPAN + 5, NOW - 1))).archive()
+    monkeypatch.setattr(contents, "retractions_of", lambda _: [Retraction(W + SPAN, W + SPAN + 9, 1000)])
+    assert (windows(past), complete_until(past)) == ([W, NOW - 1], W + SPAN)
+    assert W not in dict(queried(past.site, HOURS))

@@ -165,3 +165,26 @@ def test_a_message_is_read_by_the_settings_of_the_latest_topic_that_matches_it(t
     parsed = [receiver.parse(Message(payload, START, topic)) for topic in ("a/1", "b/1", "a/both")]
     assert [each.readings[0].value for each in parsed] == [10, 20, 40]
     assert b"hunter2" not in (tmp_path / "session").read_bytes()
+
+
+@needs_mosquitto
+def test_a_former_topic_is_read_at_once_and_a_message_of_both_counts_once(tmp_path):
+    centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
+
+    def send(broker, topic, second):
+        broker.publish(topic, [{"n": "s000", "t": start_s + second, "v": 20}])
+
+    async def story(broker):
+        async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/old/#") as core:
+            await until(lambda: send(broker, "old/b", 0) or core.counters["readings"])
+        send(broker, "old/b", 100)
+        async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/+/a") as core:
+            await until(lambda: core.counters["readings"])
+            before = core.counters["messages"]
+            for _ in range(2):
+                broker.publish("old/a", [{"n": "s000", "v": 20}])
+            await until(lambda: is_drained(core) and core.counters["messages"] >= before + 2)
+        assert core.counters["messages"] == before + 2
+
+    with Mosquitto(tmp_path) as broker:
+        uvloop.run(story(broker))

@@ -1,6 +1,7 @@
 import base64
 import json
 import tracemalloc
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +12,7 @@ from hypothesis.extra import numpy as arrays
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, reports, seen_by_reader
 from vicinal.core.errors import Damaged, VicinalError
 from vicinal.results import codec
+from vicinal.results.block import Parts
 from vicinal.results.columns import pack, rounded_up, unpack, unpack_at, unpack_many
 from vicinal.results.table import sensor_values
 
@@ -124,3 +126,15 @@ def test_packed_sensors_state_about_the_memory_that_they_take():
     finally:
         tracemalloc.stop()
     assert 0.5 < sum(each.size for each in kept) / taken < 2
+
+
+def test_a_block_for_export_has_a_format_of_level_2_and_the_same_results():
+    block = troubled_block(layout := make_layout())
+    heard = replace(block.summary.heard, missing=np.zeros((len(block.summary.heard.mean), 4), np.uint16))
+    block = replace(block, summary=replace(block.summary, heard=heard), parts=Parts(*[np.ones(1, "u1")] * 8))
+    exported = codec.for_export(*(stored := codec.encode(block)))
+    assert [part[0] for part in (*stored, *exported)] == [6, 6, 5, 5]
+    assert seen_by_reader(layout, decoded := codec.decode(*exported), 0.95) == seen_by_reader(
+        layout, block, 0.95
+    )
+    assert not (decoded.parts or decoded.summary.heard) and codec.for_export(stored[0], b"")[1] == b""

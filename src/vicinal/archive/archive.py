@@ -18,6 +18,7 @@ from vicinal.archive.tables.parquet import release_memory
 from vicinal.core.archive_settings import Address
 from vicinal.core.errors import Damaged, Refused, Unavailable
 from vicinal.core.timing import SPAN, Timing
+from vicinal.replication.timeline import Retraction
 from vicinal.results.index import Index
 from vicinal.site import paths
 from vicinal.site.site import Site
@@ -28,6 +29,11 @@ LAYOUTS_KEPT = 8
 def cells_of(site: Site) -> dict[str, tuple[int, int]]:
     """The windows [first, end) of each cell."""
     return {cell.id: site.span(cell.id) for plan in site.plans for cell in plan.cells}
+
+
+def retractions_of(site: Site) -> list[Retraction]:
+    entries = (each.time for each in site.configurations if each.time)
+    return [Retraction(*each.retracted, each.void) for each in entries if each.retracted]
 
 
 class Archive:
@@ -89,7 +95,7 @@ class Archive:
         name = progress.name_of(cell)
 
         def checked(store: ObjectStore) -> CellProgress:
-            found = documents.decode(store.get(name), CellProgress, name, progress.FORMAT)
+            found = documents.decode(store.get(name), CellProgress, name)
             if found.site != self.site:
                 raise ownership.Foreign(f"{store.url} is the archive of another site")
             if found.cell != cell:
@@ -113,10 +119,22 @@ class Archive:
         newest_first = sorted(found.items(), key=lambda each: -each[0].number)
         return [self.open(cell, span, *each) for each in newest_first]
 
+    def void(self, cell: str, span: int, retractions: Sequence[Retraction]) -> list[ArchivedSpan]:
+        """The generations that have a retracted block."""
+        own = [each for each in retractions if each.first < (span + 1) * SPAN and span * SPAN < each.end]
+        generations = []
+        for found in self.in_any_store(cell, span) if own else ():
+            with suppress(Damaged):
+                blocks = found.manifest.serials.items()
+                generations += [found] * any(each.voids(*block) for each in own for block in blocks)
+        return generations
+
     def spans(self, cell: str) -> set[int]:
         """Those that have a folder in any store."""
-        listings = self.copies.read_each(lambda store: store.list(manifest.cell_folder(cell)))
-        named = (manifest.span_named(name, self.timing) for listed in listings for name in listed)
+        return set().union(*self.copies.read_each(partial(self.spans_in, cell=cell)))
+
+    def spans_in(self, store: ObjectStore, cell: str) -> set[int]:
+        named = (manifest.span_named(name, self.timing) for name in store.list(manifest.cell_folder(cell)))
         return {span for span in named if span is not None}
 
     def upload(self, upload: Upload) -> ArchivedSpan:

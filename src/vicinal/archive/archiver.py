@@ -107,6 +107,9 @@ class Jobs(TakeUpJobs, Protocol):
 
     async def delete_before(self, span: int) -> None: ...
 
+    async def mark_retracted(self) -> None:
+        """Tells the mirror alone which generations are void, as `publish` tells all stores."""
+
     async def publish(self, view: Progress, uploaded: Collection[int]) -> None:
         """Merges it into the stores' progress. This replica has just `uploaded` those spans."""
 
@@ -143,6 +146,10 @@ class Archiver:
         self.lacking: set[int] = set()
         """Evicted spans that are yet to be copied to some store."""
         self._deleted_before = 0
+        self._complete_before = 0
+        """The furthest that its progress has ever been complete."""
+        self._unpassed: int | None = None
+        """The first span that no store could call complete when the stores last changed."""
         self._republish = False
         self.progress: Progress | None = None
         """As it was last published."""
@@ -161,6 +168,7 @@ class Archiver:
         self._uploaded, self._unaudited, self._deleted_before = {}, None, 0
         self._republish, self.unsafe, self.failure = True, False, ""
         self._suspects |= self.damaged.keys()
+        self._unpassed = None
         self._take_up.look_again()
 
     def want(self, span: int) -> None:
@@ -220,6 +228,8 @@ class Archiver:
         spans = {span: digest for span, (_, digest) in held.items() if span >= horizons.hours // SPAN}
         self._watch(spans)
         if any(self._failing):
+            if not self._failing[-1]:
+                await self._jobs.mark_retracted()
             return not self._failing[0] and await self._add(spans)
         # A store that takes nothing more must still be freed.
         add, mend = partial(self._add, spans), partial(self._mend, spans)
@@ -227,6 +237,12 @@ class Archiver:
 
     async def _add(self, spans: Collection[int]) -> bool:
         await self._survey()
+        if self._unpassed is None:
+            archived = [span for span in spans if self._is_archived(span)]
+            self._unpassed = max(
+                min(self._complete_before, self._state.newest_window + 1) // SPAN,
+                max(archived, default=-1) + 1,
+            )
         await self._publish(spans, again=bool(self.failure))
         due = sorted(filter(self._is_to_upload, self._unchanged), key=self._turn)
         left = await self._each(self._upload, due)
@@ -349,12 +365,15 @@ class Archiver:
             and self._is_quiet(span, self._turn(span))
             and span not in self.damaged
             and span not in self._take_up.forks
-            and not self._is_revision_without_mirror(span)
+            and not self._needs_mirror(span)
         )
 
-    def _is_revision_without_mirror(self, span: int) -> bool:
-        """SQL could later go back to the mirror's older generation."""
-        return any(self._failing) and bool(self._uploaded.get(span) or span in self._state.store.pointers)
+    def _needs_mirror(self, span: int) -> bool:
+        """SQL may later have only the mirror, which must lack nothing of a time that it calls complete."""
+        return any(self._failing) and (self._is_archived(span) or span < (self._unpassed or 0))
+
+    def _is_archived(self, span: int) -> bool:
+        return bool(self._uploaded.get(span) or span in self._state.store.pointers)
 
     def _is_to_evict(self, span: int) -> bool:
         return (
@@ -618,6 +637,8 @@ class Archiver:
             self._just_uploaded = set()
             self.unsafe = self.unsafe and not await self._jobs.is_safe()
             self.progress, self._republish = progress, False
+            waits_from = progress.waiting[0][0] if progress.waiting else config.end_window
+            self._complete_before = max(self._complete_before, waits_from)
 
 
 async def _each_apart(stages: Sequence[Callable[[], Awaitable[bool]]]) -> bool:

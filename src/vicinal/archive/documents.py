@@ -10,7 +10,6 @@ from vicinal.core.errors import Damaged
 from vicinal.site.files import check_format
 
 FORMAT = 1
-"""Of all the archive's files but the progress."""
 _HEAD = b'{"sha256":"%s",'
 _HEAD_BYTES = len(_HEAD % bytes(64))
 
@@ -21,15 +20,15 @@ class _Versioned(msgspec.Struct):
     format: int
 
 
-def encode(document: msgspec.Struct, format_: int = FORMAT) -> bytes:
-    rest = b'"format":%d,' % format_ + msgspec.json.encode(document)[1:]
+def encode(document: msgspec.Struct) -> bytes:
+    rest = b'"format":%d,' % FORMAT + msgspec.json.encode(document)[1:]
     return _head_of(rest) + rest
 
 
-def decode(data: bytes, kind: type[T], name: str, format_: int = FORMAT) -> T:
+def decode(data: bytes, kind: type[T], name: str) -> T:
     if data[:_HEAD_BYTES] != _head_of(data[_HEAD_BYTES:]):
         raise Damaged(f"{name} fails its checksum")
-    check_format(msgspec.json.decode(data, type=_Versioned).format, format_, Path(name))
+    check_format(msgspec.json.decode(data, type=_Versioned).format, FORMAT, Path(name))
     try:
         return msgspec.json.decode(data, type=kind)
     except msgspec.ValidationError:

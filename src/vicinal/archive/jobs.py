@@ -1,6 +1,7 @@
 """What `archiver.Jobs` asks for, on real stores and one replica's files. Every call blocks."""
 
 import itertools
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -143,13 +144,22 @@ class CellJobs:
         self.archive.claim()
         self.archive.delete_before(self.cell, span)
 
+    def mark_retracted(self) -> None:
+        self.archive.claim()
+        self._marked_void()
+
+    def _marked_void(self) -> dict[int, list[ArchivedSpan]]:
+        spans = self.archive.spans(self.cell) if self.retractions else ()
+        void = {span: self._lineage.void(span) for span in spans}
+        for generation in itertools.chain(*void.values()):
+            self.archive.copies.keep(generation.name_of(manifest.RETRACTED), b"\n")
+        return void
+
     def publish(self, view: Progress, uploaded: Collection[int] = ()) -> None:
         self.archive.claim()
-        archive, lineage, stored = self.archive, self._lineage, self._stored_progress()
+        archive, stored = self.archive, self._stored_progress()
         own, listed = view.current, stored.current
-        void = {span: lineage.void(span) for span in own | listed}
-        for generation in itertools.chain(*void.values()):
-            archive.copies.keep(generation.name_of(manifest.RETRACTED), b"\n")
+        void = defaultdict(list, self._marked_void())
 
         def is_void(span: int, number: int) -> bool:
             if void[span] and not number:

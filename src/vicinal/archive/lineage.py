@@ -35,21 +35,13 @@ class Lineage:
     index_of: Callable[[Name | None], Index]
     retractions: Sequence[Retraction]
 
-    def is_retracted(self, span: int) -> bool:
-        """Whether any of its windows ever was."""
-        return any(each.first < (span + 1) * SPAN and span * SPAN < each.end for each in self.retractions)
-
     def standing(self, found: ArchivedSpan) -> dict[int, int]:
         """The serials of its blocks that are not retracted."""
         serials = found.manifest.serials.items()
         return {w: s for w, s in serials if not any(each.voids(w, s) for each in self.retractions)}
 
     def void(self, span: int) -> list[ArchivedSpan]:
-        generations = []
-        for found in self.archive.in_any_store(self.cell, span) if self.is_retracted(span) else ():
-            with suppress(Damaged):
-                generations += [found] * (self.standing(found) != found.manifest.serials)
-        return generations
+        return self.archive.void(self.cell, span, self.retractions)
 
     def spans_ahead(self, listed: Progress, first: int, end: int, doubtful: Sequence[Interval]) -> list[int]:
         """The spans among these windows of which the archive may have more than the replica, newest first."""

@@ -55,7 +55,7 @@ def _shares(data_dir: Path) -> list[str]:
 
 def _site_in(store: ObjectStore, name: str) -> str | None:
     with suppress(Damaged):
-        return documents.decode(store.get(name), _Owner, name, progress.FORMAT).site
+        return documents.decode(store.get(name), _Owner, name).site
     return None
 
 

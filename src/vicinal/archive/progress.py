@@ -16,8 +16,8 @@ from vicinal.replication.trust import Windows
 from vicinal.results.periods import windows_of
 
 FOLDER = "progress"
-FORMAT, LEVEL = 2, 3
-"""Below that level it has format 1, with only `spans` and `waiting`."""
+EDITION, LEVEL = 2, 3
+"""Below that level it has edition 1, with only `spans` and `waiting`."""
 
 
 class Progress(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -49,6 +49,12 @@ class Progress(msgspec.Struct, frozen=True, omit_defaults=True):
         waiting, reached = joined([*self.waiting, *windows.ranges]), Windows.of(self.reached) - windows
         return replace(self, waiting=waiting, reached=list(reached.ranges)).listing(current)
 
+    def adding(self, found: Mapping[int, tuple[int, Interval]]) -> "Progress":
+        """With these spans too, each with its generation's number and the windows that no longer wait."""
+        waiting = Windows.of(self.waiting) - Windows.of(windows for _, windows in found.values())
+        numbers = {span: number for span, (number, _) in found.items()}
+        return replace(self, waiting=list(waiting.ranges)).listing(self.current | numbers)
+
     def merged(self, stored: "Progress", timing: Timing) -> "Progress":
         """This view, but for the spans of which the stored one knows a later generation."""
         own = self.current
@@ -61,13 +67,15 @@ class Progress(msgspec.Struct, frozen=True, omit_defaults=True):
         return replace(both, reached=joined([*stored.reached, *(Windows.of(hours) - waiting).ranges]))
 
 
-class CellProgress(msgspec.Struct, frozen=True):
+class CellProgress(msgspec.Struct, frozen=True, omit_defaults=True):
     site: str
     cell: str
     timing: Timing
     cells: dict[str, Interval]
     """The windows of every cell that the writer knew."""
     progress: Progress
+    edition: int = 1
+    """A later one only adds fields, which a reader of the same format may pass over."""
 
 
 def name_of(cell: str) -> str:
@@ -76,7 +84,7 @@ def name_of(cell: str) -> str:
 
 def encode(document: CellProgress, level: int) -> bytes:
     if level >= LEVEL:
-        return documents.encode(document, FORMAT)
+        return documents.encode(replace(document, edition=EDITION))
     reached = document.progress
     return documents.encode(replace(document, progress=Progress(reached.spans, reached.waiting)))
 

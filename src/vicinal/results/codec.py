@@ -175,6 +175,22 @@ def encode(block: Block) -> tuple[bytes, bytes]:
     )
 
 
+def for_export(summary: bytes, detail: bytes) -> tuple[bytes, bytes]:
+    """Without what only nodes use of format 6, so that clients of every level read them. Either may be empty.
+
+    Limits that name rows stay, since earlier readers take their first pairs and pass over the rest.
+    """
+    if summary and summary[0] > LEVEL_2_FORMAT:
+        head = _unwrap(summary, _Summary)
+        head.heard = head.watched = head.suspects = None
+        summary = _wrap(head, likely=True)
+    if detail and detail[0] > LEVEL_2_FORMAT:
+        rest = _unwrap(detail, _Detail)
+        rest.standing = None
+        detail = _wrap(rest, likely=True)
+    return summary, detail
+
+
 def decode_summary(summary: bytes) -> Summary:
     stored = _unwrap(summary, _Summary)
     districts = DistrictRows(**_unpack_fields(stored.districts))

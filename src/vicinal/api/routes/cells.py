@@ -19,6 +19,7 @@ from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.places import NO_PLACES
 from vicinal.core.traits import Traits
 from vicinal.replication.store import FOREVER
+from vicinal.results.codec import for_export
 from vicinal.results.versions import raised
 from vicinal.schema.cells import CellInfo, Cells, CellSensors, Sensors
 from vicinal.schema.errors import NotFound
@@ -134,7 +135,12 @@ async def blocks(node: ReadNode, request: web.Request) -> web.StreamResponse:
         stored = await node.reads.ask(cell, Blocks(first, end, detail))
         if node.site.serial_floor(cell, first):
             stored = await node.workers.run(_above_floors, cell, stored)
+        stored = await asyncio.to_thread(_for_export, stored)
     return await send(request, MSGPACK, [msgspec.msgpack.encode(stored)])
+
+
+def _for_export(blocks: list[Stored]) -> list[Stored]:
+    return [Stored(each.window, each.serial, *for_export(each.summary, each.detail)) for each in blocks]
 
 
 def _above_floors(catalog: Catalog, cell: str, blocks: list[Stored]) -> list[Stored]:
@@ -178,7 +184,7 @@ ROUTES = [
     Route(
         "/v1/cells/{cell}/blocks",
         blocks,
-        "Published blocks as they are stored, for bulk export: a list of [window, serial, summary, detail]",
+        "Published blocks, for bulk export: a list of [window, serial, summary, detail]",
         (
             Param("from", "RFC 3339 or Unix seconds", required=True),
             Param("to", "RFC 3339 or Unix seconds", required=True),

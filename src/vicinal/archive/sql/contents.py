@@ -1,19 +1,24 @@
 """Which spans an archive has, as of one query."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from vicinal.archive import manifest
-from vicinal.archive.archive import Archive
-from vicinal.archive.progress import Progress
+from vicinal.archive.archive import Archive, cells_of, retractions_of
+from vicinal.archive.progress import EDITION, CellProgress, Progress
 from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.store import ObjectStore
 from vicinal.core.errors import Damaged, InputError
 from vicinal.core.intervals import Interval, joined
 from vicinal.core.threads import ahead
 from vicinal.core.timing import FOREVER, SPAN
+from vicinal.replication.timeline import Retraction
 from vicinal.replication.trust import Windows
+from vicinal.site.site import Site
 
 
 class CellSpan(NamedTuple):
@@ -22,19 +27,47 @@ class CellSpan(NamedTuple):
 
 
 class Contents:
-    def __init__(self, archive: Archive, cells: Mapping[str, Interval]) -> None:
-        """`cells` has the windows of those that the site's folder knows. The archive may know later ones."""
-        self.archive, self.cells = archive, dict(cells)
+    def __init__(
+        self, archive: Archive, cells: Mapping[str, Interval], retractions: Sequence[Retraction] = ()
+    ) -> None:
+        """`cells` has the windows of those that the site's folder knows. The archive may know later ones.
+
+        The `retractions` are the folder's too, since a store that was down has not been told of them.
+        """
+        self.archive, self.cells, self._retractions = archive, dict(cells), retractions
         self._found: dict[str, Progress | None] = {}
         self._generations: dict[CellSpan, tuple[manifest.Generation, bool] | None] = {}
         while unread := sorted(self.cells.keys() - self._found.keys()):
-            reads = (partial(archive.progress, cell) for cell in unread)
+            reads = (partial(self._progress, cell) for cell in unread)
             for cell, found in zip(unread, ahead(reads), strict=True):
                 self._found[cell] = found.progress if found else None
                 for other, (first, end) in found.cells.items() if found else ():
                     self.cells[other] = first, min(end, self.cells.get(other, (0, FOREVER))[1])
         self._current = {cell: found.current for cell, found in self._found.items() if found}
         self._unfinished: dict[str, list[Interval]] = {}
+
+    @classmethod
+    def of(cls, site: Site) -> "Contents":
+        return cls(Archive.of(site), cells_of(site), retractions_of(site))
+
+    def _progress(self, cell: str) -> CellProgress | None:
+        """Put right by the spans themselves, since a write that was held up can replace a later one."""
+        if not (found := self.archive.progress(cell)):
+            return None
+        progress, listed = found.progress, found.progress.current
+        spans_in = partial(self.archive.spans_in, cell=cell)
+        unlisted = self.archive.copies.read(spans_in) - listed.keys() if found.edition >= EDITION else set()
+        added = {}
+        for span in (each for each in unlisted if each >= progress.deleted_before // SPAN):
+            every = self.archive.copies.read(partial(self.archive.generations, cell=cell, span=span))
+            with suppress(Damaged):  # Retention is deleting it.
+                if every and (newest := self._newest(CellSpan(span, cell), next(iter(every)).number)):
+                    windows = self.archive.open(cell, span, *newest).manifest.serials
+                    end = next(w for w in range(min(windows), max(windows) + 2) if w not in windows)
+                    added[span] = newest[0].number, (min(windows), end)
+        void = (span for span in listed if self.archive.void(cell, span, self._retractions))
+        withdrawn = [span for span in void if not self._newest(CellSpan(span, cell), listed[span])]
+        return replace(found, progress=progress.adding(added).without(withdrawn))
 
     def spans(self) -> list[CellSpan]:
         """Oldest first. Nodes note their progress as they start, so a store with none is the wrong one."""
@@ -73,19 +106,22 @@ class Contents:
 
         None if that one has since been retracted, and there is no other yet.
         """
-        number = self._current[place.cell][place.span]
+        if place not in self._generations:
+            self._generations.setdefault(place, self._newest(place, self._current[place.cell][place.span]))
+        found = self._generations[place]
+        return self.archive.open(place.cell, place.span, *found) if found else None
+
+    def _newest(self, place: CellSpan, number: int) -> tuple[manifest.Generation, bool] | None:
+        void = {each.generation for each in self.archive.void(place.cell, place.span, self._retractions)}
 
         def newest(store: ObjectStore) -> tuple[manifest.Generation, bool] | None:
             generations = partial(self.archive.generations, store, place.cell, place.span)
             for found in generations(retracted=False).items():
-                if found[0].number >= number:
+                if found[0].number >= number and found[0] not in void:
                     return found
             if any(number in (0, each.number) for each in generations()):
                 return None
             folder = manifest.span_folder(place.cell, place.span, self.archive.timing)
             raise Damaged(f"{store.url} has lost the manifest in {folder}")
 
-        if place not in self._generations:
-            self._generations.setdefault(place, self.archive.copies.read(newest))
-        found = self._generations[place]
-        return self.archive.open(place.cell, place.span, *found) if found else None
+        return self.archive.copies.read(newest)

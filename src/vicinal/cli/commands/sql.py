@@ -31,7 +31,6 @@ def command(
         raise InputError('the query is empty; try "SELECT * FROM hours LIMIT 10"')
 
     gc.disable()  # Imports are most of a small query's time, and leave nothing to collect.
-    from vicinal.archive.archive import Archive, cells_of
     from vicinal.archive.sql.contents import Contents
     from vicinal.archive.sql.query import connected
     from vicinal.core.timing import time_text
@@ -41,7 +40,7 @@ def command(
     gc.freeze()
     gc.enable()
     opened = Site.open(site)
-    contents = Contents(Archive.of(opened), cells_of(opened))
+    contents = Contents.of(opened)
     # A query that meets damage midway must print no rows.
     with tempfile.TemporaryFile() as spool:
         with connected(contents, opened) as database:

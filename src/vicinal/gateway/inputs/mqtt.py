@@ -68,6 +68,8 @@ class _Connection:
     subscribed: bool = False
     leaving: int | None = None
     """The packet that ends a former session's subscription."""
+    left_s: float = math.inf
+    """When that was answered."""
     open: bool = True
     stopped_s: float = -math.inf
     """For the first after a clean stop: what the broker has queued was published after this."""
@@ -99,9 +101,10 @@ class Subscriber:
         former: str = "",
         subscriptions: Subscriptions | None = None,
     ) -> None:
-        """With a `former` topic it only takes what that one's session has queued."""
+        """With a `former` topic it takes what that one's session brings, until `_leave`."""
         core = receiver.core
-        self._broker = broker = broker_of(settings, core.gateway)
+        broker = broker_of(settings, core.gateway)
+        self._broker = broker._replace(topic=former or broker.topic)
         self._receiver, self._notices, self._loop = receiver, core.notices, asyncio.get_running_loop()
         self._settings, self._tasks = settings, tasks
         self._former, self._drained, self._heard = former, asyncio.Event(), asyncio.Event()
@@ -122,7 +125,7 @@ class Subscriber:
         self._narrow, self._attempted, self._may_jam = asyncio.Event(), asyncio.Event(), True
         self._subscriptions, self._tls = subscriptions or Subscriptions(receiver, broker.topic), None
         receiver.settings_for = self._subscriptions.settings_for
-        self._name = self._subscriptions.client_id(former or broker.topic)
+        self._name = self._subscriptions.client_id(self._broker.topic)
         self._session = f"{boot_id()} {broker.host} {broker.port} {self._name}"
         self._stop: Memo[dict[str, float]] = Memo(
             core.spool.data_dir / receiver.own("mqtt"), dict[str, float], core.notices
@@ -222,11 +225,20 @@ class Subscriber:
             await self._disconnect()
 
     async def _drain(self, topic: str) -> None:
-        await self._heard.wait()  # The new topic may be mistyped, and the old one be put back.
+        while not self._connection.subscribed:  # From then on, a message that both match has a twin.
+            await asyncio.sleep(PAUSE_S)
         former = Subscriber(self._settings, self._receiver, self._tasks, topic, self._subscriptions)
         async with former:
-            await former._drained.wait()
+            await self._heard.wait()  # The new topic may be mistyped, and the old one be put back.
+            await former._leave()
         self._subscriptions.forget(topic)
+
+    async def _leave(self) -> None:
+        """Ends the subscription, and returns once its queue is empty."""
+        while not self._drained.is_set():
+            if (connection := self._connection).open and connection.subscribed and not connection.leaving:
+                connection.leaving = self._client.unsubscribe([self._former, STATES])[1]
+            await asyncio.sleep(PAUSE_S)
 
     def _note_stop(self) -> None:
         """The next process of this boot can then bound the age of what is queued meanwhile."""
@@ -265,6 +277,9 @@ class Subscriber:
         now_s, topic, payload = time.time(), message.topic, bytes(message.payload)
         if message.retain and self._copies.take_answer(topic, payload):
             return None
+        if not message.retain and self._subscriptions.take_twin(self._broker.topic, topic, payload):
+            self._heard.set()
+            return None
         copy = not message.retain and self._copies.is_copy(topic, payload, came_s)
         settings = self._receiver.settings_for(topic)
         forwarded = self._may_be_forwarded(came_s) or settings.undated == "withhold"
@@ -289,6 +304,9 @@ class Subscriber:
         self._receiver.hold(content, parsed)
         if found := parsed.readings or parsed.undated:
             self._heard.set()
+            may_be_older = self._former and connection.freshness.published_after_s < connection.opened_s
+            if not (message.retain or may_be_older):
+                self._subscriptions.expect_twins(self._broker.topic, topic, payload)
         return self._receiver.take(parsed, now_s, kept=message.qos > 0) if found else None
 
     def _may_be_forwarded(self, came_s: float) -> bool:
@@ -359,9 +377,9 @@ class Subscriber:
 
     def _answered(self, connection: _Connection, packet: int, came_s: float) -> None:
         if packet == connection.leaving:
-            self._subscribed(connection)
+            connection.left_s = came_s
         self._in_doubt = not connection.freshness.answered(packet, came_s)
-        if connection.freshness.published_after_s >= connection.opened_s and not self._unacknowledged:
+        if connection.freshness.published_after_s >= connection.left_s and not self._unacknowledged:
             self._drained.set()
 
     def _pass(self, event: Callable[[], None]) -> None:
@@ -391,10 +409,7 @@ class Subscriber:
         freshness = Freshness(elapsed_s(), flags.session_present, self._wide)
         self._connection = _Connection(freshness, elapsed_s(), self._wide, stopped_s=self._stopped_s)
         self._asking, self._hangups = False, self._hangups + self._asking
-        if self._former:
-            self._connection.leaving = client.unsubscribe([self._former, STATES])[1]
-        else:
-            client.subscribe(self._broker.topic, qos=1)
+        client.subscribe(self._broker.topic, qos=1)
         self._pass(self._attempted.set)
 
     def _on_subscribe(

@@ -5,6 +5,7 @@ A session's name follows from the settings alone, so that a gateway with a new d
 
 import hashlib
 import re
+from collections import Counter
 from typing import NamedTuple
 
 from paho.mqtt.client import topic_matches_sub
@@ -15,6 +16,7 @@ from vicinal.gateway.memo import Memo
 
 DRAINED_KEPT = 4
 """Held messages may be read again after their topic's queue is drained."""
+TWINS_MAX = 20_000
 _SHARE = re.compile(r"^\$(share/[^/]+|queue)/")
 
 
@@ -36,6 +38,8 @@ class Subscriptions:
         """The topics whose sessions may still have a queue."""
         wanted = {*self.former, *list(kept.settings)[-DRAINED_KEPT - 1 :]} - {topic}
         self._settings = {name: each for name, each in kept.settings.items() if name in wanted}
+        self._twins: Counter[tuple[str, int]] = Counter()
+        """By a session's topic and a message's hash: its copies of what another session has brought."""
         if kept != self._record():
             self.memo.write(self._record())
 
@@ -48,12 +52,27 @@ class Subscriptions:
             [(self.topic, self._present), *reversed(self._settings.items())] if self._settings else []
         )
         for topic, settings in latest_first:
-            if topic_matches_sub(_SHARE.sub("", topic), published_on):
+            if _matches(topic, published_on):
                 return settings
         return self._present
 
+    def expect_twins(self, session: str, published_on: str, payload: bytes) -> None:
+        """Call it when this topic's session has brought a message. One with no time would count twice."""
+        for other in {self.topic, *self.former} - {session}:
+            if len(self._twins) < TWINS_MAX and _matches(other, published_on):
+                self._twins[other, hash((published_on, payload))] += 1
+
+    def take_twin(self, session: str, published_on: str, payload: bytes) -> bool:
+        """Returns whether another session has brought this message."""
+        if not self._twins or (key := (session, hash((published_on, payload)))) not in self._twins:
+            return False
+        if count := self._twins.pop(key) - 1:
+            self._twins[key] = count
+        return True
+
     def forget(self, topic: str) -> None:
         self.former.remove(topic)
+        self._twins = Counter({key: count for key, count in self._twins.items() if key[0] != topic})
         self.memo.write(self._record())
 
     def _record(self) -> _Record:
@@ -62,3 +81,7 @@ class Subscriptions:
             **{name: getattr(self._present, name) for name in PayloadSettings.__struct_fields__}
         )
         return _Record(self._owner, [*self.former, self.topic], self._settings | {self.topic: own})
+
+
+def _matches(topic: str, published_on: str) -> bool:
+    return topic_matches_sub(_SHARE.sub("", topic), published_on)

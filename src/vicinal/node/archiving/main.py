@@ -7,14 +7,13 @@ from functools import cache, partial
 from pathlib import Path
 
 from vicinal.api.query.catalog import Catalog
-from vicinal.archive.archive import cells_of
+from vicinal.archive.archive import cells_of, retractions_of
 from vicinal.archive.jobs import CellJobs
 from vicinal.archive.probe import Seen, probe
 from vicinal.archive.store import PATIENT, RetryPolicy, open_store
 from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.process import start_logging
 from vicinal.node.archiving.stores import Stores
-from vicinal.replication.timeline import Retraction
 from vicinal.rpc.child import run_child
 from vicinal.rpc.jobs import serve_jobs
 from vicinal.site.keeping import Decision
@@ -42,12 +41,14 @@ class Work:
 
     def do(self, stores: Stores, cell: str, job: str, *arguments: object) -> object:
         site, catalog, table = self._site, self._catalog, stores.table
-        alone = job in WITHOUT_MIRROR and stores.failing == (False, True)
-        archive = catalog.archive_on(table.stores[:1] if alone else table.stores)
+        used = table.stores
+        if job in WITHOUT_MIRROR and stores.failing == (False, True):
+            used = used[:1]
+        elif job == "mark_retracted":
+            used = used[1:]
+        archive = catalog.archive_on(used)
         blocks, index_of = catalog.blocks(cell), partial(catalog.index, cell)
-        entries = (each.time for each in site.configurations if each.time)
-        retractions = [Retraction(*each.retracted, each.void) for each in entries if each.retracted]
-        about = cell, blocks, index_of, cells_of(site), retractions, site.level
+        about = cell, blocks, index_of, cells_of(site), retractions_of(site), site.level
         jobs = CellJobs(archive, table, self._data_dir, *about)
         with closing(blocks):  # An open file would keep its space once it is evicted.
             return getattr(jobs, job)(*arguments)
