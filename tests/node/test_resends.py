@@ -81,3 +81,14 @@ def test_a_node_that_crashed_before_it_saved_an_order_takes_it_from_a_replica_of
         return {resends.next_for("g") for _ in range(PERIODS_MAX)}
 
     assert run(story()) == {(100, 200), (300, 400)}
+
+
+def test_a_spare_takes_the_orders_of_the_replicas_that_it_joins(tmp_path):
+    async def story():
+        resends = Resends(tmp_path, tuple)
+        for periods in [(1.0, 2.0)], [(1.0, 2.0), (5.0, 6.0)]:
+            for shares_a_cell in False, True:
+                resends.hear("n2", periods, shares_a_cell)
+        return resends.own()
+
+    assert run(story()) == ((1, 2), (5, 6))

@@ -34,6 +34,7 @@ class Resends:
     def __init__(self, data_dir: Path, outages: Callable[[], Iterable[Period | None]]) -> None:
         self._path, self._outages = data_dir / NAME, outages
         self._of_peers: dict[str, Collection[Period]] = {}
+        self._fellows: set[str] = set()
         self._saved = _read(self._path)
         self._periods = _merged([*self._saved, read_restoration(data_dir)])
         self._told: Counter[str] = Counter()
@@ -43,8 +44,11 @@ class Resends:
         return tuple(self._periods)
 
     def hear(self, peer: str, periods: Collection[Period], shares_a_cell: bool = False) -> None:
-        """A fellow replica's first news brings back what this node lost with its disk, or had yet to save."""
-        if shares_a_cell and peer not in self._of_peers:
+        """A peer's first news as a fellow replica gives the orders that this node lost, or never had."""
+        if not shares_a_cell:
+            self._fellows.discard(peer)
+        elif peer not in self._fellows:
+            self._fellows.add(peer)
             own = self.present()
             lost = [each for each in periods if not any(first <= each[0] < end for first, end in own)]
             self._periods = _merged([*own, *lost])
