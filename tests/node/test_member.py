@@ -150,3 +150,18 @@ def test_a_recut_that_a_leap_dated_asks_for_apply(tmp_path, recut, back_s, warns
         return state.warnings()
 
     assert ["run `vicinal apply`" in each for each in asyncio.run(story())] == [True] * warns
+
+
+def test_a_node_knows_which_windows_have_expired_in_cells_that_it_only_forwards_to(tmp_path):
+    site = create_site(tmp_path / "site", make_city(4, 1), loopback_addresses(4))
+
+    async def story():
+        holder, other = (
+            member_of(site, name, tmp_path, AgreedClock(time.time), Access(site.path))
+            for name in ("n1", "n4")
+        )
+        holder.retention.expired_before = 720
+        other._hear_news("n1", monotonic_s(), holder._news(0, for_operator=False))
+        return [other.retention.has_expired(window) for window in (719, 720)]
+
+    assert asyncio.run(story()) == [True, False]

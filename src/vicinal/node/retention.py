@@ -35,6 +35,8 @@ class Retention(KeepsAll):
         self._keeping = asyncio.Lock()
         self.expired_before = 0
         """Of the windows before it, the archive may have kept only hours."""
+        self.peers_expired_before: dict[str, int] = {}
+        """The same for their cells, to which this node may forward reports."""
 
     @property
     def deleted_before(self) -> int:
@@ -43,6 +45,9 @@ class Retention(KeepsAll):
         if now_s is not None and self._site.settings.timing.start_s(self._floor) > now_s:
             self._floor = 0
         return self._floor
+
+    def has_expired(self, window: int) -> bool:
+        return window < max([self.expired_before, *self.peers_expired_before.values()])
 
     def hear(self, peer: str, deleted_before: int, days: float) -> None:
         """Until the first `apply` each node has its own retention, and the longest holds."""

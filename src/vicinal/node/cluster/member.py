@@ -163,6 +163,7 @@ class Member:
             caught_up=self.caught_up(),
             witnessed_s=clock.witnessed_s(at_s),
             deleted_before=self.retention.deleted_before,
+            expired_before=self.retention.expired_before,
             retention_days=site.retention_days(self.node.now_s()),
             outages=self.resends.own(),
             gateways=clock.gateway_time(at_s),
@@ -187,6 +188,7 @@ class Member:
         self.resends.hear(peer, news.outages, shared)
         self._founding.hear(peer, news.founding, news.disk)
         self.retention.hear(peer, news.deleted_before, news.retention_days)
+        self.retention.peers_expired_before[peer] = news.expired_before
 
     def _hear_time(self, peer: str, asked_s: float, news: News) -> None:
         """Replicas agree on the time by their heartbeats. A node that shares no cell has only this."""

@@ -261,7 +261,7 @@ class Ingest:
             raise RuledOut(
                 f"late data is accepted for {self._site.lateness_days(now_s)} days, and this is older"
             )
-        if window < max(self._member.retention.closed_before(), self._member.retention.expired_before):
+        if window < self._member.retention.closed_before() or self._member.retention.has_expired(window):
             raise InputError("retention has deleted the report's window")
         self._member.admit(STORE, window)
 

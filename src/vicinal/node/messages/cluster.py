@@ -54,6 +54,8 @@ class News(Message, frozen=True, tag="News"):
     """The number of its newest."""
     archive: ArchiveSettings | None = None
     """The table in its own file, until one is signed. Only the operator is told."""
+    expired_before: int = 0
+    """`Retention.expired_before`"""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):
