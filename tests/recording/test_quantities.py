@@ -132,3 +132,34 @@ def test_repeated_columns_of_units_go_with_their_own_values(group, again):
 )
 def test_no_values_take_the_unit_of_others(names, values, wanted):
     assert (unit_column(names.split(), values, kind="ozone") or [None])[0] == wanted
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "wanted"),
+    [
+        ("Time_GMT-05:00,t\n2025-01-01 10:00,4", "--time Time_GMT-05:00", (15, 4)),
+        ("Time(UTC+2),t\n2025-01-01 10:00,4", "--time Time(UTC+2) --timezone Europe/Athens", (8, 4)),
+        ("time_utc,t\n2025-01-01 10:00,4", "--time time_utc --timezone America/Denver", "heading says UTC"),
+        ("time_utc,timezone,t\n2025-01-01 10:00,MST,4", "--time time_utc", (10, 4)),
+        ("time,utc_offset,t\n2025-01-01 10:00,-07:00,4", "", "'utc_offset' it may be local"),
+        ("time,timezone,t\n2025-01-01 10:00,MST,4", "--timezone UTC", (10, 4)),
+        ("time,timezone,t\n2025-01-01T10:00-07:00,MST,4", "", (17, 4)),
+        ("time,timezone,t\n1735725600,MST,4", "", (10, 4)),
+        ("time_GMT/BST,t\n2025-07-01 10:00,4", "--time time_GMT/BST", "may be local"),
+        ("time_GMT/BST,t\n2025-07-01 10:00,4", "--time time_GMT/BST --timezone Europe/London", (9, 4)),
+        ("site,time,t\n,UTC,degF\na,2025-01-01 10:00,41", "--where site=a", (10, 5)),
+        ("UTC,°F\ntime,t\n2025-01-01 10:00,41", "", (10, 5)),
+        ("time,t\n2025-01-01 09:00,F\n2025-01-01 10:00,41", "", (10, 41)),
+        ("time,Temp...F.\n2025-01-01 10:00,41", "--temperature Temp...F.", (10, 5)),
+        ("time,sensor_f\n2025-01-01 10:00,21", "--temperature sensor_f", (10, 21)),
+    ],
+)
+def test_a_zone_or_unit_by_the_headings_is_honoured_or_refused(tmp_path, text, options, wanted):
+    given = tmp_path, {"a.csv": text + "\n"}, f"--position 50,5 --id-in-name a --temperature t {options}"
+    if isinstance(wanted, str):
+        with pytest.raises(InputError, match=wanted):
+            run(*given)
+    else:
+        run(*given)
+        [row] = pq.read_table(tmp_path / "out/readings.parquet").to_pylist()
+        assert (row["time"].hour, row["value"]) == wanted

@@ -62,7 +62,8 @@ _IN_HEADING = re.compile(
 )
 """What is surely a unit, of whichever kind and wherever in a heading it stands."""
 _BRACKET = re.compile(r"[(\[]((?:[^()\[\]]|\([^()]*\))+)[)\]]")
-_ENDING = re.compile(r"[_/]([^_(\[]+)$|(?:^t|te?mp(?:erature)?_?(?:in|out)?)\d*([cfk])$", re.IGNORECASE)
+_ENDING = re.compile(r"[_/]([^_(\[]+)$|(?:^t|te?mp(?:erature)?_?(?:in|out)?)[\d.]*([cfk])\.?$", re.IGNORECASE)
+_LETTERED = re.compile(r"(sensor|channel|(?<![a-z])ch|probe|device|node|site|station)_[a-z]$", re.IGNORECASE)
 _REMARK_WORD = re.compile(
     r"mean|avg|average|median|min|max|raw|corrected|calibrated|adjusted|validated|ratified|provisional|final"
     r"|hourly|daily|\d+|\d*(h|hrs?|hours?|mins?|minutes?|m)|[ab]|channel|sensor|indoor|outdoor|ambient|air|dry"
@@ -148,7 +149,7 @@ def unit_in_name(kind: KindSpec, name: str) -> str:
         ]
     if units:
         return min(units, key=lambda unit: fits(kind, unit))
-    unit = found[1] or found[2] if (found := _ENDING.search(name)) else ""
+    unit = found[1] or found[2] if (found := _ENDING.search(_LETTERED.sub("", name))) else ""
     return unit if fits(kind, unit) or is_by_volume(unit) else ""
 
 

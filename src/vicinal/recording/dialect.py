@@ -4,7 +4,7 @@ import re
 import unicodedata
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from datetime import UTC, tzinfo
+from datetime import UTC, timezone, tzinfo
 from functools import partial
 from pathlib import Path
 
@@ -14,12 +14,13 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.headings import may_name_quantities, stands_for, unit_column, unit_in_name
 from vicinal.core.kinds import DEFAULT_KINDS, Kind
-from vicinal.core.units import SAME, conversion_of, fits, is_by_volume
+from vicinal.core.units import SAME, conversion_of, fits, is_by_volume, is_unit
 from vicinal.recording.quantities import Quantities
 from vicinal.recording.rows import Readings
 from vicinal.recording.sensors import SensorRow, parse_sensor
+from vicinal.recording.stated_zone import hint_of_zone, zone_in
 from vicinal.recording.tables.batches import NO_TIME, TableBatch, header_of, read_batches
-from vicinal.recording.tables.table import column_name
+from vicinal.recording.tables.table import column_name, rows_beside
 
 DEFAULT_DISTRICT = "city"
 MOVE_DEGREES_MAX = 0.002
@@ -41,7 +42,7 @@ class Dialect:
     position: tuple[str, str] | None = None  # of the only device
     positions: dict[str, tuple[str, str]] = field(default_factory=dict)  # by device
     fahrenheit: bool | None = None
-    zone: tzinfo = UTC
+    zone: tzinfo | None = None
     time_pattern: str | None = None
     shift_s: float = 0.0
     where: dict[str, set[str]] = field(default_factory=dict)  # a row must have one of each column's cells
@@ -52,7 +53,7 @@ class SourceFile:
 
     def __init__(self, path: Path, dialect: Dialect, quantities: Quantities) -> None:
         self.path, self.dialect = path, dialect
-        names = header_of(path, [dialect.time, dialect.id, *dialect.values.values()]).names
+        names = (header := header_of(path, [dialect.time, dialect.id, *dialect.values.values()])).names
         self.values = {kind: name for kind, name in dialect.values.items() if column_name(name) in names}
         self.device = self._device_in_name(dialect.id_in_name) if dialect.id_in_name else None
         has_places = {column_name(dialect.lat), column_name(dialect.lon)} <= set(names)
@@ -97,6 +98,15 @@ class SourceFile:
             *self.values.values(),
             *self._quantity_columns,
         ]
+        self._zone = zone_in(
+            header.written[header.position(path, dialect.time)] if header.written else dialect.time
+        )
+        self._units_beside = {
+            name: cell
+            for row in rows_beside(path, header)
+            for name, cell in zip(names, row, strict=False)
+            if len(cell) > 1 and is_unit(cell)  # A letter may be a flag.
+        }
 
     def _batches(self) -> Iterator[TableBatch]:
         units = {f"unit of {kind}": each.position for kind, each in self._unit_columns.items()}
@@ -114,7 +124,7 @@ class SourceFile:
         """A kind's readings in its own unit, from that in the row, the column's name or the options."""
         kind, name, column = DEFAULT_KINDS[code], self.values[code], self._unit_columns.get(code)
         value, usual = self._own_numbers(batch, code), unit_in_name(kind, column_name(name))
-        units = [usual]
+        units = [usual := usual or self._units_beside.get(column_name(name), "")]
         which: Ints = np.zeros(len(value), np.intp)
         if column:
             texts, which = batch.distinct(f"unit of {code}")
@@ -196,11 +206,7 @@ class SourceFile:
         dialect = self.dialect
         for batch in self._batches():
             devices, which = self._devices(batch)
-            try:
-                time_us = batch.times_us(dialect.time, dialect.zone, dialect.time_pattern, self.unclear)
-            except InputError as error:
-                remedy = "--time-format and --timezone describe a file's times; the format %s is Unix time"
-                raise InputError(f"{error}. {remedy}") from None
+            time_us = self._times_us(batch)
             timed = time_us != NO_TIME
             time_us = time_us + round(dialect.shift_s * 1e6)
             for kind in self.values:
@@ -209,6 +215,30 @@ class SourceFile:
                 keep = (low <= value) & (value <= high) & timed
                 sensor = np.array([index.get((device, kind), -1) for device in devices])[which]
                 yield Readings(time_us[keep], sensor[keep], value[keep].astype(np.float32)), int(timed.sum())
+
+    def _times_us(self, batch: TableBatch) -> Ints:
+        """Those with no offset go by their heading or the option, which must not disagree."""
+        dialect = self.dialect
+
+        def read(zone: tzinfo) -> Ints:
+            try:
+                return batch.times_us(dialect.time, zone, dialect.time_pattern, self.unclear)
+            except InputError as error:
+                remedy = "--time-format and --timezone describe a file's times; the format %s is Unix time"
+                raise InputError(f"{error}. {remedy}") from None
+
+        def refuse_unless_same(zone: tzinfo, problem: str) -> None:
+            if (differs := read(zone) != time_us).any():
+                raise batch.mistake(int(differs.argmax()), f"its time has no offset, and {problem}")
+
+        time_us = read(self._zone or dialect.zone or UTC)
+        if self._zone and dialect.zone:
+            refuse_unless_same(dialect.zone, f"its heading says {self._zone}; drop --timezone, or rename it")
+        elif not (self._zone or dialect.zone) and (
+            hint := hint_of_zone(self._names, column_name(dialect.time))
+        ):
+            refuse_unless_same(timezone.max, f"by the column {hint!r} it may be local; give --timezone")
+        return time_us
 
     def _device_in_name(self, pattern: re.Pattern[str]) -> str:
         match = pattern.search(self.path.name)

@@ -50,7 +50,9 @@ def command(
     fahrenheit: Annotated[
         bool | None, typer.Option("--fahrenheit/--celsius", help="The unit of temperature. By default °C.")
     ] = None,
-    timezone: Annotated[str, typer.Option(help="Of times with no offset, such as Europe/London.")] = "UTC",
+    timezone: Annotated[
+        str | None, typer.Option(help="Of times with no offset, such as Europe/London.", show_default="UTC")
+    ] = None,
     time_format: Annotated[str | None, typer.Option(help="Such as '%d/%m/%Y %H:%M'.")] = None,
     shift: Annotated[
         float, typer.Option(metavar="SECONDS", min=-1e9, max=1e9, help="Added to every time.")
@@ -88,7 +90,11 @@ def command(
         position=(position.partition(",")[0], position.partition(",")[2]) if position else None,
         positions=read_positions(positions) if positions else {},
         fahrenheit=fahrenheit,
-        zone=UTC if timezone.upper() == "UTC" else zone_of(timezone, "--timezone"),
+        zone=None
+        if timezone is None
+        else UTC
+        if timezone.upper() == "UTC"
+        else zone_of(timezone, "--timezone"),
         time_pattern=time_format,
         shift_s=shift,
         where=_filters(where or []),

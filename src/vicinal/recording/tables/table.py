@@ -138,6 +138,21 @@ def read_header(
     return best
 
 
+def rows_beside(path: Path, header: TableHeader) -> list[list[str]]:
+    """The rows just above and below a text file's headings, where some publishers give the units."""
+    if not header.separator:
+        return []
+    with text_lines(path, header.encoding) as lines:
+        near = [
+            line
+            for row, line in enumerate(islice(lines, header.lines + 1), 1)
+            if abs(row - header.lines) == 1
+        ]
+        return [
+            next(csv.reader([line], delimiter=header.separator, skipinitialspace=True), []) for line in near
+        ]
+
+
 def read_rows(
     path: Path, columns: Sequence[str | None], mistakes: Mistakes, header: TableHeader | None = None
 ) -> Iterator[tuple[int, list[str]]]:
