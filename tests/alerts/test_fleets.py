@@ -111,6 +111,15 @@ def test_a_few_sensors_that_send_every_half_hour_open_and_clear_an_alert(togethe
     assert fleet.story(rule="dark")[-1] == "opened"
 
 
+@pytest.mark.parametrize(("rule", "calm", "hazard"), [(DEFAULT_RULES[0], 31, 38), (SMOKE, 25, 150)])
+@pytest.mark.parametrize("sensors", [1, 6])
+def test_one_sensor_that_sends_every_five_minutes_opens_and_clears_its_district(rule, calm, hazard, sensors):
+    fleet = Fleet(rule, sensors, 1, district=np.arange(sensors).clip(0, 1))
+    for windows, level in ((62, calm), (95, hazard), (95, calm)):
+        fleet.run(windows, level, 300, 47 * fleet.sensor)
+    assert fleet.story() == ["warned", "opened", "cleared"]
+
+
 def test_the_first_slow_reading_that_is_over_gives_a_warning_though_the_older_ones_are_under():
     fleet, beat = thermometers(1800)
     states = fleet.run(100, 36, **beat)

@@ -26,6 +26,8 @@ HEARD_SHARE_MIN = 0.75
 
 DARK_SHARE = 0.75
 """A district is dark when more of its sensors than this are overdue."""
+DRIFT_S = 900
+"""A sensor may wander as far as a gap's reach in this long, so a reading that stands for less errs less."""
 
 # The columns after those of `rollup`.
 SEEN, GLIMPSED, SIMULATED, READ_KNOWN, READ_TOTAL = range(rollup.TERMS, rollup.TERMS + 5)
@@ -297,6 +299,7 @@ def _poll_terms(sensors: Floats | Ints, mean: Floats, windows: Floats | float) -
 def polled(
     sums: Floats,
     span: int,
+    window_s: int,
     size: Floats,
     channel: Ints,
     event: Floats,
@@ -323,7 +326,8 @@ def polled(
     overdue = 1 - sums[chosen][:, [HEARD, HELD]].sum(1) / (size * sums[:, rollup.WINDOWS])[chosen]
     room = np.maximum(room, (event[chosen] * np.minimum(overdue, unheard)[:, None])[:, :, None])
     enough = rolled_offsets[chosen] + np.abs(rolled[chosen] - mean)[:, None, None]
-    return chosen, mean, np.fmin(np.sqrt((spread + reach**2) / count) + room, enough)
+    drift = np.minimum(1 / count, (weight_squares / weight * window_s / DRIFT_S)[:, None, None])
+    return chosen, mean, np.fmin(np.sqrt(spread / count + reach**2 * drift) + room, enough)
 
 
 def _diluted(event: Floats, share: Floats, channel: Ints) -> Floats:

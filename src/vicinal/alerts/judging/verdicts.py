@@ -336,7 +336,9 @@ class Judge:
         newest = samples.newest(sums, size, channel)
         offsets = np.maximum(offsets, (np.nan_to_num(newest - mean)[:, None] * rollup.SIDES)[:, :, None])
         if (sums[:, samples.POLL.start] > sums[:, samples.HEARD]).any():
-            poll, *polled = samples.polled(sums, average.windows, size, channel, event, mean, results_offsets)
+            poll, *polled = samples.polled(
+                sums, average.windows, layout.timing.window_s, size, channel, event, mean, results_offsets
+            )
             mean[poll], offsets[poll] = polled
             void[poll], may_be_under[poll], may_be_over[poll], newest[poll] = False, True, True, np.nan
         room = _room(mean, samples.suspects_pull(sums, size), channel)
