@@ -174,7 +174,7 @@ class Evaluator:
             self._pull(self._newest + 1)
             self._search_gaps()
         elif self._is_reading:
-            self._read_on()
+            self.read_on()
         elif self._reviews and self._loader and self._newest > self._reviewed:
             self._reviewed = self._newest
             self._pull(self._newest + 1)
@@ -385,7 +385,7 @@ class Evaluator:
             if self._reviews and (revised := loader.passed_over(newest + 1)):
                 self._reviews.touch(min(revised), max(revised), newest)
             while loader.unread and self._merger.checkpoint < 0:
-                self._read_on()
+                self.read_on()
         self._is_warm = True
         for summary, layout in loader.changed(end):
             self.note(summary, layout)
@@ -398,9 +398,11 @@ class Evaluator:
         for state in self._gaps.search(self._merger.gaps, self._newest) if self._gaps else ():
             self._merger.add(state, self._inherited(state, self._layout))
 
-    def _read_on(self) -> None:
-        for summary, layout in self._loader.read_on() if self._loader else ():
+    def read_on(self, briefly: bool = False) -> bool:
+        """Reads a step of the history that the longest averages lack. Returns whether more is left."""
+        for summary, layout in self._loader.read_on(briefly) if self._loader else ():
             self._note(summary, layout, behind=False)
+        return self._is_reading
 
     def _findings(self, reviews: Reviews) -> list[Finding]:
         unread = self._loader.unread if self._loader else range(0)

@@ -60,10 +60,11 @@ class Loader:
         serials = self._history.serials(self.followed_from(end), max(0, end - self._reach))
         return [window for window, serial in serials.items() if serial > 1]
 
-    def read_on(self) -> Iterator[tuple[Summary, Layout]]:
+    def read_on(self, briefly: bool) -> Iterator[tuple[Summary, Layout]]:
         """The newest of those that are `unread`, so that no live window waits for a day's history."""
+        windows = STEP_WINDOWS // 10 if briefly else STEP_WINDOWS
         while self.unread:
-            step, self.unread = self.unread[-STEP_WINDOWS:], self.unread[:-STEP_WINDOWS]
+            step, self.unread = self.unread[-windows:], self.unread[:-windows]
             if self._history.serials(step.start, step.stop):
                 yield from self._history.summaries(step.start, step.stop)
                 return
