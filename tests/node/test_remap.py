@@ -115,6 +115,6 @@ def test_a_long_mean_that_is_taken_for_a_sample_or_overlaps_others_is_left_out_a
         window, np.full((2, 10), 40, np.float32), False, periods_s
     )
     remapper = Remapper(site, Rosters(site), cell := site.newest.cells[0].id)
-    [kept] = remapper.reports([body], site.of_cell(cell, site.newest.name))
+    [kept], _ = remapper.reports([body], site.of_cell(cell, site.newest.name))
     assert np.frombuffer(decode_report(kept).counts, "<u2").tolist() == [10, 10 * counts]
     assert ("'01'" in remapper.problem()) != counts

@@ -15,9 +15,12 @@ from vicinal.publisher.observations import GainsAndOffsets
 from vicinal.results.block import Block, PeriodMeans
 from vicinal.results.columns import rounded_up
 
+RELAYED_RANK = -(1 << 40)
+"""Added to a relayed mean's `received`, so that any from its own gateway goes before it."""
+
 
 def with_means(
-    block: Block, reports: Sequence[tuple[int, Report]], configuration: CellConfiguration
+    block: Block, reports: Sequence[tuple[int, Report, bool]], configuration: CellConfiguration
 ) -> Block:
     """Adds the means in these gateways' reports. As with readings, only a later report replaces one."""
     if not reports:
@@ -45,7 +48,11 @@ def sound_means(block: Block, layout: Layout) -> tuple[Ints, Floats, Ints] | Non
 
 
 def _means_in(
-    gateway: int, report: Report, configuration: CellConfiguration, calibration: GainsAndOffsets | None
+    gateway: int,
+    report: Report,
+    relayed: bool,
+    configuration: CellConfiguration,
+    calibration: GainsAndOffsets | None,
 ) -> PeriodMeans:
     """The report's means for the cell's own sensors, at version zero."""
     layout = configuration.layout
@@ -71,7 +78,7 @@ def _means_in(
         sd=rounded_up(sd[kept]),
         suspect=np.isin(place[kept], np.frombuffer(report.suspects, "<u2")),
         version=np.zeros(np.count_nonzero(kept), np.uint32),
-        received=received[kept],
+        received=received[kept] + RELAYED_RANK * relayed,
     )
 
 

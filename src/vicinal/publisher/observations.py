@@ -18,6 +18,8 @@ from vicinal.results.fullness import fullness
 LEQ_OVER_PLAIN = 2.0
 INDEPENDENT_SHARE_MIN = 0.25
 """However a gateway's errors are said to cancel, their sum keeps this share of independent ones' variance."""
+RELAYED = np.uint32(1 << 31)
+"""The bit of `Block.extra` that keeps `Received.relayed`."""
 
 GainsAndOffsets = tuple[Floats, Floats]
 """Each sensor's gain and offset."""
@@ -25,7 +27,7 @@ GainsAndOffsets = tuple[Floats, Floats]
 
 @dataclass
 class Received:
-    """What a window's reports say. The first eight arrays have an entry for each sensor of the layout."""
+    """What a window's reports say. The first nine arrays have an entry for each sensor of the layout."""
 
     indices: Indices
     count: Ints
@@ -37,17 +39,21 @@ class Received:
     leq_sd: Floats
     suspect: Bools
     rejected: Bools
+    relayed: Bools
+    """Whether it has readings from a gateway that is not its own in this window."""
     pair_variance: Floats
     reported: Bools
     """For each gateway of the layout."""
     made_up: Bools
     """For each gateway: whether a reading was taken from a report of its that was marked so."""
-    with_means: list[tuple[int, Report]] = field(default_factory=list)
-    """The added reports that have means of longer periods, which the above leave out, by gateway."""
+    with_means: list[tuple[int, Report, bool]] = field(default_factory=list)
+    """The added reports with means of longer periods, which the above omit, and whether relayed."""
     parts: list[Parts] = field(default_factory=list)
     """Those of the added reports, whether or not their sensors were taken from them."""
     joined: list[int] = field(default_factory=list)
     """The sensors whose figures are a sum of parts, and so no gateway's claim."""
+    reclaimed: list[int] = field(default_factory=list)
+    """The sensors whose own gateway's full report has displaced what was relayed."""
 
     @classmethod
     def nothing(cls, indices: Indices) -> "Received":
@@ -62,6 +68,7 @@ class Received:
             leq_sd=np.zeros(size, np.float32),
             suspect=np.zeros(size, bool),
             rejected=np.zeros(size, bool),
+            relayed=np.zeros(size, bool),
             pair_variance=np.zeros(indices.pairs, np.float32),
             made_up=np.zeros(indices.gateways, bool),
             reported=np.zeros(indices.gateways, bool),
@@ -78,7 +85,7 @@ class Received:
         for name in ("count", "mean", "sd", "leq", "suspect"):
             getattr(received, name)[indices.outside] = getattr(block.outside, name)
         if block.extra is not None:
-            received.extra[:] = block.extra
+            received.extra[:], received.relayed[:] = block.extra & ~RELAYED, block.extra & RELAYED
         if (heard := block.summary.heard) and heard.made_up is not None:
             received.made_up[:] = heard.made_up
         elif heard:  # Format 2 marks only the rows.
@@ -104,12 +111,16 @@ class Received:
             return np.zeros(len(count), np.int64)
         return _rank(count + extra.astype(np.int64), fullness(count, self.sd[sensors], self.indices.readings))
 
+    def figures(self) -> Floats:
+        """A copy of each sensor's values and errors, in which equal ones compare equal."""
+        return np.nan_to_num([self.mean, self.sd, self.leq, self.leq_sd])
+
     def stored_extra(self) -> Ints | None:
         """`Block.extra`. Halo reports are not part of a block."""
-        if not self.extra.any():
+        if not (self.extra.any() or self.relayed.any()):
             return None
         extra, kept = np.zeros_like(self.extra), np.r_[: self.indices.layout.owned, self.indices.outside]
-        extra[kept] = self.extra[kept]
+        extra[kept] = self.extra[kept] | RELAYED * self.relayed[kept]
         return extra if extra.any() else None
 
     def trusted(self) -> "Received":
@@ -147,25 +158,33 @@ class Received:
         calibration: GainsAndOffsets | None = None,
         *,
         halo: bool = False,
+        relayed: bool = False,
     ) -> int:
         """Takes each sensor from its latest report, and returns how many were not for this layout.
 
         A tie goes to what was heard already, and then to the report whose bytes sort first. Halo reports
         never speak for owned sensors, since this cell has not acknowledged them. Their errors are not read.
+
+        `relayed` reports come from a gateway that had the sensors at another time. They count only where a
+        sensor's own gateway lacks a period, whichever comes first.
         """
         listed = ReportList(self.indices.layout)
         skipped, gateways, reports = len(listed.add(bodies)), listed.gateways, listed.reports
         if len(set(gateways)) == len(gateways) and {report.window for report in reports} == {window}:
-            self._merge(np.array(gateways), reports, calibration, halo)
+            self._merge(np.array(gateways), reports, calibration, halo, relayed)
             return skipped
         if found := [
             each for each in zip(gateways, listed, reports, strict=True) if each[2].window == window
         ]:
-            self._merge_in_rounds(found, calibration, halo)
+            self._merge_in_rounds(found, calibration, halo, relayed)
         return skipped + len(listed) - len(found)
 
     def _merge_in_rounds(
-        self, found: list[tuple[int, bytes, Report]], calibration: GainsAndOffsets | None, halo: bool
+        self,
+        found: list[tuple[int, bytes, Report]],
+        calibration: GainsAndOffsets | None,
+        halo: bool,
+        relayed: bool,
     ) -> None:
         """Merges each gateway's first report, then each one's second, and so on."""
         found.sort(key=itemgetter(0, 1))
@@ -173,10 +192,17 @@ class Received:
         rank = np.arange(len(found)) - np.searchsorted(gateways, gateways)
         for number in range(rank.max() + 1):
             chosen = np.flatnonzero(rank == number)
-            self._merge(gateways[chosen], [found[at][2] for at in chosen.tolist()], calibration, halo)
+            self._merge(
+                gateways[chosen], [found[at][2] for at in chosen.tolist()], calibration, halo, relayed
+            )
 
     def _merge(
-        self, gateways: Ints, reports: Sequence[Report], calibration: GainsAndOffsets | None, halo: bool
+        self,
+        gateways: Ints,
+        reports: Sequence[Report],
+        calibration: GainsAndOffsets | None,
+        halo: bool,
+        relayed: bool,
     ) -> None:
         """Merges one report from each of these gateways, in one pass over all their sensors."""
         indices = self.indices
@@ -185,15 +211,24 @@ class Received:
         inexact = part_filled(reports, count, indices.readings)
         received = received_counts(reports)
         fuller = _rank(received, fullness(count, inexact, indices.readings)) > self.rank(sensors)
+        heeded = count > 0
         if any(report.periods_s for report in reports):
             periods_s = b"".join([report.periods_s or bytes(len(report.means)) for report in reports])
-            fuller &= np.frombuffer(periods_s, "<u4") == 0
+            heeded &= np.frombuffer(periods_s, "<u4") == 0
             pairs = zip(gateways.tolist(), reports, strict=True)
-            self.with_means += [each for each in pairs if each[1].periods_s and not halo]
+            self.with_means += [(*each, relayed) for each in pairs if each[1].periods_s and not halo]
         if halo:
-            fuller &= sensors >= indices.layout.owned
+            heeded &= sensors >= indices.layout.owned
         else:
             self.reported[gateways] = True
+        if relayed:
+            heeded &= self.relayed[sensors] | (self.count[sensors] < indices.readings)
+            self.relayed[sensors[heeded]] = True
+        elif self.relayed.any():
+            fuller |= (reclaimed := heeded & self.relayed[sensors] & (count == indices.readings))
+            self.relayed[sensors[reclaimed]] = False
+            self.reclaimed += sensors[reclaimed].tolist()
+        fuller &= heeded
         if any(marks := [report.simulated for report in reports]):
             self.made_up[gateways] |= marks & np.logical_or.reduceat(fuller, np.cumsum(sizes) - sizes)
 
@@ -211,7 +246,7 @@ class Received:
             if len(part) or self.sd.any() or self.leq_sd.any():
                 sd = np.zeros(len(sensors), np.float32)
                 sd[part] = self._merge_errors(reports, sizes, sensors, fuller, part, gain)
-                self._note_parts(reports, sensors, (count, received, sd), calibration)
+                self._note_parts(reports, sensors, heeded, (count, received, sd), calibration)
         self.count[taken], self.mean[taken] = count[kept], mean[kept]
         self.extra[taken], self.suspect[taken] = (received - count)[kept], False
         self.leq[sensors[with_leq[kept_leq]]] = leq[kept_leq]
@@ -223,6 +258,7 @@ class Received:
         self,
         reports: Sequence[Report],
         sensors: Ints,
+        heeded: Bools,
         figures: tuple[Ints, Ints, Floats],
         calibration: GainsAndOffsets | None,
     ) -> None:
@@ -234,6 +270,7 @@ class Received:
         parts = np.frombuffer(
             b"".join([report.parts for report in reports]), part_type(self.indices.readings)
         )
+        at, parts = at[heeded[at]], parts[heeded[at]]
         gain, offset = (each[sensors[at]] for each in calibration) if calibration else (1, 0)
         flagged, _ = _marks(reports, [place for place, each in enumerate(reports) if each.suspects], sizes)
         self.parts.append(

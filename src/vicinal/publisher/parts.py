@@ -20,6 +20,8 @@ def add_up(received: Received, before: Parts | None) -> tuple[Parts | None, list
 
     Returns the parts to keep, and the sensors that have a period whose readings cannot be added.
     """
+    if before and received.reclaimed:
+        before = _take(before, np.flatnonzero(~np.isin(before.sensor, received.reclaimed)))
     if not (given := [*filter(None, [before]), *received.parts]):
         return None, []
     parts = _concatenated(given)

@@ -115,14 +115,16 @@ class Publisher:
         halo: list[bytes],
         *,
         overloaded: bool = False,
+        relayed: Sequence[bytes] = (),
     ) -> tuple[bytes, bytes]:
         """The window's first block if `previous` is None, else its revision: summary and detail.
 
-        With `overloaded` the estimator is not asked, and silent sensors are unknown.
+        With `overloaded` the estimator is not asked, and silent sensors are unknown. See `Received.add` for
+        the `relayed` reports.
         """
         if previous is None:
-            return codec.encode(self.first(window, reports, halo, overloaded=overloaded))
-        return codec.encode(self.revise(codec.decode(*previous), reports))
+            return codec.encode(self.first(window, reports, halo, overloaded=overloaded, relayed=relayed))
+        return codec.encode(self.revise(codec.decode(*previous), reports, relayed))
 
     def absorb(self, window: int, summary: bytes, detail: bytes, halo: list[bytes], serial: int = 1) -> bool:
         """Learns from each committed block, in any order. Returns whether that is still to be `estimated`."""
@@ -153,9 +155,15 @@ class Publisher:
         return self.configuration.level >= late_estimates.LEVEL and late_estimates.is_unestimated(block)
 
     def first(
-        self, window: int, reports: list[bytes], halo: list[bytes], *, overloaded: bool = False
+        self,
+        window: int,
+        reports: list[bytes],
+        halo: list[bytes],
+        *,
+        overloaded: bool = False,
+        relayed: Sequence[bytes] = (),
     ) -> Block:
-        block = self._unjudged(window, reports, halo, overloaded)
+        block = self._unjudged(window, reports, halo, overloaded, relayed)
         with self._guard("alerts", window):
             trial, level = self.configuration.settings.simulated, self.configuration.level
             state = self.alerts.decide(block.summary, trial, self._draft, overloaded, level)
@@ -170,11 +178,16 @@ class Publisher:
     def _draft(self, window: int, reports: list[bytes]) -> Summary:
         return self._unjudged(window, reports, [], overloaded=True).summary
 
-    def _unjudged(self, window: int, reports: list[bytes], halo: list[bytes], overloaded: bool) -> Block:
+    def _unjudged(
+        self,
+        window: int,
+        reports: list[bytes],
+        halo: list[bytes],
+        overloaded: bool,
+        relayed: Sequence[bytes] = (),
+    ) -> Block:
         received, calibration = Received.nothing(self._indices), self.configuration.calibration(window)
-        self.skipped_reports += received.add(
-            window, corrected(reports, self.configuration, window), calibration
-        )
+        self._add(received, window, reports, relayed)
         parts = self._added_up(received, None)
         outside = received.outside()
         received.add(window, corrected(halo, self.configuration, window), calibration, halo=True)
@@ -222,7 +235,7 @@ class Publisher:
             len(places) * len(self.layout.place_channels), reason, limits_of(self.layout.kinds)
         )
 
-    def revise(self, block: Block, reports: list[bytes]) -> Block:
+    def revise(self, block: Block, reports: list[bytes], relayed: Sequence[bytes] = ()) -> Block:
         """Adds late reports to a block, without the estimator.
 
         Only rows that gain readings, or whose `suspect` is overturned, get a new version.
@@ -230,11 +243,12 @@ class Publisher:
         window, whole = block.summary.window, block.summary
         block = replace(block, summary=measured(whole, self.layout))
         received = Received.in_block(self._indices, block)
-        held = received.rank()
-        late = corrected(reports, self.configuration, window)
-        self.skipped_reports += received.add(window, late, self.configuration.calibration(window))
+        held, figures = received.rank(), received.figures()
+        self._add(received, window, reports, relayed)
         block = replace(block, parts=self._added_up(received, block.parts))
-        fresh = received.rank() > held
+        fresh = received.rank() != held
+        if received.reclaimed:
+            fresh[received.reclaimed] |= (received.figures() != figures).any(axis=0)[received.reclaimed]
         standing = self._screened(window, received, fresh, block.standing, block.steps)
         new = with_means(
             revised_block(block, received, standing, fresh), received.with_means, self.configuration
@@ -342,6 +356,12 @@ class Publisher:
             for name, column in vars(Memory.load(self.layout, saved.screen)).items():
                 getattr(memory, name)[unheard] = column[unheard]
             self.estimator.add(saved.estimator)
+
+    def _add(self, received: Received, window: int, own: list[bytes], relayed: Sequence[bytes]) -> None:
+        calibration = self.configuration.calibration(window)
+        self.skipped_reports += received.add(window, corrected(own, self.configuration, window), calibration)
+        if relayed:
+            received.add(window, corrected(relayed, self.configuration, window), calibration, relayed=True)
 
     def _added_up(self, received: Received, before: Parts | None) -> Parts | None:
         if self.configuration.level < PARTS_LEVEL:

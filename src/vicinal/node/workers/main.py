@@ -103,9 +103,11 @@ class CellState:
                         publisher.outages.published = max(publisher.outages.published, window)
                     if overloaded:
                         self._keep_suspects(publisher)
-                reports = self._remapper.reports(reports, publisher.configuration)
+                reports, relayed = self._remapper.reports(reports, publisher.configuration)
                 halo, _ = in_range(halo, publisher.layout)
-                built = publisher.build(window, previous, reports, halo, overloaded=overloaded)
+                built = publisher.build(
+                    window, previous, reports, halo, overloaded=overloaded, relayed=relayed
+                )
                 self._remapper.note_unjoined(publisher.unjoined, window)
                 publisher.unjoined.clear()
                 return jobs.Built(*built)

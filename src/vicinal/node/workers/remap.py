@@ -70,14 +70,20 @@ class Remapper:
             log.warning("%s (sensors: %d)", text, len(sensors))
             self._loss = time.monotonic() + DROPPED_S, text
 
-    def reports(self, bodies: list[bytes], configuration: CellConfiguration) -> list[bytes]:
-        """Rewrites reports for this configuration's rosters.
+    def reports(
+        self, bodies: list[bytes], configuration: CellConfiguration
+    ) -> tuple[list[bytes], list[bytes]]:
+        """Rewrites reports for this configuration's rosters: gateways' own, and what others relayed for them.
 
         It raises `Unavailable` for an unknown roster, so that the report stays stored and unused.
         """
-        listed = ReportList(configuration.layout)
-        for report in map(decode_report, listed.add(bodies)):
-            listed.add(self._rewritten(report, self._roster_of(report), configuration))
+        own, relayed = ReportList(configuration.layout), ReportList(configuration.layout)
+        for report in map(decode_report, own.add(bodies)):
+            for gateway, body in self._rewritten(report, self._roster_of(report), configuration).items():
+                (own if gateway == report.gateway or configuration.level < 3 else relayed).add([body])
+        return self._checked(own, configuration), self._checked(relayed, configuration) if relayed else []
+
+    def _checked(self, listed: ReportList, configuration: CellConfiguration) -> list[bytes]:
         if configuration.level >= 3 and configuration.layout.city.traits.any():
             self._drop_false_means(listed)
         checked, dropped = in_range(listed, configuration.layout)
@@ -97,7 +103,9 @@ class Remapper:
             return roster
         raise Unavailable(f"this node lacks the sensor list that gateway {report.gateway!r} reported under")
 
-    def _rewritten(self, report: Report, made_for: Roster, configuration: CellConfiguration) -> list[bytes]:
+    def _rewritten(
+        self, report: Report, made_for: Roster, configuration: CellConfiguration
+    ) -> dict[str, bytes]:
         """A report for each of the layout's gateways that has any of its sensors."""
         layout, city = configuration.layout, configuration.layout.city
         keys = list(zip(made_for.sensors, made_for.kinds, strict=True))
@@ -122,7 +130,8 @@ class Remapper:
         if report.gateway in city.gateway_index:
             gateways.add(city.gateway_index[report.gateway])
         kinds, readings = self._site.shared.kinds, layout.timing.readings
-        return [translated(report, made_for, city.roster(at), readings, kinds) for at in sorted(gateways)]
+        rosters = map(city.roster, sorted(gateways))
+        return {each.gateway: translated(report, made_for, each, readings, kinds) for each in rosters}
 
 
 def in_range(bodies: list[bytes], layout: Layout) -> tuple[list[bytes], dict[str, int]]:

@@ -1,0 +1,95 @@
+"""A gateway that no longer has a sensor speaks for it only where its present gateway cannot."""
+
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+
+from tests.admin.editing import decide
+from tests.gateway.test_parsers import ROSTER
+from tests.publisher.test_parts import VALUES, WINDOW, reports_of
+from vicinal.core.city import City
+from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.core.report import FORMAT, decode_report
+from vicinal.core.timing import Timing
+from vicinal.core.traits import ReadingType, Traits
+from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.node.workers.remap import Remapper
+from vicinal.publisher.publisher import Publisher
+from vicinal.results import codec
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.rosters import Rosters
+
+FORMER = msgspec.structs.replace(ROSTER, gateway="former")
+ORDERS = {
+    "own first": lambda own, former: [own, former],
+    "own last": lambda own, former: [former, own],
+    "together": lambda own, former: [former + own],
+    "around": lambda own, former: [former, own, former],
+}
+
+
+def built(folder, batches, traits=0, window=WINDOW):
+    """The block of a window after all the sensors have moved from `FORMER`."""
+    columns = [np.array(each) for each in (ROSTER.kinds, ROSTER.lat, ROSTER.lon)]
+    before, after = (
+        replace(
+            City.from_columns(ROSTER.sensors, [each.gateway] * 6, ["d"] * 6, *columns),
+            traits=np.full(6, traits, np.uint32),
+        )
+        for each in (FORMER, ROSTER)
+    )
+    decide(site := create_site(folder / "site", before), WINDOW - 600, after)
+    configuration = site.of_cell(cell := site.newest.cells[0].id, site.newest.name)
+    remapper, publisher = Remapper(site, Rosters(site), cell), Publisher(configuration.layout, [])
+    publisher.configuration, encoded = configuration, None
+    for batch in batches:
+        own, relayed = remapper.reports(batch, configuration)
+        encoded = publisher.build(window, encoded, own, [], relayed=relayed)
+    assert not any(publisher.errors.values())
+    return codec.decode(*encoded)
+
+
+def inflated(body, extra=5000):
+    counts = np.full(6, extra, "<u4").tobytes()
+    return msgspec.msgpack.encode(msgspec.structs.replace(decode_report(body), format=FORMAT, extra=counts))
+
+
+def steady(roster, value, window=WINDOW, periods_s=None):
+    readings = np.full((6, 10), value, np.float32)
+    return Aggregator(roster, Timing(), DEFAULT_KINDS).close(window, readings, False, periods_s)
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("claim", ["equal", "fuller", "fullest", "parts"])
+def test_a_former_gateway_cannot_overrule_a_full_report(tmp_path, order, claim):
+    former = [inflated(steady(FORMER, 60), {"equal": 0, "fullest": 2**32 - 1}.get(claim, 5000))]
+    if claim == "parts":
+        halves = (reports_of(tmp_path / str(at), range(at, at + 5), roster=FORMER) for at in (0, 5))
+        former = [inflated(body) for [body] in halves]
+    rows = built(tmp_path, ORDERS[order]([steady(ROSTER, 20)], former)).sensors
+    assert rows.mean == pytest.approx([20] * 8) and not rows.sd.any()
+    assert set(rows.version) == {1 if order in ("own first", "together") else 2}
+
+
+@pytest.mark.parametrize("order", ORDERS)
+def test_nor_a_mean_of_a_longer_period(tmp_path, order):
+    own, former = (steady(*each, WINDOW - 1, np.full(6, 600)) for each in ((ROSTER, 20), (FORMER, 60)))
+    traits = Traits(600, ReadingType.MEAN_END).packed()
+    block = built(tmp_path, ORDERS[order]([own], [inflated(former)]), traits, WINDOW - 1)
+    assert block.means.mean == pytest.approx([20] * 8)
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize(("until", "since"), [(4, 4), (10, 4), (10, 10)])
+def test_what_only_the_former_gateway_heard_still_counts(tmp_path, order, until, since):
+    former = reports_of(tmp_path / "a", range(2), range(2, until), roster=FORMER)
+    own = reports_of(tmp_path / "b", range(since, 10))
+    rows = built(tmp_path, ORDERS[order](own, former)).sensors
+    assert rows.mean[:6] == pytest.approx(VALUES.mean(axis=1), rel=1e-5) and not rows.sd.any()
+
+
+def test_the_same_readings_through_both_gateways_make_one_version(tmp_path):
+    block = built(tmp_path, [[steady(FORMER, 20)], [steady(ROSTER, 20)], [inflated(steady(FORMER, 60))]])
+    assert set(block.sensors.version) == {1}
