@@ -1,6 +1,7 @@
 """A plain `apply` after a power cut that left an edit on one registrar's disk."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
@@ -34,6 +35,22 @@ async def interrupt_an_edit(site):
     return name
 
 
+def kill(site, name):
+    async def dead(_):
+        raise Unavailable("dead")
+
+    site.away.add(name)
+    site.nodes[name].handle = dead
+    return site.nodes[name]
+
+
+def restart_another(site):
+    """A registrar that runs may then have forgotten a vote, and has not heard the absent one since."""
+    name = min(set(site.site.registrars) - site.away)
+    other = site.nodes[name].chain.protocol
+    other._heard, other._forgot_nothing = site.nodes.keys() - site.away, False
+
+
 def test_it_waits_for_the_nodes_to_finish_the_edit_and_fetches_it(run, monkeypatch):  # noqa: F811
     monkeypatch.setattr(protocol, "PATIENCE_S", 0.1)
 
@@ -62,23 +79,37 @@ def test_it_fails_if_they_do_not(run, monkeypatch):  # noqa: F811
 
 
 @pytest.mark.parametrize("evidence", ["promises", "note"])
-def test_it_fails_while_the_registrar_that_may_hold_the_edit_is_away(run, evidence):  # noqa: F811
+@pytest.mark.parametrize("restarted", [False, True])
+def test_an_edit_that_an_absent_registrar_may_hold_is_called_off_unless_another_has_restarted(
+    run,  # noqa: F811
+    evidence,
+    restarted,
+):
     async def story(site):
-        site.away.add(holder := await interrupt_an_edit(site))
+        returned = kill(site, holder := await interrupt_an_edit(site)).chain.protocol
         if evidence == "promises":
             (site.site.path / paths.UNCONFIRMED).unlink()
         for name in site.nodes.keys() - site.away if evidence == "note" else ():
             other = site.nodes[name].chain.protocol
             other.state = type(other.state)(other.state.attempt)
-        with pytest.raises(Unavailable, match=f"{holder} may hold a change"):
-            await apply._apply(site, Request(), print)
+        if restarted:
+            restart_another(site)
+            with pytest.raises(Unavailable, match=f"{holder} may hold a change"):
+                await apply._apply(site, Request(), print)
+            return
+        await apply._apply(site, Request(), print)
+        assert not (site.site.path / paths.UNCONFIRMED).exists()
+        with suppress(Unavailable):
+            await returned.propose(returned.state.attempt, None, b"")
+        assert {node.chain.newest_configuration() for node in site.nodes.values()} == {1}
 
     run(story)
 
 
 def test_a_change_that_is_refused_meanwhile_does_not_say_that_the_plan_is_unchanged(run):  # noqa: F811
     async def story(site):
-        site.away.add(holder := await interrupt_an_edit(site))
+        kill(site, holder := await interrupt_an_edit(site))
+        restart_another(site)
         with pytest.raises(Unavailable, match=f"{holder} may hold a change"):
             await site.add_sensor_to(site.first)
 

@@ -20,6 +20,8 @@ from vicinal.site.site import Site
 class _Unconfirmed(msgspec.Struct, frozen=True):
     number: int
     quorums: list[Quorum]
+    earlier: int | None = None
+    """A change that was made before it and is unconfirmed too, or 0. Earlier releases do not say."""
 
 
 def describe(quorum: Quorum) -> str:
@@ -46,7 +48,18 @@ def expect(site_path: Path, number: int, quorums: Sequence[Quorum]) -> None:
     """Call it before configuration `number` is proposed."""
     earlier = _read(site_path)
     owed = dict.fromkeys([*quorums, *(earlier.quorums if earlier else ())])
-    write_atomic(site_path / paths.UNCONFIRMED, msgspec.json.encode(_Unconfirmed(number, list(owed))))
+    made = 0 if earlier is None else earlier.number if earlier.number < number else earlier.earlier
+    _write(site_path, _Unconfirmed(number, list(owed), made))
+
+
+def withdraw(site: Site) -> None:
+    """Call it once the change that was offered can no longer be made."""
+    owed = _read(site.path)
+    if owed and owed.number > site.newest.number and owed.earlier is not None:
+        if owed.earlier:
+            _write(site.path, _Unconfirmed(owed.earlier, owed.quorums))
+        else:
+            forget(site.path)
 
 
 def is_offered(site: Site) -> bool:
@@ -87,6 +100,10 @@ def _first_unmet(quorums: Sequence[Quorum], nodes: Collection[str]) -> Quorum | 
 
 def _absent(quorum: Quorum, nodes: Collection[str]) -> str:
     return " or ".join(sorted(set(quorum.nodes).difference(nodes)))
+
+
+def _write(site_path: Path, owed: _Unconfirmed) -> None:
+    write_atomic(site_path / paths.UNCONFIRMED, msgspec.json.encode(owed))
 
 
 def _read(site_path: Path) -> _Unconfirmed | None:

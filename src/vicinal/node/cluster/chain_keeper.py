@@ -69,9 +69,12 @@ class ChainKeeper:
         self._touched = max(self._touched, window)
 
     async def propose(self, attempt: Attempt, packed: bytes) -> None:
+        """With nothing `packed`, it ends the attempt, with no change unless one may have been chosen."""
+        if not packed:
+            return await self.protocol.propose(attempt, None, b"")
         header = await self._checked(packed, attempt[0])
         fence = None if header.edit else header.first_window
-        await self.protocol.propose(attempt, fence, packed, partial(self._check_date, header))
+        return await self.protocol.propose(attempt, fence, packed, partial(self._check_date, header))
 
     async def handle(self, request: Request) -> object:
         if isinstance(request, Poll) and request.choice:
