@@ -6,7 +6,12 @@
 - **Cause:** `Ingest._postpones` tells gateways to keep their backlog while live windows are short of time, but
   `Backfill._due` fills gaps 6 s after the stall, whatever was turned away. On the virtual clock, the first blocks of
   windows that are over 20 s old are whole if nothing is postponed.
-- **Fix:** **Open.**
+  The cell was not short of time at all. A window that had waited for gateways after the stall had no time left for its last
+  search, and so counted as cut short by overload, which rationed the backlog for 21 s.
+- **Fix:** That search gets its half second. A missed window that lacks a report also waits while backlogs keep coming, up to 12 s after
+  the stall (`scheduling/redelivery.py`). With four seeds, no first block lacks a report, and the last comes after 23 to 26 s.
+- **Cost:** If a gateway is dead and others' backlogs are long, missed windows are filled in up to 6 s later. What has not come
+  by then is still estimated first, so that they are there within 30 s.
 - **Attempts that failed:** Each ran in the test's story with three seeds: 30 gateways, and 140 missed windows of 2 s.
   Unchanged, 33 to 68 first blocks lack a report, and the last comes 27 to 28 s after the stall.
   - Gaps that lack reports wait until the gateways that this replica turned away are due back. Still 0 to 15 lack one,
@@ -18,4 +23,4 @@
     postponing is there to prevent. Reading reports takes no time on the virtual clock, and the cost to the deadline
     was not measured on real nodes, so this was not kept.
 - **Test:** `test_a_backlog_that_is_offered_after_a_long_stall_is_in_the_first_blocks` in
-  `tests/replication/test_stalls.py`, an expected failure
+  `tests/replication/test_stalls.py`

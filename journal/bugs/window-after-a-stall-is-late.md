@@ -9,7 +9,11 @@
 - **Attempts that failed:** Ending it then in any case. In four of six simulated stalls, most live gateways were
   estimated in some window.
 - **What is left:** If the gateways are still coming at the deadline, their readings go first, since alerts are decided
-  on first versions. A window whose 15 s are over when the replicas hear each other is filled in like any missed one,
-  which took 22 s from its close in the simulation.
+  on first versions.
+- **Second fix:** A window whose 15 s were over when the replicas heard each other waited 6 s more, like any missed one. A missed window
+  is now filled in as soon as it has the report of every gateway that is alive: after 1.3 to 2.9 s in the simulation.
+- **Why the 15 s cannot be kept:** In the expected failure, the replicas first hear each other 16.2 s after the close, and no block can be
+  chosen without a majority. Even if they heard each other at once, 2.1 s would be left, and a live gateway may take 3.5 s to try again.
+  Until then it looks like a dead one, so a block is either late or lacks it. The promise needs a running majority, and allows that wait.
 - **Test:** `tests/replication/test_stalls.py::test_a_window_keeps_its_deadline_after_a_stall_in_which_a_gateway_died`,
-  of which the longest stall is an expected failure.
+  of which the longest stall is an expected failure, and `::test_a_window_whose_time_ran_out_in_a_stall_waits_only_for_gateways_that_are_alive`.

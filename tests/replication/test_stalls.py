@@ -11,6 +11,7 @@ from verification.simulation.world import NAMES, TIMING, Host, true_s
 from vicinal.aio import monotonic_s
 from vicinal.replication.messages import AskValues
 from vicinal.replication.recovery import anti_entropy
+from vicinal.replication.scheduling.gathering import RECONNECT_S
 from vicinal.replication.scheduling.pace import MEMORY_S
 
 
@@ -143,12 +144,29 @@ def test_the_windows_of_a_stall_are_built_in_order(monkeypatch):
     play(story)
 
 
-POSTPONED = pytest.mark.xfail(
-    strict=True, reason="gaps are filled while gateways are told to keep their backlog"
-)
+@pytest.mark.parametrize("dead", [set(), {"g0"}])
+@pytest.mark.parametrize("stall_s", [13, 14, 17, 20])
+def test_a_window_whose_time_ran_out_in_a_stall_waits_only_for_gateways_that_are_alive(stall_s, dead):
+    async def story(world, *hosts):
+        fleet = Fleet(world, 12)
+        await asyncio.sleep(30)
+        await asyncio.sleep(TIMING.close_s(TIMING.window_at(true_s())) - true_s() + 1.9)
+        window, fleet.silent = TIMING.window_at(true_s()), dead
+        for host in hosts:
+            host.frozen_until_s = monotonic_s() + stall_s
+        links = [(one, other) for one in NAMES for other in NAMES]
+        world.cut.update(links)
+        await asyncio.sleep(stall_s)
+        world.cut.subtract(links)
+        await asyncio.sleep(20)
+        wait_s, reports = fleet.first[window]
+        returned_s = true_s() - hosts[0].replica.gatherer.taking_s() - TIMING.close_s(window)
+        assert wait_s - returned_s < RECONNECT_S + 1 and reports == 12 - len(dead)
+
+    play(story)
 
 
-@pytest.mark.parametrize("postponed", [False, pytest.param(True, marks=POSTPONED)])
+@pytest.mark.parametrize("postponed", [False, True])
 def test_a_backlog_that_is_offered_after_a_long_stall_is_in_the_first_blocks(monkeypatch, postponed):
     async def story(world, *hosts):
         fleet = Fleet(world, 30)

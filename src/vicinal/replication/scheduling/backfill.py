@@ -44,8 +44,6 @@ REST_S = 0.1
 BUSY_S = FAILOVER_DELAY_S + 2 * SHIFT_S
 LANES = 4
 """Revisions in progress at once, so that one is built while others are voted on."""
-REDELIVERY_S = 6.0
-"""After a break, a missed window waits this long for the gateways to send their backlog."""
 GAP_SCAN_S = 3.0
 GAPS_MAX = 500
 CONSIDERED_MAX = 1000
@@ -197,7 +195,7 @@ class Backfill:
         self._failed = {
             window: at_s for window, at_s in self._failed.items() if now_s - at_s < FAILOVER_DELAY_S
         }
-        redelivered = self._gatherer.taking_s() > REDELIVERY_S
+        redelivered = self._gatherer.redelivered(self._gaps, end - 1)
         fresh, waiting = end - FRESH_S // self._config.timing.window_s, self._state.waiting
         longest = islice((window for window in waiting if window in open_), CONSIDERED_MAX)
         considered = chain(longest, range(min(fresh, end - 2), end), self._gaps)
@@ -209,7 +207,7 @@ class Backfill:
             and now_s - since_s >= patience_s(window)
             and window not in self._scheduler.live
             and window not in self._failed
-            and (redelivered or window not in self._gaps)
+            and (window in redelivered or window not in self._gaps)
         ]
         return sorted(due, key=lambda w: (w < end - 2, w < fresh, w not in waiting, since[w], w))
 

@@ -20,6 +20,7 @@ from vicinal.replication.interfaces import Intake, ReplicaConfig
 from vicinal.replication.messages import AskMissing, Found, Share
 from vicinal.replication.peers import Peers
 from vicinal.replication.permissions import VOTE, ReplicaPermissions
+from vicinal.replication.scheduling.redelivery import REDELIVERY_S_MAX, Redelivery
 from vicinal.replication.scheduling.watermark import LIVE_S, Arrivals, stands_out
 from vicinal.replication.store import StoredReport, by_window
 
@@ -53,6 +54,8 @@ For a live window that was cut short, the second is enough.
 """
 PRESSED_S = BEHIND_S + LIVE_S
 """After the close of a window that was cut short. Until then, live windows are short of time."""
+SEARCH_S = 0.5
+"""For the last search for reports. A node that cannot finish it in this is behind."""
 POLL_S, RECHECK_S = 0.05, 0.2
 
 
@@ -95,6 +98,7 @@ class Gatherer:
         self.backlog_taken = 0
         """How many reports of older windows the cell has taken since the last close."""
         self.arrivals = Arrivals(config.timing)
+        self._redelivery = Redelivery()
 
     def hear(self, share: Share, fetched: bool = False) -> bool:
         """Takes note of reports as they arrive. Returns whether any is recent."""
@@ -105,6 +109,8 @@ class Gatherer:
         named = by_window(share.reports, zip(map(intern, share.gateways), share.reports, strict=True))
         recent = {window: dict(each) for window, each in named.items() if window >= first}
         self.backlog_taken += len(share.reports) - sum(map(len, recent.values()))
+        for window, each in named.items() if self.taking_s() <= REDELIVERY_S_MAX else ():
+            self._redelivery.note(window, [name for name, _ in each], live=window in recent)
         if not recent:
             self.arrivals.note_return(set(share.gateways))
         for window, reports in recent.items():
@@ -186,6 +192,16 @@ class Gatherer:
         expected = len(self.arrivals.expected & self._intake.gateways(window)[0])
         return expected - reports > max(LACKING_SHARE * expected * (not live), LACKING_MIN)
 
+    def redelivered(self, missed: Collection[int], present: int) -> Collection[int]:
+        """Those of these missed windows that need wait no longer for the gateways' backlog."""
+        if (taking_s := self.taking_s()) > REDELIVERY_S_MAX or not missed:
+            return missed
+        awaited = (self.arrivals.alive() | self._redelivery.back) & self._intake.gateways(present)[0]
+        waiting, is_over = self._state.waiting, self._redelivery.is_over
+        return {
+            w for w in missed if is_over(w, len(waiting[w].ids) if w in waiting else 0, awaited, taking_s)
+        }
+
     def pressed(self) -> bool:
         """Whether live windows are short of time, so that late work should keep to its share."""
         return self._intake.crowded() or self._was_late()
@@ -220,7 +236,7 @@ class Gatherer:
             age_s, due_s = self.age_s(window), self._due_s(window)
             if age_s - min(self.taking_s(), RECONNECT_S + 1) > LIVE_S:
                 raise Unavailable("its time ran out in a break, so it waits for the gateways' backlog")
-            limit_s = min(max(BEHIND_S, due_s + 0.5), self._limit_s(window))
+            limit_s = min(max(BEHIND_S, due_s + SEARCH_S), self._limit_s(window))
             if missing > LACKING_MIN or window == self._caught_up:
                 limit_s = self._with_catching_up_s(window, limit_s)
             if (left_s := limit_s - age_s) <= 0:
@@ -248,7 +264,7 @@ class Gatherer:
     def _limit_s(self, window: int) -> float:
         """The age at which time runs out. If a break took nearly all of it, gateways may still reconnect."""
         if (reconnected_s := self.age_s(window) - self.taking_s() + RECONNECT_S) > RECONNECT_UNTIL_S:
-            return min(reconnected_s, LIVE_S + RECONNECT_S)
+            return min(reconnected_s + SEARCH_S * (not self.pressed()), LIVE_S + RECONNECT_S + SEARCH_S)
         return PRESSED_UNTIL_S if self.pressed() else RECONNECT_UNTIL_S
 
     def _lull_s(self, window: int) -> float:

@@ -113,6 +113,10 @@ class Arrivals:
     def missing(self, window: int) -> Set[str]:
         return self._missing.get(window, frozenset())
 
+    def alive(self) -> Set[str]:
+        """The expected gateways, but for those that were last found to be silent."""
+        return self.expected - self.missing(max(self.concluded, default=-1))
+
     def lull_s(self, window: int) -> float:
         """When, after the close, the window's reports are usually all in, and have stopped coming."""
         usual_s = median_low([each[-1] for each in self._slowest_s] or [self.grace_s])
