@@ -128,7 +128,6 @@ def test_gateways_are_waited_for_when_the_path_to_one_healthy_replica_turns_slow
     play(story)
 
 
-@pytest.mark.xfail(strict=True, reason="two hedges take longer than the shortest grace")
 @pytest.mark.parametrize("name", ["g0", "g16", "g29"])
 def test_a_gateway_that_reaches_only_its_third_replica_is_in_the_first_block(name):
     """It hedges twice, and then has to shake hands."""

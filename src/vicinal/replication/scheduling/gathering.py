@@ -277,7 +277,10 @@ class Gatherer:
         """The age from which the missing gateways may be called silent."""
         missing, heard = self.arrivals.missing(window), self._peers.heard().values()
         paths = self._via.get(window - 1, {})
-        failing_over = any(not missing.isdisjoint(paths[name]) for name in paths.keys() - self._healthy())
+        healthy = self._healthy()
+        failing_over = any(not missing.isdisjoint(paths[name]) for name in paths.keys() - healthy)
+        # No replica can see that a gateway is cut off from two of them, and has yet to try the third.
+        failing_over |= len(healthy) > 2 and self.arrivals.lacks_few(window)
         due_s = max(self.arrivals.due_s(window, failing_over), self._moving_until_s(window))
         if any(peer.slow for peer in heard) or self._settling(window):
             due_s = max(due_s, SLOW_PEER_S)

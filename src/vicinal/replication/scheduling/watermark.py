@@ -17,6 +17,7 @@ GRACE_S_FIRST = 2.0
 GRACE_S_MAX = 5.0
 FAILOVER_S = 0.35
 """Added for a gateway whose replica has gone quiet, so that it can try another."""
+FEW_SHARE, FEW_MIN = 0.03, 2
 LULL_S = 0.1
 """Past the grace, keep waiting while expected reports are still coming in this quickly."""
 MEMORY_WINDOWS = 30
@@ -112,6 +113,10 @@ class Arrivals:
 
     def missing(self, window: int) -> Set[str]:
         return self._missing.get(window, frozenset())
+
+    def lacks_few(self, window: int) -> bool:
+        """Whether fewer are missing than in an outage, so that their own links may be to blame."""
+        return len(self.missing(window)) <= max(FEW_SHARE * len(self.expected), FEW_MIN)
 
     def alive(self) -> Set[str]:
         """The expected gateways, but for those that were last found to be silent."""
