@@ -18,3 +18,4 @@
 - **Script:** `fast-boot-clocks-publish-the-future-unconfirmed.py`
 - **Since:** The ten minutes are gone: publishing resumes with `vicinal time accept`, under [the new
   rule](../running-nodes-keep-their-time.md). The other two expected failures remain.
+- **Why the rest cannot be fixed:** See [the argument](../checks/clocks-that-look-alike.md).

@@ -11,3 +11,4 @@
 - **Test:** `tests/gateway/test_proof.py::test_a_drift_of_the_nodes_moves_and_strands_no_reading_once_they_are_set`.
 - **Expected failure:** `tests/gateway/test_proof.py::test_a_right_clock_keeps_sending_while_the_nodes_drift`.
 - **Script:** `nodes-drift-strands-right-gateways-readings.py`
+- **Why the rest cannot be fixed:** See [the argument](../checks/clocks-that-look-alike.md).

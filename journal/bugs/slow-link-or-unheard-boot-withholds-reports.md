@@ -13,3 +13,4 @@
   failures, and
   `tests/gateway/test_proof.py::test_the_operator_can_vouch_for_a_clock_that_the_nodes_answer_too_slowly_to_judge`.
 - **Closed:** In part. An unheard boot's own-clock stamps are sent by themselves, and `vicinal release` refuses a period that was measured wrong. A link that is always slow still needs the operator. See [A gateway guesses no time](../gateway-guesses-no-time.md), which also lists the tests that replace those above.
+- **Why the rest cannot be fixed:** See [the argument](../checks/clocks-that-look-alike.md).

@@ -35,10 +35,10 @@ def play(story, seed=0):
         runner.run(main())
 
 
-async def tell_the_time(world, error_s=0.0):
+async def tell_the_time(world, error_s=0.0, jumped_s=0.0):
     while True:
         for host in world.hosts.values():
-            host.clock.hear_gateway("g", true_s() + error_s, monotonic_s())
+            host.clock.hear_gateway("g", true_s() + error_s, monotonic_s(), jumped_s=jumped_s)
         await asyncio.sleep(1)
 
 
@@ -90,10 +90,13 @@ def test_a_peer_and_gateways_that_are_behind_together_do_not_reopen_decided_wind
     play(story)
 
 
-@pytest.mark.xfail(strict=True, reason="it looks just as if both nodes' clocks were behind")
-def test_with_one_replica_down_gateways_that_are_ahead_do_not_hold_back_a_restart():
+BOOTED_AHEAD = pytest.mark.xfail(strict=True, reason="it looks just as if both nodes' clocks were behind")
+
+
+@pytest.mark.parametrize("jumped_s", [HOUR_S, pytest.param(0, marks=BOOTED_AHEAD)])
+def test_with_one_replica_down_gateways_that_are_ahead_do_not_hold_back_a_restart(jumped_s):
     async def story(world, restarted, _, down):
-        world.tasks.spawn(tell_the_time(world, HOUR_S))
+        world.tasks.spawn(tell_the_time(world, HOUR_S, jumped_s))
         down.crash()
         restarted.crash()
         restarted.boot()
@@ -119,7 +122,8 @@ def test_a_retraction_that_a_recut_brings_from_other_nodes_spares_the_cell():
     play(story)
 
 
-def test_a_peer_whose_machine_was_suspended_does_not_reopen_decided_windows():
+@pytest.mark.parametrize("jumped_s", [0, HOUR_S])
+def test_a_peer_whose_machine_was_suspended_does_not_reopen_decided_windows(jumped_s):
     """Its monotonic clock stood still too, so only the gateways can tell."""
 
     async def story(world, restarted, slept, down):
@@ -130,7 +134,7 @@ def test_a_peer_whose_machine_was_suspended_does_not_reopen_decided_windows():
         restarted.boot()
         booted = TIMING.window_at(true_s())
         await asyncio.sleep(10)
-        world.tasks.spawn(tell_the_time(world))
+        world.tasks.spawn(tell_the_time(world, jumped_s=jumped_s))
         await asyncio.sleep(10)
         assert restarted.replica.voting.first > booted
 

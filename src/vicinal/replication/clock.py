@@ -198,7 +198,7 @@ class AgreedClock:
     ) -> None:
         offset_s = sent_s - monotonic_s
         stayed = steady is None and self._gateways.stayed_steady(gateway, offset_s, monotonic_s, gained_s)
-        self._gateways.hear(gateway, offset_s, monotonic_s, steady or stayed)
+        self._gateways.hear(gateway, offset_s, monotonic_s, steady or stayed, jumped_s)
         if not self.witnessed and sent_s >= EARLIEST_S:
             self._unjumped.hear(gateway, offset_s - jumped_s, monotonic_s, False)
             self._decide(monotonic_s)
@@ -208,6 +208,11 @@ class AgreedClock:
     def gateways_offset_s(self, monotonic_s: float) -> float | None:
         """The median over the gateways heard lately."""
         return self._gateways.recent(monotonic_s).median_s
+
+    def gateways_leap_s(self, monotonic_s: float) -> float:
+        """How much of that median is owed to leaps ahead that the gateways saw their own clocks make."""
+        now, before = self._gateways.recent(monotonic_s), self._gateways.before_leaps(monotonic_s)
+        return max((now.median_s or 0.0) - (before.median_s or math.inf), 0.0)
 
     def gateways_agreed_s(self, monotonic_s: float) -> float | None:
         """The gateways' time, if enough agree to show that none has drifted: each would in its own way."""

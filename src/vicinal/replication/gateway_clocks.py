@@ -6,6 +6,8 @@ from bisect import bisect_left, bisect_right
 
 import numpy as np
 
+from vicinal.core.arrays import Bools
+
 AGREEMENT_S = 2.0
 """Two clocks this close agree."""
 GATEWAY_MEMORY_S = 30.0
@@ -44,14 +46,33 @@ class GatewayClocks:
         """Each gateway's place in the columns, which are sorted every second, and so are arrays."""
         self._heard_s, self._offsets_s, self._steady = array("d"), array("d"), array("b")
         """The last is `Batch.steady`."""
+        self._leaps_s: dict[int, float] = {}
+        """By place: how far a gateway has seen its proved clock be set forward."""
         self._recent = dict.fromkeys((False, True), (-math.inf, Offsets()))
 
-    def hear(self, gateway: str, offset_s: float, monotonic_s: float, steady: bool) -> None:
+    def hear(
+        self, gateway: str, offset_s: float, monotonic_s: float, steady: bool, jumped_s: float = 0.0
+    ) -> None:
         if monotonic_s + offset_s >= EARLIEST_S:
             if (at := self._places.setdefault(gateway, len(self._places))) == len(self._heard_s):
                 for column in self._heard_s, self._offsets_s, self._steady:
                     column.append(0)
             self._heard_s[at], self._offsets_s[at], self._steady[at] = monotonic_s, offset_s, steady
+            if jumped_s > 0:
+                self._leaps_s[at] = jumped_s
+            elif self._leaps_s:
+                self._leaps_s.pop(at, None)
+
+    def before_leaps(self, monotonic_s: float) -> Offsets:
+        """As `recent`, with each clock that has leapt ahead put back."""
+        if not self._leaps_s:
+            return self.recent(monotonic_s)
+        offsets_s = np.array(self._offsets_s)
+        offsets_s[list(self._leaps_s)] -= list(self._leaps_s.values())
+        return Offsets(np.sort(offsets_s[self._heard_lately(monotonic_s)]).tolist())
+
+    def _heard_lately(self, monotonic_s: float) -> Bools:
+        return np.array(self._heard_s) > monotonic_s - GATEWAY_MEMORY_S
 
     def stayed_steady(self, gateway: str, offset_s: float, monotonic_s: float, gained_s: int) -> bool:
         """For a gateway too old to say: whether it has not jumped since its last batch, and was steady then.
@@ -70,7 +91,7 @@ class GatewayClocks:
         """Worked out at most once a second, unless there are few."""
         worked_out_s, offsets = self._recent[only_steady]
         if len(self._places) < 32 or not (offsets or only_steady) or monotonic_s - worked_out_s > 1.0:
-            chosen = np.array(self._heard_s) > monotonic_s - GATEWAY_MEMORY_S
+            chosen = self._heard_lately(monotonic_s)
             if only_steady:
                 chosen &= np.array(self._steady, bool)
             offsets = Offsets(np.sort(np.array(self._offsets_s)[chosen]).tolist())

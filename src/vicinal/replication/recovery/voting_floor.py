@@ -77,11 +77,14 @@ class VotingFloor:
 
         A time that two nodes once agreed on stands in for the two clocks, of which one may now be ahead.
         The gateways must be heard too, since that time stands still while the peer's machine is suspended.
+        A leap that they know their clocks to have made counts only if a node's clock has that time too.
         """
         if self.caught_up or monotonic_s - self._booted_s < GATEWAY_WAIT_S:
             return
         offsets = [self._clock.wall_s() - monotonic_s, peer.wall_s - asked_s]
         if (gateways_s := self._clock.gateways_offset_s(monotonic_s)) is not None:
+            if gateways_s > max(offsets):
+                gateways_s = max(gateways_s - self._clock.gateways_leap_s(monotonic_s), *offsets)
             if peer.kept_s is not None and peer.kept_s - asked_s < max(offsets):
                 offsets = [peer.kept_s - asked_s]
             offsets.append(gateways_s)
