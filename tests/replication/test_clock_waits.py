@@ -39,14 +39,18 @@ def test_publishing_resumes_within_two_minutes_of_a_leaps_correction(at_a_boot):
     assert complaints == [None]
 
 
-def test_a_period_that_holds_the_start_of_a_leap_is_readable_whenever_its_windows_are():
+@pytest.mark.parametrize("at_a_boot", [False, unless("the sum's version would fall", True)])
+def test_a_period_that_holds_the_start_of_a_leap_is_readable_whenever_its_windows_are(at_a_boot):
     """Running nodes retract nothing. After the operator's retraction it waits, or its version would fall."""
 
     async def story(faults):
         host, first = faults.hosts[0], clocks.TIMING.window_at(true_s() - 50)
-        faults.world.set_clocks(90)
+        await faults.shutdown(5, 90) if at_a_boot else faults.world.set_clocks(90)
         await asyncio.sleep(400)
         faults.world.set_clocks(0)
+        if at_a_boot:
+            await asyncio.sleep(10)
+            await faults.world.accept()
         for _ in range(1200):
             await asyncio.sleep(0.1)
             held = [(window, each.serial) for window, each in host.platter.values.items() if window >= first]

@@ -1,16 +1,24 @@
 """A reassignment, with real cells in virtual time."""
 
 import asyncio
+from functools import partial
 
 import pytest
 
 from verification.simulation.changes import run as changes
 from vicinal.admin.request import Request
+from vicinal.core.levels import NEWEST
 
 
-@pytest.mark.parametrize("heir_lives_s", [10, 4, 0])
+BOOTS_AGAIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="at level 1 they boot again")
+
+
+@pytest.mark.parametrize(
+    ("level", "heir_lives_s"),
+    [(NEWEST, 10), (NEWEST, 4), (NEWEST, 0), (1, 10), pytest.param(1, 0, marks=BOOTS_AGAIN)],
+)
 def test_the_two_replicas_that_stay_are_trusted_with_their_history_if_the_heir_dies(
-    monkeypatch, heir_lives_s
+    monkeypatch, level, heir_lives_s
 ):
     trusted = []
 
@@ -28,6 +36,7 @@ def test_the_two_replicas_that_stay_are_trusted_with_their_history_if_the_heir_d
         trusted.extend(world.hosts[name].cells[cell.id].status().caught_up for name in staying)
 
     monkeypatch.setattr(changes, "_storm", story)
+    monkeypatch.setattr(changes, "create_site", partial(changes.create_site, level=level))
     verdict = changes.run(1)
     assert (verdict.violations, verdict.reassignments) == ((), 1)
     assert trusted == [True, True]
