@@ -1,14 +1,13 @@
 """A reassignment, with real cells in virtual time."""
 
 import asyncio
-from functools import partial
+from functools import cache, partial
 
 import pytest
 
 from verification.simulation.changes import run as changes
 from vicinal.admin.request import Request
 from vicinal.core.levels import NEWEST
-
 
 BOOTS_AGAIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="at level 1 they boot again")
 
@@ -36,6 +35,7 @@ def test_the_two_replicas_that_stay_are_trusted_with_their_history_if_the_heir_d
         trusted.extend(world.hosts[name].cells[cell.id].status().caught_up for name in staying)
 
     monkeypatch.setattr(changes, "_storm", story)
+    monkeypatch.setattr(changes, "_template", cache(changes._template.__wrapped__))
     monkeypatch.setattr(changes, "create_site", partial(changes.create_site, level=level))
     verdict = changes.run(1)
     assert (verdict.violations, verdict.reassignments) == ((), 1)
