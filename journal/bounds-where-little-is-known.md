@@ -25,6 +25,16 @@ Each set of seeds was fresh when it was run. The code was then changed for its m
 - `hotspots` 5300021 has 4 hot sensors and 8 hot places. It holds at 0.95 and 0.99, and is 0.3 points short at 0.98.
 - `stay` 5300019 holds 28% at 0.95. Its step of about 4 µg/m³ of ozone is too like the town's own moves to be found.
 
+Another 40 of each, from seed 6100000 at `bcb80127`, had six misses. At 0.95 and 0.99 they held:
+
+| Run | Held | Why |
+|---|---|---|
+| `stranger` 6100006 | 94%, 94% | No room for the usual error. That is mended, and it holds with 149 more from that seed |
+| `hotspots` 6100000 | 84%, 98% | 8 of 51 places are hot, but only 3 of 57 sensors, and less so |
+| `hotspots` 6100012 | 94%, 95% | Two hot sensors are taken to be broken. Heeding so few would let one fault hold up every place's all-clear |
+| `stay` 6100003 and 6100021 | 57%, 58%; 94%, 95% | A pollutant rises all around. The demo's smoke has the same inputs, and with room below it opened no alert |
+| `stay` 6100007 | 73%, 89% | A step of 0.85 °C is too like the weather |
+
 ## Beside 4dece0a
 
 These are the campaign's first 33 runs from seed 3500000, of up to 200 gateways, at `75ca4745`. Scores are geometric means over runs and kinds, at 0.95.

@@ -6,6 +6,7 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.estimates import Observations
+from vicinal.core.spread import KNOT_Z
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import History
 from vicinal.estimator.intervals import steps, strangers
@@ -57,7 +58,9 @@ class LastingErrors:
         if stayed.any():
             least = np.maximum(least, real(stayed * sound))
         if (unheard & sound).any():
-            least = np.maximum(least, strangers.reach(members, unheard & sound, estimate, read, published))
+            error = np.nan_to_num(real(np.array([KNOT_Z[:, None] * np.sqrt(field.variance)] * 2)))
+            room = strangers.reach(members, unheard & sound, estimate, error, read, published)
+            least = np.maximum(least, room)
         return replace(
             field, least=least if least.any() else None, likely_least=likely if likely.any() else None
         )

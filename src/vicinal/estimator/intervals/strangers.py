@@ -19,16 +19,19 @@ RELATIVE = 0.5
 SIDES = np.array([-1.0, 1.0])[:, None]
 
 
-def reach(members: Members, strangers: Bools, estimate: Floats, read: Floats, published: int) -> Floats:
+def reach(
+    members: Members, strangers: Bools, estimate: Floats, error: Floats, read: Floats, published: int
+) -> Floats:
     """(scopes, 2, KNOTS, targets), in real units: a target's room, and what its district has for it.
 
+    It comes on top of the estimate's usual `error`, which is (2, KNOTS, targets).
     `read` has each sensor's reading, suspect or not. The window has so many `published` estimates.
     """
     margin, count = members.margin, np.count_nonzero(strangers)
     seen = SIDES * (np.array([[np.fmin.reduce(read)], [np.fmax.reduce(read)]]) - estimate)
     sound = np.maximum(margin / 3, RELATIVE * estimate * (members.spec.transform == "root"))
-    room = SLACK * np.fmax(np.minimum(seen, margin), sound) * strangers
-    of_sensors = room[:, None] * (min(count, UNLIKE) > MISSES * published)
+    room = (SLACK * np.fmax(np.minimum(seen, margin), sound)[:, None] + error) * strangers
+    of_sensors = room * (min(count, UNLIKE) > MISSES * published)
     # A gateway's sensors may all be unlike in one way.
     alike = min(UNLIKE / (MISSES[0, 0] * max(count, 1)), 1)
     return np.array([of_sensors, alike * of_sensors])
