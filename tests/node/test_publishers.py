@@ -176,9 +176,12 @@ def test_the_model_outlasts_an_edit_but_a_moved_sensor_starts_afresh(node):
         assert row["reason"] != Reason.KNOWN or row["lo"] < air(window) < row["hi"]
 
 
-def test_an_overloaded_window_is_estimated_long_afterwards_though_its_gateway_is_back(node):
+@pytest.mark.parametrize(("edited", "windows"), [(False, 60), (True, 60), (True, 90)])
+def test_an_overloaded_window_is_estimated_long_afterwards_though_its_gateway_is_back(node, edited, windows):
     dead, hasty = node.site.newest.city.gateway_ids[4], START + 34
-    for window in range(START, START + 60):
+    if edited:
+        node.edit(START + 45, node.rows | {"new": next(iter(node.rows.values()))})
+    for window in range(START, START + windows):
         live = (lambda name: name != dead) if START + 20 <= window < START + 40 else None
         reports = node.reports(
             window, value=lambda _, at=window: (at - START) / 10 + node.random.normal(20, 0.1), only=live
@@ -188,6 +191,7 @@ def test_an_overloaded_window_is_estimated_long_afterwards_though_its_gateway_is
             pass
     sensor = node.thermometer(dead)
     assert node.row(hasty, sensor)["reason"] == Reason.OVERLOADED
+    assert node.publish(hasty, []).unestimated
     built = node.worker.handle(jobs.Estimate((node.blocks[hasty].summary, node.blocks[hasty].detail)))
     node.blocks[hasty] = Value(hasty, 2, b"", built.summary, built.detail)
     row = node.row(hasty, sensor)

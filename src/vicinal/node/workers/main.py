@@ -16,6 +16,7 @@ from vicinal.node.alerting.disk import LocalHistory
 from vicinal.node.messages import worker as jobs
 from vicinal.node.workers.publishers import Publishers
 from vicinal.node.workers.remap import Remapper, in_range
+from vicinal.publisher.late_estimates import is_unestimated
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.messages import Done
 from vicinal.results import codec
@@ -112,8 +113,8 @@ class CellState:
                 publisher.unjoined.clear()
                 return jobs.Built(*built)
             case jobs.Estimate(previous):
-                own = self._publishers.for_absorbing(codec.decode_configuration(previous[0]))
-                return jobs.Built(*(own.estimated(previous) if own else previous))
+                own = self._publishers.for_revision(codec.decode_configuration(previous[0]))
+                return jobs.Built(*self._publishers.with_model(own).estimated(previous))
             case jobs.Absorb(window, halo, review_s):
                 unestimated = self._absorb(window, halo, review_s)
                 return jobs.Health(
@@ -177,6 +178,8 @@ class CellState:
             if publisher := self._publishers.for_absorbing(codec.decode_configuration(value.summary)):
                 halo, _ = in_range(halo, publisher.layout)
                 unestimated = publisher.absorb(window, value.summary, value.detail, halo, value.serial)
+            else:
+                unestimated = is_unestimated(codec.decode(value.summary, value.detail))
             self._publishers.prepare(window + 1)
             self._publisher.review(review_s)
         return unestimated

@@ -37,6 +37,9 @@ class Publishers:
         self._move_on(due)
         publisher = self._under(due)
         publisher.outages.published = max(publisher.outages.published, self._current.outages.published)
+        return self.with_model(publisher)
+
+    def with_model(self, publisher: Publisher) -> Publisher:
         if publisher is self._earlier and not self._earlier_has_model:
             self._carry(self._current, publisher)
             self._earlier_has_model = True
