@@ -7,6 +7,8 @@
   So that reading was always in both.
 - **Fix:** The former session is read at once, and only its subscription waits. For each message that one session brings,
   every other that matches skips one equal message.
+- **First attempt:** It paired only messages that were known to be live, and its test failed when the former session was the
+  quicker. Now any is paired with one that may have been published before it came.
 - **Cost:** A second connection until the new topic gives a reading.
 - **Test:** `tests/gateway/test_retained.py::test_a_former_topic_is_read_at_once_and_a_message_of_both_counts_once`.
 - **Script:** `topic-change-counts-an-undated-message-twice.py`, `former-topics-queue-waits-for-the-new-topic.py`.

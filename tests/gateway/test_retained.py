@@ -15,7 +15,7 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.retained import RetainedCopies
-from vicinal.gateway.inputs.settings import Field, MqttSettings
+from vicinal.gateway.inputs.settings import Broker, Field, MqttSettings
 from vicinal.gateway.inputs.subscription import Subscriptions
 
 
@@ -127,7 +127,7 @@ def test_the_brokers_queue_outlasts_a_change_of_the_topic_and_a_new_disk(tmp_pat
 
 
 def is_drained(core):
-    return b'["old' not in (core.spool.data_dir / "session").read_bytes()
+    return (core.spool.data_dir / "session").read_bytes().count(b'"vicinal') == 1
 
 
 def publish(broker, value):
@@ -161,7 +161,9 @@ def test_a_message_is_read_by_the_settings_of_the_latest_topic_that_matches_it(t
         pole.start()
         settings = MqttSettings(format="json", fields={"x": Field("temperature", scale)}, password="hunter2")
         receiver = Receiver(pole.intake, settings)
-        receiver.settings_for = Subscriptions(receiver, topic).settings_for
+        receiver.settings_for = Subscriptions(
+            receiver, Broker("h", 1, False, topic, None, "hunter2")
+        ).settings_for
     parsed = [receiver.parse(Message(payload, START, topic)) for topic in ("a/1", "b/1", "a/both")]
     assert [each.readings[0].value for each in parsed] == [10, 20, 40]
     assert b"hunter2" not in (tmp_path / "session").read_bytes()
@@ -188,3 +190,23 @@ def test_a_former_topic_is_read_at_once_and_a_message_of_both_counts_once(tmp_pa
 
     with Mosquitto(tmp_path) as broker:
         uvloop.run(story(broker))
+
+
+def test_a_renamed_source_takes_over_its_former_session_and_no_other(tmp_path, monkeypatch):
+    def start(**hosts):
+        pole.start()
+        return [
+            Subscriptions(
+                Receiver(pole.intake, MqttSettings(), source=name),
+                Broker(host, 1, False, "t", None, None),
+                hosts,
+            )
+            for name, host in hosts.items()
+        ]
+
+    pole = Pole(tmp_path, monkeypatch, Timing())
+    first, *_ = start(a="here", stays="here", far="there")
+    for _ in range(2):
+        renamed = start(stays="here", b="here", c="here")
+        assert [each.former for each in renamed] == [[], [first.own], []]
+    assert start(a="here", stays="here", c="here")[0].former == [renamed[1].own]

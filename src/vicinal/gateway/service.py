@@ -174,11 +174,11 @@ class Gateway(asyncio.DatagramProtocol):
             )
             transport, _ = await loop.create_datagram_endpoint(lambda: self, sock=udp)
             stack.callback(transport.close)
-        for name, broker in inputs.all_of(MqttSettings).items():
+        for name, broker in (brokers := inputs.all_of(MqttSettings)).items():
             from vicinal.gateway.inputs.mqtt import Subscriber
 
             await stack.enter_async_context(
-                Subscriber(broker, Receiver(intake, broker, "mqtt", name), self._tasks)
+                Subscriber(broker, Receiver(intake, broker, "mqtt", name), self._tasks, brokers)
             )
         if inputs.http:
             from vicinal.gateway.inputs.http import serving

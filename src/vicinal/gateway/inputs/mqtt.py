@@ -12,7 +12,7 @@ import ssl
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
@@ -33,7 +33,7 @@ from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
 from vicinal.gateway.inputs.retained import RetainedCopies
 from vicinal.gateway.inputs.saver import Saver
 from vicinal.gateway.inputs.settings import MqttSettings, broker_of
-from vicinal.gateway.inputs.subscription import Subscriptions
+from vicinal.gateway.inputs.subscription import Session, Subscriptions
 from vicinal.gateway.intake import Taken
 from vicinal.gateway.memo import Memo
 from vicinal.site.settings import authority
@@ -98,18 +98,20 @@ class Subscriber:
         settings: MqttSettings,
         receiver: Receiver,
         tasks: Background,
-        former: str = "",
-        subscriptions: Subscriptions | None = None,
+        sources: Collection[str] = ("",),
+        former: tuple[Subscriptions, Session] | None = None,
     ) -> None:
-        """With a `former` topic it takes what that one's session brings, until `_leave`."""
+        """`sources` names all of the gateway's. It takes what a `former` session brings until `_leave`."""
         core = receiver.core
         broker = broker_of(settings, core.gateway)
-        self._broker = broker._replace(topic=former or broker.topic)
+        self._subscriptions = former[0] if former else Subscriptions(receiver, broker, sources)
+        self._own = former[1] if former else self._subscriptions.own
+        self._broker = broker._replace(topic=self._own.topic)
         self._receiver, self._notices, self._loop = receiver, core.notices, asyncio.get_running_loop()
         self._settings, self._tasks = settings, tasks
-        self._former, self._drained, self._heard = former, asyncio.Event(), asyncio.Event()
+        self._former, self._drained, self._heard = bool(former), asyncio.Event(), asyncio.Event()
         may_lack_time = settings.format == "senml" or (settings.format == "json" and not settings.time)
-        self._probes = may_lack_time or bool(former)
+        self._probes = may_lack_time or self._former
         self._bridges, self._asking, self._hangups = Bridges(), False, 0
         """Whether its request for their states awaits an answer, and how often a connection ended so."""
         self._copies = RetainedCopies(core.timing.period_s)
@@ -123,9 +125,8 @@ class Subscriber:
         self._unacknowledged, self._wide = 0, False
         self._newest: Taken | None = None
         self._narrow, self._attempted, self._may_jam = asyncio.Event(), asyncio.Event(), True
-        self._subscriptions, self._tls = subscriptions or Subscriptions(receiver, broker.topic), None
         receiver.settings_for = self._subscriptions.settings_for
-        self._name = self._subscriptions.client_id(self._broker.topic)
+        self._name, self._tls = self._own.client_id, None
         self._session = f"{boot_id()} {broker.host} {broker.port} {self._name}"
         self._stop: Memo[dict[str, float]] = Memo(
             core.spool.data_dir / receiver.own("mqtt"), dict[str, float], core.notices
@@ -224,20 +225,22 @@ class Subscriber:
             self._room.release()
             await self._disconnect()
 
-    async def _drain(self, topic: str) -> None:
+    async def _drain(self, session: Session) -> None:
         while not self._connection.subscribed:  # From then on, a message that both match has a twin.
             await asyncio.sleep(PAUSE_S)
-        former = Subscriber(self._settings, self._receiver, self._tasks, topic, self._subscriptions)
+        former = Subscriber(
+            self._settings, self._receiver, self._tasks, former=(self._subscriptions, session)
+        )
         async with former:
             await self._heard.wait()  # The new topic may be mistyped, and the old one be put back.
             await former._leave()
-        self._subscriptions.forget(topic)
+        self._subscriptions.forget(session)
 
     async def _leave(self) -> None:
         """Ends the subscription, and returns once its queue is empty."""
         while not self._drained.is_set():
             if (connection := self._connection).open and connection.subscribed and not connection.leaving:
-                connection.leaving = self._client.unsubscribe([self._former, STATES])[1]
+                connection.leaving = self._client.unsubscribe([self._own.topic, STATES])[1]
             await asyncio.sleep(PAUSE_S)
 
     def _note_stop(self) -> None:
@@ -277,7 +280,8 @@ class Subscriber:
         now_s, topic, payload = time.time(), message.topic, bytes(message.payload)
         if message.retain and self._copies.take_answer(topic, payload):
             return None
-        if not message.retain and self._subscriptions.take_twin(self._broker.topic, topic, payload):
+        after_s = connection.freshness.published_after_s
+        if not message.retain and self._subscriptions.take_twin(self._own, topic, payload, after_s):
             self._heard.set()
             return None
         copy = not message.retain and self._copies.is_copy(topic, payload, came_s)
@@ -286,7 +290,7 @@ class Subscriber:
         # With no sign of a bridge, a copy may be a steady device's new reading, and so is withheld.
         retained = bool(message.retain) or (copy and forwarded)
         received_s = now_s - (elapsed_s() - came_s)
-        age_s = came_s - connection.freshness.published_after_s
+        age_s = came_s - after_s
         core = self._receiver.core
         fresh = not (forwarded or copy) and (
             is_datable(age_s, received_s, self._probe_gap_s + AGE_S_MAX, core.timing)
@@ -304,9 +308,8 @@ class Subscriber:
         self._receiver.hold(content, parsed)
         if found := parsed.readings or parsed.undated:
             self._heard.set()
-            may_be_older = self._former and connection.freshness.published_after_s < connection.opened_s
-            if not (message.retain or may_be_older):
-                self._subscriptions.expect_twins(self._broker.topic, topic, payload)
+            if not message.retain:
+                self._subscriptions.expect_twins(self._own, topic, payload, came_s)
         return self._receiver.take(parsed, now_s, kept=message.qos > 0) if found else None
 
     def _may_be_forwarded(self, came_s: float) -> bool:

@@ -1,86 +1,113 @@
-"""Names a gateway's sessions with a broker, and remembers former topics, each with the settings of its time.
+"""Names a gateway's sessions with a broker, and remembers former ones, with the settings of their time.
 
 A session's name follows from the settings alone, so that a gateway with a new disk finds its queue.
 """
 
 import hashlib
 import re
-from collections import Counter
+from collections import deque
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
+import msgspec
 from paho.mqtt.client import topic_matches_sub
 
+from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.receiver import Receiver
-from vicinal.gateway.inputs.settings import PayloadSettings
+from vicinal.gateway.inputs.settings import Broker, PayloadSettings
 from vicinal.gateway.memo import Memo
 
+NAME = "session"
 DRAINED_KEPT = 4
 """Held messages may be read again after their topic's queue is drained."""
 TWINS_MAX = 20_000
 _SHARE = re.compile(r"^\$(share/[^/]+|queue)/")
 
 
-class _Record(NamedTuple):
+class Session(NamedTuple):
+    topic: str
+    client_id: str
+
+
+class _Record(msgspec.Struct):
     owner: str
-    topics: list[str]
-    settings: dict[str, PayloadSettings] = {}  # noqa: RUF012
+    account: str
+    sessions: list[Session] = []
+    settings: dict[str, PayloadSettings] = {}
     """By topic, the latest last."""
 
 
 class Subscriptions:
-    def __init__(self, receiver: Receiver, topic: str) -> None:
-        core, self.topic, self._present = receiver.core, topic, receiver.settings
-        self._owner = f"{receiver.own(core.site)} {core.gateway}"
-        self.memo: Memo[_Record] = Memo(core.spool.data_dir / receiver.own("session"), _Record, core.notices)
-        if not (kept := self.memo.read()) or kept.owner != self._owner:
-            kept = _Record(self._owner, [])
-        self.former = [each for each in kept.topics if each != topic]
-        """The topics whose sessions may still have a queue."""
-        wanted = {*self.former, *list(kept.settings)[-DRAINED_KEPT - 1 :]} - {topic}
-        self._settings = {name: each for name, each in kept.settings.items() if name in wanted}
-        self._twins: Counter[tuple[str, int]] = Counter()
-        """By a session's topic and a message's hash: its copies of what another session has brought."""
+    def __init__(self, receiver: Receiver, broker: Broker, sources: Collection[str] = ("",)) -> None:
+        """A new source takes over the sessions of its account whose source is no longer among `sources`."""
+        core, topic, self._present = receiver.core, broker.topic, receiver.settings
+        digest = hashlib.sha256(f"{receiver.own(core.site)} {core.gateway} {topic}".encode()).hexdigest()
+        self.own = Session(topic, f"vicinal{digest[:16]}")
+        self._whose = f"{core.site} {core.gateway}", f"{broker.username or ''}@{broker.host}:{broker.port}"
+        self.memo: Memo[_Record] = Memo(core.spool.data_dir / receiver.own(NAME), _Record, core.notices)
+        kept = self.memo.read()
+        found = (
+            {self.memo: kept}
+            if kept and kept.sessions and kept.owner == self._whose[0]
+            else dict(self._orphans(core, sources))
+        )
+        sessions = dict.fromkeys(each for record in found.values() for each in record.sessions)
+        self.former = [each for each in sessions if each != self.own]
+        """Those that may still have a queue."""
+        settings = {name: each for record in found.values() for name, each in record.settings.items()}
+        wanted = {*(each.topic for each in self.former), *list(settings)[-DRAINED_KEPT - 1 :]} - {topic}
+        self._settings = {name: each for name, each in settings.items() if name in wanted}
+        self._twins: dict[tuple[Session, int], deque[float]] = {}
+        """By session and a message's hash: when other sessions brought what it may bring too."""
         if kept != self._record():
             self.memo.write(self._record())
+        for orphan in () if self.memo.is_behind else found.keys() - {self.memo}:
+            orphan.write(_Record(*self._whose))
 
-    def client_id(self, topic: str) -> str:
-        return "vicinal" + hashlib.sha256(f"{self._owner} {topic}".encode()).hexdigest()[:16]
+    def _orphans(
+        self, core: GatewayCore, sources: Collection[str]
+    ) -> Iterator[tuple[Memo[_Record], _Record]]:
+        for path in sorted(core.spool.data_dir.glob(f"{NAME}*")):
+            if not path.suffix and path.name.partition("@")[2] not in sources:
+                memo: Memo[_Record] = Memo(path, _Record, core.notices)
+                if (record := memo.read()) and (record.owner, record.account) == self._whose:
+                    yield memo, record
 
     def settings_for(self, published_on: str) -> PayloadSettings:
         """Those of the latest topic that matches, so that a message in two sessions has one meaning."""
-        latest_first = (
-            [(self.topic, self._present), *reversed(self._settings.items())] if self._settings else []
-        )
-        for topic, settings in latest_first:
-            if _matches(topic, published_on):
-                return settings
+        if self._settings and not _matches(self.own.topic, published_on):
+            for topic, settings in reversed(self._settings.items()):
+                if _matches(topic, published_on):
+                    return settings
         return self._present
 
-    def expect_twins(self, session: str, published_on: str, payload: bytes) -> None:
-        """Call it when this topic's session has brought a message. One with no time would count twice."""
-        for other in {self.topic, *self.former} - {session}:
-            if len(self._twins) < TWINS_MAX and _matches(other, published_on):
-                self._twins[other, hash((published_on, payload))] += 1
+    def expect_twins(self, session: Session, published_on: str, payload: bytes, came_s: float) -> None:
+        """Call it when this session has brought a message. One with no time would count twice."""
+        for other in {self.own, *self.former} - {session}:
+            if _matches(other.topic, published_on):
+                key = other, hash((published_on, payload))
+                self._twins.setdefault(key, deque(maxlen=TWINS_MAX)).append(came_s)
+                if len(self._twins) > TWINS_MAX:
+                    del self._twins[next(iter(self._twins))]
 
-    def take_twin(self, session: str, published_on: str, payload: bytes) -> bool:
-        """Returns whether another session has brought this message."""
-        if not self._twins or (key := (session, hash((published_on, payload)))) not in self._twins:
-            return False
-        if count := self._twins.pop(key) - 1:
-            self._twins[key] = count
-        return True
+    def take_twin(self, session: Session, published_on: str, payload: bytes, after_s: float) -> bool:
+        """Returns whether another session has brought this message, which was published after `after_s`."""
+        arrivals_s = self._twins.get((session, hash((published_on, payload)))) if self._twins else None
+        while arrivals_s:
+            if arrivals_s.popleft() >= after_s:
+                return True
+        return False
 
-    def forget(self, topic: str) -> None:
-        self.former.remove(topic)
-        self._twins = Counter({key: count for key, count in self._twins.items() if key[0] != topic})
+    def forget(self, session: Session) -> None:
+        self.former.remove(session)
+        self._twins = {key: each for key, each in self._twins.items() if each and key[0] != session}
         self.memo.write(self._record())
 
     def _record(self) -> _Record:
-        """It leaves out the broker's address and password."""
-        own = PayloadSettings(
-            **{name: getattr(self._present, name) for name in PayloadSettings.__struct_fields__}
-        )
-        return _Record(self._owner, [*self.former, self.topic], self._settings | {self.topic: own})
+        """It leaves out the password."""
+        own = {name: getattr(self._present, name) for name in PayloadSettings.__struct_fields__}
+        settings = self._settings | {self.own.topic: PayloadSettings(**own)}
+        return _Record(*self._whose, [*self.former, self.own], settings)
 
 
 def _matches(topic: str, published_on: str) -> bool:
