@@ -128,3 +128,11 @@ Another model, which wrote none of them, later read the diffs below. It ran none
 | b2fbc3fe | An order to resend must outlast the loss of its file | Stricter in its faults. Its check was looser, even where the file was kept. There the orders must now be equal again |
 | 3ab14f2d | A rebuilt cell serves the archive's revision; the eviction's simulation takes up the archive | As strict, by the new rule |
 | d9bfaaed | The simulation takes a real lock on a folder | No check changed. A simulated death would not free that lock |
+
+These three were changed by the model that made each fix, and have had no second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_a_reading_that_cannot_count_stays_in_the_log_until_it_is_kept_by_name` | The window's readings leave the disk before the late one comes | That one did count, so the test demanded that a counted reading be called uncounted |
+| `test_one_stores_outage_is_told_and_holds_up_no_late_data` | A new span is uploaded without the mirror, in place of a two-day-old one | SQL lost the old one again on the mirror alone. Another test now demands that it waits |
+| `test_recordings_that_share_a_span_give_its_hours_though_it_expired_between_them` | Gaps must be filled, to the same bits as by one load. A revision of an expired window must be refused | It demanded that a gap be refused |

@@ -82,11 +82,15 @@ def test_recordings_that_share_a_span_give_its_hours_though_it_expired_between_t
         range(W + SPAN + 100, W + SPAN + 130),
         [*range(W + SPAN, W + SPAN + 100), W + 2 * SPAN - 1],
     )
+    gaps = [first.start + 9, first.start + 20, first.stop, first.stop + 90]
     for expires in (False, True):
         with Past(tmp_path / str(expires), 1) as past:
-            lone = expiring(past).commit(map(block, first)).archive(3 * expires)
+            lone = expiring(past).commit(block(w) for w in first if w not in gaps).archive(3 * expires)
             assert {offer(lone, block(window)) for window in others} == {Outcome.LOADED}
-            assert offer(lone.archive(3), block(first.stop)) is Outcome.DELETED
+            lone.archive(3 * expires)
+            assert {offer(lone, block(window)) for window in gaps} == {Outcome.LOADED}
+            assert offer(lone, block(gaps[0], 2, b"12345678" * 2, shift=20)) is Outcome.LOADED
+            assert offer(lone.archive(3), block(first.start, 2, b"12345678" * 2)) is Outcome.DELETED
             assert lone.store.pointers[first.start // SPAN].expired and not lone.store.has_blocks(
                 first.start // SPAN
             )

@@ -8,6 +8,7 @@ import pytest
 from tests.archive.lone import Lone, block, queried
 from tests.archive.past import Past
 from vicinal.archive.archiver import Horizons
+from vicinal.archive.lineage import Lineage
 from vicinal.archive.store import Folder
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import SPAN
@@ -99,3 +100,9 @@ def test_two_histories_that_each_have_more_are_both_kept_until_the_operator_choo
     assert not Lone(past, "n2", past.now).archive().take_up.forks
     count, digest = queried(past.site, EVERYTHING)[0]
     assert count == past.archived[0][0] and digest != past.archived[0][1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the archive has no copy of the change")
+def test_spans_that_were_built_under_a_lost_change_are_taken_up(past, monkeypatch):
+    monkeypatch.setattr(Lineage, "_knows", lambda *_: False)
+    assert not Lone(past, "n2", past.now, restored=True).archive().take_up.forks

@@ -1,6 +1,7 @@
 """What `archiver.Jobs` asks for, on real stores and one replica's files. Every call blocks."""
 
 import itertools
+from bisect import bisect
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -223,16 +224,18 @@ class CellJobs:
         return archive.upload(encoding.encode(archive.site, self.cell, values, self.index_of, zone))
 
     def _extension(self, claim: Claim) -> encoding.Upload | None:
-        """If the span has expired, and a load has since added windows beside the others: the hours of all."""
+        """If the span has expired, and a load has since added windows to the others: the hours of all."""
         span, zone = claim.first // SPAN, self.settings.time_zone
         if not ((stub := self.blocks.evicted().get(span)) and stub.pointer.expired):
             return None
         expired = self._open(span, stub.pointer)
-        first, last = min(serials := expired.manifest.serials), max(serials)
-        if self.blocks.serials(first, last + 1) != serials:
+        windows = sorted(serials := expired.manifest.serials)
+        if not self.blocks.serials(windows[0], windows[-1] + 1).items() >= serials.items():
             return None
         additions = []
-        for _, side in itertools.groupby(self._own_values(claim, serials), lambda each: each.window < first):
+        for _, side in itertools.groupby(
+            self._own_values(claim, serials), lambda v: bisect(windows, v.window)
+        ):
             values = list(side)
             if any(awaits_revision(each.used) for each in values):
                 raise _Changed

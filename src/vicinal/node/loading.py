@@ -70,7 +70,7 @@ async def _has_expired(state: DurableState, window: int, extends: Callable[[int]
     if not ((pointer := state.store.pointers.get(window // SPAN)) and pointer.expired):
         return False
     stub = await state.read(state.store.stub(window // SPAN))
-    return not stub or min(stub.serials) <= window <= max(stub.serials) or not extends(stub.span)
+    return not stub or window in stub.serials or not extends(stub.span)
 
 
 async def _offer(replica: Replica, value: Value, first_kept: int, extends: Callable[[int], bool]) -> Outcome:

@@ -29,23 +29,28 @@ def write(label: str, shares: Sequence[Share], cuts: Sequence[int]) -> bytes:
     return tallies.file_of(label, [_draft(run, cuts) for run in runs])
 
 
-def concatenate(label: str, shares: Sequence[Share]) -> bytes:
-    """Each share stays a part of its own, with the same pieces."""
-    cuts = ([piece.first for piece in share.part.pieces] for share in shares)
-    return tallies.file_of(label, [_draft([share], own) for share, own in zip(shares, cuts, strict=True)])
+def interleave(label: str, runs: Sequence[list[Share]]) -> bytes:
+    """Each run becomes a part. Only pieces that overlap become one."""
+
+    def cuts(run: list[Share]) -> list[int]:
+        pieces = [piece for share in run for piece in share.part.pieces]
+        return sorted(own.first for own in pieces if not any(p.first < own.first < p.last for p in pieces))
+
+    return tallies.file_of(label, [_draft(run, cuts(run)) for run in runs])
 
 
 def _draft(shares: list[Share], cuts: Sequence[int]) -> tallies.Draft:
-    merged: dict[int, list[Piece]] = {}
+    slots = sorted({bisect_right(cuts, p.first) for share in shares for p in share.part.pieces[share.pieces]})
+    merged: list[list[Piece]] = [[] for _ in slots]
     places: list[dict[int, slice]] = []  # For each share: which of its pieces go into each new one.
     for share in shares:
         places.append({})
         for at, piece in enumerate(share.part.pieces[share.pieces], share.pieces.start):
-            merged.setdefault(bisect_right(cuts, piece.first), []).append(piece)
-            new = len(merged) - 1
+            merged[new := slots.index(bisect_right(cuts, piece.first))].append(piece)
             places[-1][new] = slice(places[-1].get(new, slice(at, at)).start, at + 1)
     pieces = [
-        Piece(own[0].first, own[-1].last, reduce(xor, (p.digest for p in own))) for own in merged.values()
+        Piece(min(p.first for p in own), max(p.last for p in own), reduce(xor, (p.digest for p in own)))
+        for own in merged
     ]
     views = [View.READ, *sorted({view for share in shares for view in share.part.chunks} - {View.READ})]
 

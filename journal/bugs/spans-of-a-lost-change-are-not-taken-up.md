@@ -1,0 +1,13 @@
+# Archived spans of a lost change are not taken up (open)
+
+- **Found by:** A model, reading the design.
+- **How it showed:** After `apply --accept-loss`, SQL has those spans, the API has only what gateways sent again, and
+  `status` names the folders. Nothing is deleted.
+- **Cause:** A block names its configuration, and its rows mean nothing without that.
+- **Fix:** None. Two were worked through by reading, and not built. Rewriting the blocks for the configuration in force
+  needs their gateways, halo, calibrations and rules, and `layouts/` has none of those. A guess would publish values under
+  the wrong calibration, and revise them by the wrong neighbours. Keeping the signed chain in the store would undo the loss
+  itself, but would show positions, labels and settings to all who may read results, so it needs a key that the site does
+  not have.
+- **Test:** `tests/archive/test_take_up.py::test_spans_that_were_built_under_a_lost_change_are_taken_up`, an expected
+  failure.
