@@ -27,6 +27,7 @@ from vicinal.alerts.state import Level, Verdict, decode
 from vicinal.core.errors import Damaged
 from vicinal.core.rules import DEFAULT_RULES, Rule
 from vicinal.core.timing import Timing
+from vicinal.publisher.publisher import Publisher
 from vicinal.results.block import Cause
 
 SLOW = edit(HEAT, average_s=600)
@@ -466,6 +467,16 @@ def test_a_rule_with_a_long_average_reads_its_history_in_steps_while_the_others_
     assert all(open_alerts(state)[NORTH] == alert and not state.records for state in states)
     verdicts = [cell.judged(state, "long")["verdict"] for state in states]
     assert Verdict.UNDER not in verdicts and verdicts[3:] == [Verdict.OVER] * 3
+
+
+def test_a_publisher_reads_a_long_average_in_its_spare_time_and_waits_for_no_window(monkeypatch):
+    monkeypatch.setattr(loader, "STEP_WINDOWS", 100)
+    cell = Cell([edit(HEAT, name="long", average_s=4000, duration_s=0)])
+    cell.run(400, mean=36)
+    publisher = Publisher(cell.layout, [])
+    publisher.alerts = cell.evaluator = cell.replica()
+    assert sum(iter(publisher.learn_step, False)) >= 29
+    assert cell.judged(cell.run(1, mean=36), "long")["verdict"] == Verdict.OVER
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="reading it all at once made windows late")

@@ -304,9 +304,12 @@ class Publisher:
             self.estimator.learn()
 
     def learn_step(self) -> bool:
-        """One short job of learning. Returns whether more is due."""
+        """One short job of learning, or else of reading the alerts' history. Returns whether more is due."""
         with self._guard("estimator", None):
-            return self.estimator.learn_step()
+            if self.estimator.learn_step():
+                return True
+        with self._guard("alerts", None):
+            return self.alerts.read_on(briefly=True)
         return False
 
     def adopt(self, parameters: bytes) -> None:
