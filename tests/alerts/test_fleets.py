@@ -308,6 +308,16 @@ def test_a_loud_sound_that_two_microphones_hear_opens_an_alert():
     assert fleet.story() == ["warned", "opened"]
 
 
+def test_a_second_microphone_that_is_heard_late_bears_out_the_first():
+    fleet = Fleet(Rule("loud", "noise", 60, average_s=20, duration_s=0), gateways=8)
+    fleet.run(10, 55)
+    level = np.where(np.isin(fleet.sensor, [0, 8]), 80.0, 55)
+    fleet.run(1, np.where(fleet.sensor == 8, np.nan, level))
+    assert fleet.story() == ["warned"]
+    fleet.revise(fleet.window - 1, fleet.built, level)
+    assert verdicts(fleet.run(1, 55)) == ["over"] and fleet.story() == ["warned", "opened"]
+
+
 def test_four_gateways_that_fail_alike_at_once_are_taken_for_the_air():
     """A limit: sensors that a fire saturates send the same readings."""
     fleet = Fleet(gateways=24)

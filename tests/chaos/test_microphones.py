@@ -7,9 +7,8 @@ import pytest
 
 from tests.chaos import test_checker
 from tests.chaos.histories import CITY, FINAL_S, START_S, TIMING, faultless
-from vicinal.core.kinds import Kind, Kinds
+from vicinal.core.kinds import Kind
 from vicinal.core.traits import SensorRole, Traits
-from vicinal.screening.buddy import BuddyCheck
 from vicinal.testing.chaos.checkers.deliveries import Bound
 from vicinal.testing.chaos.checkers.microphones import Microphones, room_db
 from vicinal.testing.chaos.checkers.verdict import Promise
@@ -82,25 +81,11 @@ def test_one_microphone_excuses_a_missing_alert_and_nothing_else(monkeypatch, sp
     assert test_checker.broken(record) == promises
 
 
-def test_a_few_that_are_loud_together_stand_apart_only_atop_a_cliff():
-    """As the screen has it. Half of this one's neighbours are louder still."""
-    sensors = np.flatnonzero(CITY.kind == Kind.NOISE)
-    xy_m, nobody = CITY.xy_m[sensors], np.zeros(len(sensors), bool)
-    nearest = np.argsort(np.hypot(*(xy_m - xy_m[0]).T), kind="stable")
-    screen = BuddyCheck(xy_m, CITY.gateway[sensors], Kinds()[Kind.NOISE])
-    skirts = ([50] * 6, True), ([90, 85, 80, 75, 70, 60], False), ([90, 85, 80, 75, 70, 50], False)
-    for skirt, apart in skirts:
-        level = np.full(len(sensors), 50, np.float32)
-        level[nearest[:13]] = [95, *[97] * 6, *skirt]
-        assert Microphones(CITY, TIMING)._apart(level)[0] == apart
-        assert (screen.scores(level, ~nobody, nobody, nobody, level).score[0] > 1) == apart
-
-
-@pytest.mark.parametrize(("loud", "apart"), [(12, True), (13, False), (30, False)])
-def test_a_cliff_excuses_no_patch_of_over_twelve(loud, apart):
+@pytest.mark.parametrize("loud", [8, 12, 13, 30])
+def test_no_microphone_stands_apart_if_most_of_its_neighbours_are_as_loud(loud):
     xy_m = CITY.xy_m[CITY.kind == Kind.NOISE]
     level, microphones = np.full(len(xy_m), 50, np.float32), Microphones(CITY, TIMING)
     level[np.argsort(np.hypot(*(xy_m - xy_m[0]).T), kind="stable")[:loud]] = 95
     around = level[microphones._near]
     on_rim = (level > 50) & (np.median(around, axis=1) == 95) & (around.min(axis=1) == 50)
-    assert set(microphones._apart(level)[on_rim]) == {apart}
+    assert set(microphones._apart(level)[on_rim]) == {False}

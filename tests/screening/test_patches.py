@@ -24,3 +24,13 @@ def test_a_loud_street_is_believed_unless_it_follows_the_gateways_wiring(wired):
     loud = np.isin(town.gateway, (18, 19, 26)) if wired else street
     block = town.run(8, lambda: town.air(50) + 30 * loud)
     assert set(block.sensors.suspect[np.flatnonzero(loud)]) == {wired}
+
+
+@pytest.mark.parametrize(
+    ("microphones", "over_db", "suspect"), [(8, 30, False), (6, 30, True), (8, 60, True)]
+)
+def test_a_short_loud_street_is_believed_unless_it_is_grossly_odd(microphones, over_db, suspect):
+    town = Town("noise", side=8, each=17)
+    loud = np.isin(range(len(town.x)), np.argsort(town.from_point(870, 870))[:microphones])
+    block = town.run(8, lambda: town.air(50) + over_db * loud)
+    assert set(block.sensors.suspect[np.flatnonzero(loud)]) == {suspect}

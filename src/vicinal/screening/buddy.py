@@ -154,7 +154,7 @@ class BuddyCheck:
         dead = (frozen | self.reads_dead(values)) & (excess < 0)
         leapt = (np.abs(values[far] - last[far]) > self._leap / GROSS) | suspect[far]
         unreal = dead[far] | leapt & (np.abs(x[far] - usual) > self._leap)
-        patch, believed = self._patches(x, far, unreal, voting, usual, margin)
+        patch, believed, street = self._patches(x, far, unreal, voting, usual, margin)
         touched = np.bincount(patch, wanted[far] | wanted[self.neighbours.of(far)].any(axis=1))[patch] > 0
         reviewed, doubted = np.zeros(len(x), bool), np.flatnonzero(suspect & (x == x))
         reviewed[far[touched]] = reviewed[doubted[wanted[self.neighbours.of(doubted)].any(axis=1)]] = True
@@ -177,7 +177,7 @@ class BuddyCheck:
                 found = _group_scores(x[members], label, border[0], x[border[1]], usual, margin)
                 cause[members[(found > 1) & ((why == Cause.GATEWAY) | ~(score[members] > 1))]] = why
                 score[members] = np.fmax(score[members], found)
-            score[far[believed]] = 0
+            score[far[believed | street & (score[far] <= GROSS) & ~suspect[far]]] = 0
         return Scores(score, cause, excess > 1, reviewed)
 
     def _window_margin(self, x: Floats, sample: Ints) -> float:
@@ -241,10 +241,13 @@ class BuddyCheck:
 
     def _patches(
         self, x: Floats, far: Ints, unreal: Bools, voting: Bools, usual: float, margin: float
-    ) -> tuple[Ints, Bools]:
-        """The patch of each sensor that is far from the network, and whether that patch is real air."""
+    ) -> tuple[Ints, Bools, Bools]:
+        """The patch of each sensor that is far from the network, and whether that patch is real air.
+
+        Last, whether it is a short loud street, which is real unless it is grossly odd.
+        """
         if not len(far):
-            return far, far > 0
+            return far, far > 0, far > 0
         place = np.full(len(x), -1, np.int32)
         place[far] = np.arange(len(far))
         links = self.neighbours.of(far)
@@ -266,9 +269,11 @@ class BuddyCheck:
         wide = (votes > WITNESSES) & (votes >= WIDE_GATEWAYS * heard / self._voting_gateways) & (gateways > 1)
         for least_gateways, least_size, share in WIDE:
             wide |= (gateways >= least_gateways) & (votes >= max(least_size, share * heard))
+        street = np.zeros(len(far), bool)
         if self._is_sound:  # It stays in its street, so it has a cliff. But it follows no gateway's wiring.
             loose = np.bincount(pairs % patches, shared * (shared < MOVED * on_gateway))
             wide |= (np.minimum(loose, votes) > WITNESSES) & (gateways > 2)
+            street = ((2 * np.minimum(loose, votes) > WITNESSES) & (gateways > 1))[label] & (own > usual)
         border = ~joined & (around == around)
         solid = count(joined[:, :LINKS]) > count(border[:, :LINKS])
         whole &= count(joined[:, :WHOLE_LINKS]) > count(border[:, :WHOLE_LINKS])
@@ -278,7 +283,7 @@ class BuddyCheck:
         rising = foreign & (around > usual + margin) & (around < own[:, None])
         peak = (size >= QUORUM) & (2 * count(rising) > count(foreign))
         believed = (solid & wide | whole | peak | (votes >= TIE * heard)) & (2 * count(unreal) < size)
-        return label, believed[label]
+        return label, believed[label], street
 
     def _border(self, x: Floats, members: Ints, label: Ints) -> tuple[Ints, Ints]:
         """Pairs of a group and a witness."""

@@ -4,11 +4,9 @@ import math
 from collections.abc import Collection
 
 import numpy as np
-from scipy.sparse import coo_array
-from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
-from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.arrays import Bools, Floats
 from vicinal.core.city import City
 from vicinal.core.kinds import Kind
 from vicinal.core.timing import Timing
@@ -16,8 +14,6 @@ from vicinal.core.timing import Timing
 NEIGHBOURS = 12
 APART_DB = 11.6
 """Just under a third of the margin of noise, which is the least that the screen calls odd."""
-CLIFF_DB = 2 * APART_DB
-"""What the screen needs of an uneven patch. Ordinary streets often have lower cliffs."""
 DOUBTED_S = 60
 
 
@@ -51,22 +47,10 @@ class Microphones:
         return max(1 - float(without / energy.mean()), 0.0)
 
     def _apart(self, level: Floats) -> Bools:
-        """Those over the city that are also over most of their neighbours, or atop a cliff among them.
-
-        A few that are loud together stand apart too, if no neighbour lies between them and the quiet ones.
-        """
-        ranked = np.sort(np.column_stack([level, level[self._near]]))
-        cliff = ((np.diff(ranked) > CLIFF_DB) & (ranked[:, 1:] <= level[:, None])).any(axis=1)
-        cliff &= self._patch_sizes(level) <= NEIGHBOURS
-        alone = level > np.median(level[self._near], axis=1) + APART_DB
-        return np.asarray((alone | cliff) & (level > np.median(level) + APART_DB))
-
-    def _patch_sizes(self, level: Floats) -> Ints:
-        """How many are joined to each, through neighbours that are about as loud."""
-        ours, place = np.nonzero(np.abs(level[self._near] - level[:, None]) < APART_DB)
-        links = coo_array((np.ones(len(ours)), (ours, self._near[ours, place])), (len(level), len(level)))
-        patch = connected_components(links, directed=False)[1]
-        return np.asarray(np.bincount(patch)[patch])
+        """Those over the city that are also over most of their neighbours."""
+        return np.asarray(
+            level > np.maximum(np.median(level[self._near], axis=1), np.median(level)) + APART_DB
+        )
 
 
 def room_db(share: float, observed: float) -> float:
