@@ -10,7 +10,8 @@ from tests.alerts.borough import Borough
 from vicinal.alerts.state import Mark
 from vicinal.core.rules import Rule
 
-SEEDS = range(int(os.environ.get("VICINAL_ALERT_SEEDS", 16)))
+SEEDS = range(int(os.environ.get("VICINAL_ALERT_SEEDS", 18)))
+"""Each 18 cross every kind and timing of a rule with a district and a place."""
 LEVELS = {"pm25": (10, 55.5, 300), "temperature": (24, 35, 46), "heat_index": (24, 38, 46)}
 """Calm air, the threshold and a hazard. For the heat index, the first and last are temperatures."""
 FAULTS = "silent", "stuck", "zeroed", "muted"
@@ -18,15 +19,16 @@ SMOKE = Rule("smoke", "pm25", 55.5, average_s=60, duration_s=30, clear_s=30, dis
 AT_SCHOOL = replace(SMOKE, districts=(), places=("school",))
 
 
-def dealt(seed):
+def dealt(seed, **terms):
     """A rule on a district or a place, which is rolling, has hours or is daily; and a phase's windows."""
     rng = np.random.default_rng([seed, 1])
-    kind, timing = list(LEVELS)[seed % 3], ("rolling", "hours", "rolling", "daily")[seed // 2 % 4]
+    kind, timing = list(LEVELS)[seed % 3], ("rolling", "hours", "daily")[seed // 6 % 3]
     rule = replace(AT_SCHOOL if seed % 2 else SMOKE, kind=kind, threshold=LEVELS[kind][1])
     if timing == "hours":  # They end in the third phase.
         rule = replace(rule, hours="00:00-00:15", time_zone="UTC")
     elif timing == "daily":
         rule = replace(rule, average_s=300, duration_s=60, daily="mean", time_zone="UTC")
+    rule = replace(rule, **terms)
     window_s, phase = (3600, 24) if timing == "daily" else (30, 12)
     return Borough(rule, seed, window_s, int(rng.choice([0, 0, 160])), bool(rng.integers(2))), phase
 
@@ -80,8 +82,25 @@ def test_no_alert_opens_by_a_partner_one_gateway_or_three_broken_sensors(seed):
     three = np.isin(town.ids, town.rng.choice(town.ids[town.mill], 3))
     broken = town.partner if town.partner.any() else three if seed // 3 % 2 else town.gateway == "g05"
     town.run(phase * int(town.rng.integers(2)) or 1, calm)
-    town.run(2 * phase, np.where(broken, town.rng.uniform(1.2 * threshold, peak + 1), calm))
+    spoil = failing(town, ~broken & (town.rng.random(len(broken)) < 0.2), FAULTS, town.air(calm))
+    town.run(2 * phase, np.where(broken, town.rng.uniform(1.2 * threshold, peak + 1), calm), spoil)
     assert "opened" not in town.story()
+
+
+@pytest.mark.parametrize("seed", [seed for seed in SEEDS if seed % 3])
+def test_no_mix_of_faults_opens_an_alert_of_cold(seed):
+    town, phase = dealt(seed, threshold=15, below=True)
+    town.run(phase, calm := LEVELS[town.rule.kind][0])
+    faults = ["zeroed", *town.rng.choice(FAULTS, town.rng.integers(4), replace=False)]
+    town.run(2 * phase, calm, failing(town, town.mill, faults, town.air(calm)))
+    assert "opened" not in town.story()
+
+
+def test_a_place_in_a_district_without_the_rules_kind_gets_its_alert_and_its_all_clear():
+    town = Borough(AT_SCHOOL, park=True)
+    assert town.key == ("smoke@school", "park") and town.run(8, 10)[-1]
+    rise(town, 12, 10, 300)
+    assert town.run(12, 10)[-1] and town.story()[-2:] == ["opened", "cleared"]
 
 
 def test_suspects_in_the_yard_hold_the_schools_alert_and_are_named_until_they_are_muted():
