@@ -17,4 +17,4 @@ These are the doubts that begin on the true readings of seeds 12704, 12705 and 1
 | Thermometers 7 °C high, or PM2.5 400 µg/m³ high, of 4,800 | 4,800 | 4,800 |
 | Microphones 20 dB high, of 2,400, leaving aside that the buddy check may find them odd | 1,021 | 1,017 |
 
-A source that lifts one whole gateway and under four other sensors still gets only a warning, and the check would fail that run.
+A source that lifts one whole gateway and under four other sensors [still got only a warning](source-of-one-gateways-size-only-warns.md).

@@ -145,6 +145,32 @@ def test_heat_that_reaches_one_of_two_gateways_a_second_early_opens_an_alert():
     assert fleet.story() == ["warned", "opened"]
 
 
+@pytest.mark.parametrize("gateways", [3, 4, 5])
+def test_smoke_that_reaches_one_gateway_of_a_small_town_a_window_early_opens_an_alert(gateways):
+    fleet = Fleet(SMOKE, gateways, district=(np.arange(8 * gateways) // 8).clip(0, 1))
+    fleet.run(5, 12)
+    fleet.run(1, np.where(fleet.gateway == 0, 400, 12))
+    fleet.run(8, 400)
+    assert "opened" in fleet.story() and "opened" in fleet.story("d1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the air can give the same readings")
+@pytest.mark.parametrize("remote", [True, False], ids=["one remote gateway", "two of six"])
+def test_under_four_gateways_that_fail_alike_open_nothing(remote):
+    fleet, level = village() if remote else (Fleet(SMOKE, gateways=6), 12)
+    fleet.run(3, level)
+    fleet.run(6, np.where(np.isin(fleet.gateway, [23] if remote else [4, 5]), 400, level))
+    assert "opened" not in fleet.story("d1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an update gives the same readings")
+def test_a_front_that_takes_a_few_whole_gateways_in_each_window_opens_an_alert():
+    fleet = Fleet(SMOKE, gateways=16, each=6)
+    fleet.run(5, 12)
+    fleet.run(8, roll_out(fleet, [(0,), (1,), (2, 3), (4, 5), (6, 7)], 12, 400, windows=1))
+    assert "opened" in fleet.story()
+
+
 def test_a_broken_gateway_holds_back_no_alert_for_smoke_over_several_at_once():
     fleet = Fleet(SMOKE, gateways=24, each=6)
     fleet.run(5, 12)
@@ -153,17 +179,21 @@ def test_a_broken_gateway_holds_back_no_alert_for_smoke_over_several_at_once():
     assert fleet.story() == ["warned", "opened"]
 
 
-@pytest.mark.parametrize(("reached", "doubted"), [(4, False), (3, True)])
+@pytest.mark.parametrize(("reached", "doubted"), [(4, False), (3, False), (2, False), (1, True), (0, True)])
+@pytest.mark.parametrize("skirt", [200, 400])
 def test_a_source_as_small_as_one_gateway_is_vouched_for_by_the_few_other_sensors_it_reaches(
-    reached, doubted
+    reached, doubted, skirt
 ):
-    """They are under a tenth of those within reach."""
-    fleet = Fleet(SMOKE, gateways=16, each=16)
+    """They are under a tenth of those within reach. If it does not fade at them, they may be broken too."""
+    fleet = Fleet(SMOKE, gateways=16, each=16, district=(np.arange(256) // 16 != 6).astype(int))
     fleet.run(5, 12)
     own, xy_m = fleet.gateway == 6, fleet.layout.city.xy_m
     distance_m = KDTree(xy_m[own]).query(xy_m)[0]
-    fleet.run(1, np.where(distance_m <= np.sort(distance_m[~own])[reached - 1], 400, 12))
+    level = np.select([own, distance_m < np.sort(distance_m[~own])[reached]], [400, skirt], 12)
+    fleet.run(1, level)
     assert (Doubt.REWIRED in fleet.publisher.screen.memory.doubt) == doubted
+    assert "under" not in verdicts(fleet.run(3, level))
+    assert ("opened" in fleet.story()) == (skirt == 200 and not doubted)
 
 
 def test_no_doubt_begins_while_the_one_gateway_that_a_small_source_may_reach_is_late():

@@ -26,7 +26,7 @@ HEARD_SHARE = 0.75
 SMALL_SHARE = 0.15
 """Of the network. A gateway that is less than this, and leaps alone, begins a doubt even if it is not odd."""
 PEERS = 3
-"""A gateway is compared with the median of so many."""
+"""A gateway is compared with the median of so many, or of fewer if they outnumber those in doubt."""
 
 
 class Doubts:
@@ -95,7 +95,8 @@ class Doubts:
         earlier, now = (np.bincount(gateway, np.nan_to_num(each)) for each in (last - before, values - last))
         ahead = doubted & ~(whole & (STILL * np.abs(now) > np.abs(earlier)))
         alone = whole.sum() == 1 and size[whole].sum() < SMALL_SHARE * size.sum()
-        few = alone or (ahead.any() and (whole & ~doubted).sum() < WHOLE_GATEWAYS)
+        many = min(WHOLE_GATEWAYS, np.count_nonzero(size) // 2 + 1)
+        few = alone or (ahead.any() and (whole & ~doubted).sum() < many)
         under_way, sides = (ahead & ~waiting).sum() > 1, []
         carried = np.abs(leap) <= STILL * least
         instead[carried] += (values - last)[carried]
@@ -104,13 +105,16 @@ class Doubts:
             if not (few or odd[members].any()):
                 instead[members] = np.nan
             elif not doubted[gateway[members[0]]]:
-                moved = self._skirt(members, leap, whole)
+                skirt, theirs = self._skirt(members, leap, whole), np.nanmedian(leap[members])
+                moved = skirt / theirs > STILL
+                votes = moved * np.where(np.abs(skirt) > check.margin, QUORUM / 2, 1)
                 # The skirt of a small source is only a few of those within reach, but they are the nearest.
-                if moved.sum() > len(moved) // 10 or moved[:WITNESSES].sum() >= QUORUM:
+                # Two are enough, as for the buddy check, if they moved too far for chance.
+                if moved.sum() > len(moved) // 10 or votes[:WITNESSES].sum() >= QUORUM:
                     continue
                 if len(moved) >= 2 or under_way:
                     instead[members] = last[members]
-                    sides.append(np.sign(np.nanmedian(leap[members])))
+                    sides.append(np.sign(theirs))
                 elif not waiting.any():  # Only one, as air crosses many scattered gateways in just this way.
                     instead[members], waiting[gateway[members[0]]] = last[members], True
         waiting &= ~np.isin(np.sign(np.bincount(gateway, np.nan_to_num(values - instead))), sides)
@@ -121,8 +125,8 @@ class Doubts:
     def _tree(self) -> KDTree:
         return KDTree(self._xy_m)
 
-    def _skirt(self, members: Ints, leap: Floats, whole: Bools) -> Bools:
-        """For each of the other sensors near a gateway's, the nearest first, whether it moved with them.
+    def _skirt(self, members: Ints, leap: Floats, whole: Bools) -> Floats:
+        """The `leap` of each of the other sensors near a gateway's, the nearest first.
 
         Empty if too few of their gateways are heard, as in a backlog: the skirt may lie among the rest.
         """
@@ -135,7 +139,7 @@ class Doubts:
         heard = self._count(np.isfinite(leap))[self._gateway[near]] > 0
         enough = all(part.sum() >= HEARD_SHARE * len(part) for part in (heard, heard[:WITNESSES]))
         near = near[np.isfinite(leap[near]) & enough]
-        return np.asarray(leap[near] / np.nanmedian(leap[members]) > STILL)
+        return np.asarray(leap[near])
 
     def _beside_peers(self, values: Floats, instead: Floats, odd: Bools) -> Floats:
         """Sets `instead` to what the nearest sound gateways read, and ends the doubt where that agrees."""
@@ -149,9 +153,9 @@ class Doubts:
             np.bincount(gateway, np.where(heard & np.isfinite(each), each, 0)) / count
             for each in (values, instead, *self._xy_m.T)
         )
-        if len(peers) >= PEERS:
+        if len(peers) >= min(PEERS, len(judged) + 1):
             centres = np.column_stack([east, north])
-            nearest = KDTree(centres[peers]).query(centres[judged], PEERS)[1]
+            nearest = KDTree(centres[peers]).query(centres[judged], min(PEERS, len(peers)))[1]
             expected[judged] = np.median(level[peers[nearest]], axis=1)
         apart = np.abs(self._check.compared(level) - self._check.compared(expected)) > self._check.margin
         kept = np.where(apart, expected, np.nan)

@@ -1,0 +1,29 @@
+# Air that follows the gateways' wiring, and faults that follow the map
+
+- **Found by:** Models, who [listed these](../alerts-disagreement.md#what-stays-open) as open. Another tried each.
+- **How it showed:** Smoke covered a town of three or four gateways, and reached one a window early. It got only a warning, for as long as it lasted.
+- **Cause:** Under four gateways that follow a doubted one counted as an update, even if they were all the rest of the town. And a doubt could end only beside three sound gateways.
+- **Fix:** Most of a network is never a few. Fewer sound gateways end a doubt if they outnumber those in it.
+- **Cost:** An update that goes from one gateway to most of a small town at once now opens an alert, as it did with no first gateway.
+- **Test:** `tests/alerts/test_updates.py::test_smoke_that_reaches_one_gateway_of_a_small_town_a_window_early_opens_an_alert`.
+
+## What stays open
+
+In each row, both cases send the same readings, so one of them must get the wrong answer. The tests are in `tests/alerts/test_updates.py`.
+
+| Wrong today, with its expected failure | Its twin, which is right |
+|---|---|
+| A bad update of a remote gateway opens an alert: `test_under_four_gateways_that_fail_alike_open_nothing` | Sudden smoke in a village |
+| So does a fault of two or three gateways that make up one end of a small town: the same test | A flat hazard over that end |
+| A front that takes a few whole gateways in each window, and stops, only warns: `test_a_front_that_takes_a_few_whole_gateways_in_each_window_opens_an_alert` | An update in that order |
+
+The attempt was to doubt any leap of under four whole gateways. These are the fewest adjacent gateways, of eight sensors each, that open an alert by leaping from 12 to 400 µg/m³:
+
+| Gateways in the town | 3 | 4 | 6 | 12 |
+|---|---|---|---|---|
+| Each has an area of its own | 2 | 2 | 2 | 3 |
+| Their sensors are mixed | 2 | 2 | 3 | Over 3 |
+| Either, with the attempt | 3 | Over 3 | Over 3 | Over 3 |
+
+It lost the alert for real smoke over those same gateways. Mixed sensors need half the network to fail, and the attempt did harm there too: smoke over the
+whole town only warned if half the gateways reported it a window early, as those that poll at different seconds do. A lost alert is worse than a false one, so it was dropped.
