@@ -6,6 +6,7 @@ import time
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.gateway.pole import ROSTER, START, Pole
 from tests.gateway.test_proof import errors_s, exchange, live, settle
@@ -14,6 +15,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.report import Outcome, Withheld, decode_report
 from vicinal.core.timing import Timing
+from vicinal.core.traits import ReadingType, Traits
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.settings import PayloadSettings, read_inputs
@@ -127,6 +129,24 @@ def test_a_shift_moves_no_reading_that_has_already_been_placed(pole):
     pole.core.clock_check.release({each.name: 20.0 for each in pole.core.clock_check.periods().values()})
     settle(pole)
     assert pole.result("s001", START + 40) == (10, 24.5) and not pole.result("s004", START + 40)
+
+
+@pytest.mark.parametrize("wrong_s", [-80.0, -100.0, 25.0])
+def test_a_mean_stays_withheld_unless_it_is_moved_by_whole_periods(tmp_path, monkeypatch, wrong_s):
+    traits = (Traits(60, ReadingType.MEAN_END).packed(),) * 6
+    monkeypatch.setattr("tests.gateway.pole.ROSTER", replace(ROSTER, traits=traits))
+    (pole := Pole(tmp_path, monkeypatch, Timing(10, 1))).prove()
+    pole.cut_power(180)
+    pole.post([("s001", START + 180, 7)])
+    pole.run(12, online=False)
+    pole.cut_power(60)
+    for shift_s, ends_s in (wrong_s, []), (-121.0, [START + 60]):
+        settle(pole)
+        pole.core.clock_check.release(
+            {each.name: shift_s for each in pole.core.clock_check.periods().values()}
+        )
+        settle(pole)
+        assert [10 * key[1] + 10 for key, (_, mean) in pole.published.items() if mean == 7] == ends_s
 
 
 PERIODS = [

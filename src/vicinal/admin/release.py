@@ -63,6 +63,7 @@ async def _order(nodes: AdminClient, gateway: str, shifts_s: dict[str, float | N
     if any(answer.format for answer in answers):
         causes = (
             "the shift gives them times that are to come, too old, or from before their sensors were listed; "
+            "or it moves a mean by a part of its period; "
             "or its clock is wrong, it is still at work, or it has no readings left to move"
         )
         raise Unavailable(f"gateway {gateway!r} still withholds those reports: {causes}")

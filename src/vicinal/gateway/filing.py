@@ -227,9 +227,8 @@ class Filing:
     ) -> set[int]:
         """Files these rows of a sheet of `stored`'s roster again, each moved in time. Returns the windows."""
         window_ms, windows, allowed = 1000 * self.timing.window_s, set(), self._allow(now_s)
-        for row, wanted_s in shifts_s.items():
-            name, period_s = stored.buffer.full_names[row], stored.buffer.means.period_s.item(row)
-            shift_s = round(wanted_s / period_s) * period_s if period_s else wanted_s
+        for row, shift_s in shifts_s.items():
+            name = stored.buffer.full_names[row]
             for stamp, value in sheet.readings(row):
                 if stamp == UNDATED:
                     continue

@@ -65,7 +65,9 @@ def _place(
             continue
         # A stamp that is known to stand is refused as a live one is. Any other may yet be moved.
         name, stamps = windows.buffer.full_names[row], (stamp for stamp, _ in sheet.readings(row))
-        if known_s == 0 or core.filing.has_place_for(name, record.window, stamps, shift_s, now_s):
+        if (shift_s := windows.buffer.means.possible_shift_s(row, shift_s)) is not None and (
+            known_s == 0 or core.filing.has_place_for(name, record.window, stamps, shift_s, now_s)
+        ):
             shifts_s[row] = shift_s
         else:
             unplaced.add(origin)

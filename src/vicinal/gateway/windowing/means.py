@@ -10,9 +10,10 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.core.report import TOLERANCE_S
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
-from vicinal.core.traits import covering_slots, mean_periods_s, period_ends_s
+from vicinal.core.traits import STAMP_SLACK, covering_slots, mean_periods_s, period_ends_s
 from vicinal.gateway.datagram import Datagram
 
 
@@ -32,6 +33,13 @@ class MeanSensors:
     def filed_at_s(self, row: int, stamp_s: float) -> float:
         """The time under which a mean with this stamp is filed. NaN if that is at no period's edge."""
         return float(period_ends_s(self._traits[row], np.array(stamp_s))) - self._timing.period_s
+
+    def possible_shift_s(self, row: int, wanted_s: float) -> float | None:
+        """A mean can only move by whole periods. None if this is not about that."""
+        if not (period_s := self.period_s.item(row)):
+            return wanted_s
+        whole_s: float = round(wanted_s / period_s) * period_s
+        return whole_s if abs(whole_s - wanted_s) <= max(period_s * STAMP_SLACK, TOLERANCE_S) else None
 
     def spread(self, window: int, readings: Floats) -> tuple[Floats, Ints | None]:
         """The readings with each mean in every period that it covers, and `Report.periods_s` if it has any.
