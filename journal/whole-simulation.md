@@ -72,8 +72,8 @@ Nine more were tried, and **not found** in two or three schedules aimed at each.
   [Fixed](lost-cells.md).
 - **An upgrade from level 1 stalled after its first node.** Rules had gained fields. msgspec sizes a struct's header by its number of fields, even those that it omits, so the
   digest of a site's first settings changed. The new node never finished its start read. The digest is now taken from plain maps. A unit test pinned it, and had not yet been run.
-- **Open: two `dark` alerts with one opening.** With windows of 60 s and an outage of 78 s, a district had the stopped cell's alert, cleared, and its block's own, open. Their ids
-  differ and nothing goes back, but the checker allows one opening to one alert. It is seed 8002 at `eeb92a5`, and an expected failure in `tests/alerts/test_stoppages.py`.
+- **Two `dark` alerts with one opening.** With windows of 60 s and an outage of 78 s, a district had the stopped cell's alert, cleared, and its block's own, open. Their ids
+  differ and nothing goes back, but the checker allows one opening to one alert. It is seed 8002 at `eeb92a5`, and [has been fixed](bugs/dark-opens-twice-for-one-stoppage.md).
 - **Left as it is:** reports of the windows around a clean stop come up to 40 s after the third replica is back, since gateways are told to ask again after 20 to 40 s.
   Asking sooner would multiply the load for as long as that replica is away. Two schedules ended in doubt by it, so `second-restarts` now begins only with time to spare.
 

@@ -77,9 +77,13 @@ def replan(site, cells, districts, *predecessors):
 
 def heir(site, cells, name, predecessors=(), **disk):
     """The cell's evaluator, as a node's worker makes it."""
-    since = since_by_district(tenures_by_cell(site)[name])
+    tenures = tenures_by_cell(site)
+    since = since_by_district(tenures[name])
+    owed = [
+        (cell, range(*site.span(each))) for each, cell in cells.items() if {*tenures[each]} & {*tenures[name]}
+    ]
     return cells[name].replica(
-        predecessors=predecessors, first_window=site.span(name)[0], since=since, **disk
+        predecessors=predecessors, first_window=site.span(name)[0], since=since, owed=owed, **disk
     )
 
 

@@ -120,9 +120,11 @@ def test_an_alert_is_unconfirmed_while_a_new_cell_lacks_the_old_ones_last_blocks
     assert list(map(seen.status.is_unconfirmed, seen.open)) == [True]
 
 
-def test_a_new_cell_lists_an_alert_from_a_gap_that_the_old_cell_had_yet_to_look_at(tmp_path):
+@pytest.mark.parametrize("later", [0, 40])
+def test_a_new_cell_lists_an_alert_from_a_gap_that_the_old_cell_had_yet_to_look_at(tmp_path, later):
     fork = Fork(tmp_path, [36])
     fork.run([36, 20], 5)
+    fork.run([20] * later, 1)
     old = fork.cell
     fork.site, fork.cell = replan(fork.site, fork.cells, ("north", "south"), old)
     fork.run([20], 2)

@@ -29,11 +29,14 @@ RULES = (edit(HEAT, duration_s=10, clear_s=20),)
 DISTRICTS = ("north", "south", "east", "west")
 SPELL, CALM, SPELLS = 16, 4, 4
 SEEDS = int(os.environ.get("ALERT_SCHEDULES", "40"))
+LEFT_OUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its district has left the site")
 
 
 class Schedule:
     heeds_incomplete = False
-    """Whether an answer that says it may lack an open alert is allowed to."""
+    """Whether an answer that says it may lack an open alert is allowed to, until that comes back."""
+    caught_up_at = 0
+    """Until this window, builders' disks are empty."""
 
     def __init__(self, path, seed, timing=None, asks_majority=False, cut_off_for=math.inf, has_disk=False):
         """A builder that `asks_majority`, as a real one does, has all that its own cell can confirm.
@@ -101,9 +104,9 @@ class Schedule:
             if ours and (cell, at) not in noted and (cell not in cut_off or fetched):
                 noted.add((cell, at))
                 evaluator.note(self.decided[cell, at], None if cell == name else self.cells[cell].layout)
-                if self.has_disk:
-                    disk[cell].summaries[at], disk[cell].serials[at] = self.decided[cell, at], 1
-        if self.has_disk:
+        if self.has_disk and window >= self.caught_up_at:
+            for cell, at in noted:
+                disk[cell].summaries[at], disk[cell].serials[at] = self.decided[cell, at], 1
             evaluator.review()
         heat = {"mean": rng.choice([25, 40]), "only": rng.choice([None, None, *DISTRICTS])}
         self.undecided.append((name, summary := self.cells[name].build(window, evaluator, **heat)))
@@ -188,6 +191,37 @@ def test_it_is_one_story_when_builders_take_up_what_was_told_in_their_gaps(tmp_p
     """In the first, a district leaves the site and returns, and a gap has an alert from before it left."""
     schedule = Schedule(tmp_path, seed, Timing(120, 12), True, cut_off_for=2, has_disk=True)
     findings, schedule.heeds_incomplete = Findings(), seed == 3191
+    asyncio.run(schedule.run())
+    alerts_tell_one_story(schedule.answers, findings)
+    assert not findings.examples
+
+
+@pytest.mark.parametrize("seed", [3129, pytest.param(3191, marks=LEFT_OUT)])
+def test_it_is_one_story_when_the_builders_disks_are_empty_until_the_faults_end(tmp_path, seed):
+    schedule = Schedule(tmp_path, seed, Timing(120, 12), True, cut_off_for=2, has_disk=True)
+    findings, schedule.heeds_incomplete, schedule.caught_up_at = Findings(), True, schedule.end - CALM
+    asyncio.run(schedule.run())
+    alerts_tell_one_story(schedule.answers, findings)
+    assert not findings.examples and not msgspec.json.decode(schedule.answers[-1][1])["incomplete"]
+
+
+@pytest.mark.parametrize("seed", [50032, 60009, 60051])
+def test_it_is_one_story_when_a_builder_lacks_the_block_that_set_an_alert_aside(tmp_path, seed):
+    schedule, findings = (
+        Schedule(tmp_path, seed, Timing(30, 3), True, cut_off_for=2, has_disk=True),
+        Findings(),
+    )
+    asyncio.run(schedule.run())
+    alerts_tell_one_story(schedule.answers, findings)
+    assert not findings.examples and findings.evidence["alerts"] >= 5
+
+
+def test_a_gap_before_cells_were_joined_is_searched_in_each_of_them(tmp_path):
+    schedule, findings = (
+        Schedule(tmp_path, 60118, Timing(30, 3), True, cut_off_for=2, has_disk=True),
+        Findings(),
+    )
+    schedule.heeds_incomplete = True
     asyncio.run(schedule.run())
     alerts_tell_one_story(schedule.answers, findings)
     assert not findings.examples

@@ -232,11 +232,14 @@ def test_nothing_is_left_firing_under_an_earlier_sender(nodes, tmp_path, monkeyp
     assert last == {"vicinal": "replaced", "town": "cleared"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="blocks know nothing of stoppages")
-def test_a_returning_cell_opens_no_second_dark_alert_at_the_time_of_its_stoppage():
+@pytest.mark.parametrize(("window_s", "missed", "age_s"), [(60, 0, 58), (60, 1, 18), (900, 0, 80)])
+def test_a_returning_cell_opens_no_second_dark_alert_at_the_time_of_its_stoppage(window_s, missed, age_s):
     """With long windows, the one that had just closed at the stoppage is still live at the return."""
-    cell = Cell(layout=town(timing=Timing(60)))
-    cell.run(3)
-    [stopped] = Stoppage("cell", cell.window - 1, ("north",), raised=cell.window).alerts("site")
+    cell = Cell(layout=town(timing=Timing(window_s)))
+    last = cell.run(3).window
+    cell.miss(missed)
+    [stopped] = Stoppage("cell", last, ("north",), raised=cell.window).alerts("site")
+    cell.evaluator.age_s = age_s
     opened = open_alerts(cell.run(1, mean=math.nan, observed=0.0)).values()
     assert {each.id for each in opened if each.raised_at == stopped.raised_at} <= {stopped.id}
+    assert list(open_alerts(cell.run(1, mean=math.nan, observed=0.0))) == [("dark", "north")]

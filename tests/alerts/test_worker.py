@@ -94,6 +94,25 @@ def test_a_worker_completes_a_hold_with_the_reports_of_windows_that_have_no_bloc
     assert {rule for rule, _ in alerts_in(asyncio.run(build_after_a_gap()))} == {"smoke", "dense-smoke"}
 
 
+@pytest.mark.parametrize(("age_s", "dark"), [(6, True), (58, False)])
+def test_a_worker_opens_dark_only_if_its_cell_was_running_at_the_close(tmp_path, age_s, dark):
+    site = create_site(tmp_path / "site", grid_city(4, 9), timing=Timing(60, 6))
+    [cell] = site.plans[0].cells
+    layout, data = site.layout(cell.id, None), tmp_path / "data"
+    first = make_publisher(layout).build(WINDOW, None, reports(layout, make_readings(layout)), [])
+
+    async def build_unheard():
+        store = await SqliteStore.open(data, cell.id)
+        await store.commit([Value(WINDOW, 1, b"", *first)])
+        worker = CellState(site, cell.id, data, Rosters(site))
+        worker.handle(jobs.Open())
+        built = worker.handle(jobs.Build(WINDOW + 1, None, [], [], age_s=age_s))
+        await store.close()
+        return built.summary
+
+    assert any(rule == "dark" for rule, _ in alerts_in(asyncio.run(build_unheard()))) == dark
+
+
 def test_a_district_that_an_edit_adds_just_after_a_recut_holds_up_no_ending_and_has_one_id(tmp_path):
     site = create_site(tmp_path / "site", town().city)
     [old], first = site.plans[0].cells, WINDOW + 10
@@ -224,7 +243,8 @@ class Newcomer:
         monkeypatch.setattr(LocalHistory, "summaries", with_blocks_of(self.new, LocalHistory.summaries))
 
     async def ask(self, node, cell, asked, timeout_s):
-        assert node in self.site.cell(cell).replicas
+        if node not in self.site.cell(cell).replicas:
+            raise Unavailable("it has handed the cell over")
         disk = Disk(self.old)
         if isinstance(asked, AskSpans):
             self.polled.set()
@@ -236,7 +256,9 @@ class Newcomer:
         if isinstance(job, jobs.Keep):
             self.history.keep(job.spans, job.elsewhere)
             alerts = self.new.evaluator
-            return jobs.Owed(list(alerts.unreviewed), alerts.still_to_review(job.present, job.done))
+            return jobs.Owed(
+                list(alerts.unreviewed), alerts.still_to_review(job.present, job.done), 0, alerts.awaited
+            )
         for summary in [self.history.hand_over(self.name, data) for data in job.summaries]:
             if not job.context:
                 self.new.evaluator.note(summary, self.old.layout)
@@ -337,13 +359,14 @@ def test_what_the_earlier_cell_left_unreviewed_is_corrected_by_its_heir(tmp_path
     assert node.corrected() == [(late, "over")]
 
 
-def test_an_earlier_cell_is_followed_to_the_nodes_that_it_is_handed_over_to(tmp_path, monkeypatch):
+@pytest.mark.parametrize("windows", [1, 4], ids=["during the heir's start", "afterwards"])
+def test_an_earlier_cell_is_followed_to_the_nodes_that_it_is_handed_over_to(tmp_path, monkeypatch, windows):
     site, cells, [late] = doubtful_windows(tmp_path, 100)
     node = Newcomer(tmp_path / "data", monkeypatch, site, cells)
 
     async def story():
         async with node.running():
-            await node.publish(1, 1, 1, 1)  # By then its start has nothing more to ask of the old nodes.
+            await node.publish(*[1] * windows)
             moved, cell_of = edit(node.site.cell(node.name), replicas=("n9",)), node.site.cell
             monkeypatch.setattr(node.site, "cell", lambda name: moved if name == node.name else cell_of(name))
             node.old.revise(late, mean=40)
@@ -382,6 +405,31 @@ def test_late_data_that_a_cell_on_other_nodes_ended_too_soon_to_see_is_corrected
 
     asyncio.run(story())
     assert node.corrected() == [(late, "over")]
+
+
+def test_an_old_gap_of_an_earlier_cell_on_other_nodes_is_searched_once_its_windows_are_back(
+    tmp_path, monkeypatch
+):
+    site, cells = make_site(tmp_path, start=180_000_000)
+    [old] = cells.values()
+    first = old.run(5).window + 1
+    [told] = open_alerts(old.run(5, mean=40)).values()
+    lost = {window: old.summaries.pop(window) for window in range(first, old.window)}
+    old.evaluator = old.replica()
+    old.run(5)
+    old.window += 4000
+    old.run(5)
+    node = Newcomer(tmp_path / "data", monkeypatch, site, cells)
+
+    async def story():
+        async with node.running():
+            await node.publish(1, 8, 8)
+            assert not node.new.records()
+            old.summaries |= lost
+            await node.publish(1, 8)
+
+    asyncio.run(story())
+    assert told.id in {link.record.id for link in node.new.records()}
 
 
 def test_a_long_backlog_of_an_earlier_cell_is_held_a_few_spans_at_a_time(tmp_path, monkeypatch):

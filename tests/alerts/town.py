@@ -92,7 +92,9 @@ class Disk:
 
     site_id, lateness_windows = "site", 8640
 
-    def __init__(self, cell, hidden=(), predecessors=(), first_window=0, since=None):
+    def __init__(self, cell, hidden=(), predecessors=(), first_window=0, since=None, owed=()):
+        """`owed` pairs cells with the windows that they should have."""
+        self.owed = owed
         self.cells, self.hidden, self.first_window = [*predecessors, cell], copy(hidden), first_window
         self.since = since or dict.fromkeys(cell.layout.city.district_ids, 0)
 
@@ -115,6 +117,11 @@ class Disk:
         held = {w for cell in self.cells for w in cell.summaries if first <= w < end and w not in self.hidden}
         serials = [cell.serials for cell in self.cells]
         return {w: sum(each.get(w, 0) for each in serials) for w in held}
+
+    def missing(self, first, end):
+        windows = set(range(first, end))
+        lacked = {w for cell, its in self.owed for w in windows if w in its and w not in cell.summaries}
+        return lacked | windows - self.serials(first, end).keys()
 
     def districts_of(self, cell):
         return next((each.layout.city.district_ids for each in self.cells if each.name == cell), ())

@@ -4,6 +4,7 @@ Everything here follows from committed summaries, so any replica can publish the
 for a window that it lacks: `merge` joins what the blocks tell.
 """
 
+import dataclasses
 import math
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
@@ -41,10 +42,11 @@ from vicinal.alerts.state import (
     decode,
     encode,
 )
+from vicinal.alerts.stoppages import SILENCE_S
 from vicinal.core import levels
 from vicinal.core.arrays import Ints
 from vicinal.core.layout import Layout
-from vicinal.core.rules import DEFAULT_RULES, Rule
+from vicinal.core.rules import DARK, DEFAULT_RULES, Rule
 from vicinal.core.timing import DAY_S, FOREVER, SPAN
 from vicinal.results.block import Summary
 
@@ -96,6 +98,8 @@ class Evaluator:
         self._drafts = Drafts(judge, history) if history else None
         self._reviewed = -1
         self._is_warm = False
+        self.age_s = 0.0
+        """How long ago the window that is being decided closed."""
 
     @property
     def _newest(self) -> int:
@@ -112,6 +116,11 @@ class Evaluator:
         """As `State.unreviewed`, and the hours that daily rules have yet to read again."""
         hours = self._ledger.unread if self._ledger else ()
         return (*self._reviews.unreviewed, *hours) if self._reviews else ()
+
+    @property
+    def awaited(self) -> tuple[int, ...]:
+        """As `Gaps.awaited`."""
+        return tuple(self._gaps.awaited) if self._gaps else ()
 
     def still_to_review(self, editions: Iterable[Edition], done: Iterable[Edition]) -> list[Edition]:
         """Which of these, of earlier cells on other nodes, may owe a correction. The `done` owe none."""
@@ -293,6 +302,8 @@ class Evaluator:
         records: list[Link | None] = []
         for before, evidence in now.evidence():
             track = _without_trigger(before)
+            if evidence and evidence.calls_for and self._is_dark_by_stoppage(track, window):
+                evidence = dataclasses.replace(evidence, calls_for=None, pending=True)
             if not missed and lifecycle.is_withdrawn(track, evidence):
                 track, record = lifecycle.close(track, Event.WITHDRAWN, Known(window))
                 records.append(record)
@@ -304,6 +315,14 @@ class Evaluator:
                 records.append(record)
             tracks[track.key] = lifecycle.phased(track, evidence) if evidence else track
         return tracks, list(filter(None, records))
+
+    def _is_dark_by_stoppage(self, track: Track, window: int) -> bool:
+        """Whether its `dark` waits for one more window, as this is the first since the cell had stopped.
+
+        The gateways had nobody to report to, and other nodes may have raised `dark` for that time.
+        """
+        stopped_s = self.age_s + (window - 1 - self._newest) * self._layout.timing.window_s
+        return track.rule == DARK and track.phase == Phase.QUIET and stopped_s >= SILENCE_S
 
     def _needs_trigger(self, track: Track, evidence: Evidence, window: int, missed: bool) -> bool:
         """Whether the window needs a trigger. An open alert does too, if a missed block may have ended it."""

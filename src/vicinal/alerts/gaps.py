@@ -13,11 +13,11 @@ from msgspec.structs import replace
 
 from vicinal.alerts import lifecycle
 from vicinal.alerts.history import History, linked, records_in
-from vicinal.alerts.merge import LOOK_BACK_WINDOWS, merged
+from vicinal.alerts.merge import LOOK_BACK_WINDOWS, merged, since_checkpoint
 from vicinal.alerts.state import Alert, Gap, Key, Link, State, Track, decode
 from vicinal.core.errors import Unavailable
 
-GAPS_MAX = 8
+GAPS_MAX = 64
 STEP_WINDOWS = 180
 """How many of a gap's windows are read between two live ones."""
 
@@ -27,7 +27,25 @@ class _Search:
     """For the last checkpoint in a gap, from its end back."""
 
     end: int
-    states: list[State] = field(default_factory=list)
+    states: dict[str, list[State]] = field(default_factory=dict)
+    """By district, since before a recut they may be of several cells."""
+
+    def add(self, state: State) -> None:
+        for name in {
+            *(state.index.districts if state.index else ()),
+            *(each.district for each in state.tracks),
+        }:
+            self.states[name] = since_checkpoint([*self.states.get(name, ()), state.of_districts([name])])
+
+    @property
+    def has_checkpoints(self) -> bool:
+        return bool(self.states) and all(chain[0].is_checkpoint for chain in self.states.values())
+
+    @property
+    def tracks(self) -> dict[Key, Track]:
+        return {
+            key: track for _, chain in sorted(self.states.items()) for key, track in merged(chain).items()
+        }
 
 
 class Gaps:
@@ -44,13 +62,19 @@ class Gaps:
             if start >= search.end:
                 search.end = first
                 continue
-            missing = set(range(start, search.end)).difference(history.serials(start, search.end))
-            start = max(missing, default=start - 1) + 1
+            start = max(history.missing(start, search.end), default=start - 1) + 1
             states = (decode(summary.alerts) for summary, _ in history.summaries(start, search.end))
             found = [self._ours(state) for state in states if state and state.live]
-            search.states += found
-            search.end = first if any(state.is_checkpoint for state in found) else start
+            for state in found:
+                search.add(state)
+            search.end = first if search.has_checkpoints else start
             yield from found
+
+    @property
+    def awaited(self) -> list[int]:
+        """The windows of earlier cells that the searches need next. Other nodes may hold them."""
+        ends = (search.end for (first, _), search in self._searches.items() if first < search.end)
+        return [end - 1 for end in ends if end <= self._history.first_window]
 
     def _ours(self, state: State) -> State:
         """A district that has left the site and returned starts afresh. Its old alerts ended as it left."""
@@ -66,7 +90,7 @@ class Gaps:
         def records_at(district: str, at: int) -> list[Link]:
             return records if at == window else stored(district, at)
 
-        for key, theirs in merged(search.states).items():
+        for key, theirs in search.tracks.items():
             ours, head = tracks.get(key) or Track(*key), theirs.closed_at
             since = min(gap[0], theirs.alert.steps[0].window if theirs.alert else window) - LOOK_BACK_WINDOWS
             try:

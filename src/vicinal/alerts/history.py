@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Protocol, TypeVar
 
-from vicinal.alerts.state import Alert, Correction, Key, Link, Part, decode
+from vicinal.alerts.state import Alert, Correction, Key, Link, Part, State, decode
 from vicinal.core.errors import Unavailable
 from vicinal.core.layout import Layout
 from vicinal.results.block import Summary
@@ -43,6 +43,9 @@ class History(Protocol):
     def serials(self, first: int, end: int) -> Mapping[int, int]:
         """For each stored window, a number that rises when it is revised."""
 
+    def missing(self, first: int, end: int) -> set[int]:
+        """The windows that lack the block of any cell of their time."""
+
     def digests(self) -> Mapping[int, int]:
         """For each `window // SPAN` that has blocks, a number that changes with them."""
 
@@ -68,11 +71,18 @@ def records_in(history: History, district: str, window: int, patient: bool = Tru
     Before a recut, the disk may have a window of one cell and lack that of another.
     """
     for summary, _ in history.summaries(window, window + 1):
-        if (state := decode(summary.alerts)) and any(track.district == district for track in state.tracks):
+        if (state := decode(summary.alerts)) and _speaks_for(state, district):
             return list(state.records)
     if patient:
         raise Unavailable("a record has yet to reach this disk")
     return []
+
+
+def _speaks_for(state: State, district: str) -> bool:
+    """A district that an edit has removed keeps its tracks."""
+    if state.index is None or district in state.index.districts:
+        return True
+    return any(track.district == district for track in state.tracks)
 
 
 def linked(key: Key, heads: Iterable[int], kind: type[R], first: int, records: Records) -> Iterator[R]:

@@ -70,9 +70,13 @@ def left_out(states: Iterable[State], tracks: Mapping[Key, Track]) -> list[Alert
     Builders of one epoch give an alert one id, so there are none unless a builder has lacked a long gap.
     """
     chain, found = since_checkpoint(states), dict[str, Alert]()
+    issued = {state.window: {link.record.id for link in state.records} for state in chain}
     for state in chain if len(chain) > 1 else ():
         for theirs, alert in ((track, track.alert) for track in state.tracks if track.alert):
             ours = tracks.get(theirs.key) or Track(*theirs.key)
+            ours = replace(
+                ours, forks=tuple(at for at in ours.forks if alert.id in issued.get(at, [alert.id]))
+            )
             if theirs.closings == ours.closings:  # It may have begun between two endings of its predecessor.
                 ours = replace(ours, closed_at=theirs.closed_at)
             if alert.steps[0].window > ours.last_ending and alert.id != (ours.alert and ours.alert.id):
@@ -88,6 +92,7 @@ def _followed(ours: Track | None, later: Track, our_epoch: int, epoch: int) -> T
     """Continues our track with a later one. Of two tellings of one step, the earlier stands."""
     if ours is None:
         return later
+    ours, later = _without_set_aside(ours, later), _without_set_aside(later, ours)
     if later.closings == ours.closings and later.closed_at != ours.closed_at:  # Two blocks ended one alert.
         later = replace(later, closed_at=_latest(ours.closed_at, later.closed_at))
     if later.closings < ours.closings:
@@ -109,6 +114,15 @@ def _followed(ours: Track | None, later: Track, our_epoch: int, epoch: int) -> T
         track = replace(later, alert=lifecycle.opened(warning, later.alert.terms, later.alert.opening))
     phase = later.phase if later.progress == track.progress else track.phase
     return _with_past(replace(track, phase=phase, trigger=later.trigger or ours.trigger), ours, later)
+
+
+def _without_set_aside(track: Track, other: Track) -> Track:
+    """The track without its alert, if the other has since set one aside that it knows nothing of."""
+    if not (alert := track.alert) or (other.alert and other.alert.id == alert.id):
+        return track
+    if any(alert.steps[0].window < at and at not in track.forks for at in other.forks):
+        return replace(track, alert=None, phase=Phase.QUIET)
+    return track
 
 
 def _with_past(track: Track, *others: Track) -> Track:
@@ -156,11 +170,10 @@ class Merger:
 
     @property
     def gaps(self) -> tuple[Gap, ...]:
-        """The gaps of this cell, and the recent ones of the cells before it. None precedes the site."""
+        """The gaps of this cell, and of the cells before it. None precedes the site."""
         earlier = (gap for chain in self._inherited.values() for state in chain for gap in state.gaps)
         own = (gap for state in self.chain for gap in state.gaps)
-        since = self.newest - LOOK_BACK_WINDOWS
-        return tuple(sorted({*own, *((first, end) for first, end in earlier if first and end > since)}))
+        return tuple(sorted({*own, *((first, end) for first, end in earlier if first)}))
 
     def left_out(self) -> list[Alert]:
         """As the function of that name."""
@@ -211,7 +224,8 @@ class Merger:
                 )
                 track = replace(track, alert=None, trigger=None, phase=Phase.QUIET)
             elif track.closed_at == state.window:
-                track = _with_past(Track(*key), track)
+                forks = tuple(at for at in track.forks if at != state.window)
+                track = _with_corrections(Track(*key, forks=forks), track)
             if ours and ours != track:
                 self._furthest[key] = _with_past(
                     ours if ours.progress > track.progress else track, ours, track

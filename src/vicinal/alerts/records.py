@@ -101,7 +101,7 @@ class RecordReader:
             for link in (link for link in links if _walk_of(link) in starts):
                 if link.previous is not None and first <= link.previous < window:
                     walks.setdefault(link.previous, set()).add(_walk_of(link))
-                if link.record.id not in status.unsettled:
+                if link.record.id not in status.open_ids:
                     found.append(link)
                     count += end is None or window < end
             page.following = window if walks else None

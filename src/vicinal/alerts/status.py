@@ -144,6 +144,11 @@ class Status:
             key=lambda each: each[0].key,
         )
 
+    @cached_property
+    def open_ids(self) -> set[str]:
+        """No ending of these is listed. It is `unsettled`, or its block was left behind."""
+        return {alert.id for _, alert in self.open}
+
     @property
     def listed(self) -> list[tuple[Track, Alert]]:
         """What readers are given as open. Any of the twins may have been read before, so none is left out."""

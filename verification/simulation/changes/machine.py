@@ -85,7 +85,7 @@ class FakeWorker:
         await beside()
 
     async def do(self, job):
-        return SimpleNamespace(first=None, runs=[], due=(), reviewer=0)
+        return SimpleNamespace(first=None, runs=[], due=(), reviewer=0, awaited=())
 
     async def last_snapshot(self):
         return b"model"

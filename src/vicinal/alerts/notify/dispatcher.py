@@ -175,7 +175,7 @@ class Dispatcher:
             first,
             {(track.key, track.ending_heads, track.correction_heads) for track in tracks},
             {link.record.id for link in status.orphans},
-            status.unsettled,
+            status.open_ids,
         )
         if starts != self._recent[0]:
             page = await self._past.page(status, lambda rule, district: True, first, None, RECENT_MAX)

@@ -120,6 +120,17 @@ class LocalHistory:
             serials[window] = serials.get(window, 0) + sum(versions for versions, _ in held.values())
         return serials
 
+    def missing(self, first: int, end: int) -> set[int]:
+        found, handed = set[int](), self._handed_over(first, end)
+        for cell, reader in self._readers.items():
+            begins, ends = self._site.span(cell)
+            owed = {at for at in range(max(first, begins), min(end, ends)) if cell not in handed.get(at, ())}
+            with suppress(VicinalError):
+                if owed and cell not in self._elsewhere:
+                    owed -= reader.serials(first, end).keys()
+            found |= owed
+        return found
+
     def digests(self) -> dict[int, int]:
         found: dict[int, int] = {}
         for (_, span), digest in self.editions().items():

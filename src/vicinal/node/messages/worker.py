@@ -48,6 +48,8 @@ class Build(Message, frozen=True, tag="Build"):
     """The newest window in which each gateway called this node with nothing to store."""
     missed: bool = False
     """Whether the window is only being filled in, so that a gateway's report may still be in its backlog."""
+    age_s: float = 0.0
+    """Since the window's close."""
 
 
 class Estimate(Message, frozen=True, tag="Estimate"):
@@ -104,6 +106,8 @@ class Owed(Message, frozen=True, tag="Owed"):
     """Those of `Keep.present` that are not known to have been reviewed."""
     reviewer: int = 0
     """Changes when an edit starts the alerts anew, which then know nothing of what was handed over."""
+    awaited: tuple[int, ...] = ()
+    """Windows that its search of gaps needs next."""
 
 
 class Learn(Message, frozen=True, tag="Learn"):

@@ -94,12 +94,12 @@ class CellState:
             case jobs.Open():
                 publisher.review()
                 return jobs.Opened(publisher.alerts.reach)
-            case jobs.Build(window, previous, reports, halo, overloaded, heartbeats, missed):
+            case jobs.Build(window, previous, reports, halo, overloaded, heartbeats, missed, age_s):
                 if previous is not None:
                     publisher = self._publishers.for_revision(codec.decode_configuration(previous[0]))
                 else:
                     publisher = self._publishers.for_first_block(window)
-                    publisher.outages.heartbeats = heartbeats
+                    publisher.outages.heartbeats, publisher.alerts.age_s = heartbeats, age_s
                     if missed:
                         publisher.outages.published = max(publisher.outages.published, window)
                     if overloaded:
@@ -129,7 +129,7 @@ class CellState:
                 self._history.keep(spans, elsewhere)
                 alerts = publisher.alerts
                 due = tuple(alerts.still_to_review(present, done))
-                return jobs.Owed(list(alerts.unreviewed), due, self._publishers.successions)
+                return jobs.Owed(list(alerts.unreviewed), due, self._publishers.successions, alerts.awaited)
             case _:
                 return self._tend_model(job)
         return Done()

@@ -36,6 +36,8 @@ class PredecessorRevisions:
         """As in `jobs.Owed`."""
         self._handed: dict[int, set[jobs.Edition]] = {}
         """The spans that are under review, with each cell's digest."""
+        self._awaited: set[int] = set()
+        """The spans in which the worker's search of gaps has stopped. They give way to reviews."""
         self._whole: set[int] = set()
         """The spans of which the worker has every window."""
         self._searched_from = (recent.stop - 1) // SPAN + 1
@@ -47,18 +49,22 @@ class PredecessorRevisions:
         present = [((cell, span), digest) for cell, spans in answers for span, (_, digest) in spans.items()]
         if not begun:
             return
-        owed = self._owed(await self._keep(self._around(self._handed)))
+        owed = self._owed(answer := await self._keep(self._around(self._handed)))
         done = [each for span in self._handed.keys() - owed for each in self._handed.pop(span)]
         unknown = set((await self._keep(self._around(self._handed), present, done)).due)
         # The worker may also owe what the ended cell left unreviewed.
         due = {each[0][1] for each in unknown.difference(*self._handed.values())}
         due |= owed.intersection(span for (_, span), _ in present) - self._handed.keys()
         fresh = sorted(due - self._handed.keys(), reverse=True)[: SPANS_MAX - len(self._handed)]
+        awaited = {window // SPAN for window in answer.awaited} & {span for (_, span), _ in present}
+        self._awaited = set() if fresh or self._handed else set(sorted(awaited)[-SPANS_MAX:])
         if chosen := {*self._handed.keys() & due, *fresh}:
             await self._hold(self._around(chosen | self._handed.keys()))
             for span in sorted(chosen):
                 if self._around([span]) <= self._whole and await self._recall_span(span, revised=True):
                     self._handed[span] = {each for each in present if each[0][1] == span}
+        elif self._awaited - self._whole:
+            await self._hold(self._around(self._handed))
         if owed:  # A still earlier cell on this disk may have been corrected in these.
             await self._search(range(min(self._around(owed)), self._searched_from))
 
@@ -66,7 +72,7 @@ class PredecessorRevisions:
         """A review needs the windows that its averages and holds span. The recent ones are always kept."""
         reach, last = -(-2 * len(self._recent) // SPAN), (self._recent.stop - 1) // SPAN
         near = (range(span - reach, min(span + reach, last) + 1) for span in (*spans, last))
-        return set(itertools.chain(*near))
+        return set(itertools.chain(self._awaited, *near))
 
     async def _keep(
         self, spans: set[int], present: Iterable[jobs.Edition] = (), done: Iterable[jobs.Edition] = ()

@@ -117,8 +117,8 @@ class WorkerBuilder:
             overloaded, began_s = late or not self._warm.is_set(), monotonic_s()
             if window - 1 in self._unseen and not overloaded:
                 await self._absorb(window - 1)
-            halo = self._halo_of(window)
-            job = jobs.Build(window, None, reports, halo, overloaded, self.heartbeats, missed=not live)
+            halo, age_s = self._halo_of(window), gatherer.age_s(window)
+            job = jobs.Build(window, None, reports, halo, overloaded, self.heartbeats, not live, age_s)
             built = await self._call(job)
         self._build_s = self._build_s / 2 if overloaded else monotonic_s() - began_s
         unhindered = self._replica.scheduler.live.get(window) and gatherer.taking_s() > gatherer.age_s(window)
