@@ -26,6 +26,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome
 from vicinal.recording.periods import Outage
 from vicinal.testing.chaos.checkers.alerts import alerts_tell_one_story
+from vicinal.testing.chaos.checkers.messages import webhook_knowledge
 from vicinal.testing.chaos.checkers.pages import no_alert_vanishes
 from vicinal.testing.chaos.checkers.results import Backfill
 from vicinal.testing.chaos.checkers.verdict import Findings, Promise
@@ -450,6 +451,45 @@ def test_two_ended_alerts_share_no_opening_even_on_different_pages():
     assert set(findings.counts) == {Promise.ALERTS}
 
 
+def story_breaks(*pages):
+    findings = Findings()
+    reads = (SimpleNamespace(asked_s=at, done_s=at) for at in range(len(pages)))
+    alerts_tell_one_story(zip(reads, (json.dumps(page).encode() for page in pages), strict=True), findings)
+    return set(findings.counts)
+
+
+def test_an_open_alert_shares_no_opening_with_one_that_ended_on_another_page():
+    ended, other = (
+        alerts(START_S + 40, next_s=START_S + 30, **ids) for ids in ({"closed_ids": "a"}, {"open_ids": "b"})
+    )
+    ended["past"][0]["version"] = other["open"][0]["version"] = 5
+    assert story_breaks(ended, other) == {Promise.ALERTS}
+
+
+def test_an_alert_that_an_incomplete_answer_lacks_must_come_back():
+    whole = alerts(START_S + 40, open_ids=["a"])
+    lacking = alerts(START_S + 40) | {"incomplete": [whole["open"][0]["district"]]}
+    assert story_breaks(whole, lacking) == {Promise.ALERTS} and not story_breaks(whole, lacking, whole)
+
+
+@pytest.mark.parametrize(
+    ("ask", "incomplete", "sound"),
+    [(Ask.ALERTS, [], True), (Ask.ALERTS, ["d"], False), (Ask.ALERTS_AGAIN, [], False)],
+)
+def test_the_final_listing_of_alerts_is_whole_at_the_first_try(ask, incomplete, sound):
+    read, findings = SimpleNamespace(node="n1", ask=ask, asked_s=9, done_s=9, path="/v1/alerts"), Findings()
+    page = alerts(START_S + 40) | {"incomplete": incomplete}
+    no_alert_vanishes([(read, json.dumps(page).encode())], ["n1"], 5, findings)
+    assert bool(findings.examples) != sound
+
+
+@pytest.mark.parametrize(("restore_s", "sound"), [(START_S + 29, True), (START_S, False)])
+def test_a_restore_excuses_the_end_of_no_alert_that_was_told_after_it(restore_s, sound):
+    ends_an_alert_by_a_restore_that_never_was(record := faultless())
+    webhook_knowledge(record.received, findings := Findings(), [restore_s])
+    assert bool(findings.examples) != sound
+
+
 def test_an_ending_does_not_stand_in_for_an_opening_that_was_never_told():
     never_corrects_a_spell(record := faultless())
     record.tell("cleared", START_S + 60, version=6, opened=stamp(START_S + 10))
@@ -480,7 +520,7 @@ def test_after_a_restore_an_opening_may_be_restated_once_and_a_due_alert_is_not_
 def test_an_open_twin_names_an_open_alert_of_its_district_and_is_closed_in_the_end(twin, asked_s, sound):
     page, findings = alerts(START_S + 20, open_ids=["a", "twin"]), Findings()
     page["open"][1] |= {"version": 5, "replaced_by": "a", **twin}
-    read = SimpleNamespace(node="n1", asked_s=asked_s, done_s=asked_s, path="/v1/alerts")
+    read = SimpleNamespace(node="n1", ask=Ask.ALERTS, asked_s=asked_s, done_s=asked_s, path="/v1/alerts")
     answers = [(read, json.dumps(page).encode())]
     alerts_tell_one_story(answers, findings)
     no_alert_vanishes(answers, [], 5, findings)

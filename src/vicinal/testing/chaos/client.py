@@ -68,7 +68,7 @@ class _Recorder:
                 await together(self._follow_story(reads_per_s), self._background.crash())
             # An alert that has ended since the last listing may be past the first page, which is all that the
             # other reads see. The judge would take it for open.
-            await asyncio.gather(*map(self._list_alerts, self._urls))
+            await asyncio.gather(*(self._list_alerts(node, again=True) for node in self._urls))
 
     async def _follow_story(self, reads_per_s: float) -> None:
         story = self._story
@@ -190,13 +190,14 @@ class _Recorder:
             await asyncio.wrap_future(self._writer.submit(lambda: None))
         await self._list_alerts(node)
 
-    async def _list_alerts(self, node: str) -> None:
+    async def _list_alerts(self, node: str, again: bool = False) -> None:
         """Page by page, back to the first that ended."""
         to, until_s = None, time.time() + FINAL_S
         while time.time() < until_s:
-            status, body = await self._get(self._questions.final_alerts(to), node, FINAL_S)
+            status, body = await self._get(self._questions.final_alerts(to, again), node, FINAL_S)
             with contextlib.suppress(msgspec.DecodeError):
-                if status == 200 and not (page := msgspec.json.decode(body, type=Page)).unavailable:
+                page = msgspec.json.decode(body, type=Page)
+                if status == 200 and not (page.unavailable or page.incomplete):
                     if not (to := page.next):
                         return
                     continue

@@ -97,13 +97,9 @@ class Questions:
         for subject in self._sensors + self._districts:
             yield Question(Ask.FINAL_SPAN, f"{subject}/history?step=hour&from={self._hours_from_s}")
 
-    def final_alerts(self, to: datetime | None) -> Question:
-        path = f"/v1/alerts?limit={FINAL_PAGE}"
-        return (
-            Question(Ask.OLDER_ALERTS, f"{path}&to={to.timestamp():.0f}")
-            if to
-            else Question(Ask.ALERTS, path)
-        )
+    def final_alerts(self, to: datetime | None, again: bool) -> Question:
+        path = f"/v1/alerts?limit={FINAL_PAGE}" + (f"&to={to.timestamp():.0f}" if to else "")
+        return Question(Ask.ALERTS_AGAIN if again else Ask.OLDER_ALERTS if to else Ask.ALERTS, path)
 
     def _window(self, ask: Ask, window: int, more: str = "") -> Question:
         path = f"/v1/windows/{self._timing.start_s(window)}?scope=district&stat=avg,leq&format=arrow{more}"

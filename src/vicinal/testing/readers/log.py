@@ -22,6 +22,8 @@ class Ask(StrEnum):
     ALERTS = "alerts"
     OLDER_ALERTS = "older alerts"
     """Any page but the first."""
+    ALERTS_AGAIN = "alerts again"
+    """A page that is read after all else, to learn when the last alerts ended. It is no second try."""
     FEED = "feed"
     """One event. It counts as asked when its stream was opened."""
     FINAL = "final"

@@ -64,6 +64,8 @@ class _Known:
         self.open: dict[str, Alert] = {}
         self.closed: dict[str, Alert] = {}
         self.versions: dict[str, int] = {}
+        self.awaited: set[str] = set()
+        """Open alerts that an answer lacked while their district was `incomplete`. Each must come back."""
 
     def learn(self, answer: _Answer) -> None:
         for alert in answer.versioned:
@@ -79,10 +81,12 @@ class _Known:
         found = [f"{alert.id} is open again" for alert in vouched if alert.id in self.closed]
         if self.as_of and answer.as_of and answer.as_of < self.as_of:
             found.append(f"as_of went back from {self.as_of} to {answer.as_of}")
+        listed = {alert.id for alert in answer.open + answer.past}
+        self.awaited -= listed
         if answer.next is None and not answer.unavailable:
-            listed = {alert.id for alert in answer.open + answer.past}
             owed = {name for name, alert in self.open.items() if alert.district not in answer.incomplete}
             found += (f"{name} has vanished" for name in (owed | self.closed.keys()) - listed)
+            self.awaited |= self.open.keys() - owed - listed
         return found
 
 
@@ -108,6 +112,10 @@ def alerts_tell_one_story(answers: Iterable[tuple[Read, bytes]], findings: Findi
                 findings.broke(Promise.PROVISIONAL, f"{read}: {alert} comes after version {highest}")
             if (first := firsts.setdefault(("version", alert.id, alert.version), alert)).value != alert.value:
                 findings.broke(Promise.PROVISIONAL, f"{read}: {alert} contradicts {first}")
+    for name in sorted(known.awaited):
+        findings.broke(
+            Promise.ALERTS, f"{name} vanished while its district was incomplete, and never came back"
+        )
     findings.evidence["alerts"] = len({alert.id for alert in firsts.values() if alert.type == "alert"})
 
 
@@ -126,7 +134,8 @@ def _contradictions(answer: _Answer, firsts: dict[tuple[object, ...], Alert]) ->
             yield f"{alert} contradicts {first}"
         opening = (alert.rule, alert.district, alert.opened)
         first = alert if alert.replaced_by else openings.setdefault(opening, alert)
-        if first is not alert or (first := _first_ended(alert, firsts)).id != alert.id:
+        vouched = alert.closed or alert.district not in answer.unavailable
+        if first is not alert or (vouched and (first := _first_ended(alert, firsts)).id != alert.id):
             yield f"{alert} shares its opening with {first}"
         for key in (alert.id, opening) if alert.version is None and not alert.provisional else ():
             first = firsts.setdefault(("settled", key), alert)
@@ -149,6 +158,8 @@ def _contradictions(answer: _Answer, firsts: dict[tuple[object, ...], Alert]) ->
 
 
 def _first_ended(alert: Alert, firsts: dict[tuple[object, ...], Alert]) -> Alert:
-    """An ended alert's opening is final, so no other may end with it, on any page."""
+    """An ended alert's opening is final, so no other may have it, on any page."""
     key = "ended", alert.rule, alert.district, alert.opened
-    return firsts.setdefault(key, alert) if alert.closed and not alert.replaced_by else alert
+    if alert.replaced_by:
+        return alert
+    return firsts.setdefault(key, alert) if alert.closed else firsts.get(key, alert)

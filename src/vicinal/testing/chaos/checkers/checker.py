@@ -47,7 +47,7 @@ EARLY_S = 4.0
 """The clocks' allowance: a window may be served this long before its close."""
 NEEDED = ("acknowledged reports", "exact rows", "revisions", "reads of the newest", "deadlines")
 EXACT_MEANS = "exact hours from means"
-ALERT_ASKS = (Ask.ALERTS, Ask.OLDER_ALERTS)
+ALERT_ASKS = (Ask.ALERTS, Ask.OLDER_ALERTS, Ask.ALERTS_AGAIN)
 
 
 @dataclass(frozen=True)
@@ -212,7 +212,8 @@ def _check_alerts(history: History, findings: Findings) -> None:
     reads = sorted(
         (r for r in history.reads if r.ask in ALERT_ASKS and r.status == 200), key=lambda r: r.asked_s
     )
-    alerts_tell_one_story(((read, history.body(read)) for read in reads if read.ask is Ask.ALERTS), findings)
+    firsts = (read for read in reads if read.ask is not Ask.OLDER_ALERTS and "&to=" not in read.path)
+    alerts_tell_one_story(((read, history.body(read)) for read in firsts), findings)
     no_alert_vanishes(
         ((read, history.body(read)) for read in reads), history.nodes, history.final_s, findings
     )

@@ -124,7 +124,7 @@ def webhook_knowledge(
                 news.start.timestamp(), news.end.timestamp(), news.now, time_s, got_s
             )
             knowledge[news.rule, news.district].corrections.append(correction)
-        _end_others(knowledge, message, got_s, any(at_s < got_s for at_s in restores_s), findings)
+        _end_others(knowledge, message, got_s, restores_s, findings)
         if not (alert := message.alert):
             continue
         episode, before_s = by_id.get(alert.id), told_s.get((alert.id, message.event), math.inf)
@@ -155,7 +155,7 @@ def webhook_knowledge(
 
 
 def _end_others(
-    knowledge: Knowledge, message: _Message, got_s: float, restored: bool, findings: Findings
+    knowledge: Knowledge, message: _Message, got_s: float, restores_s: Sequence[float], findings: Findings
 ) -> None:
     if message.open is None:
         return
@@ -164,8 +164,11 @@ def _end_others(
         began_s = min(step.time_s for step in episode.steps.values())
         if began_s <= message.time.timestamp() and episode.name not in message.open:
             episode.end_s = episode.ended_s = got_s
-            if not restored:
-                findings.broke(Promise.ALERTS, f"{message.key} ended {episode.name}, with no restore")
+            heard_s = min(step.got_s for step in episode.steps.values())
+            if not any(heard_s < at_s < got_s for at_s in restores_s):
+                findings.broke(
+                    Promise.ALERTS, f"{message.key} ended {episode.name}, with no restore since it was told"
+                )
 
 
 def _note_opening(episode: Episode, alert: _Alert, findings: Findings) -> None:

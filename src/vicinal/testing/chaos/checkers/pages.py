@@ -14,7 +14,7 @@ import msgspec
 
 from vicinal.testing.chaos.checkers.alerts import Alert
 from vicinal.testing.chaos.checkers.verdict import Findings, Promise
-from vicinal.testing.readers.log import Read
+from vicinal.testing.readers.log import Ask, Read
 
 
 class Page(msgspec.Struct, frozen=True):
@@ -22,6 +22,7 @@ class Page(msgspec.Struct, frozen=True):
     open: list[Alert]
     past: list[Alert]
     next: datetime | None
+    incomplete: list[str] = []
 
     @property
     def alerts(self) -> list[Alert]:
@@ -55,7 +56,8 @@ def no_alert_vanishes(
         for alert in (alert for alert in page.open if alert.replaced_by and read.asked_s >= final_s):
             findings.broke(Promise.ALERTS, f"{read}: the twin {alert.id} is still open in the end")
     findings.evidence["reads of alerts"] = len(pages)
-    whole = {r.node for r, page in pages if r.asked_s >= final_s and not (page.next or page.unavailable)}
+    last = (each for each in pages if each[0].asked_s >= final_s and each[0].ask is not Ask.ALERTS_AGAIN)
+    whole = {read.node for read, page in last if not (page.next or page.unavailable or page.incomplete)}
     if lacking := sorted(set(nodes) - whole):
         findings.broke(Promise.FILLED, f"in the end, {', '.join(lacking)} did not list every alert")
 
