@@ -9,3 +9,4 @@
 - **Cost:** Such files' times are parsed twice.
 - **Test:** `tests/recording/test_quantities.py::test_a_zone_or_unit_by_the_headings_is_honoured_or_refused`.
 - **Script:** `import-ignores-a-stated-zone-or-unit.py`.
+- **Then:** A second tester found three faults in the fix, which are mended. `temp_probe_f` was no longer converted, a title row passed for units, and R's `GMT.05.00` for UTC.

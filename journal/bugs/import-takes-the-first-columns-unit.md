@@ -10,3 +10,4 @@
 - **Cost:** None.
 - **Test:** `tests/recording/test_quantities.py::test_repeated_columns_of_units_go_with_their_own_values`, and the next.
 - **Script:** `import-takes-the-first-columns-unit.py`.
+- **Then:** A second tester found that the side was guessed from one heading. A quantity before the first unit now decides it. Where nothing does, both neighbours must agree.

@@ -9,3 +9,4 @@
 - **Cost:** None.
 - **Test:** `tests/gateway/test_statements.py::test_fahrenheit_is_heeded_however_a_message_says_it`.
 - **Script:** `stated-fahrenheit-is-published-as-celsius.py`.
+- **Then:** A second tester found that another value's unit `uS` made 35 °C into 1.67. A system of units now counts only outside other measurements, and after any stated unit.

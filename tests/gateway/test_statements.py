@@ -404,6 +404,16 @@ def test_only_the_time_of_its_measurement_casts_doubt_on_a_dated_value(receiver,
         ("temperature.v", {"temperature": {"v": 50, "u": "degF"}}, 10),
         ("temperature.v", {"temperature": {"v": 50}, "dew": {"v": 40, "u": "degF"}}, 50),
         ("temperature.0", {"temperature": [50, "°F"]}, 10),
+        *(
+            ("temp", {"temp": 50, "other": {"value": 5, key: text}}, 50)
+            for key in ("unit", "units")
+            for text in ("us", "uS", "US", "imperial")
+        ),
+        ("temp", {"temp": 50, "display": {"units": "US"}}, 50),
+        ("temp", {"temp": 50, "unit_system": "us_customary"}, 10),
+        ("metric.temp", {"metric": {"temp": 50}, "units": "english"}, 50),
+        ("temp.value", {"temp": {"value": 50, "unit": "C"}, "units": "imperial"}, 50),
+        ("temp_probe_f", {"temp_probe_f": 50}, 10),
         ("temperature.0", {"temperature": [50, "ok"], "dew": [40, "°F"], "grades": ["F"]}, 50),
     ],
 )

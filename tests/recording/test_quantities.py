@@ -125,7 +125,9 @@ def test_repeated_columns_of_units_go_with_their_own_values(group, again):
         ("value_1 value_2 unit_1 unit_2", "value_1", 2),
         ("o3 no2 unit", "o3", 2),
         ("no2 unit no unit2", "no2", 1),
-        ("benzene unit o3 unit.1 temperature", "o3", 3),
+        ("created_at unit no2 unit o3", "o3", 3),
+        ("time parameter unit uom value", "value", 3),
+        ("no2 method_id unit o3 method_id unit notes", "o3", 5),
         ("no2 unit so2 unit.1 o3", "o3", None),
         ("value value2 unit2", "value", None),
     ],
@@ -149,6 +151,15 @@ def test_no_values_take_the_unit_of_others(names, values, wanted):
         ("time_GMT/BST,t\n2025-07-01 10:00,4", "--time time_GMT/BST --timezone Europe/London", (9, 4)),
         ("site,time,t\n,UTC,degF\na,2025-01-01 10:00,41", "--where site=a", (10, 5)),
         ("UTC,°F\ntime,t\n2025-01-01 10:00,41", "", (10, 5)),
+        ("Dew point unit,°F\ntime,t\n2025-01-01 10:00,41", "", (10, 41)),
+        ("Dew point,°F\ntime,t,dew\n2025-01-01 10:00,41,3", "", (10, 41)),
+        ("time,x,unit,t,unit,y\n2025-01-01 10:00,1,°F,41,°F,2", "", (10, 5)),
+        ("time,x,unit,t,unit,y\n2025-01-01 10:00,1,°F,41,°C,2", "", "between two units"),
+        *(
+            (f"{name},t\n2025-01-01 10:00,4", f"--time {name} {option}", wanted)
+            for name in ("Time..GMT.05.00", "t(UTC–5)", "t(UTC+5.5)", "t(Etc/GMT+5)", "t(America/Lima)")
+            for option, wanted in (("", "may be local"), ("--timezone America/Lima", (15, 4)))
+        ),
         ("time,t\n2025-01-01 09:00,F\n2025-01-01 10:00,41", "", (10, 41)),
         ("time,Temp...F.\n2025-01-01 10:00,41", "--temperature Temp...F.", (10, 5)),
         ("time,sensor_f\n2025-01-01 10:00,21", "--temperature sensor_f", (10, 21)),

@@ -63,7 +63,7 @@ _IN_HEADING = re.compile(
 """What is surely a unit, of whichever kind and wherever in a heading it stands."""
 _BRACKET = re.compile(r"[(\[]((?:[^()\[\]]|\([^()]*\))+)[)\]]")
 _ENDING = re.compile(r"[_/]([^_(\[]+)$|(?:^t|te?mp(?:erature)?_?(?:in|out)?)[\d.]*([cfk])\.?$", re.IGNORECASE)
-_LETTERED = re.compile(r"(sensor|channel|(?<![a-z])ch|probe|device|node|site|station)_[a-z]$", re.IGNORECASE)
+_LETTERED = re.compile(r"(sensor|channel|ch|device|node|site|station)_[a-z]", re.IGNORECASE)
 _REMARK_WORD = re.compile(
     r"mean|avg|average|median|min|max|raw|corrected|calibrated|adjusted|validated|ratified|provisional|final"
     r"|hourly|daily|\d+|\d*(h|hrs?|hours?|mins?|minutes?|m)|[ab]|channel|sensor|indoor|outdoor|ambient|air|dry"
@@ -77,6 +77,8 @@ class UnitColumn(NamedTuple):
     position: int
     sure: bool
     """If not, it may be a device's, as `unit_name` may."""
+    rival: int | None = None
+    """Another column that could just as well be meant, and so must agree."""
 
 
 def words_of(name: str) -> list[str]:
@@ -122,6 +124,10 @@ def is_other_quantity(kind: str, name: str) -> bool:
     return any(others) or any(stands_for(each, name) for each in KIND_NAMES)
 
 
+def is_quantity(name: str) -> bool:
+    return any(is_other_quantity(kind, name) for kind in KIND_NAMES)
+
+
 def stated_quantity(heading: str, text: str) -> str:
     """The text, if under this heading it says what is measured. Under `type` or `name`, few texts do."""
     words = words_of(text)
@@ -149,8 +155,8 @@ def unit_in_name(kind: KindSpec, name: str) -> str:
         ]
     if units:
         return min(units, key=lambda unit: fits(kind, unit))
-    unit = found[1] or found[2] if (found := _ENDING.search(_LETTERED.sub("", name))) else ""
-    return unit if fits(kind, unit) or is_by_volume(unit) else ""
+    unit = found[1] or found[2] if (found := _ENDING.search(name)) else ""
+    return unit if (fits(kind, unit) or is_by_volume(unit)) and not _LETTERED.fullmatch(name) else ""
 
 
 def _is_remark(kind: KindSpec, text: str) -> bool:
@@ -182,8 +188,8 @@ def unit_column(
             if not rest or of_kind:
                 order = own.isdisjoint(subject + words_of(name)), not of_kind, (at - start) % len(names)
                 found.append((order, UnitColumn(at, LABELS.isdisjoint(subject))))
-    if (placed := _by_place(names, start, unnamed)) is not None:
-        found.append(((True, True, 0), UnitColumn(placed, sure=True)))
+    if placed := _by_place(names, start, unnamed):
+        found.append(((True, True, 0), UnitColumn(placed[0], True, *placed[1:])))
     return min(found)[1] if found else None
 
 
@@ -193,17 +199,18 @@ def _numbered(name: str) -> tuple[str, str]:
     return stem.rstrip("._ "), name[len(stem) :]
 
 
-def _by_place(names: Sequence[str], start: int, units: list[int]) -> int | None:
-    """Which of these columns of units, whose names say no more, is that of the values at `start`."""
+def _by_place(names: Sequence[str], start: int, units: list[int]) -> list[int]:
+    """Which of these columns of units, whose names say no more, may be that of the values at `start`."""
     by_number = {_numbered(names[at])[1]: at for at in units}
     if not units or (len(units) == 1 and "" in by_number):
-        return by_number.get("")
+        return units
     stem, number = _numbered(names[start])
     alike = [name for name in names if _numbered(name)[0] == stem]
     numbers = {_numbered(name)[1] for name in alike if name == stem or not _QUANTITY.fullmatch(name)}
     if len(by_number) == len(units) and numbers >= set(by_number):
-        return by_number.get(number)
-    before = names[units[0] - 1] if units[0] else "id"
-    if _KEY_HEADING.search(before) and units[-1] < len(names) - 1:  # Each unit stands before its values.
-        return max((at for at in units if at < start), default=None)
-    return min((at for at in units if at > start), default=None)
+        return [by_number[number]] if number in by_number else []
+    before, after = [at for at in units if at < start][-1:], [at for at in units if at > start][:1]
+    leading = names[: units[0]]
+    if not before or units[-1] == len(names) - 1 or any(map(is_quantity, leading)):
+        return after
+    return before if not leading or _KEY_HEADING.search(leading[-1]) else before + after

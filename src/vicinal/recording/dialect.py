@@ -12,7 +12,7 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import InputError
-from vicinal.core.headings import may_name_quantities, stands_for, unit_column, unit_in_name
+from vicinal.core.headings import is_quantity, may_name_quantities, stands_for, unit_column, unit_in_name
 from vicinal.core.kinds import DEFAULT_KINDS, Kind
 from vicinal.core.units import SAME, conversion_of, fits, is_by_volume, is_unit
 from vicinal.recording.quantities import Quantities
@@ -104,12 +104,14 @@ class SourceFile:
         self._units_beside = {
             name: cell
             for row in rows_beside(path, header)
-            for name, cell in zip(names, row, strict=False)
+            if len(row) == len(names) and not is_quantity(row[0])  # A title may begin "O3 units".
+            for name, cell in zip(names, row, strict=True)
             if len(cell) > 1 and is_unit(cell)  # A letter may be a flag.
         }
 
     def _batches(self) -> Iterator[TableBatch]:
         units = {f"unit of {kind}": each.position for kind, each in self._unit_columns.items()}
+        units |= {f"rival of {kind}": each.rival for kind, each in self._unit_columns.items() if each.rival}
         self.left_out = 0
         for batch in read_batches(self.path, self.columns, placed=units):
             rows = len(batch.rows)
@@ -129,6 +131,12 @@ class SourceFile:
         if column:
             texts, which = batch.distinct(f"unit of {code}")
             units = [text if self._is_meant_for(code, text) else usual for text in texts.to_pylist()]
+            if column.rival:
+                others, theirs = batch.distinct(f"rival of {code}")
+                differs = np.array(texts.to_pylist())[which] != np.array(others.to_pylist())[theirs]
+                if (differs := differs & np.isfinite(value)).any():
+                    problem = f"{name!r} stands between two units; call its own column {f'{name}_unit'!r}"
+                    raise batch.mistake(int(differs.argmax()), problem)
         stated = self.dialect.fahrenheit if code == Kind.TEMPERATURE else None
         table = np.tile(by_option := conversion_of(kind, "°F" if stated else ""), (len(units), 1))
         for at in np.flatnonzero(np.bincount(which, np.isfinite(value))).tolist():

@@ -25,7 +25,8 @@ _VAGUE = frozenset({"name", "code", "label", "type", "sensor", "engineering", "e
 """Words that may stand beside "unit" without saying whose it is. The text may then be no unit at all."""
 _DURATION = re.compile(r"m?s|h|(sec|second|min|minute|hour|day)s?", re.I)
 _NOT_MEASURED = re.compile(r"display|convert|cpu|chip|board")
-_US_CUSTOMARY = re.compile(r"imperial|english|us|(us[ _-]?)?customary", re.I)
+_US_CUSTOMARY = re.compile(r"(?i:=(imperial|english|(us[ _-]?)?customary))$|(?i:units|system)=(us|US)$")
+"""In `key=text`. As one value's unit, `us` is a time."""
 _COMMON_CODES = {"GQ": "µg/m³", "GP": "mg/m³", "59": "ppm", "61": "ppb", "P1": "%", "2N": "dB"}
 """Of UN/CEFACT, which NGSI uses."""
 
@@ -36,7 +37,8 @@ class _Claim(IntEnum):
     NAMED = 0
     SHARED = 1
     """It stands beside or above the value, and names no field."""
-    NEARBY = 2
+    SYSTEM = 2
+    NEARBY = 3
     """It may be another measurement's."""
 
 
@@ -48,6 +50,8 @@ class _Statement(NamedTuple):
     subject: str
     """Whose unit it is, if that key or a later one says."""
     sure: bool
+    is_system: bool = False
+    """Whether it names a system of units, of which `text` is that of temperatures."""
 
 
 @lru_cache(maxsize=1024)
@@ -140,6 +144,11 @@ class StatedUnits:
         distance, fitting = len(keys) - shared, fits(kind, unit.text)
         if not (unit.sure or fitting or is_unit(unit.text)):
             return None
+        if unit.is_system:  # Any unit that is spelled out goes before it.
+            apart = within and (
+                unit.keys[: unit.depth] in self._valued or _NOT_MEASURED.search(path_of(within))
+            )
+            return (_Claim.SYSTEM, distance) if fitting and not apart and "metric" not in own else None
         doubt = (_Claim.NEARBY, 0) if fitting and conversion_of(kind, unit.text) != SAME else None
         if unit.subject:
             if self._is_about(unit.subject, own, kind):
@@ -196,8 +205,8 @@ def _statement(keys: Keys, text: str) -> _Statement | None:
         if isinstance(name, str) and (subject := _subject_of(name)) is not None:
             words = [*subject, *headings.words_of(path_of(keys[depth + 1 :]))]
             about = "".join(word for word in words if word not in headings.LABELS | _VAGUE)
-            if _US_CUSTOMARY.fullmatch(text):
-                return _Statement(keys, "°F", depth, about or "temperature", sure=True)
+            if _US_CUSTOMARY.search(f"{name}={text[:KEY_CHARACTERS_MAX]}"):
+                return _Statement(keys, "°F", depth, about, sure=True, is_system=about in ("", "system"))
             text = _COMMON_CODES.get(text, text) if "code" in words else text
             if _NO_UNIT.fullmatch(text[:KEY_CHARACTERS_MAX].strip()):
                 return None
