@@ -110,6 +110,13 @@ def test_a_wide_patch_that_reads_nothing_is_not_believed():
         assert (town.run(7, lambda: np.where(west, dead, town.air(level))).sensors.suspect == west).all()  # noqa: B023
 
 
+def test_sensors_that_all_leapt_to_zero_are_believed_once_they_show_life_there():
+    town = Town(side=2, each=3)
+    town.run(8, lambda: town.air(200))
+    assert len(causes(town.publish(np.zeros(12)))) == 12
+    assert not causes(town.run(30, lambda: 1.0 * (town.rng.random(12) < 0.15)))
+
+
 def test_a_ceiling_amid_raised_neighbours_is_believed_even_with_a_cliff():
     town = Town(side=9)
     from_fire = town.from_point()

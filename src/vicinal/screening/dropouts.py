@@ -60,11 +60,14 @@ class Dropouts:
         peers = heard & ~frozen if 2 * frozen.sum() < heard.sum() else heard
         chance = repeat_chance(memory.habit[sensors], still[peers].mean())
         frozen &= self._joint(frozen, chance.clip(2 * STILL_CHANCE)) < STILL_CHANCE
-        if not len(others := np.flatnonzero(heard & ~(zeroed | blocked | frozen))):
-            return zeroed & (self._joint(zeroed, np.nan_to_num(memory.zeros[sensors])) < ZEROS_CHANCE)
+        others = np.flatnonzero(heard & ~(zeroed | blocked | frozen))
+        zeros = np.fmax(memory.zeros[sensors], exact[others].sum() / max(len(others), 1))
+        revived = failed & (memory.eased[sensors] == memory.window[sensors])
+        usual = zeroed & (revived | (self._joint(zeroed & ~revived, zeros) >= ZEROS_CHANCE))
+        if not len(others):
+            return np.asarray(zeroed & ~usual)
         off = np.median(x[others]) - x
-        zeros = np.fmax(memory.zeros[sensors], exact[others].mean())
-        usual = zeroed & (np.abs(off) <= 1) & (self._joint(zeroed, zeros) >= ZEROS_CHANCE)
+        usual &= np.abs(off) <= 1
         found = zeroed | frozen | blocked & (off > 1)
         if len(others) < QUORUM or not len(at := np.flatnonzero(found)):
             return np.asarray(found & ~usual)
