@@ -60,3 +60,14 @@ else. Later fixes are not in these figures. [What bounds cost](bounds-where-litt
 | Usual wait at 60 gateways | 0.47 s | 0.47 s |
 | A gateway hears a datagram a second, with 2% lost | 858 µs | 1,035 µs |
 | It closes that window | 1,968 µs | 2,412 µs |
+
+### Warnings and alerts
+
+`benchmarks.alerts.levels --seeds 7100-7105`, which were fresh, as missed / false minutes. Neither commit gave a false all-clear.
+The benchmark has no broken or slow sensors and only large outages, so it shows neither what the fixes gain nor what a small district pays for one dead sensor.
+
+| Case | Minutes over | Live sensors only | 4dece0a | 75570783 |
+|---|---|---|---|---|
+| Heat | 366 | 3 / 15 | 0 / 8 | 0 / 7 |
+| Smoke from outside | 309 | 72 / 3 | 29 / 10 | 29 / 10 |
+| Fires inside | 67 | 35 / 0 | 31 / 0 | 31 / 0 |
