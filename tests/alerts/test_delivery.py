@@ -213,7 +213,7 @@ async def test_a_withdrawal_releases_no_all_clear_that_was_held_back(hook, nodes
     nodes.cell.evaluator = nodes.cell.replica(rules=[])
     nodes.cell.run(2, mean=36)
     nodes.start(0)
-    await until(lambda: "withdrawn" in hook.events())
+    await until(lambda: hook.events().count("withdrawn") == 2)
     assert hook.events() == ["warned", "opened", "withdrawn"] * 2
 
 
