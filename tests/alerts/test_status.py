@@ -54,6 +54,19 @@ def test_pages_of_the_past_hold_every_record_once_and_skip_the_windows_between(t
     assert found == expected
 
 
+@pytest.mark.parametrize("room", [1, 12])
+def test_a_reader_keeps_only_so_many_records_and_its_pages_lack_none(tmp_path, monkeypatch, room):
+    monkeypatch.setattr("vicinal.alerts.records.RECORDS_CACHED_MAX", room)
+    site, cells = make_site(tmp_path)
+    [cell] = cells.values()
+    for only in [None, None, "north"] * 6:
+        cell.run(3, mean=36, only=only)
+        cell.run(20)
+    reader = Reader(site, cells)
+    assert len(reader.read(just_after(cell)).recent) == len(cell.records()) == 30
+    assert sum(map(len, reader.past._records.values())) <= max(room, 2)
+
+
 def test_the_past_is_found_across_a_gap_and_ends_where_history_was_deleted(tmp_path):
     site, cells = make_site(tmp_path)
     [cell] = cells.values()

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Sized
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -15,6 +15,8 @@ from vicinal.core.errors import VicinalError
 from vicinal.site.site import Site
 
 RECORDS_CACHED_MAX = 20_000
+"""Each window counts as one too. A record takes about 1 kB."""
+PLANS_CACHED_MAX = 16
 READ_AHEAD = 32
 DECIDED_AFTER_S = 86_400
 """A window that is missing after this long was deleted. Retention is always longer."""
@@ -47,9 +49,9 @@ class Page:
 class RecordReader:
     def __init__(self, site: Callable[[], Site], reads: Reads, expired: ExpiredRecords | None = None) -> None:
         self._site, self._reads, self._expired = site, reads, expired
-        self._records: LRUCache[tuple[str, int], tuple[Link, ...]] = LRUCache(RECORDS_CACHED_MAX)
-        self._steps: LRUCache[tuple[str, int], dict[str, Step]] = LRUCache(RECORDS_CACHED_MAX)
-        self._cells: dict[int, dict[str, str]] = {}
+        self._records: LRUCache[tuple[str, int], tuple[Link, ...]] = LRUCache(RECORDS_CACHED_MAX, _size_of)
+        self._steps: LRUCache[tuple[str, int], dict[str, Step]] = LRUCache(RECORDS_CACHED_MAX, _size_of)
+        self._cells: LRUCache[int, dict[str, str]] = LRUCache(PLANS_CACHED_MAX)
 
     async def page(
         self,
@@ -91,10 +93,7 @@ class RecordReader:
         count, failed, stopped = 0, set[tuple[str, int]](), set[Walk]()
         while walks and count < limit:
             window = max(walks)
-            if self._places(walks, window) - failed - self._records.keys():
-                ahead = {place for at in sorted(walks)[-READ_AHEAD:] for place in self._places(walks, at)}
-                await asyncio.gather(*(self._load(place, status.newest, failed) for place in ahead - failed))
-            links = [link for place in self._places(walks, window) for link in self._records.get(place, ())]
+            links = await self._links_at(walks, window, status.newest, failed)
             starts = walks.pop(window)
             stopped |= {walk for walk in starts if (self.cell_of(walk[0][1], window), window) in failed}
             starts -= stopped  # A fork may lead to an ending that the unread window has replaced.
@@ -165,19 +164,37 @@ class RecordReader:
     def _places(self, walks: dict[int, set[Walk]], window: int) -> set[tuple[str, int]]:
         return {(cell, window) for key, _ in walks[window] if (cell := self.cell_of(key[1], window))}
 
-    async def _load(self, place: tuple[str, int], newest: int, failed: set[tuple[str, int]]) -> None:
+    async def _links_at(
+        self, walks: dict[int, set[Walk]], window: int, newest: int, failed: set[tuple[str, int]]
+    ) -> list[Link]:
+        """Any read goes on to where the walks lead next, which may push this window out of the cache."""
+        places = self._places(walks, window) - failed
+        held = {place: self._records[place] for place in places if place in self._records}
+        if len(held) < len(places):
+            ahead = {
+                place for at in sorted(walks)[-READ_AHEAD:] for place in self._places(walks, at)
+            } - failed
+            loaded = await asyncio.gather(*(self._load(place, newest, failed) for place in ahead))
+            held = dict(zip(ahead, loaded, strict=True))
+        return [link for place in places for link in held[place]]
+
+    async def _load(
+        self, place: tuple[str, int], newest: int, failed: set[tuple[str, int]]
+    ) -> tuple[Link, ...]:
         """Records are the same in every version of a block, so they can be kept."""
         if place in self._records:
-            return
-        try:
+            return self._records[place]
+        with suppress(VicinalError):
             state = await self._state(*place)
-        except VicinalError:
-            failed.add(place)
-            return
-        if state or (newest - place[1]) * self._site().settings.timing.window_s >= DECIDED_AFTER_S:
-            self._records[place] = state.records if state else ()
-        else:
-            failed.add(place)
+            if state or (newest - place[1]) * self._site().settings.timing.window_s >= DECIDED_AFTER_S:
+                self._records[place] = records = state.records if state else ()
+                return records
+        failed.add(place)
+        return ()
+
+
+def _size_of(records: Sized) -> int:
+    return min(1 + len(records), RECORDS_CACHED_MAX)
 
 
 def _walk_of(link: Link) -> Walk:
