@@ -108,6 +108,13 @@ def test_an_old_copy_of_a_disk_adds_what_it_has_got_since_it_was_made(tmp_path, 
     assert (block.sensors.count == 10).all()
 
 
+def test_late_parts_of_a_window_from_before_the_upgrade_are_added_up(tmp_path):
+    publisher = make_publisher()
+    publisher.configuration, publisher.site_level = replace(publisher.configuration, level=2), 3
+    halves = reports_of(tmp_path / "a", range(5)), reports_of(tmp_path / "b", range(5, 10))
+    assert (built(publisher, [], *halves).sensors.count == 10).all()
+
+
 def test_level_2_keeps_no_parts_and_is_sent_none(tmp_path):
     [report], publisher = reports_of(tmp_path, range(6)), make_publisher()
     publisher.configuration = replace(publisher.configuration, level=2)

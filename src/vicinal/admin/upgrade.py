@@ -1,6 +1,7 @@
 """The operator's side of a rolling upgrade: where it stands, and raising the site's level at its end."""
 
 import asyncio
+import time
 
 import msgspec
 
@@ -13,6 +14,7 @@ from vicinal.core import levels
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.quorums import Quorum
 from vicinal.node.messages.restarts import AskFitness, AskToStop, Fitness, Obstacles
+from vicinal.recording.tables.times import format_time
 from vicinal.site.plan import Contents, pack_configuration
 from vicinal.site.site import Site
 
@@ -70,6 +72,11 @@ async def _finish(client: AdminClient, say: Say) -> None:
     await propose(client, dated, acceptors, say)
     await confirmation.confirm(client, list(acceptors))
     say(f"The site is now at level {site.level}. No node can go back to an earlier release.")
+    if (from_s := site.timing.start_s(site.newest.first_window)) > time.time() + 60 + site.timing.window_s:
+        say(
+            f"It waits behind a scheduled change, so windows before {format_time(from_s)} "
+            "are still built without some of what is new."
+        )
 
 
 def _members(site: Site, views: dict[str, Fitness]) -> list[str]:

@@ -92,6 +92,8 @@ class Publisher:
         """Sensors with readings that could not be added to their window's others. Its reader clears it."""
         self.configuration = CellConfiguration(layout)
         """Set it to any that has this layout. A revision needs the one that its block names."""
+        self.site_level = 0
+        """It may have risen since that configuration."""
         self.screen = Screen(layout)
         self.absorbed: dict[int, int] = {}
         """The serial of each recent block that the models have taken in."""
@@ -367,7 +369,7 @@ class Publisher:
             received.add(window, corrected(relayed, self.configuration, window), calibration, relayed=True)
 
     def _added_up(self, received: Received, before: Parts | None) -> Parts | None:
-        if self.configuration.level < PARTS_LEVEL:
+        if max(self.configuration.level, self.site_level) < PARTS_LEVEL and not before:
             return None
         parts, lost = add_up(received, before)
         self.unjoined += [self.layout.city.sensor_ids[each] for each in lost if each < self.layout.owned]

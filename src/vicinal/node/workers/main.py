@@ -104,6 +104,7 @@ class CellState:
                         publisher.outages.published = max(publisher.outages.published, window)
                     if overloaded:
                         self._keep_suspects(publisher)
+                publisher.site_level = self._site.level
                 reports, relayed = self._remapper.reports(reports, publisher.configuration)
                 halo, _ = in_range(halo, publisher.layout)
                 built = publisher.build(
