@@ -7,3 +7,4 @@
 - **Cost:** None.
 - **Test:** `tests/gateway/test_statements.py::test_only_the_time_of_its_measurement_casts_doubt_on_a_dated_value`.
 - **Script:** `measurement-time-under-a-near-name-is-ignored.py`.
+- **Then:** A second tester had fresh readings refused for `last_rain_recorded_at` and the like. Other quantities and upkeep are now passed over. Any further name gets a refusal that names `ignore`.

@@ -7,3 +7,4 @@
 - **Cost:** One small write when a gateway falls silent, and one when it returns.
 - **Test:** `tests/gateway/test_arrivals.py`.
 - **Script:** `restart-ends-an-outage-with-no-sensor-heard.py`.
+- **Then:** A second tester found that a broker's retained messages still ended it. A sensor's first message no longer counts if its stamp is from before the silence.

@@ -26,12 +26,18 @@ def test_one_reading_keeps_a_gateway_in_touch_for_over_an_hour_only_if_all_may_b
     assert arrivals.in_touch_end() == 5 + minutes
 
 
-@pytest.mark.parametrize(("silent_s", "reports"), [(100, True), (200, False)])
-def test_overdue_sensors_stay_overdue_through_a_restart(tmp_path, monkeypatch, silent_s, reports):
+@pytest.mark.parametrize(
+    ("silent_s", "ages_s", "reports"),
+    [(100, [], True), (200, [], False), (200, [190], False), (200, [0], True), (200, [190, 190], True)],
+)
+def test_overdue_sensors_stay_overdue_through_a_restart(tmp_path, monkeypatch, silent_s, ages_s, reports):
     monkeypatch.setattr(poles, "ROSTER", replace(poles.ROSTER, traits=(Traits(60).packed(),) * 6))
     pole = poles.Pole(tmp_path, monkeypatch, Timing(10))
     pole.run(silent_s)
     pole.start()
+    for age_s in ages_s:
+        pole.post([("s001", pole.true_s - age_s, 5)])
+        pole.run(20)
     pole.run(60)
     pole.true_s += 11
     assert bool(pole.core.step(pole.true_s)[0]) == reports

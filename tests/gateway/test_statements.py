@@ -377,6 +377,10 @@ def test_what_a_message_says_of_other_things_spoils_no_value(receiver, path, val
         ),
         *((key, NOW - 9000, True) for key in ("record_high_time", "first_sample_ts", "sampling_start")),
         *(
+            (f"{event}_at", NOW - 9000, True)
+            for event in ("rain_recorded", "sampler_changed", "zero_reading")
+        ),
+        *(
             (form.format(stem), NOW - 9000, False)
             for stem in ("measurement", "measured", "observation", "sampling", "sample", "record", "reading")
             for form in ("{}_date", "{}_on", "{}DateTime", "{}_epoch", "{}_ts", "last_{}_at", "pm25_{}_at")

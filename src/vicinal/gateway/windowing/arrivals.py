@@ -47,8 +47,8 @@ class Arrivals:
         self._closed_s = -np.inf
         self.inherited_end = 0
         """`in_touch_end` by what was heard before these arrivals began."""
-        self.were_overdue = False
-        """Whether every sensor was overdue before these arrivals began."""
+        self.overdue_s = 0
+        """If every sensor was overdue before these arrivals began: since when."""
         self._heard = np.full(sensors, -np.inf)
         """The last window in which it was heard."""
         self._gaps = np.full((sensors, 3), np.nan)
@@ -82,7 +82,7 @@ class Arrivals:
     def close(self, window: int, values: Floats | None, now_s: float) -> None:
         """Learns the cadences. A new sensor with several of the window's `values` is taken to be quick."""
         heard = np.maximum(self._prompt_s, self._off_s) > self._closed_s
-        if self._closed_s == -np.inf and not self.were_overdue:
+        if self._closed_s == -np.inf and not self.overdue_s:
             heard |= self._stated > 1  # One that is known to be slow may have sent just before the start.
         gaps = window - self._heard
         if np.count_nonzero(self._gaps != gaps[:, None]):
@@ -104,6 +104,9 @@ class Arrivals:
         if (new := np.isnan(gaps)).any():
             hourly_s = HOURLY_GAP_S - self.latest_lag_s[new].clip(0) if new.all() else 0
             allowed[new] = np.maximum(np.maximum(hourly_s, FIRST_GAP_S) / self._timing.window_s, 1)
+        if self.overdue_s:  # A broker repeats each sensor's last message to a gateway that starts.
+            stamp_s = np.maximum(self._prompt_s, self._off_s) - self.latest_lag_s
+            allowed[np.isnan(self._gaps[:, 0]) & (stamp_s < self.overdue_s)] = -1
         return int(max((self._heard + allowed).max() + 1, self.inherited_end))
 
     def caught_up(self, now_s: float) -> Bools:
