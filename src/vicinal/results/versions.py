@@ -43,5 +43,5 @@ def _higher(rows: R, by: int) -> R:
 
 
 def _higher_summary(head: Summary, by: int) -> Summary:
-    screened = head.screened and _higher(head.screened, by)
-    return replace(head, districts=_higher(head.districts, by), screened=screened)
+    screened, first = (rows and _higher(rows, by) for rows in (head.screened, head.first))
+    return replace(head, districts=_higher(head.districts, by), screened=screened, first=first)
