@@ -23,7 +23,7 @@ true_time = time.time
 class Replica:
     def __init__(self, site, file, link):
         self.tls, self._file, self._link = link_server_context(site, link.name), file, link
-        self.plan = 0
+        self.plan, self.proof = 0, None
         self.awake = asyncio.Event()
         self.awake.set()
         self.outcome, self.busy_for_backlog, self.skew_s, self.delay = Outcome.STORED, False, 0.0, lambda: 0.0
@@ -62,7 +62,12 @@ class Replica:
         )
         unwritten = self.unwritten and outcome is Outcome.RETRY
         receipt = msgspec.structs.replace(
-            receipt, unwritten=unwritten, held_s=self.held_s, patience_s=self.patience_s, plan=self.plan
+            receipt,
+            unwritten=unwritten,
+            held_s=self.held_s,
+            patience_s=self.patience_s,
+            plan=self.plan,
+            proof=self.proof,
         )
         return web.Response(body=msgspec.msgpack.encode(receipt))
 

@@ -18,7 +18,7 @@ from tests.gateway.street import make_file, make_readings, make_roster
 from tests.site.cities import vicinal
 from vicinal.aio import Background, first_good
 from vicinal.core.errors import Damaged, InputError
-from vicinal.core.report import Assignment, Outcome, decode_report
+from vicinal.core.report import Assignment, ChainProof, Outcome, decode_report
 from vicinal.core.schedule import Schedule
 from vicinal.core.timing import Timing
 from vicinal.gateway import control, service
@@ -459,15 +459,15 @@ def test_it_names_the_newest_change_that_it_has_heard_of_even_after_a_restart(pl
 
     async def story(centre):
         for replica in centre.replicas:
-            replica.plan = 7
+            replica.plan, replica.proof = 7, ChainProof(7, 6, b"signed")
         async with gateway_of(centre):
             await until(lambda: read_kept(centre.data))
         for replica in centre.replicas:
-            replica.plan = 1
+            replica.plan, replica.proof = 1, None
         async with gateway_of(centre):
             heard = len(batches := centre.replicas[0].batches)
             await until(lambda: len(batches) > heard + 1)
-            assert batches[-1][1].newest == 7
+            assert (batches[-1][1].newest, batches[-1][1].proof) == (7, ChainProof(7, 6, b"signed"))
 
     play(story)
 

@@ -15,7 +15,7 @@ from vicinal.admin.request import Request
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import Batch
+from vicinal.core.report import Batch, ChainProof
 from vicinal.node.timekeeper import Restart
 from vicinal.replication.permissions import STORE
 from vicinal.replication.timeline import Timeline
@@ -99,10 +99,12 @@ class Starting(AdminClient):
             raise Unavailable("away")
         return await self.nodes[name].handle(request)
 
-    def report(self, knows=0, gateway="g0"):
+    def report(self, knows=0, gateway="g0", signed=True):
         """A gateway calls every node. It `knows` a configuration, or has never had a receipt."""
+        made = [each for each in self.site.configurations if each.number == knows and signed]
+        proof = ChainProof(knows, knows, made[0].proof) if made else None
         for node in self.nodes.values():
-            node.witnesses.hear_gateway(Batch(gateway, now_s(), [], plan=1, schedule=knows))
+            node.witnesses.hear_gateway(Batch(gateway, now_s(), [], plan=1, schedule=knows, proof=proof))
 
     async def apply(self, **options):
         await apply._apply(self, Request(**options), self.said.append)

@@ -19,7 +19,7 @@ from vicinal.aio import Background, monotonic_s
 from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.quorums import Quorum, read_quorum, write_quorum
-from vicinal.core.report import Batch
+from vicinal.core.report import Batch, ChainProof
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.ingest.schedules import Changes
@@ -361,6 +361,40 @@ def test_one_gateways_word_holds_up_no_mute(play, down):
         assert site.acting() == dict.fromkeys(set(ALL).difference(down), 2)
 
     play(story)
+
+
+@pytest.mark.parametrize("count", [1, 3])
+@pytest.mark.parametrize("restarted", [False, True])
+@pytest.mark.parametrize("signed", [None, 1, 99])
+def test_one_gateways_made_up_change_stops_no_node_and_holds_up_no_edit(play, count, restarted, signed):
+    async def story(site):
+        await site.start()
+        site.report()
+        if restarted:
+            await site.stop()
+            await site.start()
+        proof = signed and ChainProof(99, signed, site.site.newest.proof)
+        for node in site.nodes.values():
+            node.witnesses.hear_gateway(Batch("g7", now_s(), [], plan=99, proof=proof))
+        site.report(1)
+        await asyncio.sleep(6)
+        assert len(site.acting()) == count and "'g7' knows of change 99" in site.problems()
+        await site.calibrate()
+        assert site.acting() == dict.fromkeys(site.names, 2)
+
+    play(story, count)
+
+
+def test_a_lone_node_on_an_old_copy_is_not_released_by_gateways_that_cannot_prove_its_lost_edit(play):
+    async def story(site):
+        await edited(site)
+        await site.lose("copied")
+        await site.start()
+        for gateway, knows in ("g0", 2), ("g1", 2), ("g2", 1):
+            site.report(knows, gateway, signed=False)
+            assert not site.acting()
+
+    play(story, 1)
 
 
 @pytest.mark.parametrize("count", [1, 3])

@@ -94,7 +94,9 @@ def refuse_lost_change(site: Site, news: dict[str, News]) -> None:
     An absent registrar may have it, and the others then know of it by their votes, unless one is blank.
     """
     known = max([site.newest.number, *(len(each.chain) for each in news.values())])
-    number, source = max((each.lacking for each in news.values() if each.lacking), default=(0, ""))
+    claims = [(each.lacking, each.doubted) for each in news.values() if each.lacking]
+    seconded = len({source for (_, source), _ in claims}) > 1
+    number, source = max((claim for claim, doubted in claims if seconded or not doubted), default=(0, ""))
     blank = any(each.disk is not Disk.SOUND for each in news.values())
     if number > known and (blank or news.keys() >= set(site.registrars)):
         raise InputError(

@@ -200,6 +200,16 @@ class Withheld(msgspec.Struct, frozen=True):
     """Whether there is evidence against their times, so that the operator must say where they belong."""
 
 
+class ChainProof(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a gateway keeps for nodes that may lose their newest changes. It reads none of it but `plan`."""
+
+    plan: int = 0
+    """The `Receipt.plan` that it came with."""
+    signed: int = 0
+    signature: bytes = b""
+    """The newest configuration that the site's authority signed, and its `Header.proof`."""
+
+
 class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     gateway: str
     sent_s: float
@@ -239,6 +249,8 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """The highest `Receipt.plan` that it has had, if above 1, so that any lost change is noticed."""
     newest_made_s: float = 0.0
     """That receipt's `plan_made_s`, which tells a lost change from another that has taken its number."""
+    proof: ChainProof | None = None
+    """Unless its last request had a receipt that named the same `plan`."""
 
 
 class Outcome(StrEnum):
@@ -327,6 +339,8 @@ class Receipt(msgspec.Struct, frozen=True):
     """When `plan` was made."""
     forked: bool = False
     """The site has gone on without `Batch.newest`, so the gateway's numbers say nothing of what it has."""
+    proof: ChainProof | None = None
+    """For a gateway that has an older one."""
 
 
 def content_type(answer: bytes) -> str:

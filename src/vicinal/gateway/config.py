@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import Damaged, InputError
-from vicinal.core.report import Assignment
+from vicinal.core.report import Assignment, ChainProof
 from vicinal.core.roster import Roster
 from vicinal.core.schedule import Schedule, Term
 from vicinal.site import paths
@@ -34,6 +34,7 @@ class Kept(msgspec.Struct, frozen=True, omit_defaults=True):
     newest: int = 0
     """`Batch.newest`, from format 4, like the rest."""
     newest_made_s: float = 0.0
+    proof: ChainProof = ChainProof()
     overruled: int = 0
     """Up to this plan, the gateway's own file may be of a change that the site has lost."""
     former: tuple[Term, ...] = ()
@@ -48,6 +49,7 @@ class Kept(msgspec.Struct, frozen=True, omit_defaults=True):
             assignment=replace(given, plan=1) if given and given.plan > self._plan_of(file) else None,
             schedule=Schedule(1, self.over(file).terms),
             newest=0,
+            proof=ChainProof(),
             overruled=max(self.overruled, file.plan),
         )
 

@@ -4,7 +4,7 @@ import math
 import time
 from dataclasses import dataclass
 
-from vicinal.core.report import Assignment, Outcome, Receipt
+from vicinal.core.report import Assignment, ChainProof, Outcome, Receipt
 from vicinal.core.schedule import Schedule
 from vicinal.gateway.clock_check import ClockCheck
 from vicinal.gateway.notices import Notices, Tally
@@ -38,6 +38,9 @@ class Outbox:
         """The first is asked for at each start, since it has the settings that the nodes started with."""
         self.newest, self.newest_made_s = 0, 0.0
         """See `Batch`."""
+        self.proof = ChainProof()
+        self._answered_plan: int | None = None
+        """The `Receipt.plan` of the last request, if it had one."""
         self.forked = False
         """`Receipt.forked`, until the service has heeded it."""
         self._held_at: int | None = None
@@ -76,12 +79,17 @@ class Outbox:
             self._tries = {}
         return [f"its backlog of {count:,} reports has not drained: {self.last_error}"] * bool(count)
 
+    def proof_to_show(self) -> ChainProof | None:
+        """`Batch.proof`"""
+        return None if not self.newest or self._answered_plan == self.proof.plan else self.proof
+
     def settle(self, entries: list[Entry], receipt: Receipt) -> list[Entry]:
         """Records the outcomes, and returns the entries that were stored."""
         pairs = [pair for pair in zip(entries, receipt.outcomes, strict=True) if pair[1] is not Outcome.RETRY]
         if receipt.forked:
             self.forked, self.assignment, self.schedule, self._held_at = True, None, None, None
             self.newest = self.schedule_number = self._nodes_plan = 0
+        self._keep_proof(receipt)
         self.assignment = receipt.assignment or self.assignment
         if receipt.schedule and receipt.schedule.terms and receipt.schedule.number > self.schedule_number:
             self.schedule, self.schedule_number = receipt.schedule, receipt.schedule.number
@@ -115,11 +123,17 @@ class Outbox:
         """A node repeats `resend` in every receipt."""
         return receipt.resend is not None and receipt.resend not in self._resent
 
+    def _keep_proof(self, receipt: Receipt) -> None:
+        self._answered_plan = receipt.plan
+        if receipt.forked or (receipt.proof and receipt.proof.plan > self.proof.plan):
+            self.proof = receipt.proof or ChainProof()
+
     def is_new_plan(self, receipt: Receipt) -> bool:
         """A new configuration may admit what the last one refused."""
         return receipt.plan > self._nodes_plan or receipt.forked
 
     def unreachable(self, error: str) -> None:
+        self._answered_plan = None
         self._counters["failed_requests"] += 1
         self.last_error = error
         if self._spool.backlog() > 2 or (

@@ -119,6 +119,7 @@ class Gateway(asyncio.DatagramProtocol):
             core = GatewayCore(self._file, spool, self._notices, time.time())
             if self._kept.is_for(self._file):
                 core.outbox.newest, core.outbox.newest_made_s = self._kept.newest, self._kept.newest_made_s
+                core.outbox.proof = self._kept.proof
             await asyncio.to_thread(core.clock_check.sync_clocks)
             self._intake = intake = Intake(core, self._nudge.set, self._inputs.udp)
             intake.save_terms = partial(self._save_terms, core)
@@ -344,8 +345,11 @@ class Gateway(asyncio.DatagramProtocol):
                 return
             own = self._kept if self._kept.is_for(self._file) else Kept(FORMAT, self._file.site)
             newest, made_s = core.outbox.newest, core.outbox.newest_made_s
-            if (newest, made_s) > (own.newest, own.newest_made_s) and own.format > 1:
-                self._kept = msgspec.structs.replace(own, format=FORMAT, newest=newest, newest_made_s=made_s)
+            is_news = (newest, made_s) > (own.newest, own.newest_made_s) or core.outbox.proof != own.proof
+            if is_news and own.format > 1:
+                self._kept = msgspec.structs.replace(
+                    own, format=FORMAT, newest=newest, newest_made_s=made_s, proof=core.outbox.proof
+                )
             if (kept := self._kept) != self._saved:
                 with contextlib.suppress(OSError):  # It is tried again with the next chores.
                     await asyncio.to_thread(kept.save, self._data_dir)

@@ -117,7 +117,14 @@ class Node:
             self._forwarder,
             self._routes,
             member,
-            Receipts(self._context, access, self._routes, member.resends, lambda: self._server.crowded()),
+            Receipts(
+                self._context,
+                access,
+                self._routes,
+                member.resends,
+                lambda: self._server.crowded(),
+                member.witnesses.proof,
+            ),
             background,
         )
         self._frontends = Frontends([str(site.path), name], access, self._ingest, background)

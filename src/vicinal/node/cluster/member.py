@@ -174,6 +174,7 @@ class Member:
             running_s=self.node.running_s(),
             outdated=self._start_read.is_outdated(),
             configuration=site.newest.number,
+            doubted=self._start_read.doubts(),
             archive=site.settings.archive if for_operator and not site.first_to_sign_archive else None,
         )
 

@@ -23,6 +23,9 @@ Any node stops if two gateways know of one that no registrar has, since all were
 A site's only node has nobody to ask. It waits a little for nodes that may have joined since its disk was
 copied, and on a bundle for a gateway. It stops if either knows of a change that it lacks, unless the
 operator has been in touch since its start.
+
+A token can be stolen. So one gateway's word counts only with the authority's signature, or where this node
+has its own reason to think that it lacks something.
 """
 
 import hashlib
@@ -67,6 +70,8 @@ class _Claim(NamedTuple):
     number: int
     since_s: float
     """When it first named one that this node lacks."""
+    credible: int
+    """Up to this number, it counts without a second."""
 
 
 class StartRead:
@@ -157,9 +162,16 @@ class StartRead:
         """A configuration that this node lacks, and who named it."""
         return max(((claim.number, source) for source, claim in self._open_claims().items()), default=None)
 
+    def doubts(self) -> bool:
+        """Whether all that speaks for `lacking` is one gateway's bare word."""
+        claims = self._open_claims().values()
+        return len(claims) == 1 and all(claim.credible <= self._known() for claim in claims)
+
     def _open_claims(self) -> dict[str, _Claim]:
-        known = max(self._site.newest.number, self._written_off)
-        return {source: claim for source, claim in self._claims.items() if claim.number > known}
+        return {source: claim for source, claim in self._claims.items() if claim.number > self._known()}
+
+    def _known(self) -> int:
+        return max(self._site.newest.number, self._written_off)
 
     def hear_peer(self, peer: str, asked_s: float, state: AcceptorState) -> None:
         """Takes an answer, once every configuration that it names has been fetched."""
@@ -175,16 +187,16 @@ class StartRead:
             self._set_disk(Disk.SOUND)
         self._has_read(self._registrars())
 
-    def hear_of(self, number: int, source: str) -> bool:
-        """Notes that a gateway or a node knows of this configuration, and returns whether that is news.
-
-        Nothing proves it.
-        """
-        claims = self._open_claims()
-        earlier = claims.get(source)
-        if number <= (earlier.number if earlier else max(self._site.newest.number, self._written_off)):
+    def hear_of(self, number: int, source: str, credible: int) -> bool:
+        """Notes that a gateway or a node knows of this configuration, and returns whether that is news."""
+        claims, registrars = self._open_claims(), self._registrars()
+        earlier = claims.get(source) or _Claim(self._known(), monotonic_s(), 0)
+        unheard = len(self._heard(registrars)) < len(registrars.nodes)
+        if self._disk is not Disk.SOUND or (self._started_blank and unheard):
+            credible = number
+        claims[source] = _Claim(max(number, earlier.number), earlier.since_s, max(credible, earlier.credible))
+        if number <= self._known() or claims[source] == earlier:
             return False
-        claims[source] = _Claim(number, earlier.since_s if earlier else monotonic_s())
         self._claims = dict(sorted(claims.items(), key=lambda each: -each[1].number)[:2])
         if self._started_blank and self.is_outdated():
             self._set_disk(Disk.LOST)
@@ -192,10 +204,11 @@ class StartRead:
 
     def disbelieve(self, source: str) -> None:
         self._claims.pop(source, None)
-
-    def hear_gateway(self, has_reported: bool) -> bool:
-        """Returns whether the gateway has shown that this is the site's first start."""
         self._awaits_gateway = False
+
+    def hear_gateway(self, has_reported: bool, number: int) -> bool:
+        """Returns whether the gateway, which knows of that change, shows this to be a first start."""
+        self._awaits_gateway &= number > self._known()
         if self.disk is not Disk.NEW:
             return False
         self._set_disk(Disk.EMPTIED if has_reported else Disk.SOUND)
@@ -216,8 +229,8 @@ class StartRead:
         self._set_disk(Disk.SOUND)
 
     def is_outdated(self) -> bool:
-        """Whether others' bare word of a later change counts. One cannot stop a node that has better."""
-        if not (self._may_be_outdated and (claims := self._open_claims())):
+        """Whether others' word of a later change counts. One cannot stop a node that has better."""
+        if not (self._may_be_outdated and (claims := self._open_claims())) or self.doubts():
             return False
         registrars = self._registrars()
         if self._site.is_alone(self._name):

@@ -1,11 +1,17 @@
-"""Passes to the start read what gateways and peers say, without proof, of changes that this node lacks."""
+"""Passes to the start read what gateways and peers say of changes that this node lacks."""
 
 from collections.abc import Callable
+from functools import lru_cache
 
-from vicinal.core.report import Batch
+from vicinal.core.report import Batch, ChainProof
 from vicinal.node.cluster.start_read import StartRead
+from vicinal.site.auth.signatures import proves
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
+
+PROOF_LEVEL = 3
+"""Below it, a gateway may have heard of a change only from nodes that give no proof."""
+_proves = lru_cache(16)(proves)
 
 
 def _named_by(batch: Batch) -> int:
@@ -21,6 +27,12 @@ class Witnesses:
         self._claimants: dict[str, list[str]] = {}
         """The gateways that named a configuration which it lacked, and the proofs of their tokens then."""
 
+    def proof(self) -> ChainProof:
+        """What gateways are to keep of the chain."""
+        chain = self._site.configurations
+        signed = next((each for each in reversed(chain) if each.proof), chain[0])
+        return ChainProof(len(chain), signed.number, signed.proof)
+
     def hear_gateways(self, batches: list[Batch]) -> None:
         """After the first, only a batch that names an unknown configuration has anything to add."""
         newest = self._site.newest.number
@@ -30,16 +42,24 @@ class Witnesses:
 
     def hear_gateway(self, batch: Batch) -> None:
         number, source = _named_by(batch), f"gateway {batch.gateway!r}"
-        if number > self._site.newest.number and self._start_read.hear_of(number, source):
+        is_ahead = number > self._site.newest.number
+        if is_ahead and self._start_read.hear_of(number, source, self._credible(batch)):
             self._claimants[source] = self._access.gateway_proofs(batch.gateway)
         has_reported = bool(batch.acknowledged or batch.schedule) or number > 1
-        if self._start_read.hear_gateway(has_reported):
+        if self._start_read.hear_gateway(has_reported, number):
             self._on_first_start()
+
+    def _credible(self, batch: Batch) -> int:
+        """The newest change for which the batch needs no second witness. A lone gateway has none."""
+        site, proof = self._site, batch.proof
+        if site.level < PROOF_LEVEL or all(cell.gateways == (batch.gateway,) for cell in site.newest.cells):
+            return _named_by(batch)
+        return proof.signed if proof and _proves(proof.signature, proof.signed, site.path) else 0
 
     def hear_peer(self, plans: int) -> None:
         """Notes how many plans a peer has. The only node makes its own, so it has lost any it lacks."""
         if plans > len(self._site.plans) and self._site.is_alone(self._name):
-            self._start_read.hear_of(self._site.newest.number + 1, "another node")
+            self._start_read.hear_of(lost := self._site.newest.number + 1, "another node", lost)
 
     def disbelieve_revoked(self) -> None:
         """A gateway's word ends with its token, which may have been stolen."""

@@ -8,7 +8,8 @@ from itertools import chain
 import msgspec
 
 from vicinal.aio import monotonic_s
-from vicinal.core.report import PATIENCE_S_A_GATEWAY, Outcome, Receipt, format_at
+from vicinal.core.report import PATIENCE_S_A_GATEWAY, Batch, ChainProof, Outcome, Receipt, format_at
+from vicinal.core.roster import MEANS_FORMAT
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.routing_table import Routes
@@ -26,10 +27,16 @@ HELD_STEP_S = 1 / 32
 
 class Receipts:
     def __init__(
-        self, node: NodeContext, access: Access, routes: Routes, resends: Resends, crowded: Callable[[], bool]
+        self,
+        node: NodeContext,
+        access: Access,
+        routes: Routes,
+        resends: Resends,
+        crowded: Callable[[], bool],
+        proof: Callable[[], ChainProof],
     ) -> None:
         self._node, self._access, self._routes, self._resends = node, access, routes, resends
-        self._crowded = crowded
+        self._crowded, self._proof = crowded, proof
         self.orders = GatewayOrders()
         self.outcomes = Counter(dict.fromkeys(Outcome, 0))
 
@@ -50,7 +57,7 @@ class Receipts:
             if behind or each.forked or each.refusal or (ordered and batch.gateway in ordered):
                 each.reply(*self._answer(common, each, held_s, resend))
                 continue
-            trouble = each.detail, each.retry_s, each.written
+            trouble = each.detail, each.retry_s, each.written, _lacks_proof(batch, common.plan)
             key = held_s, resend, batch.revoked, batch.format, trouble, tuple(each.outcomes)
             if (answer := answers.get(key)) is None:
                 answer = answers[key] = self._answer(common, each, held_s, resend)
@@ -97,5 +104,14 @@ class Receipts:
             unwritten=not submission.written,
             held_s=max(held_s, 0.0),
             forked=submission.forked,
+            proof=self._proof() if _lacks_proof(batch, common.plan) else None,
         )
         return int(status), msgspec.msgpack.encode(receipt)
+
+
+def _lacks_proof(batch: Batch, plan: int) -> bool:
+    return (
+        plan > 1
+        and (batch.proof.plan if batch.proof else batch.newest) < plan
+        and batch.format > MEANS_FORMAT
+    )

@@ -56,6 +56,8 @@ class News(Message, frozen=True, tag="News"):
     """The table in its own file, until one is signed. Only the operator is told."""
     expired_before: int = 0
     """`Retention.expired_before`"""
+    doubted: bool = False
+    """Whether `lacking` is only one gateway's bare word."""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):
