@@ -101,6 +101,9 @@ class Disk:
     def reports(self, window):
         return self.cells[-1].waiting.get(window, [])
 
+    def retracted(self):
+        return getattr(self.cells[-1], "retracted", ())
+
     def reviewed(self):
         return getattr(self.cells[-1], "reviewed", {})
 

@@ -6,7 +6,7 @@ for a window that it lacks: `merge` joins what the blocks tell.
 
 import dataclasses
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -25,6 +25,7 @@ from vicinal.alerts.judging.verdicts import Judge, index_of, terms_of, windows_i
 from vicinal.alerts.lifecycle import Evidence
 from vicinal.alerts.loader import Loader
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS, SETTLE_S
+from vicinal.alerts.retracted import Carrier
 from vicinal.alerts.state import (
     LOADED,
     Alert,
@@ -85,6 +86,7 @@ class Evaluator:
         self._life = 1 + windows_in(layout, min([RECEDE_S, *(rule.clear_s for rule in rules)]))
         """The fewest windows in which an alert can come and go."""
         self._gaps = Gaps(history) if history else None
+        self._carrier = Carrier(history) if history else None
         self._merger = merge.Merger(self._settle, windows_in(layout, merge.LIVE_S))
         self._tracks = self._merger.tracks
         self._proposed: dict[int, _Proposal] = {}
@@ -217,14 +219,16 @@ class Evaluator:
         if window > self._newest:
             self._filled = {at: then for at, then in self._filled.items() if then >= since}
         proposed = {at: each.verdicts for at, each in self._proposed.items()}
-        now = Assessment(judge, self._recent, self._tracks, proposed, summary, trial, self._ledger)
+        before, carried = self._with_retracted(window)
+        now = Assessment(judge, self._recent, before, proposed, summary, trial, self._ledger)
         near = now.unopened(judge.excess(now.judgement.judged["mean"]) >= 0).any()
         lacking = self._recent.missed(window, judge.hold + judge.reach) if near else []
         if lacking and draft and self._drafts and self._drafts.fill(lacking, draft, overloaded):
-            now = Assessment(judge, self._recent, self._tracks, proposed, summary, trial, self._ledger)
+            now = Assessment(judge, self._recent, before, proposed, summary, trial, self._ledger)
         as_read = now.judgement.as_read
         # A window that is built just after its successor may still be due, and so may raise an alert.
         live = window > max(self._merger.checkpoint, self._newest + 1 - self._settle)
+        live &= not (self._carrier and self._carrier.was_told(window))
         state = State(
             window,
             live,
@@ -240,7 +244,8 @@ class Evaluator:
         missed = window <= self._newest or self._missed(window)
         epoch, gaps = self._epoch(window)
         resumed = max([self._merger.resumed, epoch, *(end for _, end in gaps)])
-        tracks, records = self._advanced(now, window, missed, epoch)
+        tracks, records = self._advanced(before, now, window, missed, epoch)
+        records += carried
         for alert in () if missed else self._merger.left_out():
             key = alert.rule, alert.district
             track, twin = tracks.get(key) or Track(*key), self._tracks.get(key, Track(*key)).alert
@@ -279,6 +284,11 @@ class Evaluator:
             return previous
         return encode(replace(state, index=index_of(self._layout, state.rules), changes=()), levels.FIRST)
 
+    def _with_retracted(self, window: int) -> tuple[Mapping[Key, Track], list[Link]]:
+        if self._carrier is None or window <= self._newest:
+            return self._tracks, []
+        return self._carrier.carry(window, self._tracks, self._merger.checkpoint == window - 1)
+
     def _epoch(self, window: int) -> tuple[int, tuple[Gap, ...]]:
         """`State.epoch` and `State.gaps`, for a live block of that window."""
         epoch = max([self._merger.epoch, *(each.epoch for each in self._proposed.values())])
@@ -295,10 +305,10 @@ class Evaluator:
         return epoch, tuple(longest)
 
     def _advanced(
-        self, now: Assessment, window: int, missed: bool, epoch: int
+        self, earlier: Mapping[Key, Track], now: Assessment, window: int, missed: bool, epoch: int
     ) -> tuple[dict[Key, Track], list[Link]]:
         """The tracks one window on, and the alerts that end in it."""
-        tracks = {key: _without_trigger(track) for key, track in self._tracks.items()}
+        tracks = {key: _without_trigger(track) for key, track in earlier.items()}
         records: list[Link | None] = []
         for before, evidence in now.evidence():
             track = _without_trigger(before)
@@ -452,7 +462,7 @@ def _announced(findings: list[Finding], window: int, tracks: dict[Key, Track], a
     before, links = dict(tracks), []
     for finding in findings:
         key = finding.correction.rule, finding.correction.district
-        if (track := before.get(key) or Track(*key)).correction_heads == finding.after:
+        if (track := before.get(key) or Track(*key)).news == finding.after:
             forked = replace(track, correction_forks=(*track.correction_forks, window))
             tracks[key] = forked if apart else replace(track, corrected_at=window)
             links.append(Link(window, track.corrected_at, finding.correction))

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Protocol, TypeVar
 
-from vicinal.alerts.state import Alert, Correction, Key, Link, Part, State, decode
+from vicinal.alerts.state import Alert, Correction, Key, Link, Part, Retracted, State, decode
 from vicinal.core.errors import Unavailable
 from vicinal.core.layout import Layout
 from vicinal.results.block import Summary
@@ -57,6 +57,9 @@ class History(Protocol):
 
     def districts_of(self, cell: str) -> Collection[str]:
         """Nothing for a cell that is not among these."""
+
+    def retracted(self) -> Iterable[Retracted]:
+        """What this node kept of the blocks that it has retracted."""
 
     def reviewed(self) -> Mapping[Part, int]:
         """What `keep_reviewed` was last given, as far as that is known."""

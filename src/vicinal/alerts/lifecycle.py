@@ -112,11 +112,15 @@ def phased(track: Track, now: Evidence) -> Track:
 
 
 def close(track: Track, event: Event, known: Known) -> tuple[Track, Link | None]:
-    quiet = replace(track, phase=Phase.QUIET, alert=None)
     if track.alert is None:
-        return quiet, None
+        return replace(track, phase=Phase.QUIET), None
     record = Link(known.window, track.closed_at, _stepped(track.alert, event, known, lacking=False))
-    return replace(quiet, closings=track.closings + 1, closed_at=known.window), record
+    return quiet_since(track, known.window), record
+
+
+def quiet_since(track: Track, window: int) -> Track:
+    """The track once that window's block has the record of its alert."""
+    return replace(track, phase=Phase.QUIET, alert=None, closings=track.closings + 1, closed_at=window)
 
 
 def replaced(alert: Alert, twin: Alert | None, window: int | None = None) -> Link:

@@ -7,7 +7,7 @@ districts, so it means the same after the configuration has changed.
 from collections.abc import Collection
 from enum import IntEnum, IntFlag, StrEnum
 from itertools import compress
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -351,6 +351,11 @@ class Track(msgspec.Struct, frozen=True, array_like=True):
         return frozenset(at for at in (self.corrected_at, *self.correction_forks) if at is not None)
 
     @property
+    def news(self) -> frozenset[int]:
+        """It changes with each record that adds to what was told of earlier windows."""
+        return self.correction_heads.union(self.forks)
+
+    @property
     def last_correction(self) -> int | None:
         return max(self.correction_heads, default=None)
 
@@ -375,6 +380,19 @@ class Link(msgspec.Struct, frozen=True, array_like=True):
     window: int
     previous: int | None
     record: Alert | Correction
+
+
+class Retracted(msgspec.Struct, frozen=True):
+    """What the blocks of the windows [first, end) had told, before they were retracted."""
+
+    first: int
+    end: int
+    present: int
+    until: int
+    """The windows [present, until) carry it over. The first is that of the retraction."""
+    links: tuple[Link, ...]
+    """Each record as it last stood, and then the open alerts. Any `previous` is before `first`."""
+    format: Literal[1] = 1
 
 
 class SeriesIndex(msgspec.Struct, frozen=True, array_like=True):

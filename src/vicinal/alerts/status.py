@@ -276,7 +276,13 @@ class StatusReader:
             errors = [each.error for each in found.values() if each.error]
             raise errors[0] if errors else Unavailable("the districts' alerts are being handed over")
         timing = site.settings.timing
+        retracted = max(
+            (each.time.retracted[0] for each in site.configurations if each.time and each.time.retracted),
+            default=0,
+        )
         for names, at in windows:
+            if 0 <= at < retracted:  # No block has carried over what the retracted ones told.
+                status.incomplete |= dict.fromkeys(names, retracted)
             # A clock that is behind a published window cannot tell how old that is.
             behind = now_s + STALE_AFTER_S < timing.close_s(at) and names <= status.heads.keys()
             if behind or timing.close_s(at + 1) + STALE_AFTER_S < now_s:

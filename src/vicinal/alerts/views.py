@@ -220,6 +220,13 @@ class Views:
         self.timing, self._map_url, self._site = timing, url.rstrip("/"), site
         self.simulated = self._was_simulated(now)
         """Whether the whole site is in the window `now`. A scheduled change does not count yet."""
+        entries = (each.time for each in site.configurations) if site and site.level >= 3 else ()
+        self._retracted = [each.retracted for each in entries if each and each.retracted]
+
+    def lift(self, alert: Alert) -> int:
+        """What is added to its version, so that this does not fall when the newest blocks are retracted."""
+        last = FOREVER if alert.is_open else alert.steps[-1].window
+        return sum(version_at(end + 1 - first) for first, end in self._retracted if first <= last)
 
     def is_simulated(self, alert: Alert) -> bool:
         return alert.simulated or self._was_simulated(alert.steps[0].window)
@@ -258,7 +265,7 @@ class Views:
         steps = [StepView(*self._numbers(step.known), step.event) for step in alert.steps]
         return view(
             id=alert.id,
-            version=version_at(last.window) + ENDED * (not alert.is_open),
+            version=self.lift(alert) + version_at(last.window) + ENDED * (not alert.is_open),
             rule=public_rule(alert.rule),
             district=alert.district,
             severity="minor" if alert.is_notice else alert.terms.severity if alert.terms else "moderate",
@@ -292,7 +299,7 @@ class Views:
         """An alert with its newest value. An open alert's words are about that, and not about its opening."""
         view = self.alert(alert)
         if track.alert and (track.alert.id, track.alert.steps[-1]) == (alert.id, alert.steps[-1]):
-            view.version = track.version or view.version
+            view.version = self.lift(alert) + track.version if track.version else view.version
         view.lacking_data = alert.is_open and (view.lacking_data or stale)
         view.clearing = alert.is_open and track.phase == Phase.CLEARING
         terms, known = alert.terms, alert.steps[-1].known

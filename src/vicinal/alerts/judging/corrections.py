@@ -73,7 +73,7 @@ class _Run:
 class Finding:
     correction: Correction
     after: frozenset[int]
-    """The track's `correction_heads` when it was found."""
+    """The track's `news` when it was found."""
     urgent: bool
     """As its run was. If it is dropped untold, its windows are reviewed again at once."""
 
@@ -189,7 +189,7 @@ class Reviewer:
     def note(self, state: State) -> None:
         """Drops the findings that have been announced, and reviews again those that others may overlap."""
         announced = {link.record.id for link in state.records}
-        for finding in [each for each in self.findings if self._heads(each.correction) != each.after]:
+        for finding in [each for each in self.findings if self._news(each.correction) != each.after]:
             self.findings.remove(finding)
             if finding.correction.id not in announced:
                 self.touch(finding.correction.first, finding.correction.last, state.window, finding.urgent)
@@ -284,7 +284,7 @@ class Reviewer:
             for spell in _spells(table, series, told, windows_in(judge.layout, terms.duration_s)):
                 if first + spell.stop < run.end:
                     correction = self._correction(table, series, spell, told, track)
-                    self.findings.append(Finding(correction, track.correction_heads, run.urgent))
+                    self.findings.append(Finding(correction, track.news, run.urgent))
                 elif first + spell.start < run.end:
                     rest = _Run(
                         first + spell.start, run.end - 1, run.since, newest - self._settle, run.urgent
@@ -366,18 +366,18 @@ class Reviewer:
         correction = Correction(name, *track.key, terms, was, now, first, last, known, level, bool(simulated))
         return replace(correction, supersedes=bool(told.sent[spell].any()))
 
-    def _heads(self, correction: Correction) -> frozenset[int]:
+    def _news(self, correction: Correction) -> frozenset[int]:
         track = self._tracks.get((correction.rule, correction.district))
-        return track.correction_heads if track else frozenset()
+        return track.news if track else frozenset()
 
 
 def _told(table: _Table, series: int, terms: Terms, track: Track, records: Records) -> _Told:
     """Works out what has been told, from the first verdicts and the track's alerts and corrections."""
     first, verdict = table.first, table.verdicts[:, series].copy()
     level, (corrected, sent) = np.zeros(len(verdict), int), np.zeros((2, len(verdict)), bool)
-    ended = linked(track.key, filter(None, [track.closed_at]), Alert, first, records)
+    ended = linked(track.key, track.ending_heads, Alert, first, records)
     for alert in (*ended, *filter(None, [track.alert])):
-        end = None if alert.is_open else max(alert.steps[-1].window - first, 0)
+        end = None if alert.is_open else max(alert.steps[-1].known.window - first, 0)
         for step in (step for step in alert.steps if step.event in _LEVEL_AFTER):
             stood = slice(max(step.window - first, 0), end)
             level[stood] = np.maximum(level[stood], _LEVEL_AFTER[step.event])

@@ -8,7 +8,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from vicinal.alerts.state import LOADED, Edition, Part, decode
+from vicinal.alerts.state import LOADED, Edition, Part, Retracted, decode
 from vicinal.alerts.tenure import since_by_district, tenures_by_cell
 from vicinal.core.errors import VicinalError
 from vicinal.core.layout import Layout
@@ -21,6 +21,7 @@ from vicinal.storage.files import CellFiles
 from vicinal.storage.reader import BlockReader
 
 REVIEWED = "reviewed-spans.json"
+RETRACTED = "retracted-alerts-{}.msgpack"
 T = TypeVar("T")
 
 
@@ -29,14 +30,14 @@ class _Reviewed(msgspec.Struct):
     format: Literal[1] = 1
 
 
-def _readable(reader: BlockReader, first: int, end: int, loaded: bool = False) -> Iterator[Summary]:
+def readable(reader: BlockReader, first: int, end: int, loaded: bool = False) -> Iterator[Summary]:
     """Goes round damage, which the replica's own checks repair."""
     try:
         summaries = [decode_summary(summary) for _, _, summary in reader.summaries(first, end)]
         yield from (each for each in summaries if loaded or each.alerts != LOADED)
     except VicinalError:
         for window in range(first, end) if end - first > 1 else ():
-            yield from _readable(reader, window, window + 1, loaded)
+            yield from readable(reader, window, window + 1, loaded)
 
 
 class LocalHistory:
@@ -46,7 +47,7 @@ class LocalHistory:
         tenures = tenures_by_cell(site)
         self.site_id, self.first_window = site.id, site.span(cell)[0]
         self._since: tuple[int, dict[str, int]] = (0, {})
-        self._site, self._cell = site, cell
+        self._site, self._cell, self._data_dir = site, cell, data_dir
         self._folder = CellFiles(data_dir, cell).folder
         self._handed: dict[int, dict[str, tuple[int, bytes]]] = {}
         """By window and cell: the sum of a summary's versions, and the summary."""
@@ -102,7 +103,7 @@ class LocalHistory:
             found = [
                 (summary, cell)
                 for cell, reader in self._over(start, min(start + SPAN, end))
-                for summary in _readable(reader, start, min(start + SPAN, end), loaded)
+                for summary in readable(reader, start, min(start + SPAN, end), loaded)
             ]
             for held in self._handed_over(start, min(start + SPAN, end)).values():
                 handed = ((decode_summary(data), cell) for cell, (_, data) in held.items())
@@ -155,6 +156,11 @@ class LocalHistory:
         with suppress(VicinalError):
             return self._readers[self._cell].reports(window)
         return []
+
+    def retracted(self) -> Iterator[Retracted]:
+        for path in sorted(self._data_dir.glob(RETRACTED.format("*"))):
+            with suppress(OSError, msgspec.DecodeError):
+                yield msgspec.msgpack.decode(path.read_bytes(), type=Retracted)
 
     def reviewed(self) -> dict[Part, int]:
         if kept := self._read(REVIEWED, _Reviewed):
@@ -237,7 +243,7 @@ class LocalReads:
         return next(iter(found), None)
 
     async def windows(self, cell: str, first: int, end: int) -> list[_Entry]:
-        return [_Entry(summary.window, summary) for summary in _readable(self._reader(cell), first, end)]
+        return [_Entry(summary.window, summary) for summary in readable(self._reader(cell), first, end)]
 
     async def spans(self, cell: str, first_span: int) -> list[int]:
         return [span for span in self._reader(cell).spans() if span >= first_span]

@@ -1,0 +1,131 @@
+"""What was told in retracted windows stays listed, and every alert that was open gets its ending."""
+
+import asyncio
+from dataclasses import replace
+
+import pytest
+from msgspec.structs import replace as edit
+
+from tests.alerts.site import Reader, just_after, make_site
+from tests.alerts.town import HEAT
+from tests.node.test_timekeeper import record
+from vicinal.alerts.views import Views
+from vicinal.core.configuration import TimeEntry
+from vicinal.node.alerting.disk import LocalHistory
+from vicinal.node.timekeeper import Timekeeper
+from vicinal.publisher.publisher import Publisher
+from vicinal.replication.store import Value
+from vicinal.results.codec import encode
+from vicinal.storage.store import SqliteStore
+
+
+class Town:
+    def __init__(self, path):
+        self.site, self.cells = make_site(path, rules=(edit(HEAT, duration_s=0, clear_s=10),))
+        [(self.name, self.cell)], self.data = self.cells.items(), path / "data"
+        self.run(20, 36, 20)
+
+    def run(self, *levels):
+        for mean in levels:
+            self.cell.run(4, mean=mean)
+
+    def retract(self, first, end, present):
+        """A real disk and timekeeper say what the node keeps."""
+        cell, block = self.cell, Publisher(self.cell.layout, ()).first(first, [], [])
+
+        async def store():
+            disk = await SqliteStore.open(self.data, self.name)
+            parts = {at: encode(replace(block, summary=each)) for at, each in cell.summaries.items()}
+            await disk.commit([Value(at, 1, b"", *each) for at, each in parts.items()])
+            await disk.close()
+
+        asyncio.run(store())
+        record(self.site, TimeEntry(present * 10, 0, (first, end), 1000))
+        for _ in range(2):
+            Timekeeper(self.site, "node", self.data, list)
+        cell.retracted = list(LocalHistory(self.site, self.name, self.data).retracted())
+        for window in range(first, end):
+            cell.summaries.pop(window, None)
+        cell.window, cell.evaluator = present, cell.replica()
+
+    def listed(self):
+        seen, views = (
+            Reader(self.site, self.cells).read(just_after(self.cell)),
+            Views(self.site.timing, "", self.site),
+        )
+        self.status = seen.status
+        found = [
+            *(views.present(*each[::-1], None, False) for each in seen.status.listed),
+            *map(views.record, seen.recent),
+        ]
+        assert len({each.id for each in found}) == len(found)
+        return {each.id: each for each in found}
+
+
+@pytest.mark.parametrize("before", [20, 36])
+@pytest.mark.parametrize("retracted", [[20], [36], [36, 20], [20, 36], [36, 20, 36, 20]], ids=str)
+@pytest.mark.parametrize("after", [20, 36])
+def test_alerts_go_on_as_they_were_told(tmp_path, before, retracted, after):
+    town = Town(tmp_path)
+    town.run(before)
+    first = town.cell.window
+    town.run(*retracted)
+    told = town.listed()
+    town.retract(first, town.cell.window, town.cell.window + 1)
+    town.listed()
+    assert "north" in town.status.incomplete
+    for step, mean in enumerate([after] * 6 + [20] * 3):
+        town.cell.run(1, mean=mean)
+        listed = town.listed()
+        for name, was in told.items():
+            assert listed[name].version >= was.version and listed[name].opened == was.opened
+            assert not was.closed or (listed[name].state, listed[name].closed) == (was.state, was.closed)
+        if step % 2:
+            town.cell.evaluator = town.cell.replica()
+    assert {each.state for each in listed.values()} == {"cleared"}
+    assert len(listed) == len(town.cell.records()) == len(told) + (after > retracted[-1])
+
+
+@pytest.mark.parametrize(("before", "leap"), [(36, [36]), (36, [36, 20]), (20, [36])])
+def test_after_a_step_back_no_version_falls_and_no_alert_lies_in_the_future(tmp_path, before, leap):
+    town = Town(tmp_path)
+    town.run(before)
+    first = town.cell.window
+    town.cell.window += 100
+    town.run(*leap)
+    told = town.listed()
+    town.retract(first, town.cell.window, first + 9)
+    for _ in range(8):
+        window, listed = town.cell.run(1).window, town.listed()
+        assert listed.keys() == told.keys() and all(
+            listed[name].version >= told[name].version for name in told
+        )
+        assert max(each.steps[-1].time.timestamp() for each in listed.values()) <= 10 * (window + 1)
+    assert {each.state for each in listed.values()} == {"cleared"}
+
+
+def test_windows_that_are_published_again_before_any_new_one_raise_their_hazard_no_second_time(tmp_path):
+    town = Town(tmp_path)
+    cell, first = town.cell, town.cell.window
+    town.run(36, 20)
+    told = town.listed()
+    town.retract(first, cell.window, cell.window)
+    for window in range(first, cell.window):
+        cell.commit(cell.build(window, mean=36 if window - first < 4 else 20))
+    town.run(20, 20, 20)
+    assert town.listed().keys() == told.keys()
+
+
+def test_a_period_that_has_passed_takes_no_record_with_it_nor_any_that_those_led_to(tmp_path):
+    town = Town(tmp_path)
+    cell, first = town.cell, town.cell.window
+    cell.revise(first - 11, mean=36)
+    town.run(20, 36, 20)
+    end = cell.window
+    town.run(20, 36, 20)
+    told = town.listed()
+    town.retract(first, end, cell.window)
+    for window in range(first, end):
+        cell.commit(cell.build(window, mean=36 if 4 <= window - first < 8 else 20))
+    town.run(20, 20)
+    assert len(told) == 4 and told.keys() == town.listed().keys()
