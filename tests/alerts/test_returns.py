@@ -20,6 +20,8 @@ from vicinal.alerts.notify.progress import SILENCE
 from vicinal.alerts.notify.receiver import Receiver
 from vicinal.alerts.state import decode
 from vicinal.site.paths import EARLIER_RECEIPTS
+from vicinal.site.plan import Contents, Step, read_configurations, write_configuration
+from vicinal.site.pool import Rebuild
 from vicinal.storage.maintenance import restoration
 from vicinal.storage.maintenance.copying import copy_receipts
 
@@ -86,6 +88,44 @@ def test_an_alert_that_is_open_again_after_all_nodes_are_restored_comes_under_a_
     play(story())
     assert inbox.events == ["warned", "opened", "cleared", "opened"]
     assert inbox[-1].restated and inbox[-1].alert.id == inbox[0].alert.id
+
+
+@pytest.mark.parametrize("calm", [0, 2])
+def test_after_a_rebuild_a_hazard_is_told_although_the_survivor_missed_the_last_all_clear(
+    tmp_path, inbox, calm
+):
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+    cell = nodes.cell
+
+    async def story():
+        nodes.start(0, 1, 2)
+        await publish(cell, 4, mean=36)
+        await nodes.stop(2)
+        survivors = dict(cell.summaries)
+        await publish(cell, 8, mean=36, only="south")
+        await nodes.stop()
+        for rank in range(2):
+            shutil.rmtree(tmp_path / str(rank))
+        go_back(nodes, survivors)
+        site = nodes.site
+        pool = edit(site.newest.pool, rebuilds=(Rebuild((nodes.name,), nodes.now_s(), 1_000_000),))
+        step = Step(site.newest.number + 1, site.newest.first_window, 0.0, {}, pool)
+        write_configuration(site.path, step.header(site.newest), Contents())
+        site.extend(read_configurations(site.path))
+        inbox.clear()
+        nodes.start(0, 1, 2)
+        for _ in range(calm):
+            await publish(cell, 1)
+        assert "opened" not in inbox.events
+        for _ in range(3):
+            await publish(cell, 1, mean=36)
+        await nodes.stop()
+
+    play(story())
+    [opened] = {each.key: each for each in inbox if each.alert}.values()
+    assert (opened.event, opened.restated, opened.alert.district) == ("opened", True, "north")
+    lists = sorted((each.district, each.open) for each in inbox if each.event == "restored")
+    assert lists == [("north", [opened.alert.id]), ("south", [])]
 
 
 def restore(nodes, backup_s, *ranks):

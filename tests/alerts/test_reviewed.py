@@ -49,6 +49,23 @@ def test_a_hazard_in_late_data_that_no_builder_had_seen_is_told(old, recut, late
     assert [(link.record.first, link.record.now.label) for link in cell.records()] == [(late, "over")]
 
 
+@pytest.mark.parametrize("beside", [0, 2, 4])
+def test_an_heir_tells_the_correction_that_was_pending_when_it_took_the_lead(old, beside):
+    """It has copied the late data, and for some windows runs `beside` the builder that it replaces."""
+    old.evaluator = old.replica()
+    old.run(4)
+    old.revise(LATE, mean=40)
+    old.reviewed = {}
+    heir = old.replica()
+    for _ in range(beside):
+        heir.note(old.summaries[old.run(1).window])
+        heir.review()
+    assert not old.records()
+    old.evaluator = heir
+    old.run(12)
+    assert [(link.record.first, link.record.now.label) for link in old.records()] == [(LATE, "over")]
+
+
 @pytest.mark.parametrize("recut", [False, True], ids=["empty disk", "recut"])
 def test_what_was_reviewed_is_not_read_again(old, recut, monkeypatch):
     cell, firsts, summaries = successor(old, recut), [], Disk.summaries

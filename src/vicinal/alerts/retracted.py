@@ -50,7 +50,7 @@ class Carrier:
         def listed(key: Key) -> set[str]:
             return _listed(tracks.get(key) or Track(*key), retracted.first, records)
 
-        carried, links = dict(tracks), []
+        carried, links = dict(tracks), list[Link]()
         for link in retracted.links:
             key = link.record.rule, link.record.district
             if self._history.since.get(

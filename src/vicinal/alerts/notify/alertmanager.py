@@ -123,10 +123,10 @@ class AlertmanagerSender:
         self._logged: LRUCache[str, str | None] = LRUCache(LOGGED_MAX)
         """The outcome of each recent message."""
 
-    async def adopt(self) -> None:
-        """After a restore, takes over what is firing there, since no node may know of it any more."""
-        context, (_, restore_s) = self._context, self._context.lost_s
-        while context.now_s() < restore_s + RECENT_S:
+    async def adopt(self, lost_s: float) -> None:
+        """After a restore or rebuild at that time, takes over what is firing, as no node may know of it."""
+        context = self._context
+        while context.now_s() < lost_s + RECENT_S:
             if (body := await self.receiver.get(context.session)) is not None:
                 with suppress(msgspec.DecodeError):
                     self._found = msgspec.json.decode(body, type=list[Post])

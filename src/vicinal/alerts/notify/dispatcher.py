@@ -121,7 +121,8 @@ class Dispatcher:
                     tasks.create_task(sender.survey(waker.set))
                 else:
                     sender = AlertmanagerSender(receiver, context)
-                    tasks.create_task(sender.adopt())
+                    rebuilt_s = (each.until_s for each in host.site.newest.pool.rebuilds)
+                    tasks.create_task(sender.adopt(max([host.lost_s[1], *rebuilt_s])))
                 senders.callback(sender.close)
                 tasks.create_task(self._repeat(sender.send, receiver, waker))
 
@@ -163,7 +164,12 @@ class Dispatcher:
                     for alert in alerts
                     if self._webhooks and isinstance(alert, Alert) and alert.dropped
                 }
-                self._snapshot = Snapshot(now_s, status, recent, views, 0.0, dropped)
+                rebuilt = {
+                    cell: site.rebuilt_before(cell)
+                    for each in site.newest.pool.rebuilds
+                    for cell in each.cells
+                }
+                self._snapshot = Snapshot(now_s, status, recent, views, 0.0, dropped, rebuilt)
                 self._read_at = changes
             return replace(self._snapshot, now_s=now_s, publishing_until_s=self._publishing_until_s())
 

@@ -34,6 +34,8 @@ class Snapshot:
     """When some cell of the site will be overdue. Zero on a node that does not send the watchdog."""
     dropped: Mapping[str, list[Step]] = field(default_factory=dict)
     """By an alert's id, the steps of the last `RECENT_S` that it no longer carries."""
+    rebuilt: Mapping[str, int] = field(default_factory=dict)
+    """For each cell that was rebuilt, the window before which its lost nodes may have told anything."""
     _verdicts: dict[Head, Verdicts] = field(default_factory=dict)
 
     def is_current(self, district: str) -> bool:
@@ -89,6 +91,17 @@ class Snapshot:
         if verdicts is None or (series := verdicts.series(key)) is None or verdicts.has(series, Mark.OFF):
             return self.is_quiet(key)
         return self.is_quiet(key) and verdicts.is_clear(series, simulated or self.views.simulated)
+
+    def rebuilt_before(self, district: str) -> int:
+        """Its cell's `rebuilt`, once that has published a later window. Otherwise zero."""
+        head = self.status.heads.get(district)
+        return at if head and (at := self.rebuilt.get(head.cell, 0)) <= head.summary.window else 0
+
+    def has_receded(self, alert: Alert) -> bool:
+        """Whether the hazard of this open alert is unlikely now."""
+        verdicts = self.verdicts(alert.district)
+        series = verdicts.about(alert, simulated=True) if verdicts and not alert.is_notice else None
+        return verdicts is not None and series is not None and verdicts.has(series, Mark.UNLIKELY)
 
     def track(self, key: Key) -> Track:
         return self.status.tracks.get(key) or Track(*key)

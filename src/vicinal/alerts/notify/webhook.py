@@ -103,6 +103,8 @@ class _Item(NamedTuple):
     """Whether its record had ended before the receipts began. It is then likely a repeat."""
     reopens: bool = False
     """Whether the webhook has accepted an end of this alert, which goes on."""
+    restates: bool = False
+    """Whether nodes that are lost may have told its end."""
 
     @property
     def lane(self) -> tuple[Key, bool]:
@@ -230,6 +232,7 @@ class WebhookSender:
         self._go_back_to(now_s - BACKLOG_S)
         items = list(_items(snapshot, receipts, self._context.settings.webhook_watchdog_s))
         items += _reopenings(snapshot, items, receipts.keys)
+        items += _after_rebuilds(snapshot, items, receipts.keys)
         items += self._restorations(snapshot)
         wanted = {item.key for item in items}
         receipts.renew(wanted, now_s)
@@ -256,9 +259,7 @@ class WebhookSender:
             and backup_s < began_s < restore_s + RECENT_S
             and snapshot.now_s < began_s + RECENT_S
         ):
-            for name in snapshot.status.heads:
-                key = f"{RESTORED}.{quote(name, safe='')}.{began_s:.0f}"
-                yield _Item(("", name), key, RESTORED, began_s, began_s)
+            yield from (_restoration(name, began_s) for name in snapshot.status.heads)
 
     def _is_inherited(self, item: _Item) -> bool:
         """Whether it raises an open alert whose end may have been told before the receipts began."""
@@ -449,6 +450,27 @@ def _reopenings(snapshot: Snapshot, items: list[_Item], accepted: Iterable[str])
     ]
 
 
+def _restoration(district: str, time_s: float) -> _Item:
+    return _Item(
+        ("", district), f"{RESTORED}.{quote(district, safe='')}.{time_s:.0f}", RESTORED, time_s, time_s
+    )
+
+
+def _after_rebuilds(snapshot: Snapshot, items: list[_Item], accepted: Container[str]) -> list[_Item]:
+    """As after a restore, nobody knows what was told last. An alert that is receding pages nobody again."""
+    start_s = snapshot.views.timing.start_s
+    rebuilt = {name: at for name in snapshot.status.heads if (at := snapshot.rebuilt_before(name))}
+    restated = [
+        item._replace(key=f"{item.key}.{RESTORED}.{at}", restates=True)
+        for item in items
+        if (at := rebuilt.get(item.track[1])) and item.time_s <= start_s(at) and _resumed(item, snapshot)
+        if item.raises and item.key in accepted and not item.reopens
+        if isinstance(item.record, Alert) and not snapshot.has_receded(item.record)
+    ]
+    recent = ((name, start_s(at)) for name, at in rebuilt.items() if snapshot.now_s < start_s(at) + RECENT_S)
+    return restated + [_restoration(*each) for each in recent]
+
+
 def _message(item: _Item, snapshot: Snapshot, context: SenderContext) -> Message:
     views, record = snapshot.views, item.record
     head = (item.key, item.event, context.settings.sender)
@@ -459,7 +481,7 @@ def _message(item: _Item, snapshot: Snapshot, context: SenderContext) -> Message
         ids = sorted({alert.id for alert in alerts if alert.district == name})
         place = views.name(name, views.timing.window_at(item.time_s))
         text = (
-            f"The nodes were restored from a backup. Open in {place}: {', '.join(ids) or 'nothing'}. "
+            f"The nodes were restored or rebuilt. Open in {place}: {', '.join(ids) or 'nothing'}. "
             "Any other warning or alert from before is withdrawn. This is not an all-clear."
         )
         return Message(*head, views.simulated, at, text, views.link(), district=name, open=ids)
@@ -478,4 +500,4 @@ def _message(item: _Item, snapshot: Snapshot, context: SenderContext) -> Message
     if then.is_open and not record.is_open:
         view.summary = f"Delayed, and since ended: {views.alert(then).text}"
     text = " ".join(filter(None, (view.text, view.advice or "", view.link)))
-    return Message(*head, view.simulated, at, text, view.link, alert=view)
+    return Message(*head, view.simulated, at, text, view.link, alert=view, restated=item.restates)
