@@ -48,7 +48,7 @@ machine. Sizes are in bytes a sensor and window.
 
 - *Loaded windows are not handed over at a recut,* as a model reported whose daily alert stayed open. The blocks were
   [safe](#runs-on-real-nodes). But a new cell's worker dropped the loaded ones that it fetched from other nodes, so daily rules
-  took their days for unknown. It now keeps them for those rules alone. It still misses days that the old cell had not read
+  took their days for unknown. It now keeps them for those rules alone. It still [missed](bugs/daily-rule-misses-days-loaded-before-a-recut.md) days that the old cell had not read
   by the recut, if they are older than the windows that a new cell starts from.
 
 ## SQL

@@ -451,10 +451,11 @@ def test_a_long_backlog_of_an_earlier_cell_is_held_a_few_spans_at_a_time(tmp_pat
     assert not node.history.serials(late[0], late[0] + 1)
 
 
+@pytest.mark.parametrize("early", [False, True], ids=["after the recut", "too late for the old cell"])
 @pytest.mark.parametrize("hours_before", [2, 20])
 @pytest.mark.parametrize(("mean", "verdict"), [(10, Verdict.UNDER), (40, Verdict.OVER)])
 def test_a_night_loaded_into_an_earlier_cell_on_other_nodes_counts_for_daily_rules_alone(
-    tmp_path, monkeypatch, hours_before, mean, verdict
+    tmp_path, monkeypatch, early, hours_before, mean, verdict
 ):
     nights = Rule("nights", "temperature", 25.0, hours="00:00-01:00", daily="lowest", time_zone="UTC")
     midnight = 20_000 * 24 * 60
@@ -464,13 +465,19 @@ def test_a_night_loaded_into_an_earlier_cell_on_other_nodes_counts_for_daily_rul
     old.run(4)
     node = Newcomer(tmp_path / "data", monkeypatch, site, cells)
 
+    def load():
+        for window in range(midnight, midnight + 60):
+            old.summaries[window] = replace(old.draft(window, [{"mean": mean}]), alerts=LOADED)
+            old.serials[window] = 1
+
     async def story():
+        if early:
+            load()
         async with node.running():
             await node.publish(4)
-            assert node.new.judged(node.new.run(1), "nights")["verdict"] != verdict
-            for window in range(midnight, midnight + 60):
-                old.summaries[window] = replace(old.draft(window, [{"mean": mean}]), alerts=LOADED)
-                old.serials[window] = 1
+            if not early:
+                assert node.new.judged(node.new.run(1), "nights")["verdict"] != verdict
+                load()
             await node.publish(4, 4)
 
     asyncio.run(story())

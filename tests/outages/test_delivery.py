@@ -40,7 +40,7 @@ def with_nodes(story):
             def speakers(_, time_s):
                 return NODES if time_s < site.recut_s else ("n4",)
 
-            def start(name, kind=OutageWebhookSender):
+            def start(name, kind=OutageWebhookSender, rank_s=0):
                 (folder := tmp_path / name).mkdir(exist_ok=True)
                 own = (
                     name,
@@ -48,7 +48,7 @@ def with_nodes(story):
                     folder,
                     DeliveryLog(folder),
                     session,
-                    Intervals(rank_s=0),
+                    Intervals(rank_s=rank_s),
                     lambda: NOW_S,
                 )
                 context = SenderContext(*own, None, None, speakers, None, ask, (0, 0), outages)
@@ -79,6 +79,17 @@ async def test_start_and_end_are_each_told_once_whichever_node_dies_or_returns(s
     site.senders.clear()
     await start("n3").send()
     assert keys(site) == ["7-a.outage_started", "7-a.outage_ended"]
+
+
+@with_nodes
+async def test_a_node_learns_of_a_message_long_before_its_turn_and_so_does_not_repeat_it(site, start):
+    second = start("n2", rank_s=100)
+    assert await second.send() <= 1
+    await start("n1").send()
+    await second.send()
+    del site.senders["n1"]
+    await start("n3").send()
+    assert keys(site) == ["7-a.outage_started"]
 
 
 @with_nodes

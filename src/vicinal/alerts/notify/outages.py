@@ -33,6 +33,8 @@ OUTAGE = "outage"
 STARTED, ENDED = "outage_started", "outage_ended"
 TOLD_BY_S = 120
 """How long after its time an event has usually been told."""
+ASK_S = 1.0
+"""How often a node asks for receipts until its turn, by when the one that sent the message may be gone."""
 
 
 def _about(news: OutageNews, event: str) -> About:
@@ -89,6 +91,7 @@ class OutageWebhookSender:
         """One round. Returns how soon it wants the next, if it has not failed."""
         context, owed = self._context, self._owed(await _news(self._context, []))
         self._ours_s = {key: self._ours_s.get(key) or self._turn_s() for key in owed}
+        await self._take_peers_receipts([key for key in owed if self._ours_s[key] > monotonic_s()])
         if due := await self._left_to_us([key for key in owed if self._ours_s[key] <= monotonic_s()]):
             due.sort(key=self._failed.__contains__)
             ids = list(dict.fromkeys(owed[key] for key in due))[:OLD_CONNECTIONS_MAX]
@@ -101,7 +104,7 @@ class OutageWebhookSender:
         if self._failed:
             return None
         self.receiver.error = None
-        return min(waiting.values(), default=monotonic_s() + context.intervals.resend_s) - monotonic_s()
+        return min(min(waiting.values()) - monotonic_s(), ASK_S) if waiting else context.intervals.resend_s
 
     def _owed(self, outages: list[OutageNews]) -> dict[str, str]:
         """The outage of each message that the webhook lacks."""
@@ -128,14 +131,17 @@ class OutageWebhookSender:
         return monotonic_s() + 3 * (rank + context.newcomer_turns()) * context.intervals.rank_s
 
     async def _left_to_us(self, keys: list[str]) -> list[str]:
-        """Takes over the peers' receipts. One that is getting through its share has another turn."""
+        """A peer that is getting through its share has another turn."""
+        if theirs := await self._take_peers_receipts(keys):
+            self._ours_s |= dict.fromkeys(keys, self._turn_s())
+        return [] if theirs else keys
+
+    async def _take_peers_receipts(self, keys: list[str]) -> list[str]:
         context = self._context
         peers = {name for key in keys for name in self._may_have_sent[key]}.union(_speakers(context))
         answers = await context.ask_all(peers, self.receiver.id, keys) if keys else []
-        if theirs := {key for answer in answers for key in answer.keys}:
-            self.take_receipts(list(theirs))
-            self._ours_s |= dict.fromkeys(keys, self._turn_s())
-        return [] if theirs else keys
+        self.take_receipts(theirs := [key for answer in answers for key in answer.keys])
+        return theirs
 
     async def _tell(self, news: OutageNews, due: list[str]) -> None:
         """Its start always comes before its end."""

@@ -463,7 +463,7 @@ def _after_rebuilds(snapshot: Snapshot, items: list[_Item], accepted: Container[
     restated = [
         item._replace(key=f"{item.key}.{RESTORED}.{at}", restates=True)
         for item in items
-        if (at := rebuilt.get(item.track[1])) and item.time_s <= start_s(at) and _resumed(item, snapshot)
+        if item.time_s <= start_s(at := rebuilt.get(item.track[1], 0)) and _resumed(item, snapshot)
         if item.raises and item.key in accepted and not item.reopens
         if isinstance(item.record, Alert) and not snapshot.has_receded(item.record)
     ]
