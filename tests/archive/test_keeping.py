@@ -78,6 +78,19 @@ def test_late_data_between_the_copy_and_the_move_follows_the_archive(keeper, tmp
         assert site.settle().serial(OLD) == 3 and site.files("b") == 2
 
 
+@pytest.mark.parametrize("hot_days", [1, None])
+def test_sql_does_not_go_back_to_the_copy_that_the_archive_moves_to(keeper, tmp_path, hot_days):
+    with keeper(hot_days=hot_days) as site:
+        shutil.copytree(tmp_path / "a", tmp_path / "b")
+        site.commit([block(OLD + 2)])
+        assert queried(site.settle().site, WINDOWS) == [(5,)]
+        site.shares.full[tmp_path / "b"] = 0
+        assert queried(site.change(url=str(tmp_path / "b")).site, WINDOWS) == [(5,)]
+        site.shares.full.clear()
+        site.settle().shares.down.add(tmp_path / "a")
+        assert queried(site.site, WINDOWS) == [(5,)]
+
+
 def test_nothing_is_written_under_a_bare_mount_point(keeper, tmp_path):
     with keeper(hot_days=None) as site:
         site.stop()

@@ -106,3 +106,27 @@ def test_a_report_counts_though_its_readings_have_left_the_disk(pole):
     pole.salvage()
     pole.run(1)
     assert pole.result("s000", START + 10) == (2, 12.5) and (DUST, START + 10, 12.5) in uncounted(pole)
+
+
+def test_readings_are_kept_by_name_though_a_later_change_has_the_same_sensors(pole):
+    pole.run(10, online=False)
+    read_until(pole, 50, [DUST])
+    pole.answer(5, 200.0, forked=True)
+    asyncio.run(pole.service._keep_disowned(pole.core))
+    pole.answer(5, 200.0, KEPT, term(30))
+    pole.start()
+    asyncio.run(pole.service._keep_disowned(pole.core))
+    assert uncounted(pole) == [(DUST, START + at, at) for at in range(10, 30, 5)]
+    assert not pole.service._kept.disowned
+
+
+def test_a_gateway_that_only_the_lost_change_had_keeps_its_readings_by_name(pole):
+    pole.run(10, online=False)
+    read_until(pole, 30, ["s000"])
+    pole.answer(5, 200.0, term(60), forked=True)
+    pole.service._given = replace(pole.service._given, added_window=TIMING.window_at(START + 60))
+    pole.service._take_terms(pole.core)
+    pole.run(10)
+    pole.salvage()
+    assert uncounted(pole) == [("s000", START + at, at) for at in range(10, 30, 5)]
+    assert not pole.core.spool.refused()

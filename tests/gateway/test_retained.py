@@ -135,18 +135,19 @@ def publish(broker, value):
 
 
 @needs_mosquitto
-def test_a_former_topics_queue_is_read_by_the_settings_of_its_time(tmp_path):
+@pytest.mark.parametrize("new", ["city/new/+", "#"])
+def test_a_former_topics_queue_is_read_by_the_settings_of_its_time(tmp_path, new):
     centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
-    inputs = '[mqtt]\nurl = "mqtt://127.0.0.1:{}/{}/+"\nformat = "json"\nid = "topic[{}]"\n'
+    inputs = '[mqtt]\nurl = "mqtt://127.0.0.1:{}/{}"\nformat = "json"\nid = "topic[{}]"\n'
 
     def send(broker, topic, second):
         broker.publish(f"{topic}/s000", {"time": start_s + second, "temperature": 20})
 
     async def story(broker):
-        async with gateway_of(centre, inputs.format(broker.port, "old", 1)) as core:
+        async with gateway_of(centre, inputs.format(broker.port, "old/+", 1)) as core:
             await until(lambda: send(broker, "old", 0) or core.counters["readings"])
         send(broker, "old", 100)
-        async with gateway_of(centre, inputs.format(broker.port, "city/new", 2)) as core:
+        async with gateway_of(centre, inputs.format(broker.port, new, 2)) as core:
             await until(lambda: send(broker, "city/new", 1) or core.counters["readings"])
             await until(lambda: is_drained(core))
         assert core.counters["readings"] == 2
@@ -166,6 +167,7 @@ def test_a_message_is_read_by_the_settings_of_the_latest_topic_that_matches_it(t
         ).settings_for
     parsed = [receiver.parse(Message(payload, START, topic)) for topic in ("a/1", "b/1", "a/both")]
     assert [each.readings[0].value for each in parsed] == [10, 20, 40]
+    assert receiver.parse(Message(payload, START, "b/both", queued_for="b/+")).readings[0].value == 20
     assert b"hunter2" not in (tmp_path / "session").read_bytes()
 
 

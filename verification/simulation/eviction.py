@@ -216,7 +216,7 @@ class ArchivingHost(Host):
     async def is_safe(self):
         return True
 
-    async def publish(self, view, uploaded):
+    async def publish(self, view, uploaded, is_whole):
         await self._objects()
 
 

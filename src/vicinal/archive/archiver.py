@@ -110,8 +110,11 @@ class Jobs(TakeUpJobs, Protocol):
     async def mark_retracted(self) -> None:
         """Tells the mirror alone which generations are void, as `publish` tells all stores."""
 
-    async def publish(self, view: Progress, uploaded: Collection[int]) -> None:
-        """Merges it into the stores' progress. This replica has just `uploaded` those spans."""
+    async def publish(self, view: Progress, uploaded: Collection[int], is_whole: bool) -> None:
+        """Merges it into the stores' progress. This replica has just `uploaded` those spans.
+
+        `is_whole` says that the stores have all that any former one had.
+        """
 
 
 class Archiver:
@@ -150,7 +153,7 @@ class Archiver:
         """The furthest that its progress has ever been complete."""
         self._unpassed: int | None = None
         """The first span that no store could call complete when the stores last changed."""
-        self._republish = False
+        self._republish = self._was_whole = False
         self.progress: Progress | None = None
         """As it was last published."""
         self.damaged: dict[int, str] = {}
@@ -168,7 +171,7 @@ class Archiver:
         self._uploaded, self._unaudited, self._deleted_before = {}, None, 0
         self._republish, self.unsafe, self.failure = True, False, ""
         self._suspects |= self.damaged.keys()
-        self._unpassed = None
+        self._unpassed, self._was_whole = None, False
         self._take_up.look_again()
 
     def want(self, span: int) -> None:
@@ -628,13 +631,21 @@ class Archiver:
         waiting = joined((max(first, kept), min(end, config.end_window)) for first, end in waiting)
         return Progress([], waiting, deleted_before=deleted_before).listing(current)
 
+    def _is_whole(self) -> bool:
+        """Whether the stores have been seen to hold every stub's objects, and every span that is quiet."""
+        spans = self._unchanged.keys() - self.damaged.keys() - self._take_up.forks.keys()
+        owed = (self._is_quiet(span) and not self._is_uploaded(span) for span in spans)
+        return not (self.is_auditing or self.lacking or any(owed))
+
     async def _publish(self, spans: Collection[int], again: bool = False) -> None:
         config, progress = self._config, await self._view(spans)
-        if again or self._republish or self._just_uploaded or progress != self.progress:
+        is_whole = self._was_whole or self._is_whole()
+        changed = (progress, is_whole) != (self.progress, self._was_whole)
+        if again or self._republish or self._just_uploaded or changed:
             if not await self._confirmed(Claim(config.cell, 0, 1, 0)):
                 return
-            await self._jobs.publish(progress, self._just_uploaded)
-            self._just_uploaded = set()
+            await self._jobs.publish(progress, self._just_uploaded, is_whole)
+            self._just_uploaded, self._was_whole = set(), is_whole
             self.unsafe = self.unsafe and not await self._jobs.is_safe()
             self.progress, self._republish = progress, False
             waits_from = progress.waiting[0][0] if progress.waiting else config.end_window

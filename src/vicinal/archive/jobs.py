@@ -156,7 +156,7 @@ class CellJobs:
             self.archive.copies.keep(generation.name_of(manifest.RETRACTED), b"\n")
         return void
 
-    def publish(self, view: Progress, uploaded: Collection[int] = ()) -> None:
+    def publish(self, view: Progress, uploaded: Collection[int] = (), is_whole: bool = True) -> None:
         self.archive.claim()
         archive, stored = self.archive, self._stored_progress()
         own, listed = view.current, stored.current
@@ -176,9 +176,16 @@ class CellJobs:
         view = view.without([span for span in own if is_void(span, own[span])])
         stored = stored.without([n for n in listed if is_void(n, listed[n]) or is_withdrawn(n, listed[n])])
         merged = view.merged(stored, archive.timing)
-        document = CellProgress(archive.site, self.cell, archive.timing, dict(self.cells), merged)
+        home = progress.home_of(self.settings.stores[0]) if is_whole else self._stored_home()
+        document = CellProgress(archive.site, self.cell, archive.timing, dict(self.cells), merged, home=home)
         for store in archive.copies.stores:
             store.put(progress.name_of(self.cell), progress.encode(document, self.level))
+
+    def _stored_home(self) -> int:
+        with suppress(Damaged):
+            if found := self.archive.progress(self.cell):
+                return found.home
+        return 0
 
     def _stored_progress(self) -> Progress:
         """A floor among retracted windows was set by the wrong clocks, and is dropped."""

@@ -39,6 +39,8 @@ class Kept(msgspec.Struct, frozen=True, omit_defaults=True):
     """Up to this plan, the gateway's own file may be of a change that the site has lost."""
     former: tuple[Term, ...] = ()
     """`GatewayFile.former`"""
+    disowned: tuple[Term, ...] = ()
+    """The terms at a `disowning`, until what they let in and the site's do not is kept by name."""
 
     def disowning(self, file: GatewayFile) -> "Kept":
         """A copy that goes by the same terms and nodes, but takes any that the centre sends for newer."""
@@ -50,6 +52,7 @@ class Kept(msgspec.Struct, frozen=True, omit_defaults=True):
             schedule=Schedule(1, self.over(file).terms),
             newest=0,
             proof=ChainProof(),
+            disowned=(*self.disowned, *(each for each in self.over(file).terms if each not in self.disowned)),
             overruled=max(self.overruled, file.plan),
         )
 

@@ -4,7 +4,7 @@ The sensors that their window's list has keep all their figures. The others' rea
 Rewriting a report twice changes nothing.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
@@ -19,18 +19,36 @@ from vicinal.gateway.windowing.sheet import Sheet
 REPORTS_AT_ONCE = 16
 
 
-def salvage(filing: Filing, now_s: Callable[[], float]) -> Iterator[list[Entry]]:
-    """Yields the reports that are needless once the spool is synced. Raises `OSError`."""
+def salvage(filing: Filing, now_s: Callable[[], float], added_window: int) -> Iterator[list[Entry]]:
+    """Yields the reports that are needless once the spool is synced. Raises `OSError`.
+
+    Before `added_window`, only the lost change had this gateway at all.
+    """
     former = {term.roster.digest(): term for term in filing.file.former}
+    known = {term.roster.digest(): term for term in filing.file.terms} | former
     needless: list[Entry] = []
-    for number, (entry, record) in enumerate(filing.spool.refused_records(), 1):
-        if term := former.get((report := decode_report(record.report)).roster):
+    for number, (entry, record) in enumerate(filing.spool.records(refused=True), 1):
+        report = decode_report(record.report)
+        if entry.window < added_window and (term := known.get(report.roster)):
+            needless += [entry] * _keep_unlisted(filing, term, record, report, every=True)
+        elif term := former.get(report.roster):
             needless += [entry] * _keep_unlisted(filing, term, record, report)
             _spool_again(filing, term, entry, report, now_s())
         if number % REPORTS_AT_ONCE == 0:
             yield needless
             needless = []
     yield needless
+
+
+def keep_disowned(filing: Filing, disowned: Sequence[Term]) -> Iterator[bool]:
+    """Keeps by name what only lost terms let in. Yields for each report whether it could. Raises `OSError`.
+
+    Nodes refuse no such report once a later change has the same sensors, and yet cannot count those.
+    """
+    lost = {term.roster.digest(): term for term in reversed(disowned) if term not in filing.file.terms}
+    for _, record in filing.spool.records(min(each.first_window for each in lost.values())) if lost else ():
+        term = lost.get((report := decode_report(record.report)).roster)
+        yield not term or _keep_unlisted(filing, term, record, report)
 
 
 def _spool_again(filing: Filing, term: Term, entry: Entry, report: Report, now_s: float) -> None:
@@ -43,7 +61,9 @@ def _spool_again(filing: Filing, term: Term, entry: Entry, report: Report, now_s
     filing.spool.add(window, entry.origin, body, windows.buffer.sheet(window).to_bytes())
 
 
-def _keep_unlisted(filing: Filing, term: Term, record: ReportRecord, report: Report) -> bool:
+def _keep_unlisted(
+    filing: Filing, term: Term, record: ReportRecord, report: Report, every: bool = False
+) -> bool:
     """Returns whether all are kept. A window's mean stands for readings that have left the disk."""
     roster, timing, listed = term.roster, filing.timing, filing.windows_at(record.window).buffer.full_rows
     data = record.sheet or filing.spool.recent.find(record.window, timing.readings, record.report)
@@ -53,10 +73,12 @@ def _keep_unlisted(filing: Filing, term: Term, record: ReportRecord, report: Rep
     )
     means, kept = np.frombuffer(report.means, "<f4"), True
     for row in np.flatnonzero(np.frombuffer(report.counts, "<u2")).tolist():
-        if (name := f"{roster.sensors[row]}/{term.kinds[roster.kinds[row]].name}") in listed:
+        if (name := f"{roster.sensors[row]}/{term.kinds[roster.kinds[row]].name}") in listed and not every:
             continue
         for stamp, value in [(0, means.item(row))] if sheet.gone[row] else sheet.readings(row):
             later_ms, _ = (sheet.means or {}).get(row, {}).get(stamp, (0, 0))
+            before = filing.spool.uncounted.added
             kept &= filing.spool.keep_uncounted(name, start_s + (stamp + later_ms) / 1000, value)
-            filing.tally.add("written_off", name)
+            if filing.spool.uncounted.added > before:
+                filing.tally.add("written_off", name)
     return kept

@@ -28,7 +28,7 @@ from vicinal.gateway.intake import TIDY_S, Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.patience import KeptPatience
 from vicinal.gateway.rework import changed_since, rework
-from vicinal.gateway.salvage import salvage
+from vicinal.gateway.salvage import keep_disowned, salvage
 from vicinal.gateway.spool.spool import Entry, Spool
 from vicinal.gateway.spool.trial import set_trial_aside
 from vicinal.gateway.uplink.http import Link, tls_context
@@ -301,14 +301,29 @@ class Gateway(asyncio.DatagramProtocol):
         self._follow_file(core)
         self._follow_receipt(core)
         await self._save_terms(core)
-        if self._file.former and self._salvaged != (news := (core.counters["refused"], self._file.former)):
+        with contextlib.suppress(OSError):  # The spool reports it.
+            await self._keep_disowned(core)
+        may_be_stranded = self._file.former or self._kept.overruled
+        if may_be_stranded and self._salvaged != (news := (core.counters["refused"], self._file.former)):
             with contextlib.suppress(OSError):  # The spool reports it.
                 self._salvaged = news if await self._salvage(core) else None
             self._uplink.wake()
 
+    async def _keep_disowned(self, core: GatewayCore) -> None:
+        """It waits for the site's own terms."""
+        if not ((disowned := self._kept.disowned) and core.outbox.schedule_number):
+            return
+        for kept in keep_disowned(core.filing, disowned):
+            if not kept:
+                return
+            await asyncio.sleep(0)
+        if await asyncio.shield(self._start_sync(core)) and self._kept.disowned is disowned:
+            self._kept = msgspec.structs.replace(self._kept, disowned=())
+
     async def _salvage(self, core: GatewayCore) -> bool:
         """Returns False if the disk or the clock cut it short."""
-        for entries in salvage(core.filing, time.time) if core.clock_check.verified else ():
+        added_window = self._file.added_window if self._kept.overruled else 0
+        for entries in salvage(core.filing, time.time, added_window) if core.clock_check.verified else ():
             if not await asyncio.shield(self._start_sync(core)) or core.spool.unsaved_bytes():
                 return False
             core.spool.drop_refiled(entries)
@@ -371,7 +386,7 @@ class Gateway(asyncio.DatagramProtocol):
         if not kept.is_for(file) or (kept.format == 1 and core.counters["refused"]):
             kept = Kept(FORMAT, file.site)
         if core.outbox.forked:
-            text = "it went by a change that the site has lost, and now goes by the site's; make that again"
+            text = "it went by a change that the site has lost, and now goes by the site's"
             core.notices.tell("forked", text)
             core.outbox.forked, kept = False, kept.disowning(self._given)
             file = kept.over(self._given)

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 
 from vicinal.archive import manifest
 from vicinal.archive.archive import Archive, cells_of, retractions_of
-from vicinal.archive.progress import EDITION, CellProgress, Progress
+from vicinal.archive.progress import EDITION, CellProgress, Progress, home_of
 from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.store import ObjectStore
-from vicinal.core.errors import Damaged, InputError
+from vicinal.core.errors import Damaged, InputError, Unavailable, VicinalError
 from vicinal.core.intervals import Interval, joined
 from vicinal.core.threads import ahead
 from vicinal.core.timing import FOREVER, SPAN
@@ -36,11 +36,13 @@ class Contents:
         """
         self.archive, self.cells, self._retractions = archive, dict(cells), retractions
         self._found: dict[str, Progress | None] = {}
+        self._homes: set[int] = set()
         self._generations: dict[CellSpan, tuple[manifest.Generation, bool] | None] = {}
         while unread := sorted(self.cells.keys() - self._found.keys()):
             reads = (partial(self._progress, cell) for cell in unread)
             for cell, found in zip(unread, ahead(reads), strict=True):
                 self._found[cell] = found.progress if found else None
+                self._homes |= {found.home} if found and found.progress.spans else set()
                 for other, (first, end) in found.cells.items() if found else ():
                     self.cells[other] = first, min(end, self.cells.get(other, (0, FOREVER))[1])
         self._current = {cell: found.current for cell, found in self._found.items() if found}
@@ -48,7 +50,20 @@ class Contents:
 
     @classmethod
     def of(cls, site: Site) -> "Contents":
-        return cls(Archive.of(site), cells_of(site), retractions_of(site))
+        """After a move it is the former store's, until the nodes have brought the copy up to that."""
+        contents = cls(Archive.of(site), cells_of(site), retractions_of(site))
+        homes = contents._homes - {home_of(each) for each in (site.archive.stores if site.archive else ())}
+        former = [each for each in site.archive_stores() if home_of(each) in homes][:1]
+        if not former:
+            return contents
+        with suppress(VicinalError):
+            earlier = cls(Archive.of(site, addresses=former), contents.cells, retractions_of(site))
+            if earlier._homes:
+                return earlier
+        raise Unavailable(
+            "the nodes have yet to check the archive's new store, and the former one cannot be read; "
+            "try again once `vicinal status` is healthy"
+        )
 
     def _progress(self, cell: str) -> CellProgress | None:
         """Put right by the spans themselves, since a write that was held up can replace a later one."""

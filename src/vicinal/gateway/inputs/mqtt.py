@@ -74,6 +74,11 @@ class _Connection:
     stopped_s: float = -math.inf
     """For the first after a clean stop: what the broker has queued was published after this."""
 
+    @property
+    def is_live(self) -> bool:
+        """Whether all that the broker had queued has come."""
+        return self.subscribed and self.freshness.published_after_s >= self.opened_s
+
 
 class _Owed(NamedTuple):
     """An acknowledgement that is yet to be sent."""
@@ -111,7 +116,7 @@ class Subscriber:
         self._settings, self._tasks = settings, tasks
         self._former, self._drained, self._heard = bool(former), asyncio.Event(), asyncio.Event()
         may_lack_time = settings.format == "senml" or (settings.format == "json" and not settings.time)
-        self._probes = may_lack_time or self._former
+        self._probes = may_lack_time or bool(self._subscriptions.former)
         self._bridges, self._asking, self._hangups = Bridges(), False, 0
         """Whether its request for their states awaits an answer, and how often a connection ended so."""
         self._copies = RetainedCopies(core.timing.period_s)
@@ -226,7 +231,7 @@ class Subscriber:
             await self._disconnect()
 
     async def _drain(self, session: Session) -> None:
-        while not self._connection.subscribed:  # From then on, a message that both match has a twin.
+        while not self._connection.is_live:  # From then on, what only the former has queued is of its time.
             await asyncio.sleep(PAUSE_S)
         former = Subscriber(
             self._settings, self._receiver, self._tasks, former=(self._subscriptions, session)
@@ -285,7 +290,8 @@ class Subscriber:
             self._heard.set()
             return None
         copy = not message.retain and self._copies.is_copy(topic, payload, came_s)
-        settings = self._receiver.settings_for(topic)
+        queued_for = self._own.topic if self._former and not connection.is_live else ""
+        settings = self._receiver.settings_for(topic, queued_for)
         forwarded = self._may_be_forwarded(came_s) or settings.undated == "withhold"
         # With no sign of a bridge, a copy may be a steady device's new reading, and so is withheld.
         retained = bool(message.retain) or (copy and forwarded)
@@ -301,7 +307,7 @@ class Subscriber:
         )
         again = retained or bool(message.dup)
         waited = not again and (forwarded or age_s > core.timing.period_s + self._probe_gap_s)
-        content = Message(payload, received_s, topic, again or not fresh, retained, waited)
+        content = Message(payload, received_s, topic, again or not fresh, retained, waited, queued_for)
         parsed = self._receiver.parse(content, bool(settings.shared))
         if parsed.lacks_time and not copy and self._settings.undated == "check":
             self._copies.note(topic, payload, retained, came_s, self._receiver.period_s(parsed))

@@ -47,6 +47,9 @@ class Message(NamedTuple):
         except (ValueError, RecursionError) as error:
             raise InputError(f"not JSON: {error}") from None
 
+    queued_for: str = ""
+    """A former MQTT topic, if the message is from that one's time."""
+
 
 class Reading(NamedTuple):
     sensor: str
@@ -75,6 +78,7 @@ class Parsed:
     """Readings of unknown age, with the time of their arrival."""
     received_s: float = 0.0
     topic: str = ""
+    queued_for: str = ""
     waited: bool = False
     by_arrival: set[int] = field(default_factory=set)
     """The places of the readings that are dated by their arrival, and would count again if sent again."""

@@ -46,8 +46,8 @@ class Receiver:
         )
         self._counters = Counters(self._sizes.read() or {})
         self.settings = settings
-        self.settings_for: Callable[[str], PayloadSettings] = lambda _: settings
-        """By a message's topic."""
+        self.settings_for: Callable[[str, str], PayloadSettings] = lambda *_: settings
+        """By a message's `topic` and `queued_for`."""
         self._parsers = {id(settings): self._parser_of(settings)}
         self._harmless: Memo[Harmless] = Memo(
             self.core.spool.data_dir / self.own(f"fields-{protocol}"), Harmless, self.core.notices
@@ -69,10 +69,10 @@ class Receiver:
         return MappedParser(settings, self._file.kind_table, self.intake.frames, period_s, self._counters)
 
     def _parse(self, message: Message, sensors: Sensors) -> Parsed:
-        if id(settings := self.settings_for(message.topic)) not in self._parsers:
+        if id(settings := self.settings_for(message.topic, message.queued_for)) not in self._parsers:
             self._parsers[id(settings)] = self._parser_of(settings)
         parsed = self._parsers[id(settings)](message, sensors)
-        parsed.topic = message.topic
+        parsed.topic, parsed.queued_for = message.topic, message.queued_for
         return parsed
 
     def own(self, name: str) -> str:
@@ -245,7 +245,7 @@ class Receiver:
         return self._logged(parsed, self._stamped(parsed))
 
     def _stamped(self, parsed: Parsed) -> list[tuple[Reading, Stamper]]:
-        stamper = BY_SETTING[self.settings_for(parsed.topic).stamped_by]
+        stamper = BY_SETTING[self.settings_for(parsed.topic, parsed.queued_for).stamped_by]
         return [
             (each, Stamper.ARRIVAL if place in parsed.by_arrival else stamper)
             for place, each in enumerate(parsed.readings)
@@ -258,7 +258,7 @@ class Receiver:
         self, source: Message | Parsed, pairs: list[tuple[Reading, Stamper]], waited: bool = False
     ) -> Readings:
         readings, stampers = zip(*pairs, strict=True)
-        came_s, delay_s = source.received_s, self.settings_for(source.topic).delay_s
+        came_s, delay_s = source.received_s, self.settings_for(source.topic, source.queued_for).delay_s
         return replace(Readings.of(came_s, readings, stampers=stampers, delay_s=delay_s), waited=waited)
 
     def drops(self, parsed: Parsed, taken: Taken) -> list[str]:

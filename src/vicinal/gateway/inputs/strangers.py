@@ -39,6 +39,7 @@ class _Record(msgspec.Struct, array_like=True, frozen=True):
     taken: frozenset[str] = frozenset()
     let_go: int = 0
     """How many had given way, that an edit might have let in."""
+    queued_for: str = ""
 
 
 _FRAMING: Framing[_Record] = Framing((b"\xc1VU1", b"\xc1VU2"), _Record)
@@ -78,7 +79,13 @@ class Strangers(Generic[Known]):
         self._saved_bytes, self._is_read = len(data), True
         for _, _, each in reversed(list(_FRAMING.unpack(data))):
             if each and each.site == core.site:
-                message = Message(each.payload, each.received_s or time.time(), each.topic, each.replayed)
+                message = Message(
+                    each.payload,
+                    each.received_s or time.time(),
+                    each.topic,
+                    each.replayed,
+                    queued_for=each.queued_for,
+                )
                 self._held.appendleft(
                     Held(
                         message,
@@ -160,7 +167,8 @@ class Strangers(Generic[Known]):
     def _packed(self, held: Held[Known]) -> bytes:
         message, timed = held.message, (held.basis, held.proved)
         sent = message.topic, message.payload, message.received_s, message.replayed
-        return _FRAMING.pack(_Record(self._core.site, *sent, *timed, frozenset(held.taken), self._overflowed))
+        rest = *timed, frozenset(held.taken), self._overflowed, message.queued_for
+        return _FRAMING.pack(_Record(self._core.site, *(sent + rest)))
 
     def _expire(self) -> None:
         """Lets go of those that came well before the terms were last confirmed."""

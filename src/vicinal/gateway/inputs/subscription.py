@@ -73,8 +73,10 @@ class Subscriptions:
                 if (record := memo.read()) and (record.owner, record.account) == self._whose:
                     yield memo, record
 
-    def settings_for(self, published_on: str) -> PayloadSettings:
-        """Those of the latest topic that matches, so that a message in two sessions has one meaning."""
+    def settings_for(self, published_on: str, queued_for: str = "") -> PayloadSettings:
+        """Those of the topic that it was queued for, or else of the latest that matches."""
+        if queued_for in self._settings:
+            return self._settings[queued_for]
         if self._settings and not _matches(self.own.topic, published_on):
             for topic, settings in reversed(self._settings.items()):
                 if _matches(topic, published_on):

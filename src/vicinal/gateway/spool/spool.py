@@ -103,7 +103,7 @@ class Spool:
         self.recent = RecentReadings(self._folder / "recent", self._unsynced.add, self._is_unheard)
         self.forgotten = Forgotten(self._folder, self._unsynced.add)
         self._departed = Departed(self._folder, self._unsynced.add)
-        self._uncounted = Uncounted(data_dir, partial(self._unsynced.add, only_copy=True))
+        self.uncounted = Uncounted(data_dir, partial(self._unsynced.add, only_copy=True))
         self._site, self._old_segments = site, OldSegments(self._folder / "old", self._departed)
         for number, path in numbered(self._folder, ".spool").items():
             self._admit(number, path)
@@ -202,7 +202,7 @@ class Spool:
 
     def keep_uncounted(self, name: str, time_s: float, value: float) -> bool:
         """Returns whether the file had room. Raises `OSError` if the disk does not take the reading."""
-        if kept := self.making_room(partial(self._uncounted.keep, name, time_s, value)):
+        if kept := self.making_room(partial(self.uncounted.keep, name, time_s, value)):
             self._notices.withdraw("uncounted")
         else:
             text = f"it does not keep further readings, such as those of {name!r}"
@@ -385,12 +385,14 @@ class Spool:
         for number in [number for number, segment in self._segments.items() if segment.refused]:
             self._segment(number).once_readable(_offer_refused)
 
-    def refused_records(self) -> Iterator[tuple[Entry, ReportRecord]]:
-        """Oldest first. Others may write meanwhile. Raises `OSError`."""
-        for number in sorted(number for number, segment in self._segments.items() if segment.refused):
+    def records(self, first: int = 0, refused: bool = False) -> Iterator[tuple[Entry, ReportRecord]]:
+        """All from this window on, or only the `refused`. Others may write meanwhile. Raises `OSError`."""
+        numbers = (number for number, segment in self._segments.items() if segment.refused or not refused)
+        for number in sorted(each for each in numbers if each >= first // SEGMENT_WINDOWS):
             for offset in list(self._segment(number).items):
                 item = (segment := self._segment(number)).items.get(offset)
-                if item and item.outcome is Outcome.REFUSED and (record := segment.read(item)):
+                wanted = item and item.window >= first and (item.outcome is Outcome.REFUSED or not refused)
+                if item and wanted and (record := segment.read(item)):
                     yield Entry(item.window, record.report, origin=item.origin, offset=offset), record
 
     def withheld(self) -> Iterator[tuple[list[Entry], ReportRecord]]:

@@ -23,6 +23,8 @@ class Uncounted:
     def __init__(self, data_dir: Path, unsynced: Callable[[set[Path]], None]) -> None:
         self._path, self._unsynced = data_dir / NAME, unsynced
         self._size = 0
+        self.added = 0
+        """How many readings this process has added."""
         self._sorted, self._unsorted = np.zeros(0, np.int64), set[int]()
         """The hashes of the lines in so much of the file. As a set, they would double a gateway's memory."""
 
@@ -38,7 +40,7 @@ class Uncounted:
             if self._size >= BYTES_MAX:
                 return False
             size = file.write(line if self._size else _line(["time", "sensor_id", "kind", "value"]) + line)
-        self._size += size
+        self._size, self.added = self._size + size, self.added + 1
         self._unsorted.add(hash(line))
         if len(self._unsorted) > _UNSORTED_MAX:
             self._sorted, self._unsorted = np.sort(np.append(self._sorted, list(self._unsorted))), set()
