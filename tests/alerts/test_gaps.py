@@ -135,6 +135,21 @@ def test_a_new_cell_lists_an_alert_from_a_gap_that_the_old_cell_had_yet_to_look_
     assert first != second and fork.listed().keys() == {first, second}
 
 
+@pytest.mark.parametrize("past", PASTS)
+def test_what_was_told_in_a_gap_is_listed_although_a_recut_has_since_left_its_district_out(tmp_path, past):
+    fork = Fork(tmp_path, PASTS[past])
+    fork.run([36, 20], 5)
+    old = fork.cell
+    fork.site, fork.cell = replan(fork.site, fork.cells, ("south",), old)
+    fork.run([20], 2)
+    reader, since = Reader(fork.site, fork.cells), fork.listed()
+    assert "north" in reader.read(just_after(fork.cell)).status.incomplete
+    old.summaries |= fork.lost | {window: old.build(window) for window in fork.outage}
+    assert "north" not in reader.read(just_after(fork.cell)).status.incomplete
+    listed = fork.listed()
+    assert listed.keys() == {*fork.told, *since} and not any(each.is_open for each in listed.values())
+
+
 def test_on_long_windows_a_builder_that_has_been_away_undoes_no_ending(tmp_path):
     site, cells = make_site(tmp_path, rules=(AT_ONCE,), start=15_000_000, timing=Timing(120, 12))
     [cell] = cells.values()

@@ -29,7 +29,6 @@ RULES = (edit(HEAT, duration_s=10, clear_s=20),)
 DISTRICTS = ("north", "south", "east", "west")
 SPELL, CALM, SPELLS = 16, 4, 4
 SEEDS = int(os.environ.get("ALERT_SCHEDULES", "40"))
-LEFT_OUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its district has left the site")
 
 
 class Schedule:
@@ -196,7 +195,7 @@ def test_it_is_one_story_when_builders_take_up_what_was_told_in_their_gaps(tmp_p
     assert not findings.examples
 
 
-@pytest.mark.parametrize("seed", [3129, pytest.param(3191, marks=LEFT_OUT)])
+@pytest.mark.parametrize("seed", [3129, 3191])
 def test_it_is_one_story_when_the_builders_disks_are_empty_until_the_faults_end(tmp_path, seed):
     schedule = Schedule(tmp_path, seed, Timing(120, 12), True, cut_off_for=2, has_disk=True)
     findings, schedule.heeds_incomplete, schedule.caught_up_at = Findings(), True, schedule.end - CALM

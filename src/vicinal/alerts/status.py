@@ -19,6 +19,7 @@ from vicinal.alerts.merge import (
     merged,
     since_checkpoint,
 )
+from vicinal.alerts.retired_gaps import Unfilled, Unlisted, unlisted
 from vicinal.alerts.settling import Shown, is_named, shown, version_of
 from vicinal.alerts.state import Alert, Event, Key, Known, Link, Phase, State, Track, decode
 from vicinal.alerts.tenure import Tenure, tenures_by_cell
@@ -128,7 +129,7 @@ class Status:
     @property
     def edition(self) -> Hashable:
         """Two with the same edition say the same."""
-        doubts = map(frozenset, (self.stale, self.unavailable, self.doubtful))
+        doubts = map(frozenset, (self.stale, self.unavailable, self.doubtful, self.incomplete))
         return self.sources, *doubts, self.as_of, len(self.ended)
 
     def is_unconfirmed(self, alert: Alert) -> bool:
@@ -189,16 +190,16 @@ class _Found:
         tracks = self.tracks(tenure)
         twins = {key: track.alert for key, track in tracks.items()}
         return [
-            (each, twins.get((each.rule, each.district))) for each in left_out(self._states(tenure), tracks)
+            (each, twins.get((each.rule, each.district))) for each in left_out(self.states(tenure), tracks)
         ]
 
     def show(self, tenure: Tenure, status: Status) -> None:
         """Adds the alerts of districts that are still in the site."""
         names, doubtful = tenure.districts, self.doubtful or self.error is not None
         alone = len(self.heads) == 1 and self.heads[0].doubtful == doubtful
-        seen = self.heads[0].shown if alone else shown(self._states(tenure), doubtful=doubtful)
+        seen = self.heads[0].shown if alone else shown(self.states(tenure), doubtful=doubtful)
         if not self.is_whole:
-            chain = since_checkpoint(self._states(tenure))
+            chain = since_checkpoint(self.states(tenure))
             alerts = (track.alert for key, track in seen.tracks.items() if track.alert and key[1] in names)
             if unsure := {alert.district for alert in alerts if _may_be_renamed(alert, chain)}:
                 seen = shown(chain, doubtful=True)
@@ -219,15 +220,15 @@ class _Found:
                 track = tracks.get(key := (alert.rule, alert.district))
                 heir = heirs.setdefault(key, (track and track.alert) or alert)
                 merging = structs.replace(alert, replaced_by=None if heir is alert else heir.id)
-                version = version_of(since_checkpoint(self._states(tenure)))
+                version = version_of(since_checkpoint(self.states(tenure)))
                 status.twins.append(Track(*key, Phase.OPEN, merging, version=version))
 
     def tracks(self, tenure: Tenure) -> dict[Key, Track]:
         if len(self.heads) != 1:
-            return merged(self._states(tenure))
+            return merged(self.states(tenure))
         return {key: track for key, track in self.heads[0].tracks.items() if key[1] in tenure.districts}
 
-    def _states(self, tenure: Tenure) -> list[State]:
+    def states(self, tenure: Tenure) -> list[State]:
         return [state.of_districts(tenure.districts) for head in self.heads for state in head.chain]
 
 
@@ -239,6 +240,7 @@ class StatusReader:
         self._heads: dict[str, Head] = {}
         self._final: set[str] = set()
         """Ended cells whose last window has been read."""
+        self._unlisted: dict[Hashable, Unlisted] = {}
 
     async def status(self, now_s: float) -> Status:
         """Reads how every district stands. `now_s` only marks what is stale.
@@ -259,6 +261,7 @@ class StatusReader:
             elif not each.error and (long_over or (ended and each.is_whole)):
                 _retire(status, list(each.tracks(tenure).values()), tenure.end - 1)
                 status.orphans += itertools.starmap(lifecycle.replaced, each.left_out(tenure))
+                await self._add_gaps(site, status, tenure, each)
             else:
                 # A district that returns waits until its earlier tenure has been settled.
                 status.unavailable |= tenure.districts & going if head or each.error else set()
@@ -290,6 +293,39 @@ class StatusReader:
         as_of = min((at for names, at in windows if not names <= status.unavailable), default=-1)
         status.as_of = as_of if as_of >= 0 else None
         return status
+
+    async def _add_gaps(self, site: Site, status: Status, tenure: Tenure, found: _Found) -> None:
+        """Adds what was told in a retired tenure's gaps. Its districts are incomplete until that is known."""
+        last = (gap for state in since_checkpoint(found.states(tenure)) for gap in state.gaps if gap[0])
+        if not (
+            gaps := sorted({(max(first, tenure.first), end) for first, end in last}, key=lambda gap: -gap[1])
+        ):
+            return
+        oldest = status.newest - site.longest_lateness_days * DAY_S // site.timing.window_s
+        spans = {cell: site.span(cell) for cell, its in self._tenures[1].items() if tenure in its}
+
+        async def states(first: int, end: int) -> list[State]:
+            parts = ((cell, max(first, begins), min(end, ends)) for cell, (begins, ends) in spans.items())
+            entries = [
+                each for part in parts if part[1] < part[2] for each in await self._reads.windows(*part)
+            ]
+            if len(entries) < end - first and end > oldest:
+                raise Unfilled
+            return list(filter(None, (decode(each.summary.alerts) for each in entries)))
+
+        if (key := (tenure.districts, tenure.first, *gaps)) not in self._unlisted:
+            try:
+                async with asyncio.timeout(READ_S_MAX / 2):
+                    self._unlisted[key] = await unlisted(tenure, gaps, found.tracks(tenure), states)
+            except Unfilled:
+                status.incomplete = dict.fromkeys(tenure.districts, 0) | status.incomplete
+                return
+            except (VicinalError, TimeoutError):
+                status.unread.append(tenure)
+                return
+        status.ended += self._unlisted[key].tracks
+        listed = {link.record.id for link in status.orphans}
+        status.orphans += (link for name, link in self._unlisted[key].withdrawn.items() if name not in listed)
 
     async def _search(self, site: Site, status: Status, now_s: float) -> dict[Tenure, _Found]:
         """The newest plan first. No cell is read whose districts a later one has settled."""
