@@ -45,11 +45,14 @@ def send(path: Path) -> Delivery:
 
 
 async def _meet_all(client: AdminClient) -> list[str]:
-    """Fetches credentials from the nodes, and from any others that those name. Returns who answered."""
+    """Fetches credentials from the nodes, and from any others that those name. Returns who answered.
+
+    A node that is gone need not answer, but serves readers through its peers for as long as it runs.
+    """
     site, asked, answered = client.site, set[str](), list[str]()
-    while names := [n.name for n in site.settings.nodes if n.name not in asked and n.name not in site.gone]:
+    while names := [n.name for n in site.settings.nodes if n.name not in asked]:
         asked.update(names)
         answered += await client.fetch_credentials(names)
         with suppress(VicinalError):  # No trouble with the chain may hold up a revocation.
-            await peek(client, answered)
+            await peek(client, [name for name in answered if name not in site.gone])
     return answered

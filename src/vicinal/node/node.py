@@ -330,7 +330,7 @@ class Node:
             clock_agreed=agreed_s is not None,
             receivers=self._notifier.receivers(),
             archived_before=self._archiving.complete_before(),
-            began_s=self._clock.timeline.start_s,
+            began_s=self._member.began_s(),
             release=__version__,
             levels=levels.SPOKEN,
             level=self._site.level,

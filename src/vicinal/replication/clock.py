@@ -182,9 +182,12 @@ class AgreedClock:
             self._timelines[peer] = timeline
             self.timeline = self.timeline.merged(timeline)
 
-    def inherit(self, timeline: Timeline, witnessed_s: float) -> None:
-        """For a node that has no window yet. Its cells may share no node with those that know the past."""
-        if (timeline.end_s or math.inf) <= min(witnessed_s, self.wall_s()) + STEP_S:
+    def inherit(self, timeline: Timeline, witnessed_s: float, own_s: float | None = None) -> None:
+        """For a node that has no window yet. Its cells may share no node with those that know the past.
+
+        `own_s` is its own witnessed time, which stands in for a wall clock that may be wrong.
+        """
+        if (timeline.end_s or math.inf) <= min(witnessed_s, own_s or self.wall_s()) + STEP_S:
             self.timeline = self.timeline.merged(timeline)
 
     def hear_gateway(

@@ -101,11 +101,13 @@ class Site(Chain):
             if self._data_dir and file.path.parent == self.path / paths.PLANS:
                 file.copies = self._data_dir / paths.LIST_COPIES
         listed = {node.name for node in self.settings.nodes}
+        # A bundle's chain may be too old to show why its `site.toml` no longer lists a node.
+        on_bundle = bool(later) and not (self.path / paths.AUTHORITY_KEY).exists()
         added = {
             node.name: node
             for each in later
             for node in each.nodes
-            if node.name not in listed and (each.number > 1 or node.name in self.gone)
+            if node.name not in listed and (each.number > 1 or on_bundle or node.name in self.gone)
         }
         if added:
             self.settings = msgspec.structs.replace(

@@ -75,6 +75,7 @@ class Member:
         self._founding = FoundingVote(node, start_read)
         self._files = FileWatch(site, name)
         self._followed = {name}
+        self._peers_began_s: int | None = None
 
     async def run(self) -> None:
         await self.chain.copy_bundled()
@@ -128,6 +129,10 @@ class Member:
     def is_current(self) -> bool:
         """Whether a majority of the registrars have lately shown that it lacks no configuration."""
         return self.chain.protocol.is_current()
+
+    def began_s(self) -> int | None:
+        """When the site first ran. Until a node on an empty disk has the time, it goes by a peer's word."""
+        return self.node.clock.timeline.start_s or self._peers_began_s
 
     def under_replicated(self) -> list[str]:
         """The site's cells with under three replicas that this node hears, and that have caught up."""
@@ -198,11 +203,14 @@ class Member:
         """Replicas agree on the time by their heartbeats. A node that shares no cell has only this."""
         site, name, clock = self.node.site, self.node.name, self.node.clock
         empty = all(cell.states and cell.states[0].newest_window < 0 for cell in self._cells.values())
+        self._peers_began_s = news.timeline.start_s or self._peers_began_s
         if news.witnessed_s and empty:
             clock.inherit(news.timeline, news.witnessed_s)
         if site.is_alone(name) or all(name not in cell.replicas for cell in site.plans[-1].cells):
             kept_s = news.witnessed_s if news.timeline.entry == clock.timeline.entry else None
             clock.hear_peer(peer, news.wall_s, asked_s, monotonic_s(), kept_s, news.gateways)
+        if news.witnessed_s and empty:  # That peer may just have given it the time.
+            clock.inherit(news.timeline, news.witnessed_s, clock.witnessed_s(monotonic_s()))
 
     async def _keep_up(self) -> None:
         while True:
