@@ -189,6 +189,18 @@ def test_zeros_hold_an_alert_where_they_are_common_though_no_live_sensor_smells_
     assert not any(town.run(30, fire, lambda values: whole(values) * (fire < calm + 0.5)))
 
 
+@pytest.mark.parametrize("calm", [1.3, 3])
+def test_one_stray_reading_frees_no_other_dead_sensor(calm):
+    town, calm, fire = burning(calm, read=whole)
+    dead = fire >= calm + 0.5
+    for windows, stray in ((3, 0), (1, 4), (12, 0), (1, 4), (12, 0)):
+        wrong = stray * (town.ids == "s096")
+        assert not any(
+            town.run(windows, fire, lambda values, wrong=wrong: np.where(dead, wrong, whole(values)))
+        )
+    assert town.suspect[town.mill & (town.ids != "s096")].all()
+
+
 def test_a_gust_that_cleans_the_air_at_one_witness_frees_no_dead_sensor():
     town, _, fire = burning(1.3, 200, whole)
     gust = np.where(fire == fire[~town.mill].max(), 2, fire)

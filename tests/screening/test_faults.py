@@ -117,6 +117,19 @@ def test_sensors_that_all_leapt_to_zero_are_believed_once_they_show_life_there()
     assert not causes(town.run(30, lambda: 1.0 * (town.rng.random(12) < 0.15)))
 
 
+@pytest.mark.parametrize(
+    ("kind", "around", "levels"),
+    [("pm25", 5, (3, 200, 3)), ("noise", 39, (35, 75, 35)), ("noise", 39, (75, 35))],
+)
+def test_sensors_that_return_to_their_floor_have_not_dropped_out(kind, around, levels):
+    town, floor = Town(kind), levels[-1]
+    for level in levels:
+        for _ in range(5):
+            park = np.maximum(town.air(level - 3), floor)
+            block = town.publish(np.where(town.gateway < 6, park, town.air(around)))
+    assert not causes(block)
+
+
 def test_a_ceiling_amid_raised_neighbours_is_believed_even_with_a_cliff():
     town = Town(side=9)
     from_fire = town.from_point()

@@ -84,7 +84,7 @@ class BuddyCheck:
         self._voting_gateways = len(np.unique(gateway[self._voters]))
         span = kind.high - kind.low
         self._knee = (kind.margin / KNEES or span / 2000) if kind.transform == "root" else None
-        self._is_sound = kind.has_leq
+        self.is_sound = kind.has_leq
         self._learned, self._leap = not kind.margin, LEAP.get(kind.code, np.inf)
         least = LOG_MARGIN if self._knee else kind.margin / GROSS or span / 200
         self.margin = least * max(self.neighbours.distance_m / DENSE_M, 1) ** SPARSE_POWER
@@ -217,7 +217,7 @@ class BuddyCheck:
         own, middle = x[sensors], np.median(x[near], axis=1)
         live = np.where((theirs > GROSS) | suspect[near] & (theirs == theirs), middle[:, None], x[near])
         # Heat or smoke can fill an outage, but sound stays in its street.
-        tolerance = margin if self._is_sound and near.shape[1] >= QUORUM else 2 * margin
+        tolerance = margin if self.is_sound and near.shape[1] >= QUORUM else 2 * margin
         beyond = np.maximum(own - live.max(axis=1), live.min(axis=1) - own) / tolerance
         # An outage frees no suspect: it must come back, or a sound witness must rise.
         met = ((live > middle[:, None] + margin) & ~suspect[near]).any(axis=1)
@@ -270,7 +270,7 @@ class BuddyCheck:
         for least_gateways, least_size, share in WIDE:
             wide |= (gateways >= least_gateways) & (votes >= max(least_size, share * heard))
         street = np.zeros(len(far), bool)
-        if self._is_sound:  # It stays in its street, so it has a cliff. But it follows no gateway's wiring.
+        if self.is_sound:  # It stays in its street, so it has a cliff. But it follows no gateway's wiring.
             loose = np.bincount(pairs % patches, shared * (shared < MOVED * on_gateway))
             wide |= (np.minimum(loose, votes) > WITNESSES) & (gateways > 2)
             street = ((2 * np.minimum(loose, votes) > WITNESSES) & (gateways > 1))[label] & (own > usual)

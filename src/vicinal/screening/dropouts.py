@@ -54,15 +54,17 @@ class Dropouts:
         zeroed = self._leapt(exact, np.abs(fall), failed)
         blocked = dead & ~exact & (failed | (fall > GROSS))
         still = same & (failed | (memory.repeats[sensors] > 0) | ~old & (memory.window[sensors] < window))
-        frozen = self._leapt(still & ~exact, fall, failed)
+        # A sensor may rest at its floor, and sound stops so suddenly that a leap says nothing of it.
+        resting = (values == memory.floor[sensors]) | check.is_sound
+        frozen = self._leapt(still & ~exact & ~resting, fall, failed)
         if not (zeroed | blocked | frozen).any():
             return zeroed
         peers = heard & ~frozen if 2 * frozen.sum() < heard.sum() else heard
         chance = repeat_chance(memory.habit[sensors], still[peers].mean())
         frozen &= self._joint(frozen, chance.clip(2 * STILL_CHANCE)) < STILL_CHANCE
         others = np.flatnonzero(heard & ~(zeroed | blocked | frozen))
-        zeros = np.fmax(memory.zeros[sensors], exact[others].sum() / max(len(others), 1))
-        revived = failed & (memory.eased[sensors] == memory.window[sensors])
+        zeros = np.fmax(memory.zeros[sensors], exact[others].sum() / (len(others) + QUORUM))
+        revived = failed & self._has_stirred(memory) & ((zeros >= ZEROS_CHANCE) | (len(others) < QUORUM))
         usual = zeroed & (revived | (self._joint(zeroed & ~revived, zeros) >= ZEROS_CHANCE))
         if not len(others):
             return np.asarray(zeroed & ~usual)
@@ -71,7 +73,7 @@ class Dropouts:
         found = zeroed | frozen | blocked & (off > 1)
         if len(others) < QUORUM or not len(at := np.flatnonzero(found)):
             return np.asarray(found & ~usual)
-        near, alive = check.neighbours.among(at, others), ~exact & (~still | (chance >= 1))
+        near, alive = check.neighbours.among(at, others), ~exact & ~failed & (~still | (chance >= 1))
         apart, half = np.abs(x[near] - x[at, None]), np.fmax(np.abs(fall[at, None]), 1) / 2
         beside, stayed = alive[near] & (apart <= 1), apart > FALL
         with_it = beside & (np.abs(fall[near]) >= half)
@@ -81,6 +83,12 @@ class Dropouts:
         vouched = at_once | (fallen.sum(axis=1) > stayed.sum(axis=1))
         found[at] = ~(vouched | usual[at] & ~stayed.any(axis=1))
         return np.asarray(found)
+
+    def _has_stirred(self, memory: Memory) -> Bools:
+        """Whether its own value has changed since it turned suspect, and its last reading was sound."""
+        at = self.sensors
+        newest, run = memory.window[at], memory.repeats[at] * np.maximum(memory.longest[at], 1)
+        return np.asarray((memory.eased[at] == newest) & (run < newest - memory.since[at]))
 
     def _in_margins(self, values: Floats) -> Floats:
         return np.asarray(self._check.compared(values) / self._check.margin)

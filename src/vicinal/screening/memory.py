@@ -42,6 +42,8 @@ class Memory:
     """The higher of that and the one before it."""
     peak: Floats
     """Its highest value, fading toward the later ones."""
+    floor: Floats
+    """The lowest value that it has repeated while sound."""
     zeros: Floats
     """How many of its sound readings in clean air were just nothing, as a share. NaN if it has had none."""
     step: Floats
@@ -78,6 +80,7 @@ class Memory:
             earlier=np.full(size, np.nan, np.float32),
             former=np.full(size, np.nan, np.float32),
             peak=np.full(size, np.nan, np.float32),
+            floor=np.full(size, np.nan, np.float32),
             zeros=np.full(size, np.nan, np.float32),
             step=first_steps(layout.kinds)[layout.city.kind],
             repeats=np.zeros(size, np.int32),
@@ -127,6 +130,7 @@ class Memory:
 
     def _note_extremes(self, values: Floats, new: Bools, sound: Bools) -> None:
         np.copyto(self.peak, np.fmax(values, self.peak + PEAK_RATE * (values - self.peak)), where=new)
+        np.fmin(self.floor, values, out=self.floor, where=new & sound & (values == self.value))
         at = np.flatnonzero(new & sound & (np.abs(values) < self.clean))
         zero, share = values[at] == 0, self.zeros[at]
         self.zeros[at] = np.where(share == share, share + STEP_RATE * (zero - share), zero)
