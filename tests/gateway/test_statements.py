@@ -413,6 +413,9 @@ def test_only_the_time_of_its_measurement_casts_doubt_on_a_dated_value(receiver,
             for key in ("unit", "units")
             for text in ("us", "uS", "US", "imperial")
         ),
+        ("temp.1", {"temp": ["°F", 50]}, 10),
+        ("temp.0", {"temp": [50, "°F", "ok"]}, 10),
+        ("temp.0", {"temp": [50, "/"]}, 50),
         ("temp", {"temp": 50, "display": {"units": "US"}}, 50),
         ("temp", {"temp": 50, "unit_system": "us_customary"}, 10),
         ("metric.temp", {"metric": {"temp": 50}, "units": "english"}, 50),

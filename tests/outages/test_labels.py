@@ -166,3 +166,15 @@ def test_an_export_has_the_labels_as_text(town, tmp_path):
         row["id"]: row for row in csv.DictReader((tmp_path / "out.csv").read_text("utf-8-sig").splitlines())
     }
     assert written["s120"]["address"] == f"'{ADDRESS} 12"
+
+
+def test_the_map_finds_by_todays_labels_at_a_past_time_too(tmp_path, monkeypatch):
+    clock, path = Clock(monkeypatch), write_list(tmp_path / "list.csv")
+    rig = Rig(tmp_path / "site", city=contents_of(path), sensors_max=120)
+    request = Request(sensors=lambda kinds: contents_of(write_list(path, "Quay")))
+    write(rig.site, W + 2, work_out(rig.site, request, rig.site.shared, rig.site.shared, 0))
+    with rig:
+        (town := Town(rig, clock)).publish(2)
+        town.cells.clear()
+        town.publish(2)
+        assert rig.get(f"/map/find?id=quay2&at={rig.site.timing.close_s(W)}")["matches"]

@@ -152,9 +152,10 @@ def test_no_values_take_the_unit_of_others(names, values, wanted):
         ("site,time,t\n,UTC,degF\na,2025-01-01 10:00,41", "--where site=a", (10, 5)),
         ("UTC,°F\ntime,t\n2025-01-01 10:00,41", "", (10, 5)),
         ("Dew point unit,°F\ntime,t\n2025-01-01 10:00,41", "", (10, 41)),
+        ("time,dew,t,unit,unit.1\n2025-01-01 10:00,1,41,°C,°F", "", "two columns of units"),
         ("Dew point,°F\ntime,t,dew\n2025-01-01 10:00,41,3", "", (10, 41)),
         ("time,x,unit,t,unit,y\n2025-01-01 10:00,1,°F,41,°F,2", "", (10, 5)),
-        ("time,x,unit,t,unit,y\n2025-01-01 10:00,1,°F,41,°C,2", "", "between two units"),
+        ("time,x,unit,t,unit,y\n2025-01-01 10:00,1,°F,41,°C,2", "", "two columns of units"),
         *(
             (f"{name},t\n2025-01-01 10:00,4", f"--time {name} {option}", wanted)
             for name in ("Time..GMT.05.00", "t(UTC–5)", "t(UTC+5.5)", "t(Etc/GMT+5)", "t(America/Lima)")

@@ -212,5 +212,5 @@ def _by_place(names: Sequence[str], start: int, units: list[int]) -> list[int]:
     before, after = [at for at in units if at < start][-1:], [at for at in units if at > start][:1]
     leading = names[: units[0]]
     if not before or units[-1] == len(names) - 1 or any(map(is_quantity, leading)):
-        return after
+        return [at for first in after for at in (first, first + 1) if at in units]
     return before if not leading or _KEY_HEADING.search(leading[-1]) else before + after

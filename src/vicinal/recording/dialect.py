@@ -135,7 +135,7 @@ class SourceFile:
                 others, theirs = batch.distinct(f"rival of {code}")
                 differs = np.array(texts.to_pylist())[which] != np.array(others.to_pylist())[theirs]
                 if (differs := differs & np.isfinite(value)).any():
-                    problem = f"{name!r} stands between two units; call its own column {f'{name}_unit'!r}"
+                    problem = f"{name!r} has two columns of units; call its own {f'{name}_unit'!r}"
                     raise batch.mistake(int(differs.argmax()), problem)
         stated = self.dialect.fahrenheit if code == Kind.TEMPERATURE else None
         table = np.tile(by_option := conversion_of(kind, "°F" if stated else ""), (len(units), 1))

@@ -154,7 +154,10 @@ async def find(node: ReadNode, request: web.Request) -> web.StreamResponse:
         kinds = node.site.shared_settings(shown).kinds
         names = {key: each.name for key, each in shown.districts.items()}
         found = search.find(shown.sensors, kinds, names, text, scope, request.query.get("kind"))
-        return {"found": found, "matches": [] if found or scope else search.matches(shown, text)}
+        if found or scope:
+            return {"found": found, "matches": []}
+        # Labels have no history, but only an earlier list has those of a retired sensor.
+        return {"found": None, "matches": search.matches(node.due(), text) or search.matches(shown, text)}
 
     with node.limits.renders:
         return json_response(await asyncio.to_thread(look))

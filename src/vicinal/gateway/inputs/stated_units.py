@@ -112,7 +112,7 @@ class StatedUnits:
             if (claim := part._claim(each, keys, kind, beside))
         ]
         names = names_in(keys)
-        own = self._paired_with(keys) or _in_names(kind, *names)
+        own = self._paired_with(keys, kind) or _in_names(kind, *names)
         if own and (fits(kind, own) or not claims or _in_names(kind, *names[-1:])):
             # A unit in its own name goes before any but one that is stated for this very field.
             claims = [((_Claim.NAMED, 0), each) for _, each in claims if each.subject == _squashed(keys[-1])]
@@ -130,10 +130,10 @@ class StatedUnits:
             raise InputError(f"it may or may not be in {first.text!r:.40}, {where}")
         return found
 
-    def _paired_with(self, keys: Keys) -> str:
-        """The unit in an array of just a value and that."""
-        is_pair = keys[-1] == 0 and (*keys[:-1], 2) not in self._leaves
-        return text if is_pair and is_unit(text := self._texts.get((*keys[:-1], 1), "")) else ""
+    def _paired_with(self, keys: Keys, kind: KindSpec) -> str:
+        """The unit beside a value, where the two begin an array. A letter may also be a flag."""
+        text = self._texts.get((*keys[:-1], int(not keys[-1])), "") if keys[-1] in (0, 1) else ""
+        return text if is_unit(text) and (len(text) > 1 or fits(kind, text)) else ""
 
     def _claim(
         self, unit: _Statement, keys: Keys, kind: KindSpec, beside: Sequence[KindSpec]
