@@ -72,6 +72,25 @@ Thirteen minutes with `tracemalloc` on one node. This is the growth in the last 
 
 The first two are near the growth seen above. They are meant to reach back a day at most, but no run has been long enough to show them level off.
 
+## Counted
+
+The whole-system simulation then ran with windows of 2 s, a read a second and a mute every few minutes. A model counted the entries of every dictionary, list, set
+and cache that is an attribute of one of Vicinal's objects: on three nodes for 900 windows, and on one for 1,800 with its larger caches cut to a tenth or a hundredth.
+These kept growing in a node.
+
+| What | Process | Stops at |
+|---|---|---|
+| Ended alerts and corrections | Main, read | 20,000 windows of any size, which was [a bug](bugs/alert-records-fill-memory.md). Now 20,000 records |
+| A table of districts for each edit | Main, read | Never. Now 16 |
+| The last day's records, and what Alertmanager was told | Main | 5,000 and 40,000 |
+| The alerts' notes and serials of windows | Worker | Twice the longest average, so two days by default |
+| Blocks, answers, rows and rounds | Read, and its children | A size each |
+| Configurations | All | Never, at about 1.5 KB an edit |
+
+With the smaller caches and no daily rule, the one node's count of Python's tuples and dictionaries grew by 300 in the last 450 windows. On three nodes with
+the full caches, it grew by 17,000 in 300. So the growth above was of things that had days left to fill. **No run has lasted until all were full**, and the count does
+not see the allocators' own waste. Sensor lists also grew by one for each span. That fits the ended child that sums hours, which the simulation never frees, and twelve mutes alone added none.
+
 ## By reading
 
 Certificates end in the year 9999. Call numbers have 64 bits. A retraction is refused before versions would pass 32 bits. The timeline and

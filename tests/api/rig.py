@@ -336,8 +336,14 @@ class Rig:
         return connection.getresponse()
 
     def raw(self, *args, **kwargs):
-        with self.open(*args, **kwargs) as response:
-            return response.status, response.read()
+        """Here a node's first worker starts only once a read needs it, so `/readyz` waits for that."""
+
+        def answer():
+            with self.open(*args, **kwargs) as response:
+                body = response.read()
+            return b"cannot read its history yet" not in body and (response.status, body)
+
+        return until(answer, 120)
 
     def get(self, path, node="n1", expect=200):
         status, body = self.raw(path, node)

@@ -122,7 +122,7 @@ def test_evicted_history_is_read_revised_backed_up_and_handed_to_an_empty_node(t
     recent, old = (range(first, first + 90) for first in firsts)
     city, out = site.newest.city, tmp_path / "out.parquet"
     tier.start()
-    until(lambda: all(held(site, node, int(time.time()) - 5) for node in NODES))
+    until(lambda: all(tier.has_published(node, CELL, 5) for node in NODES))
     minio.kill()
     site = configure(site, url=minio.url, endpoint=minio.endpoint, **settings)
     until(lambda: vicinal("apply", site.path).returncode == 0)  # Nodes publish before they can decide.

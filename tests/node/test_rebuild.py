@@ -67,7 +67,7 @@ def test_no_version_goes_back_in_reads_or_the_archive_when_only_the_archive_has_
             return [row["version"] for row in history(client, sensor, first, first + 90).values()]
 
     tier.start()
-    until(lambda: all(tier.block(node, "p1-c1", now() - 5) for node in ("n1", "n2", "n3")))
+    until(lambda: all(tier.has_published(node, "p1-c1", 5) for node in ("n1", "n2", "n3")))
     vicinal("load", site.path, record(tmp_path / "past", city, range(first, first + 90)))
     until(
         lambda: (

@@ -14,7 +14,7 @@ from vicinal.client import Client
 from vicinal.core.errors import VicinalError
 
 pytestmark = [pytest.mark.live, pytest.mark.loaded]
-BUSY_PROGRAMS = 32
+BUSY_PROGRAMS = 64
 """Beside eight, the nodes of a fast machine get just enough."""
 SPIN = "import time\nend = time.monotonic() + 40\nwhile time.monotonic() < end: pass"
 

@@ -8,7 +8,7 @@ import sys
 import time
 import urllib.error
 import urllib.request
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import msgspec
 import numpy as np
@@ -118,6 +118,11 @@ class Tier:
         finally:
             reader.close()
         return value and codec.decode(value.summary, value.detail)
+
+    def has_published(self, node, cell, windows):
+        """Whether the node has that many blocks, however far behind the clock it is."""
+        with closing(BlockReader(self.site.data_dir(node), cell)) as reader:
+            return len(reader.serials(0, 1 << 40)) >= windows
 
     def holds(self, node, gateway, window):
         """Whether each of the node's cells that owns some of the gateway's sensors has them as exact."""

@@ -1,0 +1,24 @@
+# Races in tests that run in real time
+
+A model read most of the live tests of nodes, and those of alerts, outages, the archive and chaos. It searched all tests for ports, sleeps, and asserts that follow
+a wait. The live tests of gateways, the map, the chart and old releases were only searched. No second model has read the changes.
+
+| Race | Found by | Change |
+|---|---|---|
+| Two runs of the tests on one machine had the same shares of ports | Reading | A worker claims its share with a socket |
+| If a link port was taken, the next was in another worker's share | Reading | It keeps to the share |
+| The archive's tests of rebuilding and eviction waited for a window exactly 5 s old, which a node that lags never has | Reading | They wait for five blocks |
+| A test of withdrawals waited for one, and asserted two | `make test` | It waits for both |
+| The API's rig starts a worker at first need, and `/readyz` then refused | `make test` | The rig waits out that one refusal |
+| The alerts' live test took one 503 after a kill for an empty list | Reading | It allows the promised 5 s, and fails on any other error |
+| A test of degraded reads failed if a node was silent for under a second | Reading | It asks again after a silence, and fails on any answer |
+
+No test that starts a server was found to fix its port. The sleeps that remain in live tests give something time *not* to happen, or pace the input.
+The reader in `tests/node/changing.py` still counts a short silence as a refusal. The tests that assert on that are marked `loaded`.
+
+## Failures with no record
+
+The archive's test of rebuilding once failed at its start, 1 run of 10, while a second run of the tests had the same ports. The first and third rows can each do
+that. On one core that also ran a site of eleven programs, while the host took a third of the machine, it failed at the same step, since no worker answered in 60 s.
+
+That other site was the script in which [four nodes once were not healthy in 40 s](../start-read.md). It did not start there either.
