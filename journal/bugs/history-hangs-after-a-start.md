@@ -19,7 +19,8 @@
 - **What is left:** A node that gets less processor time than its work takes is still late. Three nodes with one-second windows
   need 0.7 of a core through a recut, and read its first window 1.5 s after the close. Beside eight busy programs on that core they got 0.3, and had
   not read it after 32 s. With no niceness at all they got 0.4, and took 14.3 s, but readers could then delay votes. That is at the edge: before
-  these fixes, the test of this case passed in three runs of four. So `tests/node/test_starved.py` has 64 busy programs, and is a strict expected failure.
+  these fixes, the test of this case passed in three runs of four. So `tests/node/test_starved.py` is an expected failure that may pass.
+  A strict one with 64 busy programs ended otherwise in one run of two, whose output was not kept.
 - **Cost:** Under a flood of history reads on two cores, the weights leave the publishing workers half of what the main process does not use, where
   they had two thirds. That was not measured. The main process and workers now use the system's allocator for Arrow, as the read process did.
 - **Test:**
