@@ -61,6 +61,16 @@ else. Later fixes are not in these figures. [What bounds cost](bounds-where-litt
 | A gateway hears a datagram a second, with 2% lost | 858 µs | 1,035 µs |
 | It closes that window | 1,968 µs | 2,412 µs |
 
+The same at 800 gateways, with a49c7609. No run broke a promise.
+
+| Median and range | 4dece0a | a49c7609 |
+|---|---|---|
+| Usual wait for sensors | 0.71 s (0.64 to 0.74) | 0.81 s (0.75 to 0.86) |
+| Worst wait | 0.76 s (0.68 to 0.85) | 0.88 s (0.86 to 1.09) |
+| Nodes' core-seconds a window | 3.06 (2.84 to 3.10) | 3.15 (2.95 to 3.26) |
+| Nodes' memory, which forked children now share | 1,260 MB | 1,015 MB |
+| A report | 425 bytes | 477 bytes |
+
 ### Warnings and alerts
 
 `benchmarks.alerts.levels --seeds 7100-7105`, which were fresh, as missed / false minutes. Neither commit gave a false all-clear.

@@ -105,3 +105,5 @@ Miss over all estimates:
 | --- | --- | --- | --- | --- |
 | heldout-plume-60-30-3505042 | sensor temperature avg | 5947 | 67.5% at 0.8, 85.1% at 0.9 | truth above in 0% of 1930 failures; most from minute 5.2 to 11.0 of the loss, in 3 gateway(s) |
 | heldout-plume-60-30-3505042 | district temperature avg | 144 | 66.0% at 0.8, 81.9% at 0.9 | truth above in 0% of 49 failures; most from minute 5.3 to 11.0 of the loss, in 1 district(s) |
+
+At `bcb80127`, the campaign from seed 6200000 was stopped after 58 runs, for want of cores. All 58 hold, for each kind and scope too.

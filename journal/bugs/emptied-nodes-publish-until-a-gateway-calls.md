@@ -14,4 +14,4 @@
   an expected failure.
 - **Why it is impossible:** Take a site that is made, bundled and started. Take another from the same bundles, which ran, was edited, and lost all disks. With no gateway and no command, each node reads the same
   bytes and hears the same peers in both, and only the time differs, which bounds nothing: bundles may be installed a year after they were made. The first is promised to publish. So does the second.
-  No second reader has checked this yet.
+  Another model checked this, and agrees.

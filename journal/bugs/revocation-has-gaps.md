@@ -11,4 +11,4 @@
 | The authority cannot be rotated | No promise is broken: the fault model has the operator's key safe. Whoever had that key could sign its successor too, so every machine would need a new bundle by hand in any case |
 
 - **Cause:** A revocation binds only those that it reaches.
-- **Test:** `tests/node/test_rejoin.py::test_a_revoked_node_stays_out_and_both_sides_say_why` shows the problem that old bundles raise. No second reader has checked the arguments yet.
+- **Test:** `tests/node/test_rejoin.py::test_a_revoked_node_stays_out_and_both_sides_say_why` shows the problem that old bundles raise. Another model checked the arguments, and agrees.

@@ -129,10 +129,23 @@ Another model, which wrote none of them, later read the diffs below. It ran none
 | 3ab14f2d | A rebuilt cell serves the archive's revision; the eviction's simulation takes up the archive | As strict, by the new rule |
 | d9bfaaed | The simulation takes a real lock on a folder | No check changed. A simulated death would not free that lock |
 
-These three were changed by the model that made each fix, and have had no second reader.
+These three were changed by the model that made each fix. Another read them, and finds each as strict.
 
 | Test | Change | Why |
 |---|---|---|
 | `test_a_reading_that_cannot_count_stays_in_the_log_until_it_is_kept_by_name` | The window's readings leave the disk before the late one comes | That one did count, so the test demanded that a counted reading be called uncounted |
 | `test_one_stores_outage_is_told_and_holds_up_no_late_data` | A new span is uploaded without the mirror, in place of a two-day-old one | SQL lost the old one again on the mirror alone. Another test now demands that it waits |
 | `test_recordings_that_share_a_span_give_its_hours_though_it_expired_between_them` | Gaps must be filled, to the same bits as by one load. A revision of an expired window must be refused | It demanded that a gap be refused |
+
+That reader also read these changes by others, up to 1cdb7d7c.
+
+| Tests | Change | Verdict |
+|---|---|---|
+| The checkers of alerts | An alert that an `incomplete` answer lacks must come back, and the last answers must be whole. A restore excuses only what was told before it. No cliff excuses a missing alert | Stricter |
+| `test_interrupted.py`, `starting.py` | An edit is called off unless another registrar has restarted. Gateways sign their word | As strict, by new rules. The old refusal is still demanded after a restart |
+| `test_reads.py` | It waits for the refusal's wording, and for `status` | Any answer still fails it. A refusal for another reason may now come first |
+| `tests/alerts/test_live.py` | A read may get 503 for a few seconds | Stricter: a 503 had passed for an empty list |
+| `test_forks.py`, `test_delivery.py` | A version rises with each window; both withdrawals are awaited | As strict |
+| `test_stalls.py`, `test_recovery.py`, `test_reassignment.py` | More cases, and fewer expected failures of old ones | Stricter |
+| `test_schedules.py` | Schedules 3129 and 3191 also run with disks that are empty until the faults end | Stricter than with disks. They may say `incomplete` meanwhile |
+| The whole simulation | `fork` fails, so children start as programs | No check changed. Only live tests run the forked children |

@@ -1,6 +1,7 @@
 # Five waits for which a right clock and a wrong one look alike
 
-A model wrote these arguments. No second reader has checked them yet, so each keeps its expected failure.
+A model wrote these arguments, and another checked them. It agrees that the first, second and fifth cannot be helped. In the third and fourth, only the harmless history
+can be within the fault model, so waiting there is a choice to fail closed. Each keeps its expected failure.
 
 Each names two histories in which the deciding process has the same files, clocks and messages. Whatever ends the wait in the harmless one gives a wrong answer in the other.
 
