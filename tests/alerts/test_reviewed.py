@@ -78,3 +78,16 @@ def test_what_was_reviewed_is_not_read_again(old, recut, monkeypatch):
 
 def test_few_blocks_carry_it(old):
     assert 1 <= sum(bool(decode(each.alerts).reviewed) for each in old.summaries.values()) <= 4
+
+
+@pytest.mark.parametrize("late", [LATE, START + 3 * SPAN - 20], ids=["old span", "recent"])
+@pytest.mark.parametrize("every", [1, 2])
+def test_edits_in_a_row_do_not_put_off_a_correction(old, late, every):
+    old.evaluator = old.replica()
+    old.run(4)
+    old.revise(late, mean=40)
+    for _ in range(12 // every):
+        earlier, old.evaluator = old.evaluator, Evaluator(old.layout, old.rules, Disk(old))
+        old.evaluator.succeed(earlier)
+        old.run(every)
+    assert [(link.record.first, link.record.now.label) for link in old.records()] == [(late, "over")]

@@ -11,16 +11,22 @@ import pytest
 
 from tests.admin.editing import decide
 from tests.alerts.town import Cell, open_alerts, town
+from tests.storage.contract import BASE, value_of
+from tests.storage.test_disk import use
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background, monotonic_s
 from vicinal.alerts.notify.receiver import Receiver
-from vicinal.alerts.stoppages import FILE, Stoppage, read_stoppages
+from vicinal.alerts.stoppages import Stoppage, read_stoppages, write_stoppages
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import Timing
 from vicinal.node.alerting.stoppages import StoppageWatch
 from vicinal.site import alerts_file
 from vicinal.site.alerts_file import AlertSettings
+from vicinal.site.paths import STOPPAGES
 from vicinal.site.provisioning.create import create_site
+from vicinal.storage.datadir import claim
+from vicinal.storage.maintenance.backup import back_up
+from vicinal.storage.maintenance.restore import restore
 
 START_S = 1_800_000_000
 SETTINGS = AlertSettings(
@@ -153,7 +159,7 @@ def test_it_is_told_once_and_ended_whichever_nodes_restart_or_lose_their_disks(n
     nodes.kill("n4", "n5", "n6")
     nodes.wait(90)
     nodes.kill("n1", "n2", "n3")
-    (tmp_path / "n1" / FILE).unlink()
+    (tmp_path / "n1" / STOPPAGES).unlink()
     nodes.start("n1", "n2")
     nodes.wait(200)
     nodes.kill("n1")
@@ -243,3 +249,13 @@ def test_a_returning_cell_opens_no_second_dark_alert_at_the_time_of_its_stoppage
     opened = open_alerts(cell.run(1, mean=math.nan, observed=0.0)).values()
     assert {each.id for each in opened if each.raised_at == stopped.raised_at} <= {stopped.id}
     assert list(open_alerts(cell.run(1, mean=math.nan, observed=0.0))) == [("dark", "north")]
+
+
+def test_a_backup_keeps_the_alerts_of_stopped_cells(tmp_path):
+    site, data = create_site(tmp_path / "site", town().city), tmp_path / "data"
+    with claim(data, site.id, "n1"):
+        use(data, lambda store: store.commit([value_of(BASE)]))
+    write_stoppages(data, stoppages := [Stoppage("cell", 5, ("north",), raised=12, ended=20)])
+    back_up(site, "n1", data, tmp_path / "backup")
+    restore(site, "n1", tmp_path / "backup", tmp_path / "restored")
+    assert read_stoppages(tmp_path / "restored") == stoppages

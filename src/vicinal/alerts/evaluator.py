@@ -99,6 +99,7 @@ class Evaluator:
         self._reviews = Reviews(self._recent, history, self._tracks) if history else None
         self._drafts = Drafts(judge, history) if history else None
         self._reviewed = -1
+        self._predecessor: Evaluator | None = None
         self._is_warm = False
         self.age_s = 0.0
         """How long ago the window that is being decided closed."""
@@ -132,6 +133,11 @@ class Evaluator:
         for each in done:
             reviewed.add(*each)
         return [each for each in editions if each[0][1] >= oldest and not reviewed.has(*each)]
+
+    def succeed(self, earlier: "Evaluator") -> None:
+        """After an edit, takes over the reviews at its start, so that edits in a row cannot put them off."""
+        self._predecessor = earlier if earlier._is_warm else earlier._predecessor
+        earlier._predecessor = None
 
     def note(self, summary: Summary, layout: Layout | None = None) -> None:
         """Takes committed summaries in any order. Pass the `layout` of one that has another."""
@@ -418,10 +424,19 @@ class Evaluator:
         self._is_warm = True
         for summary, layout in loader.changed(end):
             self.note(summary, layout)
+        if self._predecessor:
+            self._take_over(self._predecessor)
         if self._merger.checkpoint < end - self.reach or self._recent.lacks(end - 1, LOOK_BACK_WINDOWS):
             for state, layout in loader.older(end):
                 self._merger.add(state, self._inherited(state, layout))
                 self._recent.oldest = min(self._recent.oldest, state.window)
+
+    def _take_over(self, earlier: "Evaluator") -> None:
+        self._predecessor = None
+        earlier._pull(self._newest + 1)
+        if self._reviews and earlier._reviews and not earlier._is_reading and earlier.reach == self.reach:
+            self._reviews.take_over(earlier._reviews)
+            earlier._reviews = None
 
     def _search_gaps(self) -> None:
         for state in self._gaps.search(self._merger.gaps, self._newest) if self._gaps else ():

@@ -20,13 +20,13 @@ from vicinal.alerts.state import Event, Known, Step, StoppageAlert
 from vicinal.core.rules import DARK
 from vicinal.core.timing import DAY_S
 from vicinal.site.files import write_atomic
+from vicinal.site.paths import STOPPAGES
 from vicinal.site.site import Site
 
 OVERDUE_S = 15
 """A cell is publishing until its next window is this late."""
 SILENCE_S = 45
 KEPT_S = 35 * DAY_S
-FILE = "stoppages.json"
 
 
 class Stoppage(msgspec.Struct, frozen=True):
@@ -163,10 +163,10 @@ class _Stored(msgspec.Struct):
 def read_stoppages(data_dir: Path) -> list[Stoppage]:
     """A file that is lost comes back from the peers."""
     try:
-        return msgspec.json.decode((data_dir / FILE).read_bytes(), type=_Stored).stoppages
+        return msgspec.json.decode((data_dir / STOPPAGES).read_bytes(), type=_Stored).stoppages
     except (OSError, msgspec.DecodeError):
         return []
 
 
 def write_stoppages(data_dir: Path, stoppages: list[Stoppage]) -> None:
-    write_atomic(data_dir / FILE, msgspec.json.encode(_Stored(stoppages)))
+    write_atomic(data_dir / STOPPAGES, msgspec.json.encode(_Stored(stoppages)))

@@ -111,10 +111,9 @@ class Reviewer:
         self, recent: Recent, history: History, tracks: Mapping[Key, Track], averages_s: range
     ) -> None:
         """Reviews the rules with these averages. The evaluator keeps `recent` and `tracks` up to date."""
-        self._recent, self._history, self._tracks, self._averages_s = recent, history, tracks, averages_s
-        ours = (key for key in recent.judge.keys if self._reviews(key[0]))
-        self._judge = judge = judge_of(recent.judge.layout, ours)
-        self._settle, self._wait_max = (windows_in(judge.layout, s) for s in (SETTLE_S, WAIT_S_MAX))
+        self._history, self._averages_s = history, averages_s
+        self.follow(recent, tracks)
+        self._settle, self._wait_max = (windows_in(recent.judge.layout, s) for s in (SETTLE_S, WAIT_S_MAX))
         self._runs: list[_Run] = []
         self._under_way: tuple[_Run, Iterator[None]] | None = None
         self._disturbed = FOREVER
@@ -124,6 +123,13 @@ class Reviewer:
         self._urgent: set[tuple[int, int]] = set()
         """The first and last window of each recent urgent run, before it was joined to others."""
         self.findings: list[Finding] = []
+
+    def follow(self, recent: Recent, tracks: Mapping[Key, Track]) -> None:
+        """Goes by this evaluator's. A review that is under way keeps the judge with which it began."""
+        self._recent, self._tracks = recent, tracks
+        self._judge = judge_of(
+            recent.judge.layout, (key for key in recent.judge.keys if self._reviews(key[0]))
+        )
 
     @property
     def unreviewed(self) -> tuple[tuple[int, int], ...]:

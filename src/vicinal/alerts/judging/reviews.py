@@ -21,7 +21,7 @@ REPEAT_WINDOWS_MAX = 180
 
 class Reviews:
     def __init__(self, recent: Recent, history: History, tracks: Mapping[Key, Track]) -> None:
-        self._history, judge = history, recent.judge
+        self._history, self._following, judge = history, (recent, tracks), recent.judge
         every, long_s = range(SPAN_S_MAX + 1), LONG_WINDOWS * judge.layout.timing.window_s + 1
         has_long = any(terms.average_s >= long_s and not terms.is_daily for terms, _ in judge.keys)
         shares = (every[:long_s], every[long_s:]) if has_long else (every,)
@@ -32,6 +32,13 @@ class Reviews:
         )
         self._seen: dict[Part, int] = {}
         """The editions whose every revision has been given to the reviewers."""
+
+    def take_over(self, earlier: "Reviews") -> None:
+        """Goes on with the work of one that has been given every revision that this one has."""
+        if len(earlier._reviewers) == len(self._reviewers):
+            self._reviewers, self._seen = earlier._reviewers, earlier._seen
+            for each in self._reviewers:
+                each.follow(*self._following)
 
     @property
     def findings(self) -> list[Finding]:

@@ -80,6 +80,7 @@ class Publishers:
         if not _serves(self.current, configuration):
             successor = self._make(configuration)
             self._carry(self._current, successor)
+            successor.alerts.succeed(self._current.alerts)
             self._earlier, self._earlier_has_model, self._idle_windows = self._current, True, 0
             self._current, self.successions = successor, self.successions + 1
         self._configuration = configuration

@@ -81,6 +81,7 @@ def back_up(
         keep_configurations(site.configurations, draft)
         copy_started(data_dir, draft)
         salvage(data_dir / paths.SHARES, draft / paths.SHARES)
+        salvage(data_dir / paths.STOPPAGES, draft / paths.STOPPAGES)
         write_floor(draft, read_floor(data_dir))
         if site.level >= RECORDS_LEVEL:
             records = filter(Path.is_file, [*draft.iterdir(), *(draft / paths.LEARNED).rglob("*")])

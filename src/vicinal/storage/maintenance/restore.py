@@ -89,6 +89,7 @@ def restore(
         losses += [f"{path} is damaged or missing: {CHAIN_REMEDY}" for path in changes]
         copy_started(backup, draft)
         salvage(backup / paths.SHARES, draft / paths.SHARES)
+        salvage(backup / paths.STOPPAGES, draft / paths.STOPPAGES)
         copy_timeline(backup, draft)
         copy_receipts(backup / paths.EARLIER_RECEIPTS, draft)
         write_floor(draft, read_floor(backup))
