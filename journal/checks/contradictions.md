@@ -9,7 +9,7 @@ this journal. Only those marked "run", and the tests at the end, were run.
 | No. | Subject | Verdict |
 |---|---|---|
 | 1 | Old results after a replacement | A spare alone [cannot make them readable](one-down-one-restarted.md). The guarantees now name `apply --lost`, which [does](../bugs/apply-lost-still-waits-for-the-lost-node.md) |
-| 2 | Whether readers must upgrade | "Need not" stands. An older `export` or `sql` fails after `--finish`: a known issue |
+| 2 | Whether readers must upgrade | "Need not" stands. That an older `export` or `sql` failed after `--finish` was [a bug](../bugs/older-readers-fail-after-an-upgrade.md) |
 | 3 | Jumps of the clocks | "Never" stands. `_may_step` needs evidence that the kept time is the wrong one, as the page now says. Gateways before 0.3.2 send the same in a leap as in a pause |
 | 4 | When to stop a node | [Fixed](../bugs/readyz-on-old-disk-copies-lets-a-rollout-erase-history.md): the chart's probe fails while a peer is down |
 | 5 | A broker's overflow | No gateway can keep a QoS 1 message that it never got. The limit now says so |
@@ -59,4 +59,4 @@ No fix was tried for any. Each test is an expected failure, and was seen to fail
 | `score` rejects a fall of `observed` | It knows of no conflict or retraction | `tests/replay/test_scorer.py::test_observed_may_fall_when_a_second_value_makes_an_exact_result_partial` |
 | An old repeat gets 422 | The gateway has nothing left to compare it with | `tests/gateway/test_revision.py::test_a_repeat_is_not_refused_once_its_window_has_left_the_disk` |
 | An alert's `latest` changes under one version | The version goes by the alert's steps | [Fixed](../bugs/latest-changes-under-one-version.md) |
-| An older `export` or `sql` fails after an upgrade | They read stored formats | None, since it needs the earlier release |
+| An older `export` or `sql` fails after an upgrade | They read stored formats | [Fixed](../bugs/older-readers-fail-after-an-upgrade.md) |
