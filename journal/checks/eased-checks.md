@@ -9,6 +9,11 @@ by hand. Live runs shared three busy cores with other work.
 | What had been eased | Runs | Verdict |
 |---|---|---|
 | E6. Up to twelve microphones atop a cliff excused a missing alert (b68f66f8) | The screen alone, on the noise of 12 chaos cities of 800 gateways. In 30,000 district windows it left more room than the check allows once with the excuse, and three times without. After the fix, in none of those three, nor in 12 fresh cities | [A bug](../bugs/short-loud-street-only-warns.md). The excuse is gone |
+| E8. Alert schedules 3129 and 3191 got disks | With disks that stay empty until the faults end, 3191 failed, and now passes | [A bug](../bugs/recut-forgets-a-gap.md) |
+| E9. On long windows, builders had all that their cell could confirm | The twelve pinned seeds run both ways. Without that help, 2 of the fresh seeds 62000 to 62099 failed | 62081 was [a bug](../bugs/twin-of-an-ended-alert-is-withdrawn.md). 62051 still fails: a new cell is cut off from the old one for four windows, and [ends an alert again](../bugs/alerts-that-nodes-cannot-know.md). With that help, 360 fresh schedules on 10, 30 and 120 s windows showed [two](../bugs/ended-alert-is-listed-as-open-too.md) [bugs](../bugs/recut-forgets-a-gap.md). After the fixes, 510 more passed |
+| E14. A restore excused every later `restored`; openings were not compared with open alerts across pages; the last listing had a second try | Seeds 9101 to 9106, with restores and long outages. Four pass. 9104 stopped in its fault, which cannot run on the oldest release | All three are undone, each with a forged history. 9106 showed [a bug](../bugs/restore-forgets-stopped-cells-alerts.md) by an older check, and now passes |
+| An `incomplete` answer could lack an alert for good (0c14323e) | The same runs | The alert must come back, and no final listing may be `incomplete` |
+| A test no longer had a hand-over during an heir's start (24038b5e) | It passes, once the former replica refuses as a real one does | Both cases run |
 | E11. No fault of the store under a mixed fleet (51b1271c) | All five store faults: seed 1 passed and 2 failed. With the fault mended, 2 and 3 pass | The fault compared one kind of a device with both its kinds. It now names both. It leaves out an hour of means, which late ones revise, and which the checker holds to what was confirmed |
 | E11. No mean of exactly one window (fe212713) | Windows of 60 s, seeds 1 to 3, pass | The partner now posts the window's true mean, so the ordinary checks of truth and double counting apply |
 | E11. The archive came only after an upgrade (57d109e1) | From 4dece0a's own code, seed 1 failed, as the simulated store did not serve that release. It passes now that it does. Seed 2, from level 2 on today's code, passes | From level 2 the archive is in force throughout. Level 1 has no archive, so there it still comes afterwards |
@@ -23,6 +28,7 @@ by hand. Live runs shared three busy cores with other work.
 | What had been eased | Runs | Why |
 |---|---|---|
 | E7. A loud microphone counts as alone until its loud neighbour's report is posted (5e4b9e14) | `tests/alerts/test_fleets.py::test_a_second_microphone_that_is_heard_late_bears_out_the_first` | Until then the nodes have just what one broken microphone sends, which must open nothing. Once the report is in, the alert opens with the next window. Final verdicts go by the last read, so they have no such excuse |
+| E5. A successor may be late while the receiver holds its predecessor | Seeds 9101 to 9106 without the excuse, with five faults of the kind in seed 12704. None needed it, so it hid nothing there | In that record [no node could have known](../bugs/alerts-that-nodes-cannot-know.md) of the ending |
 | E10. A mixed fleet's hour may lose some `observed`, and late humidity excuses a revision | Seeds 1 and 2, three edits each, with means from before the history. Both pass with the excuses, and with either taken out | An hour that gains a window from before a retirement awaits more readings, and a new humidity is a new reading. Each excuse is sized by its cause. **These runs met neither case,** and an edited district's hours are not held to the truth, though its windows are |
 | E12. Reports around a clean stop may wait for the third replica | Seeds 1 and 2, five such stops. Without the excuse, 2 fails on a report that took 69 s | The guarantees make just those windows wait. Their reports were in at most 39 s after the third's return, and have 60 |
 | E13. On long windows, publishing may resume with the next close | Seed 1, four losses of the majority. Twice the next close was 54 and 58 s away | No new window can come sooner. It was read 2 s after its close, and the last missed one within 3.7 s of the nodes' return |
@@ -51,7 +57,7 @@ The record names only the two that gave findings, so the other six were not run 
   and then stopped while it ran 2% of the time. Its spool lacked 40,602, and none after the next start.
   `tests/gateway/test_inputs.py::test_a_confirmed_backlog_that_a_stop_has_no_time_to_file_is_filed_after_the_next_start` guards that. The script itself passes on busy cores.
 - **An alert was told and not listed.** Its script passed twice on a busy core, with 3,058 and 3,034 messages. That is a race, so it proves little.
-  The likely cause is still open, as the expected failure of schedule 1102.
+  The likely cause, that of schedule 1102, [has been fixed](../bugs/void-ending-hides-a-later-alert.md).
 
 ## Scripts that reach no verdict
 

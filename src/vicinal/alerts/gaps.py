@@ -96,16 +96,19 @@ class Gaps:
             try:
                 ended = {alert.id for alert in linked(key, filter(None, [head]), Alert, gap[0], records_at)}
                 heads = ours.ending_heads if ended or theirs.alert else ()
-                listed = {alert.id for alert in linked(key, heads, Alert, since, records_at)}
+                past = list(linked(key, heads, Alert, since, records_at))
             except Unavailable:
                 return False
-            listed |= {ours.alert.id} if ours.alert else set()
+            listed = {alert.id for alert in (*past, ours.alert) if alert}
             if head is not None and ended - listed:
                 tracks[key] = ours = replace(ours, forks=(*ours.forks, head))
             if (at := theirs.corrected_at or -1) >= gap[0] and at not in ours.correction_heads:
                 tracks[key] = ours = replace(ours, correction_forks=(*ours.correction_forks, at))
             if theirs.alert and theirs.alert.id not in listed:
-                twin = ours.alert or _just_ended(key, records)
+                alike = (
+                    each for each in past if each.raised_at == theirs.alert.raised_at and not each.replaced
+                )
+                twin = next(alike, ours.alert) or _just_ended(key, records)
                 tracks[key], record = lifecycle.set_aside(ours, theirs.alert, twin, window)
                 records.append(record)
         return True
