@@ -10,6 +10,7 @@ from vicinal.admin import apply, interrupted
 from vicinal.admin.exchange import Overtaken
 from vicinal.admin.request import Request
 from vicinal.core.errors import Unavailable
+from vicinal.node.messages.cluster import Propose
 from vicinal.replication.reconfiguration import protocol
 from vicinal.site import paths
 
@@ -112,6 +113,38 @@ def test_a_change_that_is_refused_meanwhile_does_not_say_that_the_plan_is_unchan
         restart_another(site)
         with pytest.raises(Unavailable, match=f"{holder} may hold a change"):
             await site.add_sensor_to(site.first)
+
+    run(story)
+
+
+def test_an_edit_whose_proposer_is_still_preparing_is_not_made_after_nothing_to_change(run):  # noqa: F811
+    async def story(site):
+        async def held_up(poll):
+            await holder.handle(poll)
+            preparing.set()
+            await linked.wait()
+            return await majority(poll)
+
+        async def call(name, request, *others, **named):
+            if name == proposer and preparing.is_set() and isinstance(request, Propose):
+                raise Unavailable("no answer in time")
+            return await plain_call(name, request, *others, **named)
+
+        holder = site.nodes[proposer := site.site.registrars[0]].chain.protocol
+        preparing, linked, majority, plain_call = (
+            asyncio.Event(),
+            asyncio.Event(),
+            holder._majority,
+            site.call,
+        )
+        holder._majority, site.call = held_up, call
+        editing = asyncio.create_task(site.add_sensor_to(site.first))
+        await preparing.wait()
+        await apply._apply(site, Request(), print)
+        linked.set()
+        with suppress(Unavailable):
+            await editing
+        assert not site.holders()
 
     run(story)
 

@@ -15,6 +15,7 @@ from vicinal.replication.store import FOREVER
 POLL_S = 0.5
 CALLING_OFF_LEVEL = 3
 """Nodes below it take no proposal of no change."""
+_UNDECIDED = "an interrupted change is still undecided; see `vicinal status`, and run this command again"
 
 
 async def await_outcome(client: AdminClient, names: list[str], say: Say) -> None:
@@ -25,20 +26,21 @@ async def await_outcome(client: AdminClient, names: list[str], say: Say) -> None
         say("But the nodes are still deciding a change that was interrupted. Waiting for that.")
     while _is_undecided(states):
         if monotonic_s() > deadline_s:
-            raise Unavailable(
-                "an interrupted change is still undecided; see `vicinal status`, and run this command again"
-            )
+            raise Unavailable(_UNDECIDED)
         await asyncio.sleep(POLL_S)
         states |= await client.call_all(AskAcceptor(True), names)
     _check_unchanged(client, states)
     # A majority promise before any registrar accepts. The folder's note covers a promise lost with its disk.
     offered = any(each.vote != NO_VOTE for each in _newest(states)) or confirmation.is_offered(site)
-    absent = sorted(set(site.registrars) - states.keys())
-    if offered and absent and not await _call_off(client, states):
+    if not offered or await _call_off(client, states):
+        return
+    if absent := sorted(set(site.registrars) - states.keys()):
         raise Unavailable(
             f"{' or '.join(absent)} may hold a change that was interrupted, and finish it on its return; "
             "start or replace that node, and run this command again"
         )
+    if site.level >= CALLING_OFF_LEVEL:
+        raise Unavailable(_UNDECIDED)
 
 
 async def _call_off(client: AdminClient, states: dict[str, AcceptorState]) -> bool:
