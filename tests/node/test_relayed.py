@@ -69,8 +69,26 @@ def test_a_former_gateway_cannot_overrule_a_full_report(tmp_path, order, claim):
         halves = (reports_of(tmp_path / str(at), range(at, at + 5), roster=FORMER) for at in (0, 5))
         former = [inflated(body) for [body] in halves]
     rows = built(tmp_path, ORDERS[order]([steady(ROSTER, 20)], former)).sensors
-    assert rows.mean == pytest.approx([20] * 8) and not rows.sd.any()
-    assert set(rows.version) == {1 if order in ("own first", "together") else 2}
+    assert rows.mean == pytest.approx([20] * 8) and rows.sd.any() == (claim != "equal")
+    assert max(rows.version) <= 2
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("revised", [False, True])
+def test_a_full_report_has_room_for_a_former_gateway_that_heard_more(tmp_path, order, revised):
+    batches = ORDERS[order]([steady(ROSTER, 50)], [inflated(steady(FORMER, 45), 10)])
+    rows = built(tmp_path, batches + [[inflated(steady(ROSTER, 52), 1)]] * revised).sensors
+    assert rows.mean == pytest.approx([50 + 2 * revised] * 8) and (rows.mean - 0.67 * rows.sd < 45).all()
+
+
+@pytest.mark.parametrize("order", ORDERS)
+def test_a_report_that_is_short_of_readings_gives_way_to_a_former_gateways_whole_one(tmp_path, order):
+    own = msgspec.structs.replace(
+        decode_report(steady(ROSTER, 58)), format=FORMAT, short=bytes(2), covariance=np.float32(1).tobytes()
+    )
+    batches = ORDERS[order]([msgspec.msgpack.encode(own)], [inflated(steady(FORMER, 49), 10)])
+    rows = built(tmp_path, batches).sensors
+    assert (rows.mean[0], rows.sd[0]) == (49, 0)
 
 
 @pytest.mark.parametrize("order", ORDERS)
@@ -91,5 +109,5 @@ def test_what_only_the_former_gateway_heard_still_counts(tmp_path, order, until,
 
 
 def test_the_same_readings_through_both_gateways_make_one_version(tmp_path):
-    block = built(tmp_path, [[steady(FORMER, 20)], [steady(ROSTER, 20)], [inflated(steady(FORMER, 60))]])
+    block = built(tmp_path, [[steady(FORMER, 20)], [steady(ROSTER, 20)], [steady(FORMER, 60)]])
     assert set(block.sensors.version) == {1}

@@ -18,8 +18,10 @@ from vicinal.results.fullness import fullness
 LEQ_OVER_PLAIN = 2.0
 INDEPENDENT_SHARE_MIN = 0.25
 """However a gateway's errors are said to cancel, their sum keeps this share of independent ones' variance."""
-RELAYED = np.uint32(1 << 31)
-"""The bit of `Block.extra` that keeps `Received.relayed`."""
+RELAYED, DISPUTED = np.uint32(1 << 31), np.uint32(1 << 30)
+"""The bits of `Block.extra` that keep `Received.relayed` and `Received.disputed`."""
+REACH_SDS = 0.6
+"""Even a bound at 0.5 reaches further than this."""
 
 GainsAndOffsets = tuple[Floats, Floats]
 """Each sensor's gain and offset."""
@@ -27,7 +29,7 @@ GainsAndOffsets = tuple[Floats, Floats]
 
 @dataclass
 class Received:
-    """What a window's reports say. The first nine arrays have an entry for each sensor of the layout."""
+    """What a window's reports say. The first ten arrays have an entry for each sensor of the layout."""
 
     indices: Indices
     count: Ints
@@ -41,6 +43,8 @@ class Received:
     rejected: Bools
     relayed: Bools
     """Whether it has readings from a gateway that is not its own in this window."""
+    disputed: Bools
+    """Whether its own gateway called it whole, though such a gateway had more readings and another mean."""
     pair_variance: Floats
     reported: Bools
     """For each gateway of the layout."""
@@ -51,7 +55,7 @@ class Received:
     parts: list[Parts] = field(default_factory=list)
     """Those of the added reports, whether or not their sensors were taken from them."""
     joined: list[int] = field(default_factory=list)
-    """The sensors whose figures are a sum of parts, and so no gateway's claim."""
+    """The sensors whose figures are a sum of parts, or disputed, and so no gateway's claim."""
     reclaimed: list[int] = field(default_factory=list)
     """The sensors whose own gateway's full report has displaced what was relayed."""
 
@@ -69,6 +73,7 @@ class Received:
             suspect=np.zeros(size, bool),
             rejected=np.zeros(size, bool),
             relayed=np.zeros(size, bool),
+            disputed=np.zeros(size, bool),
             pair_variance=np.zeros(indices.pairs, np.float32),
             made_up=np.zeros(indices.gateways, bool),
             reported=np.zeros(indices.gateways, bool),
@@ -85,7 +90,8 @@ class Received:
         for name in ("count", "mean", "sd", "leq", "suspect"):
             getattr(received, name)[indices.outside] = getattr(block.outside, name)
         if block.extra is not None:
-            received.extra[:], received.relayed[:] = block.extra & ~RELAYED, block.extra & RELAYED
+            received.extra[:] = block.extra & ~(RELAYED | DISPUTED)
+            received.relayed[:], received.disputed[:] = block.extra & RELAYED, block.extra & DISPUTED
         if (heard := block.summary.heard) and heard.made_up is not None:
             received.made_up[:] = heard.made_up
         elif heard:  # Format 2 marks only the rows.
@@ -117,10 +123,11 @@ class Received:
 
     def stored_extra(self) -> Ints | None:
         """`Block.extra`. Halo reports are not part of a block."""
-        if not (self.extra.any() or self.relayed.any()):
+        if not (self.extra.any() or self.relayed.any() or self.disputed.any()):
             return None
         extra, kept = np.zeros_like(self.extra), np.r_[: self.indices.layout.owned, self.indices.outside]
-        extra[kept] = self.extra[kept] | RELAYED * self.relayed[kept]
+        flags = RELAYED * self.relayed[kept] | DISPUTED * self.disputed[kept]
+        extra[kept] = np.minimum(self.extra[kept], DISPUTED - 1) | flags
         return extra if extra.any() else None
 
     def trusted(self) -> "Received":
@@ -165,8 +172,8 @@ class Received:
         A tie goes to what was heard already, and then to the report whose bytes sort first. Halo reports
         never speak for owned sensors, since this cell has not acknowledged them. Their errors are not read.
 
-        `relayed` reports come from a gateway that had the sensors at another time. They count only where a
-        sensor's own gateway lacks a period, whichever comes first.
+        `relayed` reports come from a gateway that had the sensors at another time. Where a sensor's own
+        gateway calls it whole, they can only widen its bound, whichever comes first.
         """
         listed = ReportList(self.indices.layout)
         skipped, gateways, reports = len(listed.add(bodies)), listed.gateways, listed.reports
@@ -221,13 +228,12 @@ class Received:
             heeded &= sensors >= indices.layout.owned
         else:
             self.reported[gateways] = True
+        rivals = None
         if relayed:
-            heeded &= self.relayed[sensors] | (self.count[sensors] < indices.readings)
-            self.relayed[sensors[heeded]] = True
-        elif self.relayed.any():
-            fuller |= (reclaimed := heeded & self.relayed[sensors] & (count == indices.readings))
-            self.relayed[sensors[reclaimed]] = False
-            self.reclaimed += sensors[reclaimed].tolist()
+            heeded, rivals = self._admit_relayed(sensors, heeded, received)
+        elif not halo and (self.relayed.any() or self.disputed.any()):
+            whole = heeded & (count == indices.readings) & ~inexact
+            fuller, rivals = self._reclaim(sensors, fuller & heeded, whole, received)
         fuller &= heeded
         if any(marks := [report.simulated for report in reports]):
             self.made_up[gateways] |= marks & np.logical_or.reduceat(fuller, np.cumsum(sizes) - sizes)
@@ -238,6 +244,7 @@ class Received:
         if calibration:
             gain, offset = calibration[0][sensors], calibration[1][sensors]
             mean, leq = gain * mean + offset, leq + offset[with_leq]
+        room = None if rivals is None else self._room_for(sensors, mean, leq, with_leq, relayed)
         # Usually every sensor is new, and a slice copies nothing.
         kept, kept_leq = (slice(None), slice(None)) if fuller.all() else (fuller, fuller[with_leq])
         taken = sensors[kept]
@@ -253,6 +260,35 @@ class Received:
         if marked := [at for at, report in enumerate(reports) if report.suspects or report.rejected]:
             flagged, rejected = _marks(reports, marked, sizes)
             self.suspect[sensors[flagged & fuller]] = self.rejected[sensors[rejected]] = True
+        if rivals is not None and room is not None and len(at := np.flatnonzero(rivals & (room > 0))):
+            self.overrule(sensors[at], np.maximum(room[at], self.sd[sensors[at]]))
+            self.disputed[sensors[at]] = True
+            self.joined += sensors[at].tolist()
+
+    def _admit_relayed(self, sensors: Ints, heard: Bools, received: Ints) -> tuple[Bools, Bools]:
+        """Which sensors of relayed reports count, and which only dispute their own gateways' figures."""
+        whole = (self.count[sensors] == self.indices.readings) & (self.sd[sensors] == 0)
+        owned = self.disputed[sensors] | (whole & ~self.relayed[sensors])
+        self.relayed[sensors[heard & ~owned]] = True
+        return heard & ~owned, heard & owned & (received > self._received(sensors))
+
+    def _reclaim(self, sensors: Ints, fuller: Bools, whole: Bools, received: Ints) -> tuple[Bools, Bools]:
+        """Which sensors of their own gateways' reports are taken, and which of those are disputed."""
+        reclaimed = whole & self.relayed[sensors]
+        self.relayed[sensors[reclaimed]] = False
+        self.reclaimed += sensors[reclaimed].tolist()
+        outnumbered = reclaimed & (received < self._received(sensors))
+        return fuller | reclaimed, outnumbered | (fuller & self.disputed[sensors])
+
+    def _received(self, sensors: Ints) -> Ints:
+        return np.asarray(self.count[sensors] + self.extra[sensors].astype(np.int64))
+
+    def _room_for(self, sensors: Ints, mean: Floats, leq: Floats, with_leq: Ints, relayed: bool) -> Floats:
+        """The errors with which the figures that stand reach those that give way: these, if `relayed`."""
+        apart = np.abs(mean - self.mean[sensors])
+        apart[with_leq] = np.fmax(apart[with_leq], np.abs(leq - self.leq[sensors[with_leq]]))
+        apart *= apart > 1e-6 * np.abs(mean)  # A calibrated mean is rounded when it is stored.
+        return np.asarray(apart / REACH_SDS + self.sd[sensors] * (not relayed))
 
     def _note_parts(
         self,

@@ -371,7 +371,9 @@ class Publisher:
     def _added_up(self, received: Received, before: Parts | None) -> Parts | None:
         if max(self.configuration.level, self.site_level) < PARTS_LEVEL and not before:
             return None
+        disputed = list(received.joined)
         parts, lost = add_up(received, before)
+        lost += disputed
         self.unjoined += [self.layout.city.sensor_ids[each] for each in lost if each < self.layout.owned]
         return parts
 
