@@ -3,9 +3,11 @@
 - **Found by:** Models, who [listed these](../alerts-disagreement.md#what-stays-open) as open. Another tried each.
 - **How it showed:** Smoke covered a town of three or four gateways, and reached one a window early. It got only a warning, for as long as it lasted.
 - **Cause:** Under four gateways that follow a doubted one counted as an update, even if they were all the rest of the town. And a doubt could end only beside three sound gateways.
-- **Fix:** Most of a network is never a few. Fewer sound gateways end a doubt if they outnumber those in it.
+- **Fix:** Most of a network is never a few. Fewer sound gateways end a doubt if they are most of it.
 - **Cost:** An update that goes from one gateway to most of a small town at once now opens an alert, as it did with no first gateway.
 - **Test:** `tests/alerts/test_updates.py::test_smoke_that_reaches_one_gateway_of_a_small_town_a_window_early_opens_an_alert`.
+- **Then:** A model tester read that most of the gateways heard in one window passed for most of the network. All now count:
+  `test_most_of_the_few_gateways_that_send_in_one_window_are_not_most_of_the_town`.
 
 ## What stays open
 

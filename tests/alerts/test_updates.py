@@ -6,8 +6,11 @@ from msgspec.structs import replace as edit
 from scipy.spatial import KDTree
 
 from tests.alerts.fleet import HAZE, Fleet, verdicts
+from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.rules import DEFAULT_RULES
 from vicinal.results.block import Doubt
+from vicinal.screening.buddy import BuddyCheck
+from vicinal.screening.doubts import Doubts
 
 HEAT, SMOKE = edit(DEFAULT_RULES[0], average_s=30, duration_s=30, clear_s=20), edit(HAZE, average_s=30)
 
@@ -152,6 +155,16 @@ def test_smoke_that_reaches_one_gateway_of_a_small_town_a_window_early_opens_an_
     fleet.run(1, np.where(fleet.gateway == 0, 400, 12))
     fleet.run(8, 400)
     assert "opened" in fleet.story() and "opened" in fleet.story("d1")
+
+
+def test_most_of_the_few_gateways_that_send_in_one_window_are_not_most_of_the_town():
+    gateway, rng = np.arange(96) // 8, np.random.default_rng(0)
+    xy_m, nobody = 500 * rng.random((96, 2)), gateway < 0
+    doubts = Doubts(xy_m, gateway, BuddyCheck(xy_m, gateway, DEFAULT_KINDS.named("temperature")))
+    values = np.select([np.isin(gateway, (1, 5)), gateway == 9], [38.0, 31], np.nan)
+    last, before = np.full(96, 31.0), np.where(np.isin(gateway, (0, 2)), 31, np.nan)
+    instead, _ = doubts.rewired(values, last, nobody, before, nobody)
+    assert set(gateway[np.isfinite(instead)]) == {0, 1, 2, 5}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the air can give the same readings")

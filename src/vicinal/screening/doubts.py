@@ -26,7 +26,7 @@ HEARD_SHARE = 0.75
 SMALL_SHARE = 0.15
 """Of the network. A gateway that is less than this, and leaps alone, begins a doubt even if it is not odd."""
 PEERS = 3
-"""A gateway is compared with the median of so many, or of fewer if they outnumber those in doubt."""
+"""A gateway is compared with the median of so many, or of fewer if they are most of the network."""
 
 
 class Doubts:
@@ -35,6 +35,7 @@ class Doubts:
     def __init__(self, xy_m: Floats, gateway: Ints, check: BuddyCheck) -> None:
         self._xy_m, self._check = xy_m, check
         _, self._gateway, self._size = np.unique(gateway, return_inverse=True, return_counts=True)
+        self._majority = len(self._size) // 2 + 1
 
     def _count(self, chosen: Bools) -> Ints:
         """How many of each gateway's sensors are chosen."""
@@ -95,7 +96,7 @@ class Doubts:
         earlier, now = (np.bincount(gateway, np.nan_to_num(each)) for each in (last - before, values - last))
         ahead = doubted & ~(whole & (STILL * np.abs(now) > np.abs(earlier)))
         alone = whole.sum() == 1 and size[whole].sum() < SMALL_SHARE * size.sum()
-        many = min(WHOLE_GATEWAYS, np.count_nonzero(size) // 2 + 1)
+        many = min(WHOLE_GATEWAYS, self._majority)
         few = alone or (ahead.any() and (whole & ~doubted).sum() < many)
         under_way, sides = (ahead & ~waiting).sum() > 1, []
         carried = np.abs(leap) <= STILL * least
@@ -153,7 +154,7 @@ class Doubts:
             np.bincount(gateway, np.where(heard & np.isfinite(each), each, 0)) / count
             for each in (values, instead, *self._xy_m.T)
         )
-        if len(peers) >= min(PEERS, len(judged) + 1):
+        if len(peers) >= min(PEERS, self._majority):
             centres = np.column_stack([east, north])
             nearest = KDTree(centres[peers]).query(centres[judged], min(PEERS, len(peers)))[1]
             expected[judged] = np.median(level[peers[nearest]], axis=1)
