@@ -11,4 +11,4 @@
   whether one has, and otherwise tells the hazard at once. The track names that block in `correction_forks`, which merging only adds to, so it stays listed.
   The same field keeps a correction that was told inside a gap, which used to be dropped and told anew. A review waits only for the history that it needs.
 - **Cost:** Two fields in the alert state of level 3. Below that level a correction still waits for a checkpoint.
-- **Tests:** In `tests/alerts/test_gaps.py`, `test_a_spell_that_came_and_went_in_a_gap_is_told_while_the_rest_of_the_gap_is_still_missing` and the three after it.
+- **Tests:** In `tests/alerts/test_gaps.py`, `test_a_spell_that_came_and_went_in_a_gap_is_told_while_the_rest_of_the_gap_is_still_missing` and the four after it.

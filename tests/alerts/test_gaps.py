@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reader, just_after, make_site, replan
-from tests.alerts.town import HEAT, NORTH, Cell, events, open_alerts
+from tests.alerts.town import HEAT, NORTH, Cell, events, open_alerts, town
 from vicinal.alerts import loader
 from vicinal.alerts.notify.cap import Writer
 from vicinal.alerts.state import Alert, decode
@@ -208,6 +208,23 @@ def test_a_spell_that_came_and_went_in_a_gap_is_told_while_the_rest_of_the_gap_i
     cell.run(8)
     undone, first = Reader(site, cells).read(just_after(cell)).recent
     assert undone.record.supersedes and (first,) == told.records
+
+
+@pytest.mark.parametrize("pieces", [1, 3])
+def test_on_short_windows_a_spell_waits_some_seconds_for_the_rest_of_it_to_be_filled_in(pieces):
+    cell = Cell([edit(AT_ONCE, average_s=2)], town(timing=Timing(2, 1)))
+    first = cell.run(20).window + 1
+    cell.miss(30)
+    cell.run(2)
+    spell, filled = range(first + 3, first + 10), cell.window - 1
+    for piece in [range(8, 11), range(5, 8), range(2, 5)][:pieces]:
+        for window in (first + step for step in piece):
+            cell.commit(cell.build(window, mean=36 if window in spell else 20))
+        cell.run(1)
+    cell.run(4)
+    [told] = cell.records()
+    assert (told.record.first, told.record.last) == (spell[0] if pieces == 3 else first + 8, spell[-1])
+    assert told.window - filled == (3 if pieces == 3 else 5)
 
 
 def test_a_builder_that_lacks_a_block_since_the_gap_does_not_tell_its_spell_again(tmp_path):

@@ -29,6 +29,7 @@ from vicinal.alerts.retracted import Carrier
 from vicinal.alerts.state import (
     LOADED,
     Alert,
+    Correction,
     Edition,
     Event,
     Gap,
@@ -53,6 +54,8 @@ from vicinal.results.block import Summary
 
 MEMORY_S = 1800
 """Holds are counted over at least this long."""
+GROWTH_S = 10
+"""How long a missed spell may wait for the windows beside it, so that it is told in one piece."""
 
 
 class _Proposal(NamedTuple):
@@ -462,14 +465,17 @@ class Evaluator:
         def has_all_after(earlier: int) -> bool:
             return not self._recent.lacks(window, min(window - 1 - earlier, LOOK_BACK_WINDOWS))
 
+        def is_due(spell: Correction) -> bool:
+            filled = min(self._filled.get(at, at) for at in range(spell.first, spell.last + 1))
+            around = spell.last + 2 - spell.first + windows_in(self._layout, spell.terms.average_s)
+            may_grow = self._recent.lacks(spell.last + 2, min(around, self._recent.length))
+            can_wait = (window + 1 - filled) * self._layout.timing.window_s <= GROWTH_S
+            return has_all_after(filled) and not (may_grow and can_wait)
+
         if window <= self._newest or not self._filled or not has_all_after(max(self._filled.values())):
             return []
-        return [
-            finding
-            for finding in self._findings(reviews)
-            if (each := finding.correction).now == Verdict.OVER
-            if has_all_after(min(self._filled.get(at, at) for at in range(each.first, each.last + 1)))
-        ]
+        hazards = (each for each in self._findings(reviews) if each.correction.now == Verdict.OVER)
+        return [each for each in hazards if is_due(each.correction)]
 
 
 def _announced(findings: list[Finding], window: int, tracks: dict[Key, Track], apart: bool) -> list[Link]:
