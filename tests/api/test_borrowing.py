@@ -205,3 +205,22 @@ def test_a_replica_that_was_passed_over_still_answers_if_no_other_can(cell, monk
 
     monkeypatch.setattr(remote, "ask", ask)
     assert cell.read(Tallies([], "sensor", {}, Selection()))[0] == ["rows"]
+
+
+@pytest.mark.parametrize("heir", ["n3", "n5"])
+def test_a_read_that_fails_across_a_move_is_put_to_the_new_replicas(cell, monkeypatch, heir):
+    async def ask(upstream, peer, *question):
+        asked_s = cell.loop.time()
+        await Cell.ask(upstream, peer, *question)
+        if asked_s < moved_s:
+            raise Unavailable("cannot reach n3: timed out")
+        return peer
+
+    monkeypatch.setattr(remote, "ask", ask)
+    moved_s, cell.takes_s = cell.loop.time() + 1, dict.fromkeys(cell.takes_s, 1.5)
+    cell.loop.call_at(moved_s, setattr, cell, "takes_s", dict.fromkeys(["n1", "n2", heir], 0.005))
+    if heir == "n3":
+        with pytest.raises(Unavailable, match="cannot reach n3"):
+            cell.read()
+    else:
+        assert cell.read()[2] == 4

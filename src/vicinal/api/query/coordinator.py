@@ -326,6 +326,7 @@ class Coordinator:
     async def _ask_replicas(self, cell: str, request: AnyRequest, turn: int = 0) -> Any:
         refusals: list[Unavailable] = []
         breaker, began_s = self._breaker(cell), monotonic_s()
+        replicas = self._catalog.site.cell(cell).replicas
 
         async def put(source: str) -> tuple[str, float, Any]:
             asked_s = time.monotonic()
@@ -345,11 +346,8 @@ class Coordinator:
             return await first_good(background, [partial(outcome, each) for each in asked])
 
         # Whoever asks only for what is cached can do without the answer.
-        sources, optional = self._sources(cell, turn), getattr(request, "cached", False)
-        if optional:
-            sources = [sources[0], *(each for each in sources[1:] if not self.quorum.lags(each))]
-        if isinstance(request, Point):  # All nodes ask one replica, so that only that one keeps the weights.
-            sources = sorted(self._catalog.site.cell(cell).replicas, key=self.quorum.lags)
+        optional = getattr(request, "cached", False)
+        sources = self._sources_for(cell, request, turn, optional)
         patience_s = max(request.patience_s, request.hold_s + self._pace.slow_s(time.monotonic()))
         heavy = isinstance(request, Heavy)
         attempts = [partial(put_watching if heavy else put, source) for source in sources]
@@ -358,6 +356,8 @@ class Coordinator:
             async with asyncio.timeout(request.deadline_s), Background() as background:
                 source, asked_s, answer = await first_good(background, attempts, stagger_s=patience_s)
         except (TimeoutError, Unavailable):
+            if self._catalog.site.cell(cell).replicas != replicas:  # A move ends the rounds under way.
+                return await self._ask_replicas(cell, request, turn)
             late = Unavailable(f"no majority confirmed cell {cell} in {request.deadline_s:g} s")
             refusal = next(iter(refusals), late)
             if not optional:
@@ -371,6 +371,12 @@ class Coordinator:
                 self._first_choice[cell] = (source, time.monotonic())
         self.borrowed += source != self._name
         return answer
+
+    def _sources_for(self, cell: str, request: AnyRequest, turn: int, optional: bool) -> list[str]:
+        if isinstance(request, Point):  # All nodes ask one replica, so that only that one keeps the weights.
+            return sorted(self._catalog.site.cell(cell).replicas, key=self.quorum.lags)
+        first, *others = self._sources(cell, turn)
+        return [first, *(each for each in others if not (optional and self.quorum.lags(each)))]
 
     async def _watch(self, source: str, cell: str, answer: "asyncio.Task[Item]") -> Item:
         """Waits for the answer to a heavy request only while its replica shows that it is working."""
