@@ -7,6 +7,9 @@
 - **Fix:** A node first saves what the blocks had told, in `retracted-alerts-*.msgpack`. For a day, its builders put back whatever their tracks lack: endings
   and corrections are issued again under their keys, and open alerts go on. The retracted windows are only filled in, and raise nothing. Until that block, the districts are `incomplete`. From level 3, versions are
   lifted by the retracted length, so a step back lowers none. Withdrawing all open alerts would have been simpler, but would page again for a hazard that goes on.
+- **Second try:** Another model tester found two faults in that, both after a step back. The future blocks were lifted too until the node restarted, so
+  now only retractions that a node has applied count. And an ending that was dated anew came under a new key, so it now counts as told.
+  If no checkpoint is left, versions are still low until the next one.
 - **Cost:** The retracted summaries are read once at that start. Records that began and ended in the future are dropped, and outages go by the results as they are published again.
 - **Test:** `tests/alerts/test_retracted.py`.
 - **Script:** `retraction-strands-and-revives-alerts.py`.

@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reader, just_after, make_site
+from tests.alerts.test_delivery import Nodes
+from tests.alerts.test_returns import inbox, play, publish  # noqa: F401
 from tests.alerts.town import HEAT
 from tests.node.test_timekeeper import record
 from vicinal.alerts.views import Views
@@ -16,6 +18,7 @@ from vicinal.node.timekeeper import Timekeeper
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import Value
 from vicinal.results.codec import encode
+from vicinal.site.site import Site
 from vicinal.storage.store import SqliteStore
 
 
@@ -41,6 +44,8 @@ class Town:
 
         asyncio.run(store())
         record(self.site, TimeEntry(present * 10, 0, (first, end), 1000))
+        self.meanwhile = self.listed()
+        self.site = Site.open(self.site.path)
         for _ in range(2):
             Timekeeper(self.site, "node", self.data, list)
         cell.retracted = list(LocalHistory(self.site, self.name, self.data).retracted())
@@ -95,6 +100,7 @@ def test_after_a_step_back_no_version_falls_and_no_alert_lies_in_the_future(tmp_
     town.run(*leap)
     told = town.listed()
     town.retract(first, town.cell.window, first + 9)
+    assert town.meanwhile == told
     for _ in range(8):
         window, listed = town.cell.run(1).window, town.listed()
         assert listed.keys() == told.keys() and all(
@@ -102,6 +108,27 @@ def test_after_a_step_back_no_version_falls_and_no_alert_lies_in_the_future(tmp_
         )
         assert max(each.steps[-1].time.timestamp() for each in listed.values()) <= 10 * (window + 1)
     assert {each.state for each in listed.values()} == {"cleared"}
+
+
+def test_an_ending_that_a_step_back_has_dated_anew_is_not_sent_again(tmp_path, inbox):  # noqa: F811
+    (tmp_path / "nodes").mkdir()
+    town, nodes = Town(tmp_path), Nodes(tmp_path / "nodes", webhooks=("http://hook",))
+
+    async def send(*levels):
+        nodes.site, nodes.cells, nodes.cell = town.site, town.cells, town.cell
+        town.run(*levels)
+        nodes.start(0, 1, 2)
+        await publish(town.cell, 1, mean=levels[-1])
+        await nodes.stop()
+
+    play(send(36))
+    first = town.cell.window
+    town.cell.window += 100
+    play(send(36, 20))
+    told = inbox.events
+    town.retract(first, town.cell.window, first + 9)
+    play(send(20))
+    assert inbox.events == told and told.count("cleared") == 2
 
 
 def test_windows_that_are_published_again_before_any_new_one_raise_their_hazard_no_second_time(tmp_path):

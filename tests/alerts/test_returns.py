@@ -136,6 +136,29 @@ def restore(nodes, backup_s, *ranks):
             restoration.note_restoration(folder, backup_s)
 
 
+def test_a_restored_message_ends_no_alert_whose_own_ending_is_still_to_come(tmp_path, inbox):
+    nodes = Nodes(tmp_path, edit(WARY, duration_s=0, clear_s=10), webhooks=("http://hook",))
+    cell = nodes.cell
+
+    async def story():
+        cell.run(4)
+        (tmp_path / "0").mkdir()
+        restore(nodes, nodes.now_s() - 1, 0)
+        cell.run(1, mean=36)
+        nodes.start(0)
+        while not inbox:
+            await asyncio.sleep(0.001)
+        cell.run(1)
+        await publish(cell, 2, mean=34, sd=1, observed=0.5)
+        await publish(cell, 1)
+        await nodes.stop()
+
+    play(story())
+    north = [each for each in inbox if (each.district or each.alert.district) == "north"]
+    assert [each.event for each in north] == ["opened", "restored", "cleared"]
+    assert north[1].open == [north[0].alert.id]
+
+
 def go_back(nodes, backup):
     nodes.cell.summaries, nodes.cell.window = backup, nodes.cell.window + 20
     nodes.cell.evaluator = nodes.cell.replica()

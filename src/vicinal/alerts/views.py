@@ -220,7 +220,11 @@ class Views:
         self.timing, self._map_url, self._site = timing, url.rstrip("/"), site
         self.simulated = self._was_simulated(now)
         """Whether the whole site is in the window `now`. A scheduled change does not count yet."""
-        entries = (each.time for each in site.configurations) if site and site.level >= 3 else ()
+        entries = (
+            (each.time for each in site.configurations[: site.opened_with])
+            if site and site.level >= 3
+            else ()
+        )
         self._retracted = [each.retracted for each in entries if each and each.retracted]
 
     def lift(self, alert: Alert) -> int:

@@ -44,6 +44,8 @@ class Site(Chain):
         self.path = path
         self.settings = settings
         """`site.toml`. Each node may have its own; `shared` has the settings that must agree."""
+        self.opened_with = len(configurations)
+        """How many configurations it began with. A retraction in a later one awaits the node's restart."""
         self.lists = CellLists(self, loaded)
         super().__init__(configurations, self._settings_in_files, founding, data_dir)
 

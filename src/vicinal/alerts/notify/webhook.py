@@ -126,6 +126,16 @@ class _Item(NamedTuple):
         """Its alert's id, if that was replaced. Then only its end is sent, and only if it was told."""
         return self.record.id if isinstance(self.record, Alert) and self.record.replaced else None
 
+    @property
+    def ends_again(self) -> str | None:
+        """Its alert's id, if it is an ending from a retracted block. A step back gives that another key."""
+        alert = self.record
+        return (
+            alert.id
+            if isinstance(alert, Alert) and alert.steps[self.step].issued and not alert.replaced
+            else None
+        )
+
     def is_told(self, accepted: Container[str]) -> bool:
         """A warning from a block that was decided late must not follow its opening."""
         is_warning = isinstance(self.record, Alert) and self.event == Event.WARNED
@@ -239,6 +249,8 @@ class WebhookSender:
         receipts.keys |= {
             each.key: now_s for each in items if each.key in self._backed_up and not each.raises
         }
+        ends = _accepted_ends(receipts.keys)
+        receipts.keys |= {each.key: now_s for each in items if each.ends_again in ends}
         known = {item.replaced for item in items if item.replaced and item.key in receipts.keys}
         owed = [
             item
@@ -383,13 +395,20 @@ class WebhookSender:
         self._accepts = any(outcomes) if outcomes else self._accepts
         return not all(outcomes)
 
+    def _awaiting_ends(self, district: str, snapshot: Snapshot) -> set[str]:
+        """The ids that the webhook has been told of, and whose own endings are still to come."""
+        accepted, items = self._receipts.keys, _items(snapshot, self._receipts, watchdog_s=0)
+        told = (item.record for item in items if item.track[1] == district and item.key in accepted)
+        return {each.id for each in told if isinstance(each, Alert)} - _accepted_ends(accepted).keys()
+
     async def _send(self, item: _Item) -> bool:
         context = self._context
         if not item.may_be_sent(snapshot := await context.snapshot()) or item.is_told(self._receipts.keys):
             return True
         if self._finishing:
             return False
-        message = _message(item, snapshot, context)
+        unended = self._awaiting_ends(item.track[1], snapshot) if item.event == RESTORED else ()
+        message = _message(item, snapshot, context, unended)
         if self._is_restated(item, snapshot):
             message.key, message.restated = f"{item.key}.restored.{_resumed(item, snapshot)}", True
         error = await self.receiver.post(context.session, message, message.key)
@@ -439,9 +458,14 @@ def _items(snapshot: Snapshot, receipts: Receipts, watchdog_s: int) -> Iterator[
         yield _Item(_HEARTBEAT, f"{WATCHDOG}.{beat_s}", WATCHDOG, beat_s, beat_s)
 
 
+def _accepted_ends(accepted: Iterable[str]) -> dict[str, int]:
+    """The window of each, by its alert's id."""
+    return {found[1]: int(found[2]) for key in accepted if (found := _ENDING_KEY.fullmatch(key))}
+
+
 def _reopenings(snapshot: Snapshot, items: list[_Item], accepted: Iterable[str]) -> list[_Item]:
     """An alert is told again if it goes on after a block that was passed over had its end told."""
-    ends = {found[1]: int(found[2]) for key in accepted if (found := _ENDING_KEY.fullmatch(key))}
+    ends = _accepted_ends(accepted)
     return [
         item._replace(key=f"{item.key}.{end}", reopens=True)
         for item in items
@@ -471,14 +495,14 @@ def _after_rebuilds(snapshot: Snapshot, items: list[_Item], accepted: Container[
     return restated + [_restoration(*each) for each in recent]
 
 
-def _message(item: _Item, snapshot: Snapshot, context: SenderContext) -> Message:
+def _message(item: _Item, snapshot: Snapshot, context: SenderContext, unended: Iterable[str]) -> Message:
     views, record = snapshot.views, item.record
     head = (item.key, item.event, context.settings.sender)
     at = datetime.fromtimestamp(item.time_s, UTC)
     if item.event == RESTORED:
         name, status = item.track[1], snapshot.status
         alerts = (*(alert for _, alert in status.listed), *status.successors)
-        ids = sorted({alert.id for alert in alerts if alert.district == name})
+        ids = sorted({alert.id for alert in alerts if alert.district == name}.union(unended))
         place = views.name(name, views.timing.window_at(item.time_s))
         text = (
             f"The nodes were restored or rebuilt. Open in {place}: {', '.join(ids) or 'nothing'}. "
