@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import threading
 import time
 
 import pytest
@@ -12,6 +13,7 @@ from tests.gateway.centre import Centre, until
 from tests.gateway.pole import START, Pole
 from tests.gateway.test_inputs import gateway_of
 from vicinal.core.timing import Timing
+from vicinal.gateway.inputs.mqtt import Subscriber
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.retained import RetainedCopies
@@ -127,7 +129,8 @@ def test_the_brokers_queue_outlasts_a_change_of_the_topic_and_a_new_disk(tmp_pat
 
 
 def is_drained(core):
-    return (core.spool.data_dir / "session").read_bytes().count(b'"vicinal') == 1
+    sessions, _, _ = (core.spool.data_dir / "session").read_bytes().partition(b'"settings"')
+    return sessions.count(b'"vicinal') == 1
 
 
 def publish(broker, value):
@@ -156,18 +159,65 @@ def test_a_former_topics_queue_is_read_by_the_settings_of_its_time(tmp_path, new
         uvloop.run(story(broker))
 
 
+@needs_mosquitto
+@pytest.mark.parametrize(("source", "topic"), [("old", "#"), ("new", "+")], ids=["widened", "renamed"])
+def test_a_message_goes_by_the_settings_of_its_time_though_the_former_session_is_ahead(
+    tmp_path, monkeypatch, source, topic
+):
+    """So it is when it reconnects first after a cut. Here the new one stops reading as the former starts."""
+    centre, start_s, values = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600, {}
+    inputs = '[sources.{}]\nurl = "mqtt://127.0.0.1:{}/city/{}"\nformat = "json"\n'
+    inputs += 'fields = {{ x = {{ kind = "temperature", scale = {} }} }}\n'
+    take, connect, on_message = Receiver.take, Subscriber._connect, Subscriber._on_message
+    ahead = threading.Event()
+
+    def send(second, value):
+        broker.publish("city/a", {"id": "s000", "time": start_s + second, "x": value})
+
+    def taking(self, parsed, *rest, **named):
+        for each in parsed.readings:
+            values.setdefault(each.time_s - start_s, []).append(each.value)
+        return take(self, parsed, *rest, **named)
+
+    def connecting(self):
+        if self._former:
+            send(2, 22)
+        connect(self)
+
+    def lagging(self, client, data, message):
+        if not self._former:
+            ahead.wait(30)
+        on_message(self, client, data, message)
+        if message.payload.endswith(b"22}"):
+            ahead.set()
+
+    async def story():
+        async with gateway_of(centre, inputs.format("old", broker.port, "+", 0.5)):
+            await until(lambda: values or send(0, 40))
+        send(1, 42)
+        monkeypatch.setattr(Subscriber, "_connect", connecting)
+        monkeypatch.setattr(Subscriber, "_on_message", lagging)
+        async with gateway_of(centre, inputs.format(source, broker.port, topic, 1)):
+            await until(lambda: values.keys() >= {1, 2})
+        assert (values[1], values[2]) == ([21], [22])
+
+    monkeypatch.setattr(Receiver, "take", taking)
+    with Mosquitto(tmp_path) as broker:
+        uvloop.run(story())
+
+
 def test_a_message_is_read_by_the_settings_of_the_latest_topic_that_matches_it(tmp_path, monkeypatch):
     pole, payload = Pole(tmp_path, monkeypatch, Timing()), b'{"id": "s000", "time": %d, "x": 10}' % START
+    ids = {}
     for topic, scale in ("$share/g/a/+", 1), ("b/+", 2), ("+/both", 3), ("+/both", 4):
         pole.start()
         settings = MqttSettings(format="json", fields={"x": Field("temperature", scale)}, password="hunter2")
         receiver = Receiver(pole.intake, settings)
-        receiver.settings_for = Subscriptions(
-            receiver, Broker("h", 1, False, topic, None, "hunter2")
-        ).settings_for
+        subscriptions = Subscriptions(receiver, Broker("h", 1, False, topic, None, "hunter2"))
+        receiver.settings_for, ids[topic] = subscriptions.settings_for, subscriptions.own.client_id
     parsed = [receiver.parse(Message(payload, START, topic)) for topic in ("a/1", "b/1", "a/both")]
     assert [each.readings[0].value for each in parsed] == [10, 20, 40]
-    assert receiver.parse(Message(payload, START, "b/both", queued_for="b/+")).readings[0].value == 20
+    assert receiver.parse(Message(payload, START, "b/both", queued_for=ids["b/+"])).readings[0].value == 20
     assert b"hunter2" not in (tmp_path / "session").read_bytes()
 
 

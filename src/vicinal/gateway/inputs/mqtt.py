@@ -12,7 +12,7 @@ import ssl
 import sys
 import threading
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
@@ -52,10 +52,12 @@ HANGUPS_MAX = 2
 PROBE_GAPS_S = 1.0, 10.0
 """The least and the most. Within those it is a tenth of the period."""
 PAUSE_S = 0.1
+TWIN_GAP_S = 0.02
 ASK_GAP_S = 0.5
 HEAVY_S = 0.005
 """After a message that took longer to parse, the rest of the gateway gets as long."""
 CLOSING_S = 2.0
+_Event = Callable[[], Awaitable[None] | None]
 
 
 @dataclass
@@ -104,13 +106,17 @@ class Subscriber:
         receiver: Receiver,
         tasks: Background,
         sources: Collection[str] = ("",),
-        former: tuple[Subscriptions, Session] | None = None,
+        former: tuple["Subscriber", Session] | None = None,
     ) -> None:
         """`sources` names all of the gateway's. It takes what a `former` session brings until `_leave`."""
         core = receiver.core
         broker = broker_of(settings, core.gateway)
-        self._subscriptions = former[0] if former else Subscriptions(receiver, broker, sources)
+        self._subscriptions: Subscriptions = (
+            former[0]._subscriptions if former else Subscriptions(receiver, broker, sources)
+        )
         self._own = former[1] if former else self._subscriptions.own
+        self._later: list[Subscriber] = [former[0], *former[0]._later] if former else []
+        """Those of the sessions that followed its own."""
         self._broker = broker._replace(topic=self._own.topic)
         self._receiver, self._notices, self._loop = receiver, core.notices, asyncio.get_running_loop()
         self._settings, self._tasks = settings, tasks
@@ -122,7 +128,7 @@ class Subscriber:
         self._copies = RetainedCopies(core.timing.period_s)
         self._probe_gap_s = min(max(core.timing.period_s / 10, PROBE_GAPS_S[0]), PROBE_GAPS_S[1])
         self._room = threading.Semaphore(WAITING_MAX)
-        self._events: asyncio.Queue[Callable[[], None]] = asyncio.Queue()
+        self._events: asyncio.Queue[_Event] = asyncio.Queue()
         self._owed: asyncio.Queue[_Owed] = asyncio.Queue()
         self._in_doubt, self._probed_s = True, 0.0
         self._connection = _Connection(Freshness(0.0, resumed=True), 0.0, open=False)
@@ -211,8 +217,12 @@ class Subscriber:
         loops = [self._handle_events(), self._acknowledge(), self._widen()]
         loops += [self._keep_probing()] if self._probes else []
         if not self._former:
-            loops += [self._receiver.keep_taking_held(), *map(self._drain, self._subscriptions.former)]
+            loops += [self._receiver.keep_taking_held()]
             loops += [self._keep_asking()] if self._probes else []
+            each = self
+            for session in reversed(self._subscriptions.former):
+                each = Subscriber(self._settings, self._receiver, self._tasks, former=(each, session))
+                loops += [self._drain(each)]
         self._loops = [self._tasks.spawn(each) for each in loops]
         self._connect()
 
@@ -230,16 +240,13 @@ class Subscriber:
             self._room.release()
             await self._disconnect()
 
-    async def _drain(self, session: Session) -> None:
-        while not self._connection.is_live:  # From then on, what only the former has queued is of its time.
+    async def _drain(self, former: "Subscriber") -> None:
+        while not self._connection.subscribed:  # From then on, a message that both match has a twin.
             await asyncio.sleep(PAUSE_S)
-        former = Subscriber(
-            self._settings, self._receiver, self._tasks, former=(self._subscriptions, session)
-        )
         async with former:
             await self._heard.wait()  # The new topic may be mistyped, and the old one be put back.
             await former._leave()
-        self._subscriptions.forget(session)
+        self._subscriptions.forget(former._own)
 
     async def _leave(self) -> None:
         """Ends the subscription, and returns once its queue is empty."""
@@ -258,7 +265,8 @@ class Subscriber:
     async def _handle_events(self) -> None:
         while True:
             event, began_s = await self._events.get(), time.monotonic()
-            event()
+            if pending := event():
+                await pending
             self._events.task_done()
             took_s = time.monotonic() - began_s
             await asyncio.sleep(min(took_s, PAUSE_S) if took_s > HEAVY_S else 0)
@@ -267,7 +275,23 @@ class Subscriber:
             if self._wide:  # The broker no longer waits for acknowledgements, so it must for the socket.
                 await self._until_room_for(self._newest)
 
-    def _receive(self, connection: _Connection, message: MQTTMessage, came_s: float) -> None:
+    async def _await_twin(self, connection: _Connection, message: MQTTMessage, came_s: float) -> None:
+        """Lets later sessions bring it first. What none of them brings is from this one's time."""
+        twin = self._own, message.topic, bytes(message.payload), connection.freshness.published_after_s
+        for later in self._later:
+            while (
+                later._own.matches(message.topic)
+                and later._connection.freshness.published_after_s < came_s
+                and not (later._closed or self._subscriptions.has_twin(*twin))
+            ):
+                later._probe()
+                await asyncio.sleep(TWIN_GAP_S)
+
+    async def _receive(self, connection: _Connection, message: MQTTMessage, came_s: float) -> None:
+        if self._later:
+            await self._await_twin(connection, message, came_s)
+            if self._later[-1]._closed:
+                return  # The gateway is stopping, and the broker keeps the message.
         if message.qos:
             connection.freshness.received()
         elif self._may_jam and self._probes and not message.retain:
@@ -290,7 +314,7 @@ class Subscriber:
             self._heard.set()
             return None
         copy = not message.retain and self._copies.is_copy(topic, payload, came_s)
-        queued_for = self._own.topic if self._former and not connection.is_live else ""
+        queued_for = self._own.client_id if self._former and not connection.is_live else ""
         settings = self._receiver.settings_for(topic, queued_for)
         forwarded = self._may_be_forwarded(came_s) or settings.undated == "withhold"
         # With no sign of a bridge, a copy may be a steady device's new reading, and so is withheld.
@@ -391,7 +415,7 @@ class Subscriber:
         if connection.freshness.published_after_s >= connection.left_s and not self._unacknowledged:
             self._drained.set()
 
-    def _pass(self, event: Callable[[], None]) -> None:
+    def _pass(self, event: _Event) -> None:
         if not self._closed:
             self._loop.call_soon_threadsafe(self._events.put_nowait, event)
 

@@ -35,6 +35,8 @@ class Message(NamedTuple):
     """It is the broker's copy of an earlier message, which every subscription is sent."""
     waited: bool = False
     """It may have queued for over a period, so one that comes with it and is equal need be no copy."""
+    queued_for: str = ""
+    """A former MQTT session's client id, if the message is from that one's time."""
 
     def json(self) -> Any:
         """Reads it as firmware writes it: a failed probe's bare NaN is null, and a C string's end is cut."""
@@ -46,9 +48,6 @@ class Message(NamedTuple):
             return json.loads(_TEXT_OR_NAN.sub(lambda found: found[1] or "null", text))
         except (ValueError, RecursionError) as error:
             raise InputError(f"not JSON: {error}") from None
-
-    queued_for: str = ""
-    """A former MQTT topic, if the message is from that one's time."""
 
 
 class Reading(NamedTuple):

@@ -28,13 +28,16 @@ class Session(NamedTuple):
     topic: str
     client_id: str
 
+    def matches(self, published_on: str) -> bool:
+        return topic_matches_sub(_SHARE.sub("", self.topic), published_on)
+
 
 class _Record(msgspec.Struct):
     owner: str
     account: str
     sessions: list[Session] = []
-    settings: dict[str, PayloadSettings] = {}
-    """By topic, the latest last."""
+    settings: list[tuple[Session, PayloadSettings]] = []
+    """The latest last."""
 
 
 class Subscriptions:
@@ -53,10 +56,10 @@ class Subscriptions:
         )
         sessions = dict.fromkeys(each for record in found.values() for each in record.sessions)
         self.former = [each for each in sessions if each != self.own]
-        """Those that may still have a queue."""
-        settings = {name: each for record in found.values() for name, each in record.settings.items()}
-        wanted = {*(each.topic for each in self.former), *list(settings)[-DRAINED_KEPT - 1 :]} - {topic}
-        self._settings = {name: each for name, each in settings.items() if name in wanted}
+        """Those that may still have a queue, the latest last."""
+        settings = dict(each for record in found.values() for each in record.settings)
+        wanted = {*self.former, *list(settings)[-DRAINED_KEPT - 1 :]} - {self.own}
+        self._settings = {session: each for session, each in settings.items() if session in wanted}
         self._twins: dict[tuple[Session, int], deque[float]] = {}
         """By session and a message's hash: when other sessions brought what it may bring too."""
         if kept != self._record():
@@ -74,23 +77,29 @@ class Subscriptions:
                     yield memo, record
 
     def settings_for(self, published_on: str, queued_for: str = "") -> PayloadSettings:
-        """Those of the topic that it was queued for, or else of the latest that matches."""
-        if queued_for in self._settings:
-            return self._settings[queued_for]
-        if self._settings and not _matches(self.own.topic, published_on):
-            for topic, settings in reversed(self._settings.items()):
-                if _matches(topic, published_on):
+        """Those of the session that it was queued for, or else of the latest that matches."""
+        for session, settings in self._settings.items():
+            if session.client_id == queued_for:
+                return settings
+        if self._settings and not self.own.matches(published_on):
+            for session, settings in reversed(self._settings.items()):
+                if session.matches(published_on):
                     return settings
         return self._present
 
     def expect_twins(self, session: Session, published_on: str, payload: bytes, came_s: float) -> None:
         """Call it when this session has brought a message. One with no time would count twice."""
         for other in {self.own, *self.former} - {session}:
-            if _matches(other.topic, published_on):
+            if other.matches(published_on):
                 key = other, hash((published_on, payload))
                 self._twins.setdefault(key, deque(maxlen=TWINS_MAX)).append(came_s)
                 if len(self._twins) > TWINS_MAX:
                     del self._twins[next(iter(self._twins))]
+
+    def has_twin(self, session: Session, published_on: str, payload: bytes, after_s: float) -> bool:
+        """As `take_twin`, but it leaves the twin expected."""
+        arrivals_s = self._twins.get((session, hash((published_on, payload))))
+        return bool(arrivals_s and arrivals_s[-1] >= after_s)
 
     def take_twin(self, session: Session, published_on: str, payload: bytes, after_s: float) -> bool:
         """Returns whether another session has brought this message, which was published after `after_s`."""
@@ -108,9 +117,5 @@ class Subscriptions:
     def _record(self) -> _Record:
         """It leaves out the password."""
         own = {name: getattr(self._present, name) for name in PayloadSettings.__struct_fields__}
-        settings = self._settings | {self.own.topic: PayloadSettings(**own)}
-        return _Record(*self._whose, [*self.former, self.own], settings)
-
-
-def _matches(topic: str, published_on: str) -> bool:
-    return topic_matches_sub(_SHARE.sub("", topic), published_on)
+        settings = self._settings | {self.own: PayloadSettings(**own)}
+        return _Record(*self._whose, [*self.former, self.own], list(settings.items()))
