@@ -42,6 +42,13 @@ fault, which is counted too.
 | 34 | 5a0f8071 | Healing, 37 | 10 of 20 | 13 | | Stopped, with no verdict |
 | 35 | 809b0548 | All, 38 | 24 | 73 | | **Fail:** 20 slow reads, and 34.3 and 47.8 s to resume |
 | 36 | 809b0548 | Healing, 40 | 22 | 48 | | **Fail:** 40 slow reads, and a window that took 15.3 s |
+| 37 | bcb80127 | Healing, 40 | 4 | 6 | 2 | **Fail:** 124 slow reads |
+| 38 | Forks alone, under a profiler | Healing, 40 | 4 | 8 | 3 | Stopped before it was judged, with reads of 8 s |
+| 39 | Never landed | All, 38 | | 0 | 0 | Stopped while warming up, as a worker could keep too high a priority |
+| 40 | Before b29d4e10, with its fixes | All, 38 | 24 | 79 | 5 | Pass |
+| 41 | The same | Healing, 40 | 15 of 22 | 29 | | **Fail:** no node gave its status. Stopped before it was judged |
+| 42 | 5aac2f24 | Healing, 40 | 22 | 52 | 17 | **Fail:** one refused read |
+| 43 | 5aac2f24 | Healing, 37 | 20 | 51 | | Pass |
 
 On six nodes and three spares, runs 7, 11, 16, 20 and 23 passed with 325 faults and 34 replacements, against a target of 200 with 20. But they are of five commits, and
 most long runs failed, nearly all on slow reads of history. None up to 28 has the fix for run 25, which is 8a68f408. No judged run lost an acknowledged report, or gave
@@ -113,7 +120,16 @@ workers' priority helped. The worst wait was 5.2 s, and 3.6 s in 27 losses of a 
 **Runs 32 to 36** have [the fixes to a node's start](../bugs/history-hangs-after-a-start.md), and do not prove them. The cores of runs 25 to 28 were not to be had.
 Runs 32 to 34 shared four, which were saturated once the third site ran. The first violations that 32 and 33 list are from then, after eight minutes with two sites.
 Runs 35 and 36 shared four with a third, small site and other programs: they were 95% busy, and saturated in half of the samples. All that failed was time, and the slow
-resumptions followed `restore-all`. Seeds 34 and 37 to 40 have yet to pass on two or three cores each.
+resumptions followed `restore-all`.
+
+**From run 37 on,** each had two cores to itself, which is no more than runs 17 and 25 to 28 had each. Run 42 had a third until its nodes had started.
+Runs 37 and 38 sampled each process's time, and led to [forked children and one priority for all reads](../bugs/history-hangs-after-a-start.md).
+There is little to spare. Run 40 took 28.2 s of its 30 to resume after `restore-all`. While several nodes start on the two cores, history on the others can still take over 8 s,
+which the check allows until the next fault is 5 s old.
+
+**Run 41** had no slow read for ten minutes. Then the machine's host began to take 30 to 43% of its processor time, and the site did not recover.
+
+**Run 42** found [a refusal at a move](../bugs/read-across-a-move-is-refused.md), which is fixed in 60b5fe55.
 
 ## Dropping a dead registrar
 

@@ -22,3 +22,5 @@ The archive's test of rebuilding once failed at its start, 1 run of 10, while a 
 that. On one core that also ran a site of eleven programs, while the host took a third of the machine, it failed at the same step, since no worker answered in 60 s.
 
 That other site was the script in which [four nodes once were not healthy in 40 s](../start-read.md). It did not start there either.
+Once the host was quiet, it passed eight times of eight at 5aac2f24, on one core that it shared with other tests. The first failure's cause stays unknown. A node that has published
+one window late says for 60 s that it is overloaded, which outlasts that script's 40 s, so one late window at its recut would do it.
