@@ -10,7 +10,7 @@ from tests.alerts.site import Reader, just_after, make_site
 from tests.alerts.test_delivery import Nodes
 from tests.alerts.test_returns import inbox, play, publish  # noqa: F401
 from tests.alerts.town import HEAT
-from tests.node.test_timekeeper import record
+from vicinal.admin.clocks import header_of
 from vicinal.alerts.views import Views
 from vicinal.core.configuration import TimeEntry
 from vicinal.node.alerting.disk import LocalHistory
@@ -18,6 +18,8 @@ from vicinal.node.timekeeper import Timekeeper
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import Value
 from vicinal.results.codec import encode
+from vicinal.site.paths import LEARNED
+from vicinal.site.plan import Contents, write_configuration
 from vicinal.site.site import Site
 from vicinal.storage.store import SqliteStore
 
@@ -43,9 +45,12 @@ class Town:
             await disk.close()
 
         asyncio.run(store())
-        record(self.site, TimeEntry(present * 10, 0, (first, end), 1000))
+        header = header_of(self.site, TimeEntry(present * 10, 0, (first, end), 1000))
+        self.site = Site.open(self.site.path, self.data)
+        write_configuration(self.data / LEARNED, header, Contents())
+        self.site.extend(self.site.unread())
         self.meanwhile = self.listed()
-        self.site = Site.open(self.site.path)
+        self.site = Site.open(self.site.path, self.data)
         for _ in range(2):
             Timekeeper(self.site, "node", self.data, list)
         cell.retracted = list(LocalHistory(self.site, self.name, self.data).retracted())

@@ -149,7 +149,8 @@ def test_a_restored_message_ends_no_alert_whose_own_ending_is_still_to_come(tmp_
         while not inbox:
             await asyncio.sleep(0.001)
         cell.run(1)
-        await publish(cell, 2, mean=34, sd=1, observed=0.5)
+        cell.run(1, mean=34, sd=1, observed=0.5)
+        await asyncio.sleep(10)
         await publish(cell, 1)
         await nodes.stop()
 

@@ -80,6 +80,7 @@ class Site(Chain):
             )
         site = cls(path, settings, chain, founding, data_dir)
         site.extend(site.unread())
+        site.opened_with = len(site.configurations)
         missing = {name for cell in site.plans[-1].cells for name in cell.replicas}
         missing -= {node.name for node in site.settings.nodes}
         if missing:
