@@ -157,6 +157,32 @@ def test_smoke_that_reaches_one_gateway_of_a_small_town_a_window_early_opens_an_
     assert "opened" in fleet.story() and "opened" in fleet.story("d1")
 
 
+def polled(fleet, rounds, level):
+    """Each gateway sends in every fourth window."""
+    return fleet.run(4 * rounds, level, 40, fleet.gateway % 4 * 10)
+
+
+@pytest.mark.parametrize("batches", [range(6), [(0,), (1, 2), (3, 4), (5, 6)]], ids=["singly", "in pairs"])
+@pytest.mark.parametrize(("rule", "air", "wrong"), [(SMOKE, 12, 90), (HEAT, 31, 38)])
+def test_an_update_of_gateways_that_send_in_turn_opens_nothing_and_hides_no_hazard(rule, air, wrong, batches):
+    fleet = Fleet(edit(rule, average_s=80, duration_s=50), gateways=12)
+    polled(fleet, 3, level := np.full(96, air))
+    for batch in batches:
+        level[np.isin(fleet.gateway, batch)] = wrong
+        polled(fleet, 1, level)
+    assert "under" not in verdicts(polled(fleet, 4, level)) and "opened" not in fleet.story()
+    polled(fleet, 5, wrong)
+    assert "opened" in fleet.story("d1")
+
+
+@pytest.mark.parametrize("reached", [6, 12])
+def test_smoke_that_gateways_report_in_turn_opens_an_alert_and_stays_over(reached):
+    fleet = Fleet(edit(SMOKE, average_s=80, duration_s=50), gateways=12)
+    polled(fleet, 3, 12)
+    assert verdicts(polled(fleet, 5, np.where(fleet.gateway < reached, 400, 12)))[-1] == "over"
+    assert "opened" in fleet.story() and not fleet.publisher.screen.memory.doubt.any()
+
+
 def test_most_of_the_few_gateways_that_send_in_one_window_are_not_most_of_the_town():
     gateway, rng = np.arange(96) // 8, np.random.default_rng(0)
     xy_m, nobody = 500 * rng.random((96, 2)), gateway < 0

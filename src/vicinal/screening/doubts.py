@@ -36,6 +36,7 @@ class Doubts:
         self._xy_m, self._check = xy_m, check
         _, self._gateway, self._size = np.unique(gateway, return_inverse=True, return_counts=True)
         self._majority = len(self._size) // 2 + 1
+        self._many = min(WHOLE_GATEWAYS, self._majority)
 
     def _count(self, chosen: Bools) -> Ints:
         """How many of each gateway's sensors are chosen."""
@@ -70,7 +71,13 @@ class Doubts:
         return np.where(moved & (outvoted & quick).any(), np.median(values[old]), np.nan)
 
     def rewired(
-        self, values: Floats, last: Floats, odd: Bools, before: Floats, remote: Bools
+        self,
+        values: Floats,
+        last: Floats,
+        odd: Bools,
+        before: Floats,
+        remote: Bools,
+        current: Floats | None = None,
     ) -> tuple[Floats, Bools]:
         """Gateways whose sensors all leapt in one window, while other gateways' sensors among them stayed.
 
@@ -82,9 +89,11 @@ class Doubts:
 
         The leap of a gateway with no others near is only kept in mind, as `remote`, and counts once another
         gateway is seen to leap the same way. Also returns the sensors that are still so.
+        Where gateways send in turn, `current` adds the others' last readings, and every such leap is kept in
+        mind until `after_round` judges it.
         """
         check, gateway, heard = self._check, self._gateway, values == values
-        x, instead = check.compared(values), before.copy()
+        x, instead, in_turn = check.compared(values), before.copy(), current is not None
         leap, least = x - check.compared(last), check.margin / 2  # A leap may straddle two windows.
         size = self._size - self._count(~heard)
         alike = np.maximum(self._count(leap > least), self._count(leap < -least))
@@ -96,31 +105,66 @@ class Doubts:
         earlier, now = (np.bincount(gateway, np.nan_to_num(each)) for each in (last - before, values - last))
         ahead = doubted & ~(whole & (STILL * np.abs(now) > np.abs(earlier)))
         alone = whole.sum() == 1 and size[whole].sum() < SMALL_SHARE * size.sum()
-        many = min(WHOLE_GATEWAYS, self._majority)
-        few = alone or (ahead.any() and (whole & ~doubted).sum() < many)
+        few = alone or (ahead.any() and (whole & ~doubted).sum() < self._many)
         under_way, sides = (ahead & ~waiting).sum() > 1, []
         carried = np.abs(leap) <= STILL * least
         instead[carried] += (values - last)[carried]
-        leap[doubted[gateway]] = 0  # The rest of an earlier gateway's leap is no skirt.
+        # The rest of an earlier gateway's leap is no skirt.
+        leap[doubted[gateway] & (heard | (not in_turn))] = 0
         for members in (np.flatnonzero((gateway == each) & heard) for each in np.flatnonzero(whole)):
             if not (few or odd[members].any()):
                 instead[members] = np.nan
             elif not doubted[gateway[members[0]]]:
                 skirt, theirs = self._skirt(members, leap, whole), np.nanmedian(leap[members])
-                moved = skirt / theirs > STILL
-                votes = moved * np.where(np.abs(skirt) > check.margin, QUORUM / 2, 1)
-                # The skirt of a small source is only a few of those within reach, but they are the nearest.
-                # Two are enough, as for the buddy check, if they moved too far for chance.
-                if moved.sum() > len(moved) // 10 or votes[:WITNESSES].sum() >= QUORUM:
+                if self._fades(skirt, theirs):
                     continue
-                if len(moved) >= 2 or under_way:
+                if len(skirt) >= 2 or (under_way and not in_turn):
                     instead[members] = last[members]
                     sides.append(np.sign(theirs))
-                elif not waiting.any():  # Only one, as air crosses many scattered gateways in just this way.
+                # Otherwise only one, as air crosses many scattered gateways in just this way.
+                elif in_turn or not waiting.any():
                     instead[members], waiting[gateway[members[0]]] = last[members], True
         waiting &= ~np.isin(np.sign(np.bincount(gateway, np.nan_to_num(values - instead))), sides)
         leaping = whole[gateway] & np.isfinite(instead)
-        return np.where(leaping, instead, self._beside_peers(values, instead, odd)), waiting[gateway]
+        kept = self._beside_peers(values if current is None else current, instead, odd)
+        return np.where(leaping | in_turn & ~heard, instead, kept), waiting[gateway]
+
+    def send_in_turn(self, current: Floats, heard: Bools, slow: Bools) -> bool:
+        """Whether most `heard` are `slow`, and too many gateways between readings to show a sharp end."""
+        if 2 * np.count_nonzero(heard & slow) <= np.count_nonzero(heard):
+            return False
+        live = np.count_nonzero(self._count(current == current))
+        return bool(np.count_nonzero(self._count(heard)) < HEARD_SHARE * live)
+
+    def after_round(
+        self, current: Floats, age: Ints, gap: Ints, instead: Floats, remote: Bools
+    ) -> tuple[Floats, Bools]:
+        """Judges the `remote` leaps by what the neighbours have read since. Returns as `rewired` does.
+
+        `gap` is the windows since the last reading of each that was so then and is heard now, or else zero.
+        `age` is that of each `current` value.
+        """
+        gateway, x = self._gateway, self._check.compared(current)
+        waiting, rewired = self._count(remote) > 0, np.isfinite(instead) & ~remote
+        instead, remote = instead.copy(), remote.copy()
+        for each in np.flatnonzero(self._count(due := remote & (gap > 1) & (x == x))):
+            members = np.flatnonzero((gateway == each) & due)
+            rise = np.where(rewired, 0, x - np.median(self._check.compared(instead[members])))
+            skirt = self._skirt(members, np.where(age < gap[members].min(), rise, np.nan), waiting)
+            if waiting.sum() >= self._many or len(skirt) < 2 or self._fades(skirt, np.median(rise[members])):
+                instead[gateway == each] = np.nan
+            remote[gateway == each] = False
+        return instead, remote
+
+    def _fades(self, skirt: Floats, leap: float) -> bool:
+        """Whether enough of a `_skirt` moved with a gateway's leap.
+
+        That of a small source is only a few of those within reach, but they are the nearest. Two are enough,
+        as for the buddy check, if they moved too far for chance.
+        """
+        moved = skirt * np.sign(leap) > STILL * abs(leap)
+        votes = moved * np.where(np.abs(skirt) > self._check.margin, QUORUM / 2, 1)
+        return bool(moved.sum() > len(moved) // 10 or votes[:WITNESSES].sum() >= QUORUM)
 
     @cached_property
     def _tree(self) -> KDTree:

@@ -165,13 +165,19 @@ class Screen:
             own, was, held = current[sensors], doubt[sensors], instead[sensors]
             last = np.where(news[sensors], memory.value[sensors], np.nan)
             earlier = np.where((was == Doubt.REWIRED) | (was == Doubt.REMOTE), held, np.nan)
+            in_turn = doubts.send_in_turn(own, heard[sensors], memory.pace[sensors] > 1)
             rewired, remote = doubts.rewired(
                 np.where(heard[sensors], own, np.nan),
                 last,
                 strikes[sensors] > 0,
                 earlier,
                 was == Doubt.REMOTE,
+                own if in_turn else None,
             )
+            if in_turn and remote.any():
+                age = window - memory.window[sensors]
+                gap = age * (news[sensors] & (was == Doubt.REMOTE))
+                rewired, remote = doubts.after_round(own, age * ~heard[sensors], gap, rewired, remote)
             standing = ~judged[sensors] & (was == Doubt.OVERRULING), ~heard[sensors] & (was == Doubt.LONE)
             found = (
                 np.where(remote, np.nan, rewired),
