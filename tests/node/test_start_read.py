@@ -657,42 +657,7 @@ def test_a_dead_one_of_three_registrars_is_given_up_after_another_has_restarted(
     starting.play(tmp_path, story, 4)
 
 
-def relay(site, proof, name):
-    """A gateway calls one node, and shows what another gave it."""
-    batch = Batch("g0", now_s(), [], plan=1, schedule=1, newest=proof.plan, proof=proof)
-    site.nodes[name].witnesses.hear_gateway(batch)
-
-
-@pytest.mark.parametrize("disk", ["empty", "restored", "copied"])
-@pytest.mark.parametrize("called", ["n2", "n3"])
-def test_a_gateway_brings_back_a_mute_and_a_rule_that_no_running_node_has(play, disk, called):
-    async def story(site):
-        await site.start()
-        site.report()
-        site.copy_disks()
-        await site.stop("n3")
-        await mute(site)
-        (site.site.path / "alerts.toml").write_text(RULE.format(70))
-        await site.apply()
-        proof = site.nodes["n1"].witnesses.proof()
-        assert proof.sealed.keys() == {2, 3} and sum(map(len, proof.sealed.values())) < 4000
-        await site.stop("n1")
-        await site.lose(disk, "n2")
-        await site.start("n2", "n3", wait_s=0.1)
-        for forged in b"", proof.sealed[3], proof.sealed[2][:-1]:
-            relay(site, ChainProof(3, sealed={2: forged}), called)
-            await asyncio.sleep(0.01)
-            assert site.nodes[called].chain.newest_configuration() == 1
-        relay(site, proof, called)
-        await asyncio.sleep(1.5)
-        assert site.acting() == {"n2": 3, "n3": 3} and rules_of(site, "n3")["loud"] == 70
-        await site.start("n1", wait_s=10)
-        assert not site.problems("n2") and not site.nodes["n2"].witnesses.proof().sealed
-
-    play(story)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no gateway, nothing that runs has it")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mute is confirmed on only a majority")
 @pytest.mark.parametrize("disk", ["empty", "copied"])
 def test_no_node_acts_without_a_confirmed_mute_after_one_lost_disk(play, disk):
     async def story(site):

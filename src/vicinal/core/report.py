@@ -30,7 +30,6 @@ BATCH_REPORTS_MAX = 64
 BATCH_BYTES_MAX = 1 << 20
 REPORT_BYTES_MAX = BATCH_BYTES_MAX - (1 << 14)
 """The room for reports in a batch, beside its notices and other fields, and one report's last two arrays."""
-SEALED_BYTES_MAX = 1 << 15
 DROPPED_S = 3600.0
 """How long a gateway's refusal of a reading keeps the site unhealthy."""
 WITHHELD_PERIODS_MAX = 32
@@ -209,8 +208,6 @@ class ChainProof(msgspec.Struct, frozen=True, omit_defaults=True):
     signed: int = 0
     signature: bytes = b""
     """The newest configuration that the site's authority signed, and its `Header.proof`."""
-    sealed: dict[int, bytes] = {}
-    """By number, the edits that too few registrars have. See `vicinal.node.cluster.escrow`."""
 
 
 class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -344,8 +341,6 @@ class Receipt(msgspec.Struct, frozen=True):
     """The site has gone on without `Batch.newest`, so the gateway's numbers say nothing of what it has."""
     proof: ChainProof | None = None
     """For a gateway that has an older one."""
-    keep_sealed: bool = False
-    """Whether the proof's `sealed` edits may still be needed."""
 
 
 def content_type(answer: bytes) -> str:

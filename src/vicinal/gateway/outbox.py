@@ -4,7 +4,7 @@ import math
 import time
 from dataclasses import dataclass
 
-from vicinal.core.report import REPORT_BYTES_MAX, SEALED_BYTES_MAX, Assignment, ChainProof, Outcome, Receipt
+from vicinal.core.report import Assignment, ChainProof, Outcome, Receipt
 from vicinal.core.schedule import Schedule
 from vicinal.gateway.clock_check import ClockCheck
 from vicinal.gateway.notices import Notices, Tally
@@ -79,11 +79,9 @@ class Outbox:
             self._tries = {}
         return [f"its backlog of {count:,} reports has not drained: {self.last_error}"] * bool(count)
 
-    def proof_to_show(self, reports: list[bytes]) -> ChainProof | None:
-        """`Batch.proof`, if there is room beside these."""
-        if not self.newest or self._answered_plan == self.proof.plan:
-            return None
-        return self.proof if sum(map(len, reports)) < REPORT_BYTES_MAX - 2 * SEALED_BYTES_MAX else None
+    def proof_to_show(self) -> ChainProof | None:
+        """`Batch.proof`"""
+        return None if not self.newest or self._answered_plan == self.proof.plan else self.proof
 
     def settle(self, entries: list[Entry], receipt: Receipt) -> list[Entry]:
         """Records the outcomes, and returns the entries that were stored."""
@@ -129,8 +127,6 @@ class Outbox:
         self._answered_plan = receipt.plan
         if receipt.forked or (receipt.proof and receipt.proof.plan > self.proof.plan):
             self.proof = receipt.proof or ChainProof()
-        elif self.proof.sealed and receipt.plan >= self.proof.plan and not receipt.keep_sealed:
-            self.proof = ChainProof(self.proof.plan, self.proof.signed, self.proof.signature)
 
     def is_new_plan(self, receipt: Receipt) -> bool:
         """A new configuration may admit what the last one refused."""

@@ -14,7 +14,6 @@ from vicinal.node.cluster.context import NodeContext
 from vicinal.node.cluster.controller import Controller
 from vicinal.node.cluster.credentials import CredentialKeeper
 from vicinal.node.cluster.epochs import EpochCheck
-from vicinal.node.cluster.escrow import Escrow
 from vicinal.node.cluster.failure_detector import FailureDetector
 from vicinal.node.cluster.file_watch import FileWatch
 from vicinal.node.cluster.founding import FoundingVote
@@ -63,9 +62,7 @@ class Member:
             lambda: protocol.state.fence,
         )
         self.epochs = EpochCheck(site, name, protocol.hurry)
-        self.witnesses = Witnesses(
-            site, name, access, start_read, Escrow(node, start_read, protocol), protocol.nudge
-        )
+        self.witnesses = Witnesses(site, name, access, start_read, protocol.nudge)
         self.credentials = CredentialKeeper(name, access, self._credentials_changed)
         self.gossip = Gossip(node, self.credentials, self._hear_news)
         self.resends = Resends(node.data_dir, self._outages)

@@ -42,7 +42,6 @@ from vicinal.aio import monotonic_s
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.quorums import Quorum
 from vicinal.replication.reconfiguration.messages import AcceptorState, Disk, Standing
-from vicinal.replication.reconfiguration.protocol import CURRENT_S
 from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.site import paths
 from vicinal.site.site import Site
@@ -158,17 +157,6 @@ class StartRead:
                 "it; start that node, or replace it"
             )
         return found
-
-    def safely_held(self) -> int:
-        """The newest configuration that a write quorum of the registrars were last seen to have."""
-        registrars = self._registrars()
-        held = {node: each.state.attempt[0] for node, each in self._answers.items()}
-        held[self._name] = self._site.newest.number
-        return sorted(held.get(node, 0) for node in registrars.nodes)[-registrars.writers]
-
-    def misses_a_registrar(self) -> bool:
-        answering = {node for node, each in self._answers.items() if monotonic_s() - each.asked_s < CURRENT_S}
-        return not answering.union([self._name]).issuperset(self._site.registrars)
 
     def lacking(self) -> tuple[int, str] | None:
         """A configuration that this node lacks, and who named it."""

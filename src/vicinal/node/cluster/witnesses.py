@@ -4,7 +4,6 @@ from collections.abc import Callable
 from functools import lru_cache
 
 from vicinal.core.report import Batch, ChainProof
-from vicinal.node.cluster.escrow import Escrow
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.site.auth.signatures import proves
 from vicinal.site.auth.tokens import Access
@@ -21,16 +20,10 @@ def _named_by(batch: Batch) -> int:
 
 class Witnesses:
     def __init__(
-        self,
-        site: Site,
-        name: str,
-        access: Access,
-        start_read: StartRead,
-        escrow: Escrow,
-        on_first_start: Callable[[], None],
+        self, site: Site, name: str, access: Access, start_read: StartRead, on_first_start: Callable[[], None]
     ) -> None:
         self._site, self._name, self._access = site, name, access
-        self._start_read, self._escrow, self._on_first_start = start_read, escrow, on_first_start
+        self._start_read, self._on_first_start = start_read, on_first_start
         self._claimants: dict[str, list[str]] = {}
         """The gateways that named a configuration which it lacked, and the proofs of their tokens then."""
 
@@ -38,7 +31,7 @@ class Witnesses:
         """What gateways are to keep of the chain."""
         chain = self._site.configurations
         signed = next((each for each in reversed(chain) if each.proof), chain[0])
-        return ChainProof(len(chain), signed.number, signed.proof, self._escrow.sealed())
+        return ChainProof(len(chain), signed.number, signed.proof)
 
     def hear_gateways(self, batches: list[Batch]) -> None:
         """After the first, only a batch that names an unknown configuration has anything to add."""
@@ -52,8 +45,6 @@ class Witnesses:
         is_ahead = number > self._site.newest.number
         if is_ahead and self._start_read.hear_of(number, source, self._credible(batch)):
             self._claimants[source] = self._access.gateway_proofs(batch.gateway)
-        if is_ahead and batch.proof:
-            self._escrow.take_back(batch.proof.sealed)
         has_reported = bool(batch.acknowledged or batch.schedule) or number > 1
         if self._start_read.hear_gateway(has_reported, number):
             self._on_first_start()

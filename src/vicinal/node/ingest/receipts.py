@@ -79,7 +79,6 @@ class Receipts:
             format=format_at(self._node.site.level),
             schedule_number=self._routes.schedule_to_know(),
             plan_made_s=newest.made_s,
-            keep_sealed=bool(self._proof().sealed),
         )
 
     def _answer(
