@@ -8,9 +8,13 @@
   each read, so a running node serves all its history.
 - **A start:** A lone node on a full tmpfs answered 503 to every read. It now keeps a ballast file of 1 MiB, and deletes it if it starts
   with no room. It then served its history, after a clean stop and after a kill.
-- **What is left:** A replica cannot start if that room is taken too, since it must write. Opening a file that has a log as immutable would ignore
+- **With no room at all:** A writer too opens a file that has no log as immutable, and opens it properly at its first write. A lone node
+  with no ballast, on a tmpfs that a loop kept full, then served its history after a clean stop, and published again once there was room.
+- **What is left:** After a crash the files have logs, and a replica cannot start if the ballast's room is taken too. Opening a file that has a log as immutable would ignore
   acknowledged commits. Nodes stop writing 64 MiB short, so only another program can cause this.
 - **Tried and failed:** In a probe of SQLite alone, a writer in exclusive locking mode needs no `-shm` file and opens on a
   full disk. But the read process is then locked out of the file, so it would still serve nothing.
-- **Test:** `tests/storage/test_disk.py::test_history_can_be_read_from_a_wholly_full_disk`, the test of the ballast, and an expected failure
-  beside them for a start with no room at all.
+  `readonly_shm=1` reads a log without writing, and was built. The killed node still did not start on the full tmpfs. And while one such
+  connection is open, the process's other connections get `SQLITE_READONLY`, which a node takes for a damaged header. It was taken out.
+- **Test:** `tests/storage/test_disk.py::test_history_can_be_read_from_a_wholly_full_disk`, the test of the ballast,
+  `test_a_replica_can_start_on_a_wholly_full_disk`, and an expected failure beside that for a start after a crash.

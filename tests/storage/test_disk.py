@@ -32,6 +32,7 @@ from vicinal.site.plan import Header, write_configuration
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint, database, hot, space
+from vicinal.storage.database import Database
 from vicinal.storage.datadir import Stamp, claim, write_stamp
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
@@ -521,10 +522,12 @@ def wholly_full(monkeypatch):
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
-def test_a_disk_that_is_too_full_to_open_a_file_is_called_full(tmp_path, monkeypatch):
+def test_a_disk_that_is_too_full_to_open_a_file_for_writing_is_called_full(tmp_path, monkeypatch):
     use(tmp_path, lambda store: store.commit([value_of(BASE)]))
-    with pytest.raises(Unavailable, match="is full"), wholly_full(monkeypatch):
-        Disk(CellFiles(tmp_path, CELL))
+    with wholly_full(monkeypatch), closing(Database(CellFiles(tmp_path, CELL).index, writable=True)) as index:
+        with pytest.raises(Unavailable, match="is full"):
+            index.relabel()
+        assert index.select("spans")
 
 
 def test_history_can_be_read_from_a_wholly_full_disk(tmp_path, monkeypatch):
@@ -552,8 +555,21 @@ def test_a_node_keeps_room_in_which_to_start_on_a_disk_that_another_program_has_
         assert not ballast.exists()
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="a writer must create SQLite's -shm file")
 def test_a_replica_can_start_on_a_wholly_full_disk(tmp_path, monkeypatch):
     use(tmp_path, lambda store: store.commit([value_of(BASE)]))
+    with monkeypatch.context() as patches, wholly_full(patches):
+        disk = Disk(CellFiles(tmp_path, CELL))
+        assert disk.spans[BASE // SPAN].serials() == {BASE: 1}
+    with closing(disk):
+        disk.commit([value_of(BASE + 1)])
+    with closing(BlockReader(tmp_path, CELL)) as reader:
+        assert [reader.value(BASE), reader.value(BASE + 1)] == [value_of(BASE), value_of(BASE + 1)]
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="SQLite needs a -shm file to read its log")
+def test_a_replica_that_was_killed_can_start_on_a_wholly_full_disk(tmp_path, monkeypatch):
+    with closing(Disk(CellFiles(tmp_path / "running", CELL))) as disk:
+        disk.commit([value_of(BASE)])
+        shutil.copytree(tmp_path / "running", tmp_path / "killed")
     with wholly_full(monkeypatch):
-        Disk(CellFiles(tmp_path, CELL)).close()
+        Disk(CellFiles(tmp_path / "killed", CELL)).close()

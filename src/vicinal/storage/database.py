@@ -204,11 +204,11 @@ class Database:
         self._synced: bool | None = None
         self._format = FORMAT
         self._frozen = False
-        """Whether it reads the file with no locks or log, and so must be opened again for each read."""
+        """Whether it reads the file with no locks or log. It is opened again to write, or see a write."""
         try:
             self._open("rw" if writable else "ro")
         except Unavailable:  # Even a reader must make a -shm file, unless it needs no log.
-            if writable or not space.is_full(file.path.parent) or self._has_log():
+            if not space.is_full(file.path.parent) or self._has_log():
                 raise
             self._frozen = True
             self._open("ro&immutable=1")
@@ -226,6 +226,21 @@ class Database:
             except BaseException:
                 self.connection.close()
                 raise
+
+    def _thaw(self) -> None:
+        """A writer that a full disk let in only to read goes on reading if there is still no room."""
+        if not self._frozen:
+            return
+        if self._is_another_file():
+            raise FileDamaged(self.file.path, "it was deleted or replaced while in use")
+        reading = self.connection
+        try:
+            self._open("rw")
+        except BaseException:
+            self.connection = reading
+            raise
+        reading.close()
+        self._frozen = False
 
     def _has_log(self) -> bool:
         with explained(self.file.path):
@@ -274,6 +289,7 @@ class Database:
     @contextmanager
     def writing(self, synced: bool = True) -> Iterator[sqlite3.Connection]:
         """A transaction. It fails if the file was deleted or cut, which SQLite would not notice."""
+        self._thaw()
         with explained(self.file.path):
             self._check_in_place(may_shrink=False)
             if synced != self._synced:
@@ -292,6 +308,7 @@ class Database:
 
     def fold_log(self) -> bool:
         """Moves the write-ahead log into the file, unless a reader is in the way."""
+        self._thaw()
         with explained(self.file.path):
             self._check_in_place(may_shrink=False)
             self.connection.execute("PRAGMA busy_timeout = 0")
@@ -305,9 +322,12 @@ class Database:
             _write_label(connection, self.file.label)
 
     def is_replaced(self) -> bool:
+        return self._frozen or self._is_another_file()
+
+    def _is_another_file(self) -> bool:
         with explained(self.file.path):
             now = self._look()
-        return self._frozen or now is None or self._seen is None or now[0].st_ino != self._seen[0].st_ino
+        return now is None or self._seen is None or now[0].st_ino != self._seen[0].st_ino
 
     def _check_label(self) -> None:
         labels = self.select("label")
