@@ -91,6 +91,17 @@ def test_sql_does_not_go_back_to_the_copy_that_the_archive_moves_to(keeper, tmp_
         assert queried(site.site, WINDOWS) == [(5,)]
 
 
+def test_sql_stays_with_the_former_store_while_the_copy_takes_only_the_progress(
+    keeper, tmp_path, monkeypatch
+):
+    with keeper(hot_days=None) as site:
+        shutil.copytree(tmp_path / "a", tmp_path / "b")
+        site.commit([block(OLD + 2)])
+        site.settle()
+        monkeypatch.setattr(CellJobs, "upload", lambda *_: None)
+        assert queried(site.change(url=str(tmp_path / "b")).site, WINDOWS) == [(5,)]
+
+
 def test_nothing_is_written_under_a_bare_mount_point(keeper, tmp_path):
     with keeper(hot_days=None) as site:
         site.stop()

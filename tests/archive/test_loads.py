@@ -1,6 +1,7 @@
 """History that is loaded in several runs, or by one that was killed, ends as if loaded at once."""
 
 import asyncio
+from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
@@ -11,6 +12,7 @@ from tests.archive.test_answers import answers
 from tests.site.cities import grid_city
 from vicinal.admin.loading import Ledger, Sender
 from vicinal.archive.archiver import Horizons
+from vicinal.archive.manifest import SCOPES
 from vicinal.core.timing import SPAN, Timing, time_text
 from vicinal.node import loading
 from vicinal.node.messages.loading import Loaded, Outcome
@@ -94,6 +96,9 @@ def test_recordings_that_share_a_span_give_its_hours_though_it_expired_between_t
             assert lone.store.pointers[first.start // SPAN].expired and not lone.store.has_blocks(
                 first.start // SPAN
             )
+            newest = past.jobs().archive.in_any_store(past.cell, first.start // SPAN)[0]
+            pieces = [piece for part in newest.all_tallies(SCOPES[0]).parts for piece in part.pieces]
+            assert all(one.last < later.first for one, later in pairwise(pieces))
             for peer in ("n2", "n3"):
                 past.run(past.stores[peer, past.cell].adopt([past.run(lone.store.stub(first.start // SPAN))]))
                 past.run(past.commit(past.cell, [block(NOW)], [peer]))

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import time
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -32,6 +33,10 @@ class Forked(Edited):
         unknown = [each for each in due if decode_report(each.report).roster == ROSTER.digest()]
         self.core.spool.settle([(each, Outcome.REFUSED) for each in unknown], self.true_s)
         super()._deliver()
+
+    def follow_changes(self):
+        self.service._uplink = SimpleNamespace(wake=lambda: None)
+        asyncio.run(self.service._follow_changes(self.core))
 
     def salvage(self):
         assert asyncio.run(self.service._salvage(self.core))
@@ -112,10 +117,10 @@ def test_readings_are_kept_by_name_though_a_later_change_has_the_same_sensors(po
     pole.run(10, online=False)
     read_until(pole, 50, [DUST])
     pole.answer(5, 200.0, forked=True)
-    asyncio.run(pole.service._keep_disowned(pole.core))
+    pole.follow_changes()
     pole.answer(5, 200.0, KEPT, term(30))
     pole.start()
-    asyncio.run(pole.service._keep_disowned(pole.core))
+    pole.follow_changes()
     assert uncounted(pole) == [(DUST, START + at, at) for at in range(10, 30, 5)]
     assert not pole.service._kept.disowned
 
@@ -127,6 +132,6 @@ def test_a_gateway_that_only_the_lost_change_had_keeps_its_readings_by_name(pole
     pole.service._given = replace(pole.service._given, added_window=TIMING.window_at(START + 60))
     pole.service._take_terms(pole.core)
     pole.run(10)
-    pole.salvage()
+    pole.follow_changes()
     assert uncounted(pole) == [("s000", START + at, at) for at in range(10, 30, 5)]
     assert not pole.core.spool.refused()
