@@ -556,7 +556,9 @@ def test_a_node_keeps_room_in_which_to_start_on_a_disk_that_another_program_has_
 
 
 def test_a_replica_can_start_on_a_wholly_full_disk(tmp_path, monkeypatch):
-    use(tmp_path, lambda store: store.commit([value_of(BASE)]))
+    with closing(BlockReader(tmp_path, CELL)) as reader, closing(Disk(CellFiles(tmp_path, CELL))) as disk:
+        disk.commit([value_of(BASE)])
+        assert reader.value(BASE)  # As in a node, it outlasts the writer.
     with monkeypatch.context() as patches, wholly_full(patches):
         disk = Disk(CellFiles(tmp_path, CELL))
         assert disk.spans[BASE // SPAN].serials() == {BASE: 1}

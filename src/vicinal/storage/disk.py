@@ -178,6 +178,8 @@ class Disk:
                     self._close_span(number)
                 if self._always_open:
                     self._write_index()
+                for database in self._always_open:  # A file with a log cannot be opened on a full disk.
+                    database.fold_log()
         finally:
             self._release()
 
