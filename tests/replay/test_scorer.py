@@ -5,6 +5,7 @@ from datetime import timedelta
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from tests.replay.recordings import START_S, TIMING, make_source, replay_with_known_errors, replayed
@@ -13,6 +14,7 @@ from vicinal.recording.periods import Outage
 from vicinal.replay.scoreboard import Scoreboard
 from vicinal.replay.scorer import Scorer
 from vicinal.replay.scoring import spill
+from vicinal.replay.scoring.result_file import read_results
 from vicinal.replay.scoring.truth import ResultNumbering
 from vicinal.replay.trial import BlockScorer
 
@@ -208,11 +210,11 @@ def test_scoring_blocks_agrees_with_scoring_their_table(cell_sensors):
 
 
 @pytest.mark.parametrize(("reason", "wanted"), [("overloaded", set()), ("never_seen", {"revised_for_cause"})])
-def test_only_a_result_that_there_was_no_time_for_may_get_its_estimate_later(reason, wanted):
+def test_only_a_result_that_there_was_no_time_for_may_get_its_estimate_later(tmp_path, reason, wanted):
     rows = [*but(LOST, status="unknown", **valued(None)), LOST | {"version": 2}]
-    assert (
-        broken([row | {"reason": reason if row["status"] == "unknown" else None} for row in rows]) == wanted
-    )
+    rows = [row | {"reason": reason if row["status"] == "unknown" else None} for row in rows]
+    pq.write_table(pa.Table.from_pylist(rows), path := tmp_path / "results.parquet")
+    assert broken([row for batch in read_results(path) for row in batch.to_pylist()]) == wanted
 
 
 def test_a_second_value_that_the_recording_does_not_have_is_caught():

@@ -66,9 +66,9 @@ def _period_shown(path: Path, window_s: int) -> int:
 def read_results(path: Path) -> Iterator[pa.RecordBatch]:
     with _reading(path):
         if _is_csv(path):
-            types = dict.fromkeys(("window_start", "window_end", *LABELS), pa.string()) | dict.fromkeys(
-                NUMBERS, pa.float64()
-            )
+            types = dict.fromkeys(
+                ("window_start", "window_end", "reason", *LABELS), pa.string()
+            ) | dict.fromkeys(NUMBERS, pa.float64())
             for batch in csv.open_csv(
                 path,
                 csv.ReadOptions(block_size=8 << 20),
@@ -80,7 +80,9 @@ def read_results(path: Path) -> Iterator[pa.RecordBatch]:
                 yield batch
         else:
             present = [
-                name for name in (*COLUMNS, "window_end", "suspect") if name in pq.read_schema(path).names
+                name
+                for name in (*COLUMNS, "window_end", "suspect", "reason")
+                if name in pq.read_schema(path).names
             ]
             labels = list(dictionary_columns(path).intersection(LABELS))
             with pq.ParquetFile(path, read_dictionary=labels, pre_buffer=False) as file:
