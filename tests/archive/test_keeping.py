@@ -102,6 +102,18 @@ def test_sql_stays_with_the_former_store_while_the_copy_takes_only_the_progress(
         assert queried(site.change(url=str(tmp_path / "b")).site, WINDOWS) == [(5,)]
 
 
+def test_sql_does_not_go_back_when_the_archive_returns_to_a_former_store(keeper, tmp_path):
+    with keeper() as site:
+        shutil.copytree(tmp_path / "a", tmp_path / "b")
+        site.change(url=str(tmp_path / "b")).commit([block(OLD + 2)])
+        assert queried(site.settle().site, WINDOWS) == [(5,)]
+        site.shares.full[tmp_path / "a"] = 0
+        assert queried(site.change(url=str(tmp_path / "a")).site, WINDOWS) == [(5,)]
+        site.shares.full.clear()
+        site.settle().shares.down.add(tmp_path / "b")
+        assert queried(site.site, WINDOWS) == [(5,)]
+
+
 def test_nothing_is_written_under_a_bare_mount_point(keeper, tmp_path):
     with keeper(hot_days=None) as site:
         site.stop()

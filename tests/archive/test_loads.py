@@ -66,6 +66,7 @@ def test_a_span_keeps_its_windows_until_a_killed_load_has_brought_its_late_readi
     with Past(tmp_path, 1) as past:
         lone, used = expiring(past), REVISION_TO_LOAD + b".."
         lone.commit([block(W + 1, used=used), block(W + SPAN - 1)]).archive(3)
+        assert not lone.store.pointers[W // SPAN].expired
         assert offer(lone, block(W + 2)) is Outcome.LOADED
         lone.commit([block(W + 1, 2, used + b"the last")]).archive(3)
         assert lone.store.pointers[W // SPAN].expired

@@ -55,6 +55,7 @@ class CellJobs:
     cells: Mapping[str, Interval]
     retractions: Sequence[Retraction] = ()
     level: int = levels.NEWEST
+    home: int = 0
 
     @property
     def _lineage(self) -> Lineage:
@@ -176,7 +177,7 @@ class CellJobs:
         view = view.without([span for span in own if is_void(span, own[span])])
         stored = stored.without([n for n in listed if is_void(n, listed[n]) or is_withdrawn(n, listed[n])])
         merged = view.merged(stored, archive.timing)
-        home = progress.home_of(self.settings.stores[0]) if is_whole else self._stored_home()
+        home = self.home if is_whole else self._stored_home()
         document = CellProgress(archive.site, self.cell, archive.timing, dict(self.cells), merged, home=home)
         for store in archive.copies.stores:
             store.put(progress.name_of(self.cell), progress.encode(document, self.level))

@@ -4,14 +4,12 @@ It tells SQL which generation of a span is current, and a span that was lost fro
 Any replica may write it, and may know less than the last one did, so each merges its view with what it finds.
 """
 
-import zlib
 from collections.abc import Collection, Mapping
 
 import msgspec
 from msgspec.structs import replace
 
 from vicinal.archive import documents
-from vicinal.core.archive_settings import Address
 from vicinal.core.intervals import Interval, joined
 from vicinal.core.timing import HOUR_S, SPAN, Timing
 from vicinal.replication.trust import Windows
@@ -79,12 +77,7 @@ class CellProgress(msgspec.Struct, frozen=True, omit_defaults=True):
     edition: int = 1
     """A later one only adds fields, which a reader of the same format may pass over."""
     home: int = 0
-    """`home_of` the last first store that a replica found to lack nothing. A copy keeps its source's."""
-
-
-def home_of(store: Address) -> int:
-    url, endpoint, *_ = store
-    return zlib.crc32(f"{url} {endpoint}".encode())
+    """The last of `homes_of` that a replica found to lack nothing. A copy keeps its source's."""
 
 
 def name_of(cell: str) -> str:

@@ -180,11 +180,15 @@ class Site(Chain):
         """The table in force by this machine's clock, for those that only read."""
         return self.keeping(time.time()).archive if self.first_to_sign_archive else self.settings.archive
 
+    def archive_tables(self, unsigned: bool = True) -> list[ArchiveSettings]:
+        """Newest first, and then the `unsigned` one of this folder's file."""
+        signed = (each.signed_settings for each in reversed(self.configurations))
+        tables = [*(each.archive for each in signed if each), self.settings.archive if unsigned else None]
+        return [table for table in tables if table]
+
     def archive_stores(self) -> list[Address]:
         """Every store that a table has named, newest first."""
-        signed = (each.signed_settings for each in reversed(self.configurations))
-        tables = [*(each.archive for each in signed if each), self.settings.archive]
-        return list(dict.fromkeys(store for table in tables if table for store in table.stores))
+        return list(dict.fromkeys(store for table in self.archive_tables() for store in table.stores))
 
     def _settings_in_files(self) -> SharedSettings:
         made_with = SharedSettings(self.configurations[0].kinds or DEFAULT_KINDS)

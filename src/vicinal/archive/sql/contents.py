@@ -3,13 +3,15 @@
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from vicinal.archive import manifest
 from vicinal.archive.archive import Archive, cells_of, retractions_of
-from vicinal.archive.progress import EDITION, CellProgress, Progress, home_of
+from vicinal.archive.homes import homes_of, latest_home
+from vicinal.archive.progress import EDITION, CellProgress, Progress
 from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.store import ObjectStore
 from vicinal.core.errors import Damaged, InputError, Unavailable, VicinalError
@@ -52,14 +54,16 @@ class Contents:
     def of(cls, site: Site) -> "Contents":
         """After a move it is the former store's, until the nodes have brought the copy up to that."""
         contents = cls(Archive.of(site), cells_of(site), retractions_of(site))
-        homes = contents._homes - {home_of(each) for each in (site.archive.stores if site.archive else ())}
-        former = [each for each in site.archive_stores() if home_of(each) in homes][:1]
-        if not former:
+        homes = homes_of(site)
+        present = [latest_home(site, each) for each in (site.archive.stores if site.archive else ())]
+        former = list(takewhile(lambda home: home != present[0], homes))
+        if contents._homes.difference(present).isdisjoint(former):
             return contents
         with suppress(VicinalError):
-            earlier = cls(Archive.of(site, addresses=former), contents.cells, retractions_of(site))
-            if earlier._homes:
-                return earlier
+            for home in reversed(former):
+                earlier = cls(Archive.of(site, addresses=[homes[home]]), contents.cells, retractions_of(site))
+                if home in earlier._homes:
+                    return earlier
         raise Unavailable(
             "the nodes have yet to check the archive's new store, and the former one cannot be read; "
             "try again once `vicinal status` is healthy"
