@@ -8,6 +8,7 @@
 - **Second fix:** A model tester found that the first one gave wrong values with no fault (`new-gateways-one-reading-displaces-a-whole-window.py`). A gateway that first hears a fast
   sensor late in a period has one reading in every period, and that displaced the former's ten. A report that is marked short is no longer whole. If the former gateway has more readings than a
   whole one, and another mean, nobody can tell a forgery from such a changeover. The own mean then stands, but is partial with room for the other, and `status` names the sensor.
+  Another found that this never ended. It now does once the own gateway has as many readings.
 - **Tried on paper:** Refusing such reports, at once or after some time. A gateway that is cut off over the move, or that runs until
   its successor is installed, sends the very same ones, and confirmed readings would be lost. For the same reason it is still
   believed for a window that the present gateway has not heard whole, until its token is revoked.

@@ -78,7 +78,9 @@ def test_a_former_gateway_cannot_overrule_a_full_report(tmp_path, order, claim):
 def test_a_full_report_has_room_for_a_former_gateway_that_heard_more(tmp_path, order, revised):
     batches = ORDERS[order]([steady(ROSTER, 50)], [inflated(steady(FORMER, 45), 10)])
     rows = built(tmp_path, batches + [[inflated(steady(ROSTER, 52), 1)]] * revised).sensors
-    assert rows.mean == pytest.approx([50 + 2 * revised] * 8) and (rows.mean - 0.67 * rows.sd < 45).all()
+    assert rows.mean == pytest.approx([50] * 8) and (rows.mean - 0.67 * rows.sd < 45).all()
+    rows = built(tmp_path / "later", [*batches, [inflated(steady(ROSTER, 45), 10)]]).sensors
+    assert rows.mean == pytest.approx([45] * 8) and not rows.sd.any()
 
 
 @pytest.mark.parametrize("order", ORDERS)

@@ -44,7 +44,10 @@ class Received:
     relayed: Bools
     """Whether it has readings from a gateway that is not its own in this window."""
     disputed: Bools
-    """Whether its own gateway called it whole, though such a gateway had more readings and another mean."""
+    """Whether its own gateway called it whole, though such a gateway had more readings and another mean.
+
+    `extra` is then the latter's, so the dispute ends once its own has as many.
+    """
     pair_variance: Floats
     reported: Bools
     """For each gateway of the layout."""
@@ -245,6 +248,7 @@ class Received:
             gain, offset = calibration[0][sensors], calibration[1][sensors]
             mean, leq = gain * mean + offset, leq + offset[with_leq]
         room = None if rivals is None else self._room_for(sensors, mean, leq, with_leq, relayed)
+        most = received if rivals is None else np.maximum(received, self._received(sensors))
         # Usually every sensor is new, and a slice copies nothing.
         kept, kept_leq = (slice(None), slice(None)) if fuller.all() else (fuller, fuller[with_leq])
         taken = sensors[kept]
@@ -262,7 +266,10 @@ class Received:
             self.suspect[sensors[flagged & fuller]] = self.rejected[sensors[rejected]] = True
         if rivals is not None and room is not None and len(at := np.flatnonzero(rivals & (room > 0))):
             self.overrule(sensors[at], np.maximum(room[at], self.sd[sensors[at]]))
-            self.disputed[sensors[at]] = True
+            self.disputed[sensors[at]], self.extra[sensors[at]] = (
+                True,
+                np.minimum(most[at] - indices.readings, DISPUTED - 1),
+            )
             self.joined += sensors[at].tolist()
 
     def _admit_relayed(self, sensors: Ints, heard: Bools, received: Ints) -> tuple[Bools, Bools]:
@@ -278,7 +285,8 @@ class Received:
         self.relayed[sensors[reclaimed]] = False
         self.reclaimed += sensors[reclaimed].tolist()
         outnumbered = reclaimed & (received < self._received(sensors))
-        return fuller | reclaimed, outnumbered | (fuller & self.disputed[sensors])
+        self.disputed[sensors[fuller]] = False
+        return fuller | reclaimed, outnumbered
 
     def _received(self, sensors: Ints) -> Ints:
         return np.asarray(self.count[sensors] + self.extra[sensors].astype(np.int64))
