@@ -10,3 +10,4 @@
 
 - **The new failure:** Three times, a warning or alert was told just after a restore, and had ended within 10 s. Its ending waited for an unbroken run of windows, but the
   district's `restored` message did not, and left it out of `open`. So receivers ended it early, in two of the cases by 5 and 22 s.
+  That was fixed in a869f893, and the seed has not been run since.

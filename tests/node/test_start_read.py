@@ -11,6 +11,7 @@ import pytest
 
 from tests.admin.editing import decide
 from tests.node import starting
+from tests.node.changing import city_of, rows_of
 from tests.node.starting import now_s
 from vicinal.admin import apply, write_off
 from vicinal.admin.imposing import propose_or_impose
@@ -20,6 +21,9 @@ from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.quorums import Quorum, read_quorum, write_quorum
 from vicinal.core.report import Batch, ChainProof
+from vicinal.gateway.core import GatewayCore
+from vicinal.gateway.notices import Notices
+from vicinal.gateway.spool.spool import Spool
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.ingest.schedules import Changes
@@ -27,6 +31,9 @@ from vicinal.replication.reconfiguration.messages import AcceptorState
 from vicinal.site import paths
 from vicinal.site.auth import credentials
 from vicinal.site.auth.tokens import Role
+from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.plan import Contents
+from vicinal.site.provisioning.bundle import bundle
 from vicinal.site.site import Site
 from vicinal.storage.datadir import Stamp, write_stamp
 from vicinal.storage.maintenance.restoration import restored_s
@@ -383,6 +390,27 @@ def test_one_gateways_made_up_change_stops_no_node_and_holds_up_no_edit(play, co
         assert site.acting() == dict.fromkeys(site.names, 2)
 
     play(story, count)
+
+
+def test_a_gateway_that_knows_a_lost_edit_only_by_its_bundle_stops_a_lone_node(play, tmp_path):
+    async def story(site):
+        await site.start()
+        site.report()
+        site.copy_disks()
+        rows = rows_of(site.site.newest.city)
+        rows["added"] = next(iter(rows.values()))
+        await site.apply(sensors=lambda _: Contents(city_of(rows)))
+        bundle(site.site, Role.GATEWAY, name := rows["added"][0], tmp_path / "pole")
+        file, notices = GatewayFile.load(tmp_path / "pole", name), Notices(name)
+        core = GatewayCore(file, Spool(tmp_path / "spool", notices), notices, now_s())
+        await site.lose("copied")
+        await site.start()
+        site.report(1)
+        batch = Batch(name, now_s(), [], plan=file.plan, proof=core.outbox.proof_to_show(core.file))
+        site.nodes["n1"].witnesses.hear_gateway(batch)
+        assert not site.acting()
+
+    play(story, 1)
 
 
 def test_a_lone_node_on_an_old_copy_is_not_released_by_gateways_that_cannot_prove_its_lost_edit(play):

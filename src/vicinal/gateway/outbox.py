@@ -79,8 +79,10 @@ class Outbox:
             self._tries = {}
         return [f"its backlog of {count:,} reports has not drained: {self.last_error}"] * bool(count)
 
-    def proof_to_show(self) -> ChainProof | None:
+    def proof_to_show(self, file: GatewayFile) -> ChainProof | None:
         """`Batch.proof`"""
+        if file.proof and file.plan > max(self.proof.plan, 1):
+            return ChainProof(self.proof.plan, file.plan, file.proof)
         return None if not self.newest or self._answered_plan == self.proof.plan else self.proof
 
     def settle(self, entries: list[Entry], receipt: Receipt) -> list[Entry]:

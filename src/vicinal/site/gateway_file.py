@@ -70,7 +70,7 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     previous: Roster | None = None
     """The roster before that."""
     proof: bytes = b""
-    """Unused. Files of 0.3 and earlier have it."""
+    """In a bundle, the authority's signature of `plan`, for nodes that have lost it."""
     kinds: Kinds | None = None
     """The site's table, where it is more than the shipped one with `ranges`."""
     enrolled_s: int = 0

@@ -254,7 +254,7 @@ class Uplink:
                 acknowledged=core.spool.acknowledged,
                 newest=core.outbox.newest,
                 newest_made_s=core.outbox.newest_made_s,
-                proof=core.outbox.proof_to_show(),
+                proof=core.outbox.proof_to_show(core.file),
             )
             started_s = time.monotonic()
             receipt = await link.post(replica, batch)

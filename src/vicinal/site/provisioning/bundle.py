@@ -96,6 +96,8 @@ def _gateway(site: Site, name: str, draft: Path, revoked: tuple[str, ...], input
     path = paths.gateway_file(draft, name)
     path.parent.mkdir(parents=True)
     file = GatewayFile.load(site.path, name, site.settings)
+    if 1 < file.plan <= site.newest.number:
+        file = msgspec.structs.replace(file, proof=site.configurations[file.plan - 1].proof)
     if signed := site.newest.signed_settings:
         file = file.with_limits(signed.kinds, signed.lateness_days)
     write_new(path, msgspec.structs.replace(file, revoked=revoked).encode(), SECRET)
