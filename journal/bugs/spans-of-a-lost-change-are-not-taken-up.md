@@ -8,6 +8,7 @@
   needs their gateways, halo, calibrations and rules, and `layouts/` has none of those. A guess would publish values under
   the wrong calibration, and revise them by the wrong neighbours. Keeping the signed chain in the store would undo the loss
   itself, but would show positions, labels and settings to all who may read results, so it needs a key that the site does
-  not have.
+  not have. A third way is to serve them as stubs, by the layout in the store, as SQL does. It was not built either: such a block
+  cannot be revised, so it would shut out what gateways send again.
 - **Test:** `tests/archive/test_take_up.py::test_spans_that_were_built_under_a_lost_change_are_taken_up`, an expected
   failure.

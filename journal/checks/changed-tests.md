@@ -149,3 +149,24 @@ That reader also read these changes by others, up to 1cdb7d7c.
 | `test_stalls.py`, `test_recovery.py`, `test_reassignment.py` | More cases, and fewer expected failures of old ones | Stricter |
 | `test_schedules.py` | Schedules 3129 and 3191 also run with disks that are empty until the faults end | Stricter than with disks. They may say `incomplete` meanwhile |
 | The whole simulation | `fork` fails, so children start as programs | No check changed. Only live tests run the forked children |
+
+Another model, which wrote none of it, read 8d227f17.
+
+| Change | Verdict |
+|---|---|
+| Only an `overloaded` result may get its estimate later | Stricter in chaos and in `score`. A file with no `reason` keeps the old excuse, and so did [every Parquet file](../bugs/score-ignores-the-reason-in-parquet.md) until the reader mended that |
+| Saved orders to resend must be equal after a kill | Stricter. It first waits for the save, and the case without the file covers a kill before that |
+| `score` must reject a falling `observed`, where an expected failure wanted it allowed | Right. The manual promises that check, and a recording's conflicts count as missing, so no site that was fed one has a second value. No code changed. Results from both sides of a retraction would still be rejected |
+
+## Tests run without their fixes
+
+A model took fixes out by hand, one part at a time, and ran each one's test.
+
+- **61e006e4, c2988268 and 10fe166f:** 17 of 24 removals failed a test. Five more do now: two calls that act on a lost change, the check that a
+  new store lacks nothing, and two steps that merge a gap's tallies. The other two left the results the same, since other code does the job there:
+  cutting a load at each gap, and deleting a void generation that is also superseded.
+- **Earlier fixes of the archive:** 18 of 19 removals failed a test. The test of a killed load never demanded that its span stay, and now does.
+  The tests of `kept.json`, renewed keys, ownership, mount points, former stores, a longer lateness and retracted loads were not tried.
+
+That model also changed three things, with no second reader. A full disk must now be named at the first write, since opening a file no longer fails.
+In `test_retained.py`, `is_drained` and one `queued_for` follow the record's new form.
