@@ -94,6 +94,15 @@ def test_an_alert_that_was_cleared_in_the_gap_ends_and_a_spell_that_goes_on_is_t
     assert listed.pop(name) == fork.told[name] and [each.is_open for each in listed.values()] == [True]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to these nodes it is a plain outage")
+@pytest.mark.parametrize(("before", "then"), [(20, 36), (36, 20)], ids=["opening", "ending"])
+def test_an_alert_is_listed_as_told_while_every_copy_of_its_step_is_out_of_reach(tmp_path, before, then):
+    fork = Fork(tmp_path, [then], before=before)
+    [(name, told)] = fork.told.items()
+    fork.run([20], 1)
+    assert {key: each.is_open for key, each in fork.listed().items()}.get(name) == told.is_open
+
+
 def test_an_ending_whose_every_copy_is_out_of_reach_is_undone_until_one_returns(tmp_path):
     """A limit: to these nodes it is an outage, in which the alert had no chance to end."""
     fork = Fork(tmp_path, [20], before=36)

@@ -470,6 +470,23 @@ def test_a_node_that_restarts_cut_off_or_is_paused_while_it_asks_posts_no_old_bl
     play(node.run(story()))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its peers may only be cut off from it")
+def test_a_node_whose_peers_are_dead_posts_an_open_alert_again_for_an_alertmanager_that_restarts(
+    tmp_path, inbox
+):
+    node = Lonely(tmp_path, inbox)
+
+    async def story():
+        await asyncio.sleep(60)
+        if not node.fired():
+            pytest.fail("it was never posted")
+        inbox.clear()
+        await asyncio.sleep(300)
+
+    play(node.run(story()))
+    assert node.fired()
+
+
 @pytest.mark.parametrize("running", [(1, 2), (2,)])
 def test_a_dead_replica_has_no_turn_to_send(tmp_path, inbox, running):
     nodes = Nodes(tmp_path, webhooks=("http://hook.invalid/",))

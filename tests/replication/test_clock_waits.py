@@ -22,6 +22,11 @@ def test_after_a_shutdown_one_clock_that_is_behind_does_not_make_the_nodes_wait_
     assert Node((-DAY_S, -600)).hear(0, 0, -behind_s, seconds=25) == 0
 
 
+@pytest.mark.parametrize("down_s", [600, unless("it looks as if all had booted ahead", 1300)])
+def test_after_a_shutdown_right_clocks_do_not_wait_for_a_gateway(down_s):
+    assert Node((-DAY_S, -down_s)).hear(0, 0, 0, seconds=25) == 0
+
+
 @pytest.mark.parametrize("at_a_boot", [False, True])
 def test_publishing_resumes_within_two_minutes_of_a_leaps_correction(at_a_boot):
     async def story(faults):

@@ -1,11 +1,14 @@
 """A planned move outlasts the death of any one node, at any step."""
 
+import asyncio
 import re
+from functools import partial
 
 import pytest
 
 from verification.simulation.changes import deaths
 from verification.simulation.changes.healing import CELL, play, until
+from vicinal.admin.request import Request
 
 VICTIMS = [(name, f"n{at + 1}") for name, shape in deaths.SHAPES.items() for at in range(shape.nodes)]
 
@@ -16,6 +19,33 @@ def test_the_cell_goes_on_publishing_and_returns_to_three_replicas(shape, victim
     verdict, commands = deaths.run(0, shape, step, victim)
     assert verdict.violations == () and commands <= 1
     assert not (commands and shape == "zones" and victim != "n4"), "a spare could have done that"
+
+
+@pytest.mark.parametrize("step", deaths.STEPS)
+@pytest.mark.parametrize("victim", ["n1", "n2", "n3", "n4"])
+def test_so_it_does_where_a_site_of_three_swaps_one_node_for_another(monkeypatch, victim, step):
+    """The simulation has no machine outside its site, so n4 leaves first, and returns on an empty disk."""
+
+    async def reach(world, step, usual=deaths.reach):
+        heir = world.hosts["n4"]
+        while "n4" in world.operator.membership.nodes:
+            await world.propose(Request(retire_nodes=("n4",)), 0)
+            world.learn_the_chain()
+        await asyncio.sleep(20)
+        await heir.crash()
+        heir.lose_disk(restore=False)
+        heir.boot()
+        await asyncio.sleep(5)
+        world.learn_the_chain()
+        assert set(world.operator.membership.nodes) == set(world.operator.registrars) == {"n1", "n2", "n3"}
+        monkeypatch.setattr(deaths, "Request", partial(Request, add_nodes=("n4.invalid:8400",)))
+        await usual(world, step)
+        monkeypatch.setattr(deaths, "Request", Request)
+        assert set(world.operator.membership.nodes) == {"n2", "n3", "n4"}
+
+    monkeypatch.setattr(deaths, "reach", reach)
+    verdict, commands = deaths.run(0, "three registrars", step, victim)
+    assert verdict.violations == () and commands <= 1
 
 
 @pytest.mark.parametrize("restarted", ["n1", "n2", "the heir"])

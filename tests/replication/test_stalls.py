@@ -183,3 +183,20 @@ def test_a_backlog_that_is_offered_after_a_long_stall_is_in_the_first_blocks(mon
         assert {fleet.first[window][1] for window in missed} == {30}
 
     play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="missed windows are due within 30 s")
+def test_a_backlog_that_takes_20_seconds_to_come_is_in_the_first_blocks():
+    async def story(world, *hosts):
+        fleet = Fleet(world, 30)
+        await asyncio.sleep(31)
+        first, fleet.silent = TIMING.window_at(true_s()), set(fleet.names)
+        asyncio.get_running_loop().select(300)
+        missed, fleet.silent = range(first, TIMING.window_at(true_s() - 20)), set()
+        for at, name in enumerate(fleet.names):
+            await asyncio.sleep(20 / 30)
+            world.tasks.spawn(send_backlog(world, hosts[at % 3], name, missed))
+        await asyncio.sleep(120)
+        assert {fleet.first[window][1] for window in missed} == {30}
+
+    play(story)

@@ -128,9 +128,10 @@ class Day(Rig):
         rows = ((scope, row) for scope in SCOPES for row in figures_table(kinds, scope).to_pylist())
         return {(scope, r["id"], r["kind"]): r[column] for scope, r in rows if r[column] is not None}
 
-    def history(self, step, zone="UTC"):
+    def history(self, step, zone="UTC", hours=(0, 24)):
+        start_s, end_s = (MIDNIGHT_S + at * HOUR_S for at in hours)
         ids = "".join(f"&id={name}" for name in sorted({name for name, _ in FIRST | THIRD}))
-        path = f"/v1/history?from={MIDNIGHT_S}&to={MIDNIGHT_S + DAY_S}&stat=avg&step={step}&tz={zone}"
+        path = f"/v1/history?from={start_s}&to={end_s}&stat=avg&step={step}&tz={zone}"
         rows = []
         for page in f"{path}&scope=district", f"{path}&scope=sensor{ids}":
             while page:
@@ -138,9 +139,9 @@ class Day(Rig):
                 rows, page = rows + answer["results"], answer.get("next")
         return {key: row for key, row in keyed(rows).items() if key[0] >= time_text(MIDNIGHT_S)}
 
-    def exported(self, step, ids=()):
+    def exported(self, step, ids=(), hours=(0, 24)):
         choice = Choice(SCOPES, Selection(stats=("avg",)), ids, step, ZONE, traits=True)
-        export = Export(self.client("n1"), MIDNIGHT_S, MIDNIGHT_S + DAY_S, choice)
+        export = Export(self.client("n1"), *(MIDNIGHT_S + at * HOUR_S for at in hours), choice)
         return pa.concat_tables(export.tables()).to_pylist()
 
     def client(self, *nodes):
@@ -219,6 +220,15 @@ def test_an_export_has_the_periods_of_the_api(day, step):
         for each in (keyed(rows), day.history(step, ZONE))
     )
     assert ours == theirs
+
+
+@pytest.mark.parametrize("hours", [(7, 12), (9, 10), (11, 14)])
+def test_an_hour_of_the_api_or_an_export_is_the_same_whatever_period_is_asked_for(day, hours):
+    starts = {time_text(MIDNIGHT_S + at * HOUR_S) for at in range(*hours)}
+    whole = {key: row for key, row in day.history("hour", ZONE).items() if key[0] in starts}
+    assert day.history("hour", ZONE, hours) == whole != {}
+    rows = [row for row in day.exported("hour") if time_text(row["window_start"].timestamp()) in starts]
+    assert sorted(map(str, day.exported("hour", hours=hours))) == sorted(map(str, rows))
 
 
 @pytest.mark.parametrize(("step", "ids"), [("window", ()), ("window", ("quay0",)), ("hour", ("park1",))])

@@ -236,6 +236,7 @@ def test_known_then_has_what_each_panel_showed_live(page, town):
     town.publish(5, silent=FEEDER)
     signs = {"district=west": "83% heard", "sensor=s221": "g22", "gateway=g22": "order of repair"}
     signs[SPOT] = f"{NAMES['west']}.*95% bound"
+    signs["place=Saint Anne's School"] = "Saint Anne's School.*95% bound"
     live = {choice: opened(f"#{choice}", sign).text_content() for choice, sign in signs.items()}
     live["gateway=g22"] = live["gateway=g22"].removesuffix("No backlog is known.")
     town.publish(4)
@@ -246,6 +247,34 @@ def test_known_then_has_what_each_panel_showed_live(page, town):
         if choice.startswith("sensor"):
             expect(page.locator("#evidence")).to_contain_text("not known which neighbours")
             expect(page.locator("#chart-note")).to_have_text("7 windows")
+
+
+def test_known_then_has_the_overview_that_was_shown_live(page, town):
+    signs = {
+        "#answer": "2 districts undecided.*suspect sensors alone.*83% heard.*1 outage",
+        "#risk": "undecided.*undecided.*notice.*since",
+        "#estimated": "83% heard",
+        "#outages": "feeder F2.*Repair first:g21g22g23",
+        "#districts": "exact100%.*83%",
+        "#gateways": "3 silent gatewaysg21g22g23",
+        "#suspects": "s531.*apart",
+        "#legend": "66 exact6 estimated.*1 suspect1 place3 silent gateways",
+        "#recent": "^$",
+        "#calm": "^$",
+    }
+    town.publish(2)
+    town.publish(5, silent=FEEDER, faulty=["s531"])
+    visit(page, town.rig)
+    for panel, sign in signs.items():
+        expect(page.locator(panel)).to_contain_text(re.compile(sign))
+    live = {panel: page.locator(panel).text_content() for panel in signs}
+    town.publish(4)
+    for window in range(W + 2, W + 7):
+        town.deliver_late(window)
+    page.goto("about:blank")
+    visit(page, town.rig, f"#time={time_text(START_S + 70)}")
+    for panel, text in live.items():
+        expect(page.locator(panel)).to_have_text(text)
 
 
 def test_known_then_says_that_a_window_was_published_only_later(page, town):
