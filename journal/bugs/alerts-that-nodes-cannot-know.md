@@ -15,3 +15,5 @@
 
 - **Tests:** In `tests/alerts/test_gaps.py`, `test_an_ending_whose_every_copy_is_out_of_reach_is_undone_until_one_returns`,
   `test_an_alert_is_unconfirmed_while_a_new_cell_lacks_the_old_ones_last_blocks` and `test_twins_from_a_sites_first_builders_are_merged_and_neither_is_withdrawn`.
+- **Expected failures:** `test_an_alert_is_listed_as_told_while_every_copy_of_its_step_is_out_of_reach` there, and
+  `tests/alerts/test_returns.py::test_a_node_whose_peers_are_dead_posts_an_open_alert_again_for_an_alertmanager_that_restarts`.

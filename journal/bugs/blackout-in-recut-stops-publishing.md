@@ -14,5 +14,5 @@
   only move it as well.
 - **Test:**
   `tests/replication/test_reconfiguration.py::test_two_nodes_that_return_from_a_power_cut_in_a_recut_keep_their_fences`,
-  an expected failure.
+  which asserts the wait. [A second model checked the argument](../checks/one-down-one-restarted.md).
 - **Script:** `blackout-in-recut-stops-publishing.py`

@@ -9,5 +9,5 @@
   only later, or an outage began later. Late data deletes an estimate's evidence, so the page says that this is not known.
 - **Cost:** A spot beside a suspect sensor uses that sensor's present stand-in, which late data may have revised. A chart has each window's
   first value, even if it had been revised by the time on show.
-- **Test:** `tests/web/test_outages.py::test_known_then_has_what_each_panel_showed_live`, and the test after it
+- **Test:** `tests/web/test_outages.py::test_known_then_has_what_each_panel_showed_live`, and the two after it
 - **Script:** None.

@@ -10,6 +10,8 @@
   against one without the renaming: `StatusReader`, which the senders use too, reads a retired district only from the cells
   that had it. Nodes would also have to agree on one adopting cell through every later recut, and hand it the old blocks.
   That changes what a block's tracks mean to every reader, so it was not kept.
-- **Closed:** There is still no correction. Each node that holds the old windows judges them again, and its status names the
+- **After an edit:** The review also judges by the sensor list of the late data's time, so the district is corrected under its old name (08bc92b2).
+- **After a recut:** There is still no correction. Each node that holds the old windows judges them again, and its status names the
   district and the period for a day.
-- **Test:** `tests/alerts/test_departed.py`
+- **Test:** `tests/alerts/test_departed.py`, and
+  `tests/alerts/test_corrections.py::test_a_hazard_in_late_data_is_told_though_an_edit_has_since_renamed_its_district`

@@ -12,6 +12,6 @@
   models. Without it Spin finds a version that goes back in `reads.pml`, two values for one serial in `register.pml`,
   and a lost report in `reports.pml`. A mark outside the disk, such as in memory that outlasts the process, would tell
   a restart from a restore, but not after a power cut or when a whole machine is rolled back.
-- **Test:** `tests/api/test_degraded.py::test_an_old_result_is_refused_after_a_restart_with_one_node_down`, an expected
-  failure.
+- **Test:** `tests/api/test_degraded.py::test_an_old_result_is_refused_after_a_restart_with_one_node_down`, which asserts
+  the refusal. [A second model checked the argument](../checks/one-down-one-restarted.md).
 - **Script:** `restart-with-one-down-hides-history.py`
