@@ -45,10 +45,12 @@ fault, which is counted too.
 | 37 | bcb80127 | Healing, 40 | 4 | 6 | 2 | **Fail:** 124 slow reads |
 | 38 | Forks alone, under a profiler | Healing, 40 | 4 | 8 | 3 | Stopped before it was judged, with reads of 8 s |
 | 39 | Never landed | All, 38 | | 0 | 0 | Stopped while warming up, as a worker could keep too high a priority |
-| 40 | Before b29d4e10, with its fixes | All, 38 | 24 | 79 | 5 | Pass |
+| 40 | 074f40aa, before a rebase | All, 38 | 24 | 79 | 5 | Pass |
 | 41 | The same | Healing, 40 | 15 of 22 | 29 | | **Fail:** no node gave its status. Stopped before it was judged |
 | 42 | 5aac2f24 | Healing, 40 | 22 | 52 | 17 | **Fail:** one refused read |
-| 43 | 5aac2f24 | Healing, 37 | 20 | 51 | | Pass |
+| 43 | 5aac2f24 | Healing, 37 | 20 | 51 | 17 | Pass |
+| 44 | 5aac2f24 | Healing, 34 | 21 | 53 | 17 | Pass |
+| 45 | 5aac2f24 | All, 39 | 22 | 68 | 4 | **Fail:** one node refused old windows, and a window and its alerts took up to 15.2 s |
 
 On six nodes and three spares, runs 7, 11, 16, 20 and 23 passed with 325 faults and 34 replacements, against a target of 200 with 20. But they are of five commits, and
 most long runs failed, nearly all on slow reads of history. None up to 28 has the fix for run 25, which is 8a68f408. No judged run lost an acknowledged report, or gave
@@ -129,7 +131,10 @@ which the check allows until the next fault is 5 s old.
 
 **Run 41** had no slow read for ten minutes. Then the machine's host began to take 30 to 43% of its processor time, and the site did not recover.
 
-**Run 42** found [a refusal at a move](../bugs/read-across-a-move-is-refused.md), which is fixed in 60b5fe55.
+**Run 42** found [a refusal at a move](../bugs/read-across-a-move-is-refused.md), which is fixed in 60b5fe55. Its seed has not been run since.
+
+**Run 45** found that [a damaged old sensor list waits for its turn](../bugs/damaged-old-list-is-mended-late.md) to be mended. Its late window closed 28 s after
+a blackout of all nine nodes had ended, and was not traced. No run from 42 on broke the promise on slow reads.
 
 ## Dropping a dead registrar
 

@@ -24,3 +24,10 @@ that. On one core that also ran a site of eleven programs, while the host took a
 That other site was the script in which [four nodes once were not healthy in 40 s](../start-read.md). It did not start there either.
 Once the host was quiet, it passed eight times of eight at 5aac2f24, on one core that it shared with other tests. The first failure's cause stays unknown. A node that has published
 one window late says for 60 s that it is overloaded, which outlasts that script's 40 s, so one late window at its recut would do it.
+
+## On two cores
+
+`make test` ran in a fresh clone of bcb80127, with a copied environment. In 73 minutes on two cores it ran 1,474 tests, and no live one failed. Those include the rolls, the
+short chaos run, and the edits and recuts. It went on with one core, and was stopped after 6,044 tests. Its two failures are in the table above.
+**So it has still not passed whole on two cores,** which would take about two hours, and CI keeps six cores for each test with deadlines.
+`make demo` passed on one shared core, just before 60b5fe55.

@@ -1,4 +1,5 @@
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -76,3 +77,10 @@ def test_a_running_node_names_the_damage_until_a_peer_answers(tmp_path, monkeypa
 
     asyncio.run(story())
     assert path.read_bytes() == whole
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old configurations are checked in turn")
+def test_damage_to_an_old_list_is_found_within_a_minute(tmp_path):
+    chain = [SimpleNamespace(number=number, listed_in=number) for number in range(1, 34)]
+    mender = config_repair.ConfigRepair(SimpleNamespace(configurations=chain), "n1", tmp_path, None, None)
+    assert chain[1] in [*mender._due(0), *mender._due(1)]
