@@ -585,3 +585,12 @@ A stopping gateway files for 45 s and leaves the rest in its log, which that scr
 In the other, one of 2,038 messages told of an opening that the list did not have. It was not traced, and fits the expected failure of schedule 1102.
 
 Only one change to the source came after these checks: `a4168c7` withdraws no alert that the same checkpoint raises again.
+
+## Seeds 14001 and 14003 again
+
+Each ran for 20 minutes at 800 gateways, on five cores of its own on a busy machine. Neither old fault showed, but both runs failed.
+
+| Seed | Commit | Faults | What broke |
+|---|---|---|---|
+| 14001 | `0e1ad8da` | 54 | One alert for a missed window came 2 s late. Not traced |
+| 14003, `--cells 3` | `466705ab` | 50 | 746 answers had more readings than the record says were sent. The first is of the window in which all clocks jumped back. No exact value differed from the truth, so the record of the spools may lack reports. Not traced |

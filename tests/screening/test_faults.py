@@ -223,3 +223,11 @@ def test_a_small_network_keeps_a_fire_that_pins_its_core(width_m):
         fire = 2500 * np.exp(-((town.from_point(*town.rng.uniform(150, 700, 2)) / width_m) ** 2))
         block = town.run(7, lambda: np.minimum(town.air() + fire, 999.9))  # noqa: B023
         assert screened(block).max() > 0.95 * block.summary.districts.mean.max(), seed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="microphones may leap to any level")
+def test_microphones_that_freeze_far_below_the_town_have_dropped_out():
+    town = Town("noise")
+    for window in range(10):
+        block = town.publish(np.where(town.gateway < 6, town.air(85) if window < 5 else 30, town.air(58)))
+    assert causes(block)
