@@ -19,7 +19,6 @@ from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.retained import RetainedCopies
 from vicinal.gateway.inputs.settings import Broker, Field, MqttSettings
 from vicinal.gateway.inputs.subscription import Subscriptions
-from vicinal.gateway.memo import Memo
 
 
 def counted(messages, retains=True, stated_s=0):
@@ -263,15 +262,3 @@ def test_a_renamed_source_takes_over_its_former_session_and_no_other(tmp_path, m
         renamed = start(stays="here", b="here", c="here")
         assert [each.former for each in renamed] == [[], [first.own], []]
     assert start(a="here", stays="here", c="here")[0].former == [renamed[1].own]
-
-
-def test_a_record_that_has_only_topics_still_leads_to_their_sessions(tmp_path, monkeypatch):
-    def start(topic):
-        pole.start()
-        return Subscriptions(Receiver(pole.intake, MqttSettings()), Broker("h", 1, False, topic, None, None))
-
-    pole = Pole(tmp_path, monkeypatch, Timing())
-    first, core = start("old").own, pole.core
-    Memo(tmp_path / "session", list, core.notices).write([f"{core.site} {core.gateway}", ["old"]])
-    for _ in range(2):
-        assert start("new").former == [first] and "memo" not in pole.core.notices.current()

@@ -40,30 +40,15 @@ class _Record(msgspec.Struct):
     """The latest last."""
 
 
-class _Topics(NamedTuple):
-    """The record's first form."""
-
-    source: str
-    topics: list[str]
-
-
-_Kept = _Record | _Topics
-
-
-def _session_of(source: str, topic: str) -> Session:
-    return Session(topic, "vicinal" + hashlib.sha256(f"{source} {topic}".encode()).hexdigest()[:16])
-
-
 class Subscriptions:
     def __init__(self, receiver: Receiver, broker: Broker, sources: Collection[str] = ("",)) -> None:
         """A new source takes over the sessions of its account whose source is no longer among `sources`."""
         core, topic, self._present = receiver.core, broker.topic, receiver.settings
-        self.own = _session_of(source := f"{receiver.own(core.site)} {core.gateway}", topic)
+        digest = hashlib.sha256(f"{receiver.own(core.site)} {core.gateway} {topic}".encode()).hexdigest()
+        self.own = Session(topic, f"vicinal{digest[:16]}")
         self._whose = f"{core.site} {core.gateway}", f"{broker.username or ''}@{broker.host}:{broker.port}"
-        self.memo: Memo[_Kept] = Memo(core.spool.data_dir / receiver.own(NAME), _Kept, core.notices)
-        if isinstance(kept := self.memo.read(), _Topics):
-            topics = kept.topics if kept.source == source else []
-            kept = _Record(*self._whose, [_session_of(source, each) for each in topics])
+        self.memo: Memo[_Record] = Memo(core.spool.data_dir / receiver.own(NAME), _Record, core.notices)
+        kept = self.memo.read()
         found = (
             {self.memo: kept}
             if kept and kept.sessions and kept.owner == self._whose[0]
@@ -82,12 +67,13 @@ class Subscriptions:
         for orphan in () if self.memo.is_behind else found.keys() - {self.memo}:
             orphan.write(_Record(*self._whose))
 
-    def _orphans(self, core: GatewayCore, sources: Collection[str]) -> Iterator[tuple[Memo[_Kept], _Record]]:
+    def _orphans(
+        self, core: GatewayCore, sources: Collection[str]
+    ) -> Iterator[tuple[Memo[_Record], _Record]]:
         for path in sorted(core.spool.data_dir.glob(f"{NAME}*")):
             if not path.suffix and path.name.partition("@")[2] not in sources:
-                memo: Memo[_Kept] = Memo(path, _Kept, core.notices)
-                record = memo.read()
-                if isinstance(record, _Record) and (record.owner, record.account) == self._whose:
+                memo: Memo[_Record] = Memo(path, _Record, core.notices)
+                if (record := memo.read()) and (record.owner, record.account) == self._whose:
                     yield memo, record
 
     def settings_for(self, published_on: str, queued_for: str = "") -> PayloadSettings:
