@@ -130,7 +130,7 @@ def test_a_reading_that_cannot_count_stays_in_the_log_until_it_is_kept_by_name(p
 def test_the_rest_of_a_window_whose_report_never_reached_the_disk_is_refused(pole, monkeypatch, forgets_by):
     monkeypatch.setattr("vicinal.gateway.spool.message_log.SPARE_BYTES", 40)
     if forgets_by == "want of memory":
-        monkeypatch.setattr("vicinal.gateway.spool.spool.UNSAVED_BYTES_MAX", 600)
+        monkeypatch.setattr("vicinal.gateway.spool.unsaved.UNSAVED_BYTES_MAX", 600)
     pole.disk_full = True
     pole.post([("s000", START + 1, 20)])
     pole.run(100)

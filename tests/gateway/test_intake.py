@@ -195,7 +195,7 @@ def test_on_a_full_disk_spare_files_take_messages_for_as_long_as_the_nodes_take_
 
 
 def test_a_confirmed_reading_whose_report_a_full_disk_dropped_is_filed_again(make_pole, monkeypatch):
-    monkeypatch.setattr("vicinal.gateway.spool.spool.UNSAVED_BYTES_MAX", 1000)
+    monkeypatch.setattr("vicinal.gateway.spool.unsaved.UNSAVED_BYTES_MAX", 1000)
     pole, readings = make_pole(10, 10), backlog(100)
     pole.post(readings)
     pole.disk_full = True

@@ -84,7 +84,7 @@ def test_it_always_waits_for_the_sync_and_asks_for_room_before_the_brokers_queue
 @pytest.mark.parametrize("mended", [False, True])
 def test_on_a_failed_disk_it_waits_for_the_nodes(tmp_path, monkeypatch, offline_s, mended):
     """In the longest outage, its report is dropped from memory."""
-    monkeypatch.setattr("vicinal.gateway.spool.spool.UNSAVED_BYTES_MAX", 10_000)
+    monkeypatch.setattr("vicinal.gateway.spool.unsaved.UNSAVED_BYTES_MAX", 10_000)
     pole = Pole(tmp_path, monkeypatch, Timing(10, 10))
     pole.prove()
     pole.disk_full = True

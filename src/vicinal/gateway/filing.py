@@ -18,7 +18,8 @@ from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Tally
 from vicinal.gateway.spool.message_log import NAME_BYTES, Readings
 from vicinal.gateway.spool.records import ReportRecord
-from vicinal.gateway.spool.spool import UNSAVED_BYTES_MAX, Entry, Spool
+from vicinal.gateway.spool.spool import Entry, Spool
+from vicinal.gateway.spool.unsaved import UNSAVED_BYTES_MAX
 from vicinal.gateway.stamper import Stamper
 from vicinal.gateway.windowing.arrivals import SLACK_S
 from vicinal.gateway.windowing.buffer import ReadingBuffer

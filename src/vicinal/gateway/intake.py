@@ -404,7 +404,7 @@ class Intake:
             or sum(f.size for f in self._files) > OPEN_BYTES_MAX
         ):
             with contextlib.suppress(OSError):
-                spool.note_unsaved(self._reported())
+                spool.unsaved.note(self._reported())
                 return not spool.unsaved_bytes()
         return False
 
@@ -413,7 +413,7 @@ class Intake:
         spool = self.core.spool
         changed = (window for each in self.core.filing.lists for window in each.buffer.changed)
         in_doubt = spool.losses != self._losses or spool.awaits_sync or not self.core.clock_check.verified
-        if in_doubt or spool.may_forget_part(changed):
+        if in_doubt or spool.unsaved.may_forget_part(changed):
             return []
         return [
             next((before for job, before in progress.jobs if not job.done), file.whole)

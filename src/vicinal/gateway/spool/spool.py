@@ -2,7 +2,7 @@
 
 import errno
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
@@ -19,7 +19,6 @@ from vicinal.gateway.spool import forgotten
 from vicinal.gateway.spool.departed import Departed
 from vicinal.gateway.spool.disk import Unsynced, numbered
 from vicinal.gateway.spool.forgotten import Forgotten
-from vicinal.gateway.spool.message_log import Prefix
 from vicinal.gateway.spool.old_segments import OldSegments
 from vicinal.gateway.spool.recent import RecentReadings
 from vicinal.gateway.spool.records import (
@@ -31,13 +30,13 @@ from vicinal.gateway.spool.records import (
 )
 from vicinal.gateway.spool.segment import SEGMENT_WINDOWS, Item, Segment
 from vicinal.gateway.spool.uncounted import Uncounted
+from vicinal.gateway.spool.unsaved import Unsaved, size_of
 from vicinal.site.files import safe_name
 
 SEGMENTS_LOADED_MAX = 3
 BYTES_MAX = 1 << 30
 KEEP_S = 6 * 3600
 LIVE_REPORTS_MAX = 4
-UNSAVED_BYTES_MAX = 4 << 20
 RESCUED_BYTES_MAX = 1 << 20
 T = TypeVar("T")
 
@@ -84,24 +83,20 @@ class Spool:
         self._bytes_max = bytes_max
         self._segments: dict[int, Segment] = {}
         self._loaded: list[Segment] = []
-        self._unsaved: dict[int, ReportRecord] = {}
-        self._answered: dict[int, tuple[Outcome, float]] = {}
-        """The unsaved reports that have been settled. They stay, so that late readings can join them."""
-        self._foreseen: set[int] = set()
-        """Those that `Forgotten` has on the disk."""
         self._rescued: dict[int, ReportRecord] = {}
         """By window: the latest record, from a file that was deleted to make room."""
         self.is_full = False
         """Whether what is undelivered has passed the limit, so that no more may be confirmed."""
         self.losses = 0
         """Rises whenever a failing disk may have cost a report."""
-        self._unsaved_serial = self._lost = 0
+        self._lost = 0
         self._unsynced = Unsynced(self._doubt)
         self._unsynced.add({data_dir, data_dir.parent})
         self._trusted: set[int] = set()
         self._unnamed: set[int] = set()
         self.recent = RecentReadings(self._folder / "recent", self._unsynced.add, self._is_unheard)
         self.forgotten = Forgotten(self._folder, self._unsynced.add)
+        self.unsaved = Unsaved(self.forgotten)
         self._departed = Departed(self._folder, self._unsynced.add)
         self.uncounted = Uncounted(data_dir, partial(self._unsynced.add, only_copy=True))
         self._site, self._old_segments = site, OldSegments(self._folder / "old", self._departed)
@@ -157,48 +152,26 @@ class Spool:
             self._notices.tell(
                 "disk", f"cannot write the spool ({error.strerror}): reports are held in memory"
             )
-        self._unsaved_serial -= 1
-        self._unsaved[self._unsaved_serial] = record
-        while sum(len(held.report) + len(held.sheet) for held in self._unsaved.values()) > UNSAVED_BYTES_MAX:
-            offset = max(self._stored() or self._unsaved)
-            dropped, (outcome, _) = self._unsaved.pop(offset), self._answered.pop(offset, (Outcome.RETRY, 0))
-            if outcome is Outcome.STORED:
-                if all(each.window != dropped.window or at > offset for at, each in self._unsaved.items()):
-                    self.forgotten.add(dropped)
-            else:
-                self.losses += 1
-                text = "reports were dropped from memory; confirmed readings are filed again from the log"
-                self._notices.tell("dropped", f"the disk is full: {text}")
-        return Entry(window, report, origin=origin, offset=self._unsaved_serial)
+        offset = self.unsaved.add(record)
+        if lost := self.unsaved.trim():
+            self.losses += lost
+            text = "reports were dropped from memory; confirmed readings are filed again from the log"
+            self._notices.tell("dropped", f"the disk is full: {text}")
+        return Entry(window, report, origin=origin, offset=offset)
 
     def unsaved_bytes(self) -> int:
         """The size of the undelivered reports that are only in memory."""
-        records = (self._unsaved[offset] for offset in self._unsaved.keys() - self._stored())
-        return sum(len(record.report) + len(record.sheet) for record in records)
+        return size_of(self.unsaved.undelivered())
 
     @property
     def is_saved(self) -> bool:
         """Whether the disk has taken every report, even those that the nodes have."""
-        return not self._unsaved
+        return not self.unsaved.records
 
     @property
     def awaits_sync(self) -> bool:
         """Whether a power cut would lose readings that are withheld, or kept by name."""
         return self._unsynced.has_only_copy
-
-    def note_unsaved(self, reported: Iterable[Prefix] = ()) -> None:
-        """Writes which sensors the delivered reports in memory have heard, in room that is kept for it."""
-        stored = self._stored()
-        records = (self._unsaved[each] for each in sorted(stored - self._foreseen, reverse=True))
-        self.forgotten.foresee(records, reported)
-        self._foreseen = stored
-
-    def may_forget_part(self, changed: Iterable[int]) -> bool:
-        """Whether a window may be forgotten with readings undelivered. The `changed` have some unreported."""
-        stored = self._stored()
-        delivered = {self._unsaved[offset].window for offset in stored}
-        waiting = Counter([*changed, *(self._unsaved[each].window for each in self._unsaved.keys() - stored)])
-        return any(n > 1 or w in delivered or self.forgotten.find(w, fresh=True) for w, n in waiting.items())
 
     def keep_uncounted(self, name: str, time_s: float, value: float) -> bool:
         """Returns whether the file had room. Raises `OSError` if the disk does not take the reading."""
@@ -208,12 +181,6 @@ class Spool:
             text = f"it does not keep further readings, such as those of {name!r}"
             self._notices.tell("uncounted", f"uncounted.csv is full; until you move it away, {text}")
         return kept
-
-    def _stored(self) -> set[int]:
-        return {offset for offset, (outcome, _) in self._answered.items() if outcome is Outcome.STORED}
-
-    def _unanswered(self) -> list[tuple[int, ReportRecord]]:
-        return [pair for pair in self._unsaved.items() if pair[0] not in self._answered]
 
     def making_room(self, write: Callable[[], T]) -> T:
         """Calls `write`, and while the disk is full deletes the oldest acknowledged file and tries again."""
@@ -237,7 +204,7 @@ class Spool:
         for window, item in {item.window: item for item in segment.items.values()}.items():
             if (record := segment.read(item)) and record.sheet:
                 self._rescued[window] = record
-        while sum(len(each.report) + len(each.sheet) for each in self._rescued.values()) > RESCUED_BYTES_MAX:
+        while size_of(self._rescued.values()) > RESCUED_BYTES_MAX:
             del self._rescued[min(self._rescued)]
 
     async def sync(self) -> bool:
@@ -282,7 +249,7 @@ class Spool:
                 return own
             return others and self._was_right(filed_origin) and all(abs(filed_origin - o) > 1 for o in barred)
 
-        for record in reversed(self._unsaved.values()):
+        for record in reversed(self.unsaved.records.values()):
             if record.window == window and suits(record.origin):
                 return record
         if (number := window // SEGMENT_WINDOWS) in self._segments or number in self._old_segments.sizes:
@@ -333,8 +300,7 @@ class Spool:
             if outcome is Outcome.STORED and entry.window >= (self.acknowledged or (0,))[0]:
                 self.acknowledged = entry.window, now_s
             if entry.offset < 0:
-                if entry.offset in self._unsaved:
-                    self._answered[entry.offset] = outcome, now_s
+                self.unsaved.settle(entry.offset, outcome, now_s)
             elif number in self._segments:
                 by_file[number].append((entry, outcome))
         for number, group in by_file.items():
@@ -342,14 +308,13 @@ class Spool:
 
     def resend(self, after_s: float, before_s: float) -> None:
         """Takes back the acknowledgements that were given between these times, by the central clock."""
-        self._answered.clear()
+        self.unsaved.take_back(self.unsaved.records)
         self._take_back(list(self._segments), lambda item: after_s <= item.settled_s < before_s)
 
     def resend_windows(self, windows: range, of_clock: Callable[[int], bool]) -> None:
         """Takes back those of these windows and origins."""
-        for offset in list(self._answered):
-            if (record := self._unsaved[offset]).window in windows and of_clock(record.origin):
-                del self._answered[offset]
+        held = self.unsaved.records.items()
+        self.unsaved.take_back(at for at, each in held if each.window in windows and of_clock(each.origin))
         numbers = _numbers_of(windows, {*self._segments, *self._old_segments.sizes})
         self._take_back(numbers, lambda item: item.window in windows and of_clock(item.origin))
         self.acknowledged = self._newest_stored()
@@ -381,7 +346,7 @@ class Spool:
 
     def offer_refused(self) -> None:
         """Makes the refused reports due again."""
-        self._answered = {offset: self._answered[offset] for offset in self._stored()}
+        self.unsaved.offer_refused()
         for number in [number for number, segment in self._segments.items() if segment.refused]:
             self._segment(number).once_readable(_offer_refused)
 
@@ -401,7 +366,7 @@ class Spool:
         That one has the readings of them all. Others may write meanwhile. If any cannot be read, it raises
         `OSError` after the rest.
         """
-        failure, unsaved = None, {(record.window, record.origin) for _, record in self._unanswered()}
+        failure, unsaved = None, {(record.window, record.origin) for _, record in self.unsaved.unanswered()}
         for number in sorted({*self._segments, *(window // SEGMENT_WINDOWS for window, _ in unsaved)}):
             keys = {key for key in unsaved if key[0] // SEGMENT_WINDOWS == number}
             try:
@@ -424,7 +389,7 @@ class Spool:
             if (record := segment.read(item))
         ]
         by_roster: dict[int, tuple[list[Entry], ReportRecord]] = {}
-        for offset, record in [*saved, *self._unanswered()]:
+        for offset, record in [*saved, *self.unsaved.unanswered()]:
             if (record.window, record.origin) == key:
                 roster = decode_report(record.report).roster
                 entry = Entry(window, record.report, origin=origin, offset=offset)
@@ -436,15 +401,15 @@ class Spool:
         numbers = {
             number for number, segment in self._segments.items() if +segment.pending and not segment.error
         }
-        numbers |= {record.window // SEGMENT_WINDOWS for _, record in self._unanswered()}
+        numbers |= {record.window // SEGMENT_WINDOWS for _, record in self.unsaved.unanswered()}
         for number in sorted(each for each in numbers if each >= first // SEGMENT_WINDOWS):
             segment, by_window = self._segment(number), defaultdict[int, list[Entry]](list)
             entries = list(
                 _entries(segment, [item for item in segment.items.values() if item.window >= first])
             )
-            for offset, record in self._unsaved.items():
+            for offset, record in self.unsaved.records.items():
                 if record.window // SEGMENT_WINDOWS == number and record.window >= first:
-                    answer = self._answered.get(offset, (Outcome.RETRY, 0.0))
+                    answer = self.unsaved.answer_to(offset)
                     entries.append(Entry(record.window, record.report, *answer, record.origin, offset))
             for entry in entries:
                 by_window[entry.window] += [entry] * self.trusts(entry.origin)
@@ -462,12 +427,14 @@ class Spool:
                     windows += [i.window for i in items if i.outcome is Outcome.RETRY and i.origin in ours]
                 except OSError:
                     windows += [window for each in ours for window in segment.extents[each]]
-        windows += [record.window for _, record in self._unanswered() if abs(record.origin - origin) <= 1]
+        windows += [
+            record.window for _, record in self.unsaved.unanswered() if abs(record.origin - origin) <= 1
+        ]
         return sorted(windows)
 
     def trusted_in(self, windows: range) -> dict[int, tuple[int, int]]:
         """By trusted origin, the first and the last of these windows that it filed, or may have."""
-        filed = {(record.origin, record.window) for record in self._unsaved.values()}
+        filed = {(record.origin, record.window) for record in self.unsaved.records.values()}
         for segment in map(self._segment, _numbers_of(windows, {*self._segments, *self._old_segments.sizes})):
             try:
                 filed |= {(item.origin, item.window) for item in segment.items.values()}
@@ -511,13 +478,12 @@ class Spool:
 
         for segment in map(self._segment, _numbers_of(windows, list(self._segments))):
             segment.once_readable(move)
-        for offset, record in list(self._unsaved.items()):
-            chosen = record.window in windows and abs(record.origin - origin) <= 1
-            if chosen and (delivered or offset not in self._answered):
-                self._unsaved[offset] = moved(record)
-                self._answered.pop(offset, None)
+        for offset, record in list(self.unsaved.records.items()) if delivered else self.unsaved.unanswered():
+            if record.window in windows and abs(record.origin - origin) <= 1:
+                self.unsaved.records[offset] = moved(record)
+                self.unsaved.take_back([offset])
                 with suppress(OSError):  # It is withheld even so, but can then only be sent as it stands.
-                    self._unsaved[offset] = moved(with_sheet(record))
+                    self.unsaved.records[offset] = moved(with_sheet(record))
         if delivered:
             self.acknowledged = self._newest_stored()
 
@@ -525,8 +491,7 @@ class Spool:
         """Marks reports as replaced. For those on the disk, those that replace them must be synced."""
         for entry in entries:
             if entry.offset < 0:
-                self._unsaved.pop(entry.offset, None)
-                self._answered.pop(entry.offset, None)
+                self.unsaved.drop(entry.offset)
             else:
                 self._segment(entry.window // SEGMENT_WINDOWS).mark([RefiledRecord(entry.offset)])
                 self._unsynced.add({self._segments[entry.window // SEGMENT_WINDOWS].path})
@@ -534,10 +499,10 @@ class Spool:
     def shared(self, origin: int) -> dict[int, list[Entry]]:
         """This clock's reports, without their bodies, of the windows that a trusted other may have filed."""
         ours = defaultdict(list)
-        for offset, record in self._unanswered():
+        for offset, record in self.unsaved.unanswered():
             if abs(record.origin - origin) <= 1:
                 ours[record.window].append(Entry(record.window, b"", origin=origin, offset=offset))
-        filed = {(record.window, record.origin) for record in self._unsaved.values()}
+        filed = {(record.window, record.origin) for record in self.unsaved.records.values()}
         waiting, unreadable = self.waiting_windows(origin), set()
         for number in sorted({window // SEGMENT_WINDOWS for window in waiting}):
             try:
@@ -578,7 +543,7 @@ class Spool:
         for segment in self._segments.values():
             for origin, count in segment.pending.items():
                 totals[origin] += count
-        for _, record in self._unanswered():
+        for _, record in self.unsaved.unanswered():
             totals[record.origin] += 1
         return {origin: count for origin, count in totals.items() if count}
 
@@ -594,7 +559,7 @@ class Spool:
         windows = [
             w for each in self._segments.values() if each.pending[origin] for w in each.extents[origin]
         ]
-        windows += [record.window for _, record in self._unanswered() if record.origin == origin]
+        windows += [record.window for _, record in self.unsaved.unanswered() if record.origin == origin]
         return min(windows), max(windows)
 
     def refused(self) -> int:
@@ -638,10 +603,9 @@ class Spool:
 
     def save_unsaved(self) -> None:
         """Writes the reports that a failing disk had left in memory. Raises `OSError` if it still fails."""
-        for offset, record in list(self._unsaved.items()):
+        for offset, record in list(self.unsaved.records.items()):
             saved = self._write(record)
-            del self._unsaved[offset]
-            if answer := self._answered.pop(offset, None):
+            if answer := self.unsaved.drop(offset):
                 self._segment(record.window // SEGMENT_WINDOWS).mark([OutcomeRecord(saved, *answer)])
 
     def _pending(self, busy: Collection[tuple[int, int]]) -> Iterator[Entry]:
@@ -660,7 +624,7 @@ class Spool:
                         yield Entry(item.window, record.report, origin=item.origin, offset=item.offset)
             if segment.error:
                 self._tell_damage(segment)
-        for offset, record in self._unanswered():
+        for offset, record in self.unsaved.unanswered():
             if self.trusts(record.origin) and (record.window, offset) not in busy:
                 yield Entry(record.window, record.report, origin=record.origin, offset=offset)
 
