@@ -168,5 +168,18 @@ A model took fixes out by hand, one part at a time, and ran each one's test.
 - **Earlier fixes of the archive:** 18 of 19 removals failed a test. The test of a killed load never demanded that its span stay, and now does.
   The tests of `kept.json`, renewed keys, ownership, mount points, former stores, a longer lateness and retracted loads were not tried.
 
-That model also changed three things, with no second reader. A full disk must now be named at the first write, since opening a file no longer fails.
-In `test_retained.py`, `is_drained` and one `queued_for` follow the record's new form.
+## A further reading, up to 1a80009a
+
+A model that wrote none of these read their diffs.
+
+| Tests | Change | Verdict |
+|---|---|---|
+| `test_relayed.py` | A former gateway that heard more leaves room in the bound, and versions had only to be at most 2 | The room is a new rule. **The versions' check was looser,** since a revision could have kept its version. They must now be exact again, and are |
+| `test_disk.py` | A full disk is named at the first write, since opening a file no longer fails | As strict. An expected failure now passes, and a harder case takes its place |
+| `test_retained.py` | `is_drained` and one `queued_for` follow the record's form | No check changed |
+| `test_stoppages.py`, `test_worker.py`, `outages/test_delivery.py` | More cases | The old ones are as they were |
+| `ports.py` | A worker claims its share of ports | No check changed |
+| The API's rig | It asks again while a node "cannot read its history yet" | Only that refusal, which comes from the rig's own late start of a worker. Every other answer is judged at once |
+| `archive/test_live.py`, `test_rebuild.py` | They begin once five blocks are published, in place of one of a given age | It sets the scene, and no check changed |
+| `blackbox/checks.py` | An overload run needs no case of an upgrade | As strict for the other sorts of run |
+| `test_starved.py` | Eight busy programs again, as at 4dece0a, and the expected failure is not strict | Right, as it depends on timing. The bug is still open |

@@ -1,7 +1,7 @@
 # Races in tests that run in real time
 
 A model read most of the live tests of nodes, and those of alerts, outages, the archive and chaos. It searched all tests for ports, sleeps, and asserts that follow
-a wait. The live tests of gateways, the map, the chart and old releases were only searched. No second model has read the changes.
+a wait. The live tests of gateways, the map, the chart and old releases were only searched. [Another model](changed-tests.md) read the changes.
 
 | Race | Found by | Change |
 |---|---|---|

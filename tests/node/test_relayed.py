@@ -70,7 +70,8 @@ def test_a_former_gateway_cannot_overrule_a_full_report(tmp_path, order, claim):
         former = [inflated(body) for [body] in halves]
     rows = built(tmp_path, ORDERS[order]([steady(ROSTER, 20)], former)).sensors
     assert rows.mean == pytest.approx([20] * 8) and rows.sd.any() == (claim != "equal")
-    assert max(rows.version) <= 2
+    unrevised = order == "together" or (order, claim) == ("own first", "equal")
+    assert set(rows.version) == {1 if unrevised else 2}
 
 
 @pytest.mark.parametrize("order", ORDERS)
