@@ -1,10 +1,10 @@
 import asyncio
-from types import SimpleNamespace
 
 import pytest
 
-from tests.node.changing import exact_throughout, now, sleep_until, without_a_sensor
-from tests.node.tier import until
+from tests.admin.editing import decide
+from tests.node.changing import city_of, exact_throughout, now, sleep_until, without_a_sensor
+from tests.node.tier import status_of, until
 from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
 from vicinal.node.cluster import config_repair
@@ -79,8 +79,21 @@ def test_a_running_node_names_the_damage_until_a_peer_answers(tmp_path, monkeypa
     assert path.read_bytes() == whole
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old configurations are checked in turn")
-def test_damage_to_an_old_list_is_found_within_a_minute(tmp_path):
-    chain = [SimpleNamespace(number=number, listed_in=number) for number in range(1, 34)]
-    mender = config_repair.ConfigRepair(SimpleNamespace(configurations=chain), "n1", tmp_path, None, None)
-    assert chain[1] in [*mender._due(0), *mender._due(1)]
+@pytest.mark.live
+@pytest.mark.parametrize("harm", [flip_a_byte, lambda path: path.unlink()], ids=["flipped", "deleted"])
+def test_an_old_list_is_mended_as_soon_as_its_damage_is_met(make_tier, harm):
+    """Its own turn would come after four minutes. Readers and late data may be the first to meet it."""
+    tier = make_tier()
+    tier.kill()
+    site, first = Site.open(tier.site.path, tier.data("n1")), now() + 1
+    for number in range(2, 41):
+        city = city_of(without_a_sensor(tier) if number % 2 else tier.rows)
+        decide(site, first + (number > 4), city, folder=tier.data("n1") / "site")
+    tier.start()
+    url = f"{site.reader_urls()[0]}/v1/windows/{first}"
+    until(lambda: status_of(url)[0] == 200)
+    tier.kill("n1")
+    whole = (path := site.configurations[3].sensor_file.path).read_bytes()
+    harm(path)
+    tier.start("n1")
+    until(lambda: status_of(url)[0] == 200 and path.exists() and path.read_bytes() == whole)

@@ -25,7 +25,7 @@ from vicinal.api.query.coordinator import Coordinator
 from vicinal.api.query.local_replica import LocalReplica, floor_of, series_cache
 from vicinal.api.query.requests import Point, Readable
 from vicinal.api.workers import Workers
-from vicinal.core.errors import Unavailable
+from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import time_text
 from vicinal.replication.store import FOREVER
 from vicinal.results.table import Values
@@ -79,6 +79,7 @@ class ReadNode:
         """Every row of a busy block at one confidence, or until then how often it has been asked."""
         self._rendering: dict[Hashable, asyncio.Future[bytes]] = {}
         self._replicas: dict[str, LocalReplica] = {}
+        self._repair: asyncio.Task[None] | None = None
         self._series = series_cache()
         self._disk = ThreadPoolExecutor(1, "archive")
 
@@ -97,6 +98,11 @@ class ReadNode:
         """Works the answer out on this node, from a confirmed block."""
         entry = await self.reads.block(cell, asked.window)
         return await self.points.answer(entry, asked.spot, asked.selection) if entry else None
+
+    def note_failure(self, error: Exception) -> None:
+        """Tells the node if a read has met damage outside any replica, as in a sensor list."""
+        if isinstance(error, Damaged) and (self._repair is None or self._repair.done()):
+            self._repair = self.background.spawn(self.upstream.damaged("", 0))
 
     def due(self) -> Configuration:
         """The configuration that is due now. A label or a name applies from then, whatever is published."""

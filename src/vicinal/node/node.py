@@ -152,6 +152,7 @@ class Node:
             self._stop_safety.obstacles,
             lambda: self._notifier.stoppages.known(),
             self._has_credible_time,
+            self._mender.suspect,
         )
         self._notifier: Notifier = Notifier(
             site,
@@ -230,6 +231,7 @@ class Node:
             raise_versions=raised,
             serial_floor=partial(site.serial_floor, name),
             rebuilt_before=partial(site.rebuilt_before, name),
+            on_damage=self._mender.suspect,
         )
         return HeldCell(
             self._context, config, services, self._pool, self._committed, self._ask, self._archiving

@@ -51,6 +51,7 @@ class ReadProcess:
         obstacles: Callable[[], Awaitable[list[str]]],
         stoppages: Callable[[], Awaitable[list[Stoppage]]],
         has_time: Callable[[], bool],
+        on_damage: Callable[[], None] = lambda: None,
     ) -> None:
         """`check_plan` refuses an asker who knows too few plans. Every answer is checked once it is made.
 
@@ -60,6 +61,7 @@ class ReadProcess:
         self._cells = cells
         self._access = access
         self._has_time = has_time
+        self._on_damage = on_damage
         self.credentials_changed, self._credentials_shared = Signal(), Signal()
         self._revision_obeyed: int | None = None
         """Of the credentials by which the read process may admit readers. None if there is no process."""
@@ -190,6 +192,7 @@ class ReadProcess:
             case asks.CopyModel(cell):
                 return asks.Copied(*await self._cell(cell).model())
             case asks.Verify(cell, window):
+                self._on_damage()
                 with suppress(Unavailable):
                     await self._cell(cell).verify(window)
                 return Done()

@@ -145,6 +145,8 @@ class NodeServices:
     """A window's next serial must be above this, since replicas that are lost may have used any up to it."""
     rebuilt_before: Callable[[], int] = lambda: 0
     """The first window that has no such floor."""
+    on_damage: Callable[[], None] = lambda: None
+    """Called when the cell's worker cannot read something, which need not be the replica's own."""
 
 
 class Network(Protocol):

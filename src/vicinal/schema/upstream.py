@@ -154,4 +154,7 @@ class Upstream(Protocol):
         """A snapshot of the cell's publisher, and a window that it has lately absorbed."""
 
     async def damaged(self, cell: str, window: int) -> None:
-        """Asks the replica to check a window that failed its checksum, and repair it."""
+        """Asks the replica to check a window that failed its checksum, and repair it.
+
+        The node checks its configurations too, and only those if `cell` is empty.
+        """

@@ -199,7 +199,10 @@ class SensorFile:
     def open(self) -> Sensors:
         """Raises `Damaged` or `OSError`. Call it for each question: it is quick once the file is open."""
         if (sensors := self._opened()) is None or any(starmap(_is_overwritten, self._mapped.items())):
-            sensors, self._mapped = self._read()
+            try:
+                sensors, self._mapped = self._read()
+            except FileNotFoundError:
+                raise Damaged(f"{self.path} is missing") from None
             self._opened = weakref.ref(sensors)
             _last_read.append(sensors)
         return sensors

@@ -86,6 +86,7 @@ def refusal(error: VicinalError) -> bytes:
 
 
 def _refuse(node: ReadNode, read: Read, error: Exception, took_s: float) -> bytes:
+    node.note_failure(error)
     known = isinstance(error, VicinalError)
     status, *parts = (
         _known_refusal(cast(Hashable, type(error)), str(error)) if known else _refusal_parts(error)

@@ -42,6 +42,7 @@ def guarded(node: ReadNode, route: Route) -> Callable[[web.Request], Awaitable[w
         except ConnectionError:
             response = web.Response(status=GONE)
         except Exception as error:
+            node.note_failure(error)
             response = refusal_for(error, f"{request.method} {request.rel_url}")
         if not response.prepared and request.writer.output_size and request.transport:
             # Part of another answer has gone out, so all that is left is to break it off.

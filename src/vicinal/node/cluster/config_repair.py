@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from vicinal.aio import Background, first_good
+from vicinal.aio import Background, first_good, monotonic_s
 from vicinal.core.errors import Damaged, Unavailable, VicinalError
 from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.reconfiguration.messages import AskPlan, Packed
@@ -21,6 +21,8 @@ CHECK_S = 60.0
 RETRY_S = 1.0
 HEDGE_S = 1.0
 CHECKED_AT_ONCE = 8
+REST_FACTOR = 10
+"""It rests so much longer than it has checked, since damage that cannot be mended is met again and again."""
 
 
 class ConfigRepair:
@@ -31,15 +33,28 @@ class ConfigRepair:
         self._mesh, self._background = mesh, background
         self.problems: dict[int, str] = {}
         """What is wrong with each damaged configuration, by its number."""
+        self._suspected = asyncio.Event()
+
+    def suspect(self) -> None:
+        """Has every file checked soon. Call it when a read or a worker has met any damage."""
+        self._suspected.set()
 
     async def run(self) -> None:
-        for round_ in itertools.count():
-            for configuration in self._due(round_):
-                if not await self._check(configuration) and self._is_learned(configuration):
-                    with suppress(VicinalError, OSError):
-                        await self._fetch(configuration)
-                        await self._check(configuration)
-            await asyncio.sleep(RETRY_S if self.problems else CHECK_S)
+        rounds = itertools.count()
+        while True:
+            due = self._site.configurations if self._suspected.is_set() else self._due(next(rounds))
+            self._suspected.clear()
+            began_s = monotonic_s()
+            damaged = [each for each in due if not await self._check(each)]
+            rest_s = min(REST_FACTOR * (monotonic_s() - began_s), CHECK_S)
+            for configuration in filter(self._is_learned, damaged):
+                with suppress(VicinalError, OSError):
+                    await self._fetch(configuration)
+                    await self._check(configuration)
+            await asyncio.sleep(max(RETRY_S, rest_s))
+            with suppress(TimeoutError):
+                async with asyncio.timeout(0 if self.problems else CHECK_S - max(RETRY_S, rest_s)):
+                    await self._suspected.wait()
 
     def _due(self, round_: int) -> list[Configuration]:
         """The configurations to check: the damaged, the newest, and a share of the rest."""

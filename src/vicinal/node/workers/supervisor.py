@@ -320,6 +320,7 @@ class WorkerBuilder:
             raise Unavailable("the publishing worker is starting")
         answer = await self._worker.call(connection, self._replica.config.cell, job)
         if isinstance(answer, jobs.Unreadable):
+            self._replica.services.on_damage()
             state = self._replica.state
             await state.read(state.store.scrub(answer.window, answer.window + SPAN))
             raise Unavailable(f"the publishing worker cannot read the history from window {answer.window}")
