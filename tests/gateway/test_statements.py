@@ -375,6 +375,11 @@ def test_what_a_message_says_of_other_things_spoils_no_value(receiver, path, val
             (key, NOW - 9000, True)
             for key in ("last_cleaning", "max_time", "recording_since", "previous_reading_at")
         ),
+        *((key, NOW - 9000, False) for key in ("sample_window_end", "acquired_at", "lightPoleReadingAt")),
+        *(
+            (f"{place}_reading_at", NOW - 9000, False)
+            for place in ("streetlight", "street_light", "sidewalk", "train", "expressway")
+        ),
         *((key, NOW - 9000, True) for key in ("record_high_time", "first_sample_ts", "sampling_start")),
         *(
             (f"{event}_at", NOW - 9000, True)
@@ -420,6 +425,11 @@ def test_only_the_time_of_its_measurement_casts_doubt_on_a_dated_value(receiver,
         ("temp", {"temp": 50, "unit_system": "us_customary"}, 10),
         ("metric.temp", {"metric": {"temp": 50}, "units": "english"}, 50),
         ("temp.value", {"temp": {"value": 50, "unit": "C"}, "units": "imperial"}, 50),
+        ("temp", {"temp": 50, "units": "metric", "wind": {"speed": 3, "units": "imperial"}}, 50),
+        ("temp", {"temp": 50, "units": "metric", "pulse": {"width": 3, "units": "us"}}, 50),
+        ("temp", {"temp": 50, "temp_units": "metric", "units": "imperial"}, 50),
+        ("temp.value", {"temp": {"value": 50, "units": "Metric"}, "units": "imperial"}, 50),
+        ("temp", {"temp": 50, "unit": "F", "unit_system": "metric"}, 10),
         ("temp_probe_f", {"temp_probe_f": 50}, 10),
         ("temperature.0", {"temperature": [50, "ok"], "dew": [40, "°F"], "grades": ["F"]}, 50),
     ],
@@ -427,3 +437,25 @@ def test_only_the_time_of_its_measurement_casts_doubt_on_a_dated_value(receiver,
 def test_fahrenheit_is_heeded_however_a_message_says_it(receiver, path, values, wanted):
     found = read(receiver(format="json", fields={path: "temperature"}), {"id": "pier:air"} | values)
     assert found == ([("pier:air", "temperature", 0, wanted)], "")
+
+
+@pytest.mark.parametrize(("outer", "own", "wanted"), [("imperial", "metric", 50), ("C", "imperial", 10)])
+def test_a_stored_readings_own_system_of_units_goes_before_the_messages(receiver, outer, own, wanted):
+    stored = {"timestamp": NOW - 60, "temperature": 50, "units": own}
+    document = {"id": "pier:air", "units": outer, "history": [stored]}
+    assert read(receiver(format="json"), document) == ([("pier:air", "temperature", -60, wanted)], "")
+
+
+def test_a_system_of_units_spoils_no_other_kind(receiver):
+    document = {"id": "pier:dust", "pm25": 8, "pm25_units": "metric", "units": "imperial"}
+    assert read(receiver(format="json"), document) == ([("pier:dust", "pm25", 0, 8)], "")
+
+
+@pytest.mark.parametrize(
+    ("texts", "counts"),
+    [("AQI,US AQI,#/cm3,pcs/0.1L,dB(C),ug/m3 (x10)", False), ("ok,n/a,F,valid (raw),city/a", True)],
+)
+def test_a_pair_with_a_foreign_unit_is_refused_and_one_with_a_flag_is_not(receiver, texts, counts):
+    for text in texts.split(","):
+        taker = receiver(format="json", fields={"p.0": "pm25"})
+        assert bool(read(taker, {"id": "pier:dust", "p": [150, text]})[0]) == counts, text

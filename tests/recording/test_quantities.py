@@ -161,6 +161,32 @@ def test_no_values_take_the_unit_of_others(names, values, wanted):
             for name in ("Time..GMT.05.00", "t(UTC–5)", "t(UTC+5.5)", "t(Etc/GMT+5)", "t(America/Lima)")
             for option, wanted in (("", "may be local"), ("--timezone America/Lima", (15, 4)))
         ),
+        *(
+            (f"{name},t\n2025-01-01 10:00,4", f"--time {name}", wanted)
+            for names, wanted in (
+                (
+                    "t(US/Eastern) t(ET) t[Seoul] t(Ortszeit) t(+2) time_KST time_eastern t+02:00",
+                    "may be local",
+                ),
+                ("t(+02:00) t[+0200]", (8, 4)),
+                ("t(yyyy-mm-dd_hh:mm) t(ISO8601) t(hour_ending) t(Z) created_at Zeitstempel", (10, 4)),
+            )
+            for name in names.split()
+        ),
+        (",°F\ntime,t,note\n2025-01-01 10:00,41,x", "", (10, 5)),
+        ("UTC,F,\ntime,t\n2025-01-01 10:00,41", "", (10, 5)),
+        ("time,t\n,F\n2025-01-01 10:00,41", "", (10, 5)),
+        ("Sensor,F\ntime,t\n2025-01-01 10:00,41", "", (10, 41)),
+        ("Limit,50,°F\ntime,x,t,y\n2025-01-01 10:00,1,41,1", "", (10, 41)),
+        *(
+            (f",{unit}\ntime,t\n2025-01-01 10:00,41", "", "cannot be converted")
+            for unit in ("AQI", "dB(C)", "0.1 °C", "pcs/0.1L")
+        ),
+        ("time,battery,lon,unit,dew,unit,t\n2025-01-01 10:00,3,5,°C,1,°F,41", "", (10, 5)),
+        ("time,battery,lon,unit,t,unit,dew\n2025-01-01 10:00,3,5,°F,41,°C,1", "", "two columns of units"),
+        ("window_time,unit,t,unit,dew\n2025-01-01 10:00,°F,41,°C,1", "--time window_time", (10, 5)),
+        ("time,x,y,t,unit,unit,unit\n2025-01-01 10:00,1,1,41,°C,°C,°F", "", "two columns of units"),
+        ("time,unit,unit,t,dew\n2025-01-01 10:00,°F,°C,41,1", "", "two columns of units"),
         ("time,t\n2025-01-01 09:00,F\n2025-01-01 10:00,41", "", (10, 41)),
         ("time,Temp...F.\n2025-01-01 10:00,41", "--temperature Temp...F.", (10, 5)),
         ("time,sensor_f\n2025-01-01 10:00,21", "--temperature sensor_f", (10, 21)),

@@ -3,10 +3,12 @@
 import re
 import string
 from collections.abc import Collection, Sequence
+from functools import lru_cache
+from itertools import pairwise
 from typing import NamedTuple
 
 from vicinal.core.kinds import KindSpec
-from vicinal.core.units import fits, folded, is_by_volume, is_unit, may_change_unit
+from vicinal.core.units import UNIT_CHARACTERS_MAX, fits, folded, is_by_volume, is_unit, may_change_unit
 
 KIND_NAMES = {
     "temperature": "temp",
@@ -18,8 +20,9 @@ KIND_NAMES = {
     "noise": "noise|sound|la?eq",
 }
 """What a name may have in it that stands for each. A site's own kind may be any other quantity."""
-OTHER_QUANTITY = re.compile(
-    r"press|baro|co2|voc|lux|light|illum|wind|rain|dew|motion|monoxide|sul(f|ph)ur"
+_UNSHIPPED = re.compile(
+    r"pressure|co2|tvoc|illum|monoxide|sul(f|ph)ur|dew_?p|wind_?(speed|dir|gust)"
+    r"|(?<![a-z])(press|baro|b?voc|lux|wind(?!ow)|([a-z]+ly)?rain|dew|motion|(?<!street_)light(?!_?po))"
     r"|(?<![a-z])(uv|co|so2|nox|pm_?[14]([._]0)?)(?![a-z0-9])"
 )
 _LOOK_ALIKE = re.compile(r"dew|(?<!di)oxides?|nitric|feels|apparent|absolute|wet_?bulb|heat_?index")
@@ -61,6 +64,7 @@ _IN_HEADING = re.compile(
     r"|(?<![a-z])(aqi|fraction|db_?[cz]|[μumn]?(g|mol)[_/](per_)?(l|kg|m3))(?![a-z])"
 )
 """What is surely a unit, of whichever kind and wherever in a heading it stands."""
+_PER_VOLUME = re.compile(r"(/|per)[\d.\s]*([cd]?m\^?3|[dm]?l|c[cf]|ft3)$")
 _BRACKET = re.compile(r"[(\[]((?:[^()\[\]]|\([^()]*\))+)[)\]]")
 _ENDING = re.compile(r"[_/]([^_(\[]+)$|(?:^t|te?mp(?:erature)?_?(?:in|out)?)[\d.]*([cfk])\.?$", re.IGNORECASE)
 _LETTERED = re.compile(r"(sensor|channel|ch|device|node|site|station)_[a-z]", re.IGNORECASE)
@@ -77,8 +81,8 @@ class UnitColumn(NamedTuple):
     position: int
     sure: bool
     """If not, it may be a device's, as `unit_name` may."""
-    rival: int | None = None
-    """Another column that could just as well be meant, and so must agree."""
+    rivals: Sequence[int] = ()
+    """Other columns that could just as well be meant, and so must agree."""
 
 
 def words_of(name: str) -> list[str]:
@@ -111,6 +115,12 @@ def stands_for(kind: str, name: str) -> bool:
     return bool(re.search(KIND_NAMES.get(kind, re.escape(kind)), "_".join(words_of(name))))
 
 
+@lru_cache(maxsize=1024)
+def is_unshipped(name: str) -> bool:
+    """Whether it names a well-known quantity that is of no built-in kind."""
+    return bool(_UNSHIPPED.search("_".join(words_of(name))))
+
+
 def is_other_quantity(kind: str, name: str) -> bool:
     """Whether the name is known to be that of something else than this built-in kind."""
     plain = "_".join(words_of(name))
@@ -118,7 +128,7 @@ def is_other_quantity(kind: str, name: str) -> bool:
         return False
     others = (
         _QUANTITY.fullmatch(plain.replace("_", "")),
-        OTHER_QUANTITY.search(plain),
+        _UNSHIPPED.search(plain),
         _LOOK_ALIKE.search(plain),
     )
     return any(others) or any(stands_for(each, name) for each in KIND_NAMES)
@@ -136,6 +146,14 @@ def stated_quantity(heading: str, text: str) -> str:
         for end in range(1, 4)
     )
     return text if plainly or names_quantities(heading) else ""
+
+
+def is_any_unit(text: str) -> bool:
+    """Whether it is surely a unit, even one that nothing converts, and no flag or remark."""
+    text = folded(text[:UNIT_CHARACTERS_MAX]).strip()
+    stem = _BRACKET.sub("", text).strip() or text
+    named = _IN_HEADING.search("_".join(words_of(text)))
+    return bool((len(stem) > 1 and is_unit(stem)) or named or _PER_VOLUME.search(text) or "°" in text)
 
 
 def unit_in_name(kind: KindSpec, name: str) -> str:
@@ -189,7 +207,7 @@ def unit_column(
                 order = own.isdisjoint(subject + words_of(name)), not of_kind, (at - start) % len(names)
                 found.append((order, UnitColumn(at, LABELS.isdisjoint(subject))))
     if placed := _by_place(names, start, unnamed):
-        found.append(((True, True, 0), UnitColumn(placed[0], True, *placed[1:])))
+        found.append(((True, True, 0), UnitColumn(placed[0], True, placed[1:])))
     return min(found)[1] if found else None
 
 
@@ -209,8 +227,16 @@ def _by_place(names: Sequence[str], start: int, units: list[int]) -> list[int]:
     numbers = {_numbered(name)[1] for name in alike if name == stem or not _QUANTITY.fullmatch(name)}
     if len(by_number) == len(units) and numbers >= set(by_number):
         return [by_number[number]] if number in by_number else []
-    before, after = [at for at in units if at < start][-1:], [at for at in units if at > start][:1]
-    leading = names[: units[0]]
-    if not before or units[-1] == len(names) - 1 or any(map(is_quantity, leading)):
-        return [at for first in after for at in (first, first + 1) if at in units]
-    return before if not leading or _KEY_HEADING.search(leading[-1]) else before + after
+    before = _adjacent([at for at in reversed(units) if at < start])
+    after = _adjacent([at for at in units if at > start])
+    leading, stride = names[: units[0]], max((b - a for a, b in pairwise(units)), default=len(names))
+    first_group = leading[max(0, len(leading) - stride + 1) :]
+    if not before or units[-1] == len(names) - 1 or any(map(is_quantity, first_group)):
+        return after
+    is_ahead = not leading or (_KEY_HEADING.search(leading[-1]) and not any(map(is_quantity, leading)))
+    return before if is_ahead else before + after
+
+
+def _adjacent(columns: list[int]) -> list[int]:
+    """The first, and those that follow it with no gap."""
+    return [at for count, at in enumerate(columns) if abs(at - columns[0]) == count]

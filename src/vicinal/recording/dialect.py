@@ -12,15 +12,16 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import InputError
-from vicinal.core.headings import is_quantity, may_name_quantities, stands_for, unit_column, unit_in_name
+from vicinal.core.headings import may_name_quantities, stands_for, unit_column, unit_in_name
 from vicinal.core.kinds import DEFAULT_KINDS, Kind
-from vicinal.core.units import SAME, conversion_of, fits, is_by_volume, is_unit
+from vicinal.core.units import SAME, conversion_of, fits, is_by_volume
 from vicinal.recording.quantities import Quantities
 from vicinal.recording.rows import Readings
 from vicinal.recording.sensors import SensorRow, parse_sensor
 from vicinal.recording.stated_zone import hint_of_zone, zone_in
 from vicinal.recording.tables.batches import NO_TIME, TableBatch, header_of, read_batches
-from vicinal.recording.tables.table import column_name, rows_beside
+from vicinal.recording.tables.table import column_name
+from vicinal.recording.unit_rows import UnitRows
 
 DEFAULT_DISTRICT = "city"
 MOVE_DEGREES_MAX = 0.002
@@ -101,19 +102,15 @@ class SourceFile:
         self._zone = zone_in(
             header.written[header.position(path, dialect.time)] if header.written else dialect.time
         )
-        self._units_beside = {
-            name: cell
-            for row in rows_beside(path, header)
-            if len(row) == len(names) and not is_quantity(row[0])  # A title may begin "O3 units".
-            for name, cell in zip(names, row, strict=True)
-            if len(cell) > 1 and is_unit(cell)  # A letter may be a flag.
-        }
+        self._unit_rows = UnitRows(path, header)
 
     def _batches(self) -> Iterator[TableBatch]:
         units = {f"unit of {kind}": each.position for kind, each in self._unit_columns.items()}
-        units |= {f"rival of {kind}": each.rival for kind, each in self._unit_columns.items() if each.rival}
+        units |= {f"rival {at}": at for each in self._unit_columns.values() for at in each.rivals}
         self.left_out = 0
         for batch in read_batches(self.path, self.columns, placed=units):
+            if batch.leading and self._unit_rows.numbers:
+                batch = batch.only(~np.isin(batch.rows, self._unit_rows.numbers))
             rows = len(batch.rows)
             for name, wanted in self.dialect.where.items():
                 texts, which = batch.distinct(name)
@@ -126,13 +123,13 @@ class SourceFile:
         """A kind's readings in its own unit, from that in the row, the column's name or the options."""
         kind, name, column = DEFAULT_KINDS[code], self.values[code], self._unit_columns.get(code)
         value, usual = self._own_numbers(batch, code), unit_in_name(kind, column_name(name))
-        units = [usual := usual or self._units_beside.get(column_name(name), "")]
+        units = [usual := usual or self._unit_rows.units.get(column_name(name), "")]
         which: Ints = np.zeros(len(value), np.intp)
         if column:
             texts, which = batch.distinct(f"unit of {code}")
             units = [text if self._is_meant_for(code, text) else usual for text in texts.to_pylist()]
-            if column.rival:
-                others, theirs = batch.distinct(f"rival of {code}")
+            for rival in column.rivals:
+                others, theirs = batch.distinct(f"rival {rival}")
                 differs = np.array(texts.to_pylist())[which] != np.array(others.to_pylist())[theirs]
                 if (differs := differs & np.isfinite(value)).any():
                     problem = f"{name!r} has two columns of units; call its own {f'{name}_unit'!r}"

@@ -4,17 +4,27 @@ import re
 from collections.abc import Sequence
 from datetime import timedelta, timezone, tzinfo
 
+from vicinal.core.headings import words_of
+
 _OFFSET = re.compile(r"(?<![a-z])(?:utc|gmt)(?: ?([-+−]) ?(1[0-4]|0?\d):?([0-5]\d)?)?(?![a-z\d])|utc$")
 _LOCAL = re.compile(
-    r"local|(?<![a-z])(l[sd]?t|[cew]es?t|mes?z|(a[cew]?|nz|[bcehijmp])[sd]t)(?![a-z])"
-    r"|(africa|america|asia|atlantic|australia|europe|indian|pacific)[/._]|etc[/._]gmt"
+    r"lo[ck]al|standard|daylight|summer|eastern|central|mountain|pacific"
+    r"|(?<![a-z])(l[sd]?t|[cew]es?t|mes?z|(a[cekw]?|nz|sa|[bceg-kmnp])[sd]t|([cemp]|sg|hk|br|pk|ic)t|msk|wib)(?![a-z])"
+    r"|(africa|america|asia|atlantic|australia|europe|indian|us|canada)[/._]|etc[/._]gmt"
 )
+_BRACKET = re.compile(r"[(\[](.*)[)\]]")
+_NO_ZONE = re.compile(
+    r"[ymdhsf]+(t[hms]+)?z?|[ajt]{2,4}|mon|z|am|pm|iso\d*|8601|rfc\d*|3339|(12|24)h?|unix|epoch|format"
+    r"|sec(ond)?s?|min(ute)?s?|hour(ly|s)?|(start|begin+|end)(ing)?|middle|of|interval|period|date|time"
+)
+"""The words that a bracket may hold which only describes the times. Any other may name their zone."""
 _ZONE_COLUMN = re.compile(r"(time_?zone|tz)(_?(name|offset))?|(utc|gmt)_?offset(_\w+)?")
 
 
 def zone_in(heading: str) -> tzinfo | None:
     """As in `time_utc`, or `Date Time, GMT-05:00`."""
-    if not (found := _OFFSET.search(text := heading.lower())) or _LOCAL.search(text):
+    text = re.sub(r"(?<=[(\[])(?=[-+−]\d\d:?\d\d[)\]])", "utc", heading.lower())
+    if not (found := _OFFSET.search(text)) or _LOCAL.search(text):
         return None
     if re.match(r"[^a-z]*\d", text[found.end() :]):  # R has made dots of its sign, say.
         return None
@@ -24,8 +34,7 @@ def zone_in(heading: str) -> tzinfo | None:
 
 def hint_of_zone(names: Sequence[str], time: str) -> str | None:
     """The column which suggests that the times are local, where `zone_in` finds no zone."""
-    return (
-        time
-        if _LOCAL.search(time) or re.search("utc|gmt", time)
-        else next(filter(_ZONE_COLUMN.fullmatch, names), None)
-    )
+    remarks = words_of(" ".join(_BRACKET.findall(time)))
+    if _LOCAL.search(time) or re.search(r"utc|gmt|\d:\d", time) or not all(map(_NO_ZONE.fullmatch, remarks)):
+        return time
+    return next(filter(_ZONE_COLUMN.fullmatch, names), None)

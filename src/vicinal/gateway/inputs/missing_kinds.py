@@ -3,7 +3,7 @@
 import re
 from typing import NamedTuple
 
-from vicinal.core.headings import KIND_NAMES, OTHER_QUANTITY, stands_for
+from vicinal.core.headings import KIND_NAMES, is_unshipped, stands_for
 
 NAMES_MAX = 256
 """How many names are remembered for each device."""
@@ -85,9 +85,8 @@ class MissingKinds:
 
 def _may_be(kind: str, name: str) -> bool:
     """A name of something else is passed over, unless it also names this kind, as `pm25_count` does."""
-    name = name.lower()
-    if stands_for(kind, name):
+    if stands_for(kind, name.lower()):
         return True
-    if own := _HOUSEKEEPING.search(name):
+    if own := _HOUSEKEEPING.search(name.lower()):
         return kind not in KIND_NAMES and own[0] in kind
-    return not (kind in KIND_NAMES and OTHER_QUANTITY.search(name))
+    return not (kind in KIND_NAMES and is_unshipped(name))

@@ -17,9 +17,7 @@ from vicinal.gateway.inputs.readings import number_in
 STATEMENTS_MAX = 256
 _DESCRIPTION = re.compile(r"meta|attr|propert|param|pollutant|info|header|sensor$|config|setting|datastream")
 """The name of an object that describes the message's values, and is no measurement of its own."""
-_NO_UNIT = re.compile(
-    r"|-|none|null|n/a|metric|si|[^/%°^*×]*(?<![\d.,x])(?<!m)(?<!m-)\d+|[0-9a-f:-]{8,}", re.I
-)
+_NO_UNIT = re.compile(r"|-|none|null|n/a|si|[^/%°^*×]*(?<![\d.,x])(?<!m)(?<!m-)\d+|[0-9a-f:-]{8,}", re.I)
 """Says nothing, or names a device, which is called a unit too."""
 _VAGUE = frozenset({"name", "code", "label", "type", "sensor", "engineering", "eng"})
 """Words that may stand beside "unit" without saying whose it is. The text may then be no unit at all."""
@@ -92,9 +90,7 @@ class StatedUnits:
         self._measurements = {keys[:-1] for keys in numbers}
         self._valued = {keys[:-1] for keys in numbers if headings.is_value_name(str(keys[-1]))}
         """The objects that are one measurement, whose unit is its own."""
-        self._unshipped = {
-            keys[:-1] for keys in numbers if headings.OTHER_QUANTITY.search(_squashed(keys[-1]))
-        }
+        self._unshipped = {keys[:-1] for keys in numbers if headings.is_unshipped(str(keys[-1]))}
         """Those that have a quantity of no shipped kind."""
         self._shipped = [
             kind for kind in DEFAULT_KINDS if any(headings.stands_for(kind.name, f) for f in self._fields)
@@ -133,22 +129,31 @@ class StatedUnits:
     def _paired_with(self, keys: Keys, kind: KindSpec) -> str:
         """The unit beside a value, where the two begin an array. A letter may also be a flag."""
         text = self._texts.get((*keys[:-1], int(not keys[-1])), "") if keys[-1] in (0, 1) else ""
-        return text if is_unit(text) and (len(text) > 1 or fits(kind, text)) else ""
+        return text if headings.is_any_unit(text) or (is_unit(text) and fits(kind, text)) else ""
 
     def _claim(
         self, unit: _Statement, keys: Keys, kind: KindSpec, beside: Sequence[KindSpec]
     ) -> tuple[_Claim, int] | None:
         """With how far above the value it is stated. None if it is not about this value."""
+        claim = self._claim_by_place(unit, keys, kind, beside)
+        if not (claim and unit.is_system):
+            return claim
+        apart = _NOT_MEASURED.search(path_of(tuple(key for key in unit.keys if key not in keys)))
+        if apart or not fits(kind, unit.text) or "metric" in map(_squashed, keys):
+            return None
+        if unit.text == "°C" and conversion_of(kind, unit.text) != SAME:  # Kelvin is metric too.
+            return None
+        # Any unit that is spelled out goes before it.
+        return (_Claim.SYSTEM, claim[1]) if claim[0] is _Claim.SHARED else claim
+
+    def _claim_by_place(
+        self, unit: _Statement, keys: Keys, kind: KindSpec, beside: Sequence[KindSpec]
+    ) -> tuple[_Claim, int] | None:
         shared = max(at for at in range(unit.depth + 1) if unit.keys[:at] == keys[:-1][:at])
         own, within = [_squashed(key) for key in keys[shared:]], unit.keys[shared : unit.depth]
         distance, fitting = len(keys) - shared, fits(kind, unit.text)
         if not (unit.sure or fitting or is_unit(unit.text)):
             return None
-        if unit.is_system:  # Any unit that is spelled out goes before it.
-            apart = within and (
-                unit.keys[: unit.depth] in self._valued or _NOT_MEASURED.search(path_of(within))
-            )
-            return (_Claim.SYSTEM, distance) if fitting and not apart and "metric" not in own else None
         doubt = (_Claim.NEARBY, 0) if fitting and conversion_of(kind, unit.text) != SAME else None
         if unit.subject:
             if self._is_about(unit.subject, own, kind):
@@ -205,8 +210,11 @@ def _statement(keys: Keys, text: str) -> _Statement | None:
         if isinstance(name, str) and (subject := _subject_of(name)) is not None:
             words = [*subject, *headings.words_of(path_of(keys[depth + 1 :]))]
             about = "".join(word for word in words if word not in headings.LABELS | _VAGUE)
+            whose = about.removesuffix("system")
             if _US_CUSTOMARY.search(f"{name}={text[:KEY_CHARACTERS_MAX]}"):
-                return _Statement(keys, "°F", depth, about, sure=True, is_system=about in ("", "system"))
+                return _Statement(keys, "°F", depth, whose, sure=True, is_system=not whose)
+            if text.lower() == "metric":
+                return _Statement(keys, "°C", depth, whose, sure=True, is_system=True)
             text = _COMMON_CODES.get(text, text) if "code" in words else text
             if _NO_UNIT.fullmatch(text[:KEY_CHARACTERS_MAX].strip()):
                 return None

@@ -7,7 +7,7 @@ from datetime import UTC
 from functools import lru_cache
 from typing import Any
 
-from vicinal.core.headings import OTHER_QUANTITY, VALUE_WORDS, words_of
+from vicinal.core.headings import VALUE_WORDS, is_unshipped, words_of
 from vicinal.core.iso_time import parse_iso
 from vicinal.core.timing import DAY_S
 from vicinal.gateway.inputs.documents import Keys, Leaves, names_in, path_of, time_in
@@ -27,7 +27,9 @@ _STAMP = re.compile(r"(unix|utc)?(time|timestamp|ts|datetime|epoch)(utc|s|ms)?")
 _TIMELY = re.compile(
     r"(?<!up)time|date|stamp|epoch|zeit|fecha|heure|(?<![a-z])(t|ts|dt|at|utc|when|hour|hora)(?![a-z])"
 )
-_MEASURED = re.compile(r"measur|observ|sampl|reading|record|taken|phenomenon|captur|(?<![a-z])obs_")
+_MEASURED = re.compile(
+    r"measur|observ|sampl|reading|record|taken|phenomenon|captur|(?<![a-z])obs_|^(data_)?acqui"
+)
 _NOT_THIS_ONE = re.compile(
     r"prev|prior|since|first|earliest|oldest|start|begin|reset|error|fail|peak|highest|lowest|chang|clean|zero"
     r"|(?<![a-z])((max|min)(imum)?|high|low|from|span)(?![a-z])"
@@ -53,7 +55,7 @@ def says_measured(key: str | int, in_own_object: bool = False) -> bool:
     """Whether a time under this name is that of a measurement, and not of its sending."""
     name = _plain(str(key))
     if _MEASURED.search(name):
-        return not (_NOT_THIS_ONE.search(name) or OTHER_QUANTITY.search(name))
+        return not (_NOT_THIS_ONE.search(name) or is_unshipped(name))
     return in_own_object and (is_stamp_name(key) or bool(_UPDATED.fullmatch(name)))
 
 

@@ -138,19 +138,16 @@ def read_header(
     return best
 
 
-def rows_beside(path: Path, header: TableHeader) -> list[list[str]]:
-    """The rows just above and below a text file's headings, where some publishers give the units."""
+def rows_beside(path: Path, header: TableHeader) -> dict[int, list[str]]:
+    """The rows just above and below a text file's headings, by number."""
     if not header.separator:
-        return []
+        return {}
     with text_lines(path, header.encoding) as lines:
-        near = [
-            line
+        return {
+            row: next(csv.reader([line], delimiter=header.separator, skipinitialspace=True), [])
             for row, line in enumerate(islice(lines, header.lines + 1), 1)
             if abs(row - header.lines) == 1
-        ]
-        return [
-            next(csv.reader([line], delimiter=header.separator, skipinitialspace=True), []) for line in near
-        ]
+        }
 
 
 def read_rows(
