@@ -225,7 +225,6 @@ def test_a_small_network_keeps_a_fire_that_pins_its_core(width_m):
         assert screened(block).max() > 0.95 * block.summary.districts.mean.max(), seed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="microphones may leap to any level")
 def test_microphones_that_freeze_far_below_the_town_have_dropped_out():
     town = Town("noise")
     for window in range(10):

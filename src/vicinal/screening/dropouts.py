@@ -18,6 +18,12 @@ FALL = 2.0
 """In margins. One is enough for several sensors of a gateway at once."""
 ZEROS_CHANCE, STILL_CHANCE = 0.1, 0.01
 """Neighbours that all leap to just nothing, or all leap and then stand still, must be this likely to."""
+SLIP, SLIP_STEPS = 1 / 3, 4.0
+"""For several that then stand still, a fall of so many margins and so many usual steps is enough."""
+FLOOR_MAX_DB = 45.0
+"""Few microphones' ranges begin higher, and those show their floor on any quiet night."""
+STILL_LOUD = 2 / 3
+"""A microphone this share of a fall above its end is still in that noise. A lower one may hear a road."""
 
 
 def before_leap(memory: Memory, sensors: Ints, values: Floats, window: int) -> Floats:
@@ -34,8 +40,9 @@ def before_leap(memory: Memory, sensors: Ints, values: Floats, window: int) -> F
 class Dropouts:
     """For these `sensors` of a layout. Other arrays have an entry for each of them."""
 
-    def __init__(self, sensors: Ints, gateway: Ints, check: BuddyCheck) -> None:
-        self.sensors, self._gateway, self._check = sensors, gateway, check
+    def __init__(self, sensors: Ints, gateway: Ints, check: BuddyCheck, stops_dead: bool) -> None:
+        """A kind that `stops_dead`, as rain does, may leap to what a dead sensor reads."""
+        self.sensors, self._gateway, self._check, self._stops_dead = sensors, gateway, check, stops_dead
 
     def find(self, memory: Memory, window: int, values: Floats, old: Bools) -> Bools:
         """The `old` values are those of slow sensors between two readings."""
@@ -51,12 +58,14 @@ class Dropouts:
         before[failed] = memory.instead[sensors[failed]]
         x, exact, heard = self._in_margins(values), np.isin(values, DEAD), values == values
         fall = self._in_margins(before) - x
-        zeroed = self._leapt(exact, np.abs(fall), failed)
-        blocked = dead & ~exact & (failed | (fall > GROSS))
+        stopped = (dead | exact) & self._stops_dead
+        zeroed = self._leapt(exact & ~stopped, np.abs(fall), failed)
+        blocked = dead & ~exact & ~stopped & (failed | (fall > GROSS))
         still = same & (failed | (memory.repeats[sensors] > 0) | ~old & (memory.window[sensors] < window))
-        # A sensor may rest at its floor, and sound stops so suddenly that a leap says nothing of it.
-        resting = (values == memory.floor[sensors]) | check.is_sound
-        frozen = self._leapt(still & ~exact & ~resting, fall, failed)
+        sudden = (before - values > SLIP_STEPS * memory.step[sensors]) & (abs(values) > memory.clean[sensors])
+        frozen = self._leapt(still & ~exact & ~stopped, fall, failed, np.where(sudden, SLIP, 1))
+        if frozen.any():
+            frozen &= ~self._resting(memory, values, frozen, fall, failed)
         if not (zeroed | blocked | frozen).any():
             return zeroed
         peers = heard & ~frozen if 2 * frozen.sum() < heard.sum() else heard
@@ -84,6 +93,27 @@ class Dropouts:
         found[at] = ~(vouched | usual[at] & ~stayed.any(axis=1))
         return np.asarray(found)
 
+    def _resting(self, memory: Memory, values: Floats, leapt: Bools, fall: Floats, failed: Bools) -> Bools:
+        """Those that `leapt` to their floor, with the town about as low and no witness left in the hazard.
+
+        Sound stops so suddenly that a microphone may first meet its floor in a leap. If that is not believed
+        then, a quiet night does not free it, but a neighbour that is believed does.
+        """
+        check, sensors, x = self._check, self.sensors, self._in_margins(values)
+        known = leapt & (values == memory.floor[sensors])
+        first = leapt & check.is_sound & (values <= FLOOR_MAX_DB)
+        believed = (known | first) & (~failed | (memory.eased[sensors] == memory.window[sensors]))
+        at = np.flatnonzero(first)
+        first[at] = believed[at] | believed[check.neighbours.of(at)].any(axis=1)
+        resting, others = known | first, np.flatnonzero((x == x) & ~leapt)
+        if len(others) >= QUORUM and len(at := np.flatnonzero(resting)):
+            town = np.median(x[others]) - x[at]
+            nearby = x[check.neighbours.among(at, others)].max(axis=1) - x[at]
+            resting[at] = town <= np.where(known[at] & check.is_sound, FALL, 1)
+            resting[at] &= known[at] | (town >= -SLIP)
+            resting[at] &= nearby <= np.fmax(FALL, check.is_sound * STILL_LOUD * fall[at])
+        return np.asarray(resting)
+
     def _has_stirred(self, memory: Memory) -> Bools:
         """Whether its own value has changed since it turned suspect, and its last reading was sound."""
         at = self.sensors
@@ -93,13 +123,13 @@ class Dropouts:
     def _in_margins(self, values: Floats) -> Floats:
         return np.asarray(self._check.compared(values) / self._check.margin)
 
-    def _leapt(self, chosen: Bools, fall: Floats, failed: Bools) -> Bools:
+    def _leapt(self, chosen: Bools, fall: Floats, failed: Bools, least: Floats | int = 1) -> Bools:
         """Those of the `chosen` that fell far or had `failed` before, and all that fell on their gateways."""
 
         def in_gateway(marked: Bools) -> Floats:
             return np.asarray(np.bincount(self._gateway, chosen & marked & ~failed)[self._gateway])
 
-        far = (in_gateway(fall > FALL) > 0) & (fall > 0) | (in_gateway(fall > 1) >= WHOLE_MIN)
+        far = (in_gateway(fall > FALL) > 0) & (fall > 0) | (in_gateway(fall > least) >= WHOLE_MIN)
         return chosen & (far | failed)
 
     def _joint(self, chosen: Bools, chance: Floats) -> Floats:

@@ -38,8 +38,7 @@ class _Checks(NamedTuple):
     """Places among `sensors`."""
     among_members: BuddyCheck | None
     """None if all are members, or too few to judge each other."""
-    dropouts: Dropouts | None
-    """None for a site's own kind, such as rain, which may well stop dead."""
+    dropouts: Dropouts
 
     def scores(self, *given: Any) -> Scores:
         """As `BuddyCheck.scores`. Evidence may vouch for a member, but only members can make one odd."""
@@ -72,7 +71,7 @@ class Screen:
                 check, inner = BuddyCheck(xy_m, gateway, kind, is_member), None
                 if 3 <= len(members) < len(sensors):
                     inner = BuddyCheck(xy_m[members], gateway[members], kind, is_member[members])
-                dropouts = Dropouts(sensors, gateway, check) if kind.name in DEFAULT_KINDS.by_name else None
+                dropouts = Dropouts(sensors, gateway, check, kind.name not in DEFAULT_KINDS.by_name)
                 checks.append(_Checks(sensors, check, Doubts(xy_m, gateway, check), members, inner, dropouts))
         return checks
 
@@ -213,7 +212,7 @@ class Screen:
         values[current] = memory.value[current]
         stopped = same & frozen(memory.repeats, memory.habit)
         coded = sentinels(values)
-        for dropouts in filter(None, (each.dropouts for each in self._checks)):
+        for dropouts in (each.dropouts for each in self._checks):
             at = dropouts.sensors
             coded = np.union1d(coded, at[dropouts.find(memory, window, values.take(at), current.take(at))])
         values[coded] = np.nan

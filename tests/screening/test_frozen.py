@@ -1,0 +1,88 @@
+"""Sensors that stand still at a possible level in a hazard, and those that only rest there after it."""
+
+import numpy as np
+import pytest
+
+from tests.screening.test_faults import KINDS
+from tests.screening.town import Town, causes
+
+
+def in_hazard(kind, calm, peak, floor=None, skirt=0.0):
+    """A town, its westmost row of gateways, and its air once those have risen to the `peak`."""
+    town = Town(kind, each=6, kinds=KINDS)
+    park = town.gateway < 6
+    if floor is not None:
+        town.run(4, lambda: np.where(park, floor, town.air(floor + 2)))
+        for level in np.linspace(floor + 2, calm, 6):
+            town.publish(town.air(level))
+    rise = (peak - calm) * np.select([park, town.gateway < 12], [1, skirt])
+    for share in [0] * 6 + [0.25, 0.5, 0.75] + [1] * 8:
+        town.publish(town.air(calm) + share * rise)
+    return town, park, lambda: town.air(calm) + rise
+
+
+@pytest.mark.parametrize(
+    ("kind", "calm", "peak", "frozen"),
+    [
+        *(("noise", 58, 85, level) for level in (30, 40, 50, 58, 65)),
+        ("noise", 58, 74, 66),
+        ("temperature", 32, 36.5, 34),
+        ("pm25", 10, 70, 45),
+        *(("co2", 450, 2000, level) for level in (100, 450, 800)),
+    ],
+)
+def test_sensors_that_fall_and_stand_still_are_suspect_from_their_first_repeat(kind, calm, peak, frozen):
+    town, park, air = in_hazard(kind, calm, peak)
+    blocks = [town.publish(np.where(park, frozen, air())) for _ in range(12)]
+    assert all((block.sensors.suspect[: len(park)] == park).all() for block in blocks[1:])
+
+
+@pytest.mark.parametrize(
+    ("kind", "calm", "peak", "floor", "skirt"),
+    [
+        ("noise", 58, 85, 30, 0),
+        ("noise", 39, 85, 35, 0.8),
+        ("pm25", 5, 200, 3, 0.5),
+        ("ozone", 60, 260, 5, 0),
+    ],
+)
+def test_a_floor_is_no_excuse_far_below_the_town_or_beside_the_hazard(kind, calm, peak, floor, skirt):
+    town, park, air = in_hazard(kind, calm, peak, floor, skirt)
+    assert set(np.flatnonzero(park)) <= set(causes(town.run(12, lambda: np.where(park, floor, air()))))
+
+
+def test_a_quiet_night_frees_no_frozen_microphone_but_a_sign_of_life_does():
+    town, park, _ = in_hazard("noise", 58, 85)
+    for level in [*range(58, 36, -2), *[36] * 12]:
+        block = town.publish(np.where(park, 30, town.air(level)))
+    assert (block.sensors.suspect[: len(park)] == park).all()
+    assert not causes(town.run(8, lambda: town.air(36)))
+
+
+@pytest.mark.parametrize("floor", [None, 35], ids=["never seen", "known"])
+@pytest.mark.parametrize("stages", [1, 2, 6])
+def test_a_concert_that_ends_stage_by_stage_beside_a_road_leaves_no_suspect(floor, stages):
+    town, park, air = in_hazard("noise", 42, 85, floor, skirt=0.4)
+    for ended in np.linspace(0, 6, stages + 1)[1:].repeat(4).tolist() + [6] * 20 * (stages > 1):
+        block = town.publish(np.where(town.gateway < ended, 35, air()))
+    assert not block.sensors.suspect[: len(park)][park].any()
+
+
+@pytest.mark.parametrize("stages", [1, 6])
+@pytest.mark.parametrize(
+    ("kind", "calm", "peak", "floor", "end"),
+    [("pm25", 5, 200, 3, 3), ("co2", 420, 2000, 400, 400), ("co2", 20, 2000, None, 0)],
+)
+def test_other_kinds_that_rest_after_a_hazard_leave_no_suspect(kind, calm, peak, floor, end, stages):
+    town, _, air = in_hazard(kind, calm, peak, floor)
+    for ended in np.linspace(0, 6, stages + 1)[1:].repeat(4).tolist() + [6] * 8 * (stages > 1):
+        block = town.publish(np.where(town.gateway < ended, end, air()))
+    assert not causes(block)
+
+
+@pytest.mark.parametrize("fall", [1, 2])
+def test_a_few_thermometers_of_whole_degrees_may_step_down_with_the_town(fall):
+    town = Town("temperature", each=6)
+    for level in [20] * 20 + [20 - fall] * 8:
+        air = town.air(level, 0.1)
+        assert not causes(town.publish(np.where(town.gateway < 3, air.round(), air)))
