@@ -41,3 +41,14 @@ def test_overdue_sensors_stay_overdue_through_a_restart(tmp_path, monkeypatch, s
     pole.run(60)
     pole.true_s += 11
     assert bool(pole.core.step(pole.true_s)[0]) == reports
+
+
+@pytest.mark.parametrize(("later_s", "in_touch"), [(0, False), (60, True)])
+def test_a_repeat_of_its_last_reading_brings_no_overdue_sensor_back(later_s, in_touch):
+    arrivals, start_s = Arrivals(1, Timing(10), [Traits(60).packed()]), 1_800_000_000.3
+    stamps_s = {0: start_s, 40: start_s + later_s}
+    for window in range(42):
+        if stamp_s := stamps_s.get(window):
+            arrivals.note(0, stamp_s, stamp_s, start_s + 10 * window + 0.7)
+        arrivals.close(window, None, start_s + 10 * window + 9)
+    assert arrivals.any_in_touch(41) == in_touch

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import threading
 import time
+from functools import partial
 
 import pytest
 import uvloop
@@ -17,7 +18,7 @@ from vicinal.gateway.inputs.mqtt import Subscriber
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.retained import RetainedCopies
-from vicinal.gateway.inputs.settings import Broker, Field, MqttSettings
+from vicinal.gateway.inputs.settings import Field, MqttSettings
 from vicinal.gateway.inputs.subscription import Subscriptions
 
 
@@ -128,9 +129,40 @@ def test_the_brokers_queue_outlasts_a_change_of_the_topic_and_a_new_disk(tmp_pat
         uvloop.run(story(broker))
 
 
-def is_drained(core):
-    sessions, _, _ = (core.spool.data_dir / "session").read_bytes().partition(b'"settings"')
-    return sessions.count(b'"vicinal') == 1
+SOURCE = """[sources.{}]
+url = "mqtt://127.0.0.1:{}/city/{}"
+format = "json"
+fields = {{ x = {{ kind = "temperature", scale = {} }} }}
+"""
+
+
+class Values(dict):
+    """All that gateways have read, by time."""
+
+    subscribed = 0
+    """How often a source's present session has subscribed."""
+
+
+@pytest.fixture
+def values(monkeypatch):
+    found, take, subscribed = Values(), Receiver.take, Subscriber._subscribed
+
+    def taking(self, parsed, *rest, **named):
+        for each in parsed.readings:
+            found.setdefault(each.time_s, []).append(each.value)
+        return take(self, parsed, *rest, **named)
+
+    def counting(self, connection):
+        found.subscribed += not self._former
+        subscribed(self, connection)
+
+    monkeypatch.setattr(Receiver, "take", taking)
+    monkeypatch.setattr(Subscriber, "_subscribed", counting)
+    return found
+
+
+def is_drained(core, sources=1):
+    return (core.spool.data_dir / "sessions").read_bytes().count(b'"is_drained":false') == sources
 
 
 def publish(broker, value):
@@ -162,22 +194,15 @@ def test_a_former_topics_queue_is_read_by_the_settings_of_its_time(tmp_path, new
 @needs_mosquitto
 @pytest.mark.parametrize(("source", "topic"), [("old", "#"), ("new", "+")], ids=["widened", "renamed"])
 def test_a_message_goes_by_the_settings_of_its_time_though_the_former_session_is_ahead(
-    tmp_path, monkeypatch, source, topic
+    tmp_path, monkeypatch, values, source, topic
 ):
     """So it is when it reconnects first after a cut. Here the new one stops reading as the former starts."""
-    centre, start_s, values = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600, {}
-    inputs = '[sources.{}]\nurl = "mqtt://127.0.0.1:{}/city/{}"\nformat = "json"\n'
-    inputs += 'fields = {{ x = {{ kind = "temperature", scale = {} }} }}\n'
-    take, connect, on_message = Receiver.take, Subscriber._connect, Subscriber._on_message
+    centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
+    connect, on_message = Subscriber._connect, Subscriber._on_message
     ahead = threading.Event()
 
     def send(second, value):
         broker.publish("city/a", {"id": "s000", "time": start_s + second, "x": value})
-
-    def taking(self, parsed, *rest, **named):
-        for each in parsed.readings:
-            values.setdefault(each.time_s - start_s, []).append(each.value)
-        return take(self, parsed, *rest, **named)
 
     def connecting(self):
         if self._former:
@@ -192,16 +217,15 @@ def test_a_message_goes_by_the_settings_of_its_time_though_the_former_session_is
             ahead.set()
 
     async def story():
-        async with gateway_of(centre, inputs.format("old", broker.port, "+", 0.5)):
+        async with gateway_of(centre, SOURCE.format("old", broker.port, "+", 0.5)):
             await until(lambda: values or send(0, 40))
         send(1, 42)
         monkeypatch.setattr(Subscriber, "_connect", connecting)
         monkeypatch.setattr(Subscriber, "_on_message", lagging)
-        async with gateway_of(centre, inputs.format(source, broker.port, topic, 1)):
-            await until(lambda: values.keys() >= {1, 2})
-        assert (values[1], values[2]) == ([21], [22])
+        async with gateway_of(centre, SOURCE.format(source, broker.port, topic, 1)):
+            await until(lambda: values.keys() >= {start_s + 1, start_s + 2})
+        assert (values[start_s + 1], values[start_s + 2]) == ([21], [22])
 
-    monkeypatch.setattr(Receiver, "take", taking)
     with Mosquitto(tmp_path) as broker:
         uvloop.run(story())
 
@@ -211,14 +235,15 @@ def test_a_message_is_read_by_the_settings_of_the_latest_topic_that_matches_it(t
     ids = {}
     for topic, scale in ("$share/g/a/+", 1), ("b/+", 2), ("+/both", 3), ("+/both", 4):
         pole.start()
-        settings = MqttSettings(format="json", fields={"x": Field("temperature", scale)}, password="hunter2")
-        receiver = Receiver(pole.intake, settings)
-        subscriptions = Subscriptions(receiver, Broker("h", 1, False, topic, None, "hunter2"))
-        receiver.settings_for, ids[topic] = subscriptions.settings_for, subscriptions.own.client_id
+        fields, url = {"x": Field("temperature", scale)}, f"mqtts://h/{topic}"
+        settings = MqttSettings(url=url, format="json", fields=fields, password="hunter2")
+        receiver, subscriptions = Receiver(pole.intake, settings), Subscriptions(pole.core, {"": settings})
+        receiver.settings_for = partial(subscriptions.settings_for, "")
+        ids[topic] = subscriptions.own[""].client_id
     parsed = [receiver.parse(Message(payload, START, topic)) for topic in ("a/1", "b/1", "a/both")]
     assert [each.readings[0].value for each in parsed] == [10, 20, 40]
     assert receiver.parse(Message(payload, START, "b/both", queued_for=ids["b/+"])).readings[0].value == 20
-    assert b"hunter2" not in (tmp_path / "session").read_bytes()
+    assert b"hunter2" not in (tmp_path / "sessions").read_bytes()
 
 
 @needs_mosquitto
@@ -247,18 +272,73 @@ def test_a_former_topic_is_read_at_once_and_a_message_of_both_counts_once(tmp_pa
 def test_a_renamed_source_takes_over_its_former_session_and_no_other(tmp_path, monkeypatch):
     def start(**hosts):
         pole.start()
-        return [
-            Subscriptions(
-                Receiver(pole.intake, MqttSettings(), source=name),
-                Broker(host, 1, False, "t", None, None),
-                hosts,
-            )
-            for name, host in hosts.items()
-        ]
+        found = Subscriptions(
+            pole.core, {name: MqttSettings(url=f"mqtt://{at}/t") for name, at in hosts.items()}
+        )
+        return found.own, {each: found.source_of(each) for each in found.former}
 
     pole = Pole(tmp_path, monkeypatch, Timing())
-    first, *_ = start(a="here", stays="here", far="there")
+    first, _ = start(a="here", stays="here", far="there")
+    assert start(stays="here")[1] == {}
     for _ in range(2):
-        renamed = start(stays="here", b="here", c="here")
-        assert [each.former for each in renamed] == [[], [first.own], []]
-    assert start(a="here", stays="here", c="here")[0].former == [renamed[1].own]
+        renamed, former = start(stays="here", b="here", c="here")
+        assert former == {first["a"]: "b"}
+    assert start(a="here", stays="here", c="here")[1] == {renamed["b"]: "a"}
+
+
+@needs_mosquitto
+@pytest.mark.parametrize("retain", [False, True])
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        ({"a": ("#", 0.5)}, {"a": ("a", 0.5), "b": ("b", 0.25)}),
+        ({"a": ("a", 1), "b": ("b", 0.5)}, {"a": ("#", 0.25)}),
+        ({"a": ("a", 1), "b": ("b", 0.5)}, {"a": ("b", 0.25), "b": ("a", 1)}),
+    ],
+    ids=["split", "merged", "swapped"],
+)
+def test_each_message_is_read_one_way_however_sources_share_out_the_topics(
+    tmp_path, values, before, after, retain
+):
+    centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
+
+    def gateway(sources):
+        return gateway_of(
+            centre, "".join(SOURCE.format(name, broker.port, *at) for name, at in sources.items())
+        )
+
+    def send(second, value, topic="b", retain=False):
+        broker.publish(f"city/{topic}", {"id": "s000", "time": start_s + second, "x": value}, retain=retain)
+
+    async def story():
+        async with gateway(before):
+            await until(lambda: values.subscribed == len(before))
+            await until(lambda: values or send(0, 40))
+        send(1, 42, retain=retain)
+        async with gateway(after) as core:
+            await until(lambda: values.subscribed >= len(before) + len(after) and start_s + 1 in values)
+            send(2, 88)
+            await until(lambda: start_s + 2 in values)
+            send(3, 20, "a")
+            await until(lambda: is_drained(core, len(after)))
+        assert (set(values[start_s + 1]), values[start_s + 2]) == ({21}, [22])
+
+    with Mosquitto(tmp_path) as broker:
+        uvloop.run(story())
+
+
+@needs_mosquitto
+def test_a_broker_that_is_down_is_not_taken_for_one_that_cannot_jam(tmp_path, monkeypatch):
+    tries, connect = [], Subscriber._connect
+    monkeypatch.setattr(Subscriber, "_connect", lambda self: tries.append(self) or connect(self))
+    monkeypatch.setattr("vicinal.gateway.inputs.mqtt.KEEP_ALIVE_S", 0)
+    with Mosquitto(tmp_path) as broker:
+        url = f"mqtt://127.0.0.1:{broker.port}/t"
+
+    async def story():
+        async with gateway_of(Centre(tmp_path, Timing(1, 1)), url=url):
+            tries[0]._fall_behind()
+            await until(lambda: len(tries) == 3)  # It has tried MQTT 5, and gone back.
+            assert tries[0]._may_jam
+
+    uvloop.run(story())

@@ -22,7 +22,6 @@ from vicinal.core.process import raise_file_limit
 from vicinal.gateway import control, datagram, recovery
 from vicinal.gateway.config import FORMAT, Kept, current_file, read_kept
 from vicinal.gateway.core import GatewayCore
-from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.settings import Inputs, MqttSettings, PostSettings, read_inputs, read_secret
 from vicinal.gateway.intake import TIDY_S, Intake
 from vicinal.gateway.notices import Notices
@@ -175,12 +174,11 @@ class Gateway(asyncio.DatagramProtocol):
             )
             transport, _ = await loop.create_datagram_endpoint(lambda: self, sock=udp)
             stack.callback(transport.close)
-        for name, broker in (brokers := inputs.all_of(MqttSettings)).items():
-            from vicinal.gateway.inputs.mqtt import Subscriber
+        if sources := inputs.all_of(MqttSettings):
+            from vicinal.gateway.inputs.mqtt import subscribers
 
-            await stack.enter_async_context(
-                Subscriber(broker, Receiver(intake, broker, "mqtt", name), self._tasks, brokers)
-            )
+            for each in subscribers(intake, sources, self._tasks):
+                await stack.enter_async_context(each)
         if inputs.http:
             from vicinal.gateway.inputs.http import serving
 

@@ -12,7 +12,7 @@ import ssl
 import sys
 import threading
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
@@ -34,7 +34,7 @@ from vicinal.gateway.inputs.retained import RetainedCopies
 from vicinal.gateway.inputs.saver import Saver
 from vicinal.gateway.inputs.settings import MqttSettings, broker_of
 from vicinal.gateway.inputs.subscription import Session, Subscriptions
-from vicinal.gateway.intake import Taken
+from vicinal.gateway.intake import Intake, Taken
 from vicinal.gateway.memo import Memo
 from vicinal.site.settings import authority
 
@@ -65,6 +65,7 @@ class _Connection:
     freshness: Freshness
     opened_s: float
     wide: bool = False
+    resumed: bool = True
     granted: bool = False
     """Whether its first subscription has been answered. The client's thread sets it."""
     subscribed: bool = False
@@ -105,24 +106,21 @@ class Subscriber:
         settings: MqttSettings,
         receiver: Receiver,
         tasks: Background,
-        sources: Collection[str] = ("",),
-        former: tuple["Subscriber", Session] | None = None,
+        subscriptions: Subscriptions,
+        session: Session,
+        later: Sequence["Subscriber"] = (),
     ) -> None:
-        """`sources` names all of the gateway's. It takes what a `former` session brings until `_leave`."""
+        """A former session has `later` ones, and is read until `_leave`."""
         core = receiver.core
         broker = broker_of(settings, core.gateway)
-        self._subscriptions: Subscriptions = (
-            former[0]._subscriptions if former else Subscriptions(receiver, broker, sources)
-        )
-        self._own = former[1] if former else self._subscriptions.own
-        self._later: list[Subscriber] = [former[0], *former[0]._later] if former else []
-        """Those of the sessions that followed its own."""
+        self._subscriptions, self._own, self._later = subscriptions, session, later
+        self.to_drain: list[Subscriber] = []
         self._broker = broker._replace(topic=self._own.topic)
         self._receiver, self._notices, self._loop = receiver, core.notices, asyncio.get_running_loop()
         self._settings, self._tasks = settings, tasks
-        self._former, self._drained, self._heard = bool(former), asyncio.Event(), asyncio.Event()
+        self._former, self._drained, self._heard = bool(later), asyncio.Event(), asyncio.Event()
         may_lack_time = settings.format == "senml" or (settings.format == "json" and not settings.time)
-        self._probes = may_lack_time or bool(self._subscriptions.former)
+        self._probes = may_lack_time or bool(subscriptions.beside[session])
         self._bridges, self._asking, self._hangups = Bridges(), False, 0
         """Whether its request for their states awaits an answer, and how often a connection ended so."""
         self._copies = RetainedCopies(core.timing.period_s)
@@ -136,7 +134,6 @@ class Subscriber:
         self._unacknowledged, self._wide = 0, False
         self._newest: Taken | None = None
         self._narrow, self._attempted, self._may_jam = asyncio.Event(), asyncio.Event(), True
-        receiver.settings_for = self._subscriptions.settings_for
         self._name, self._tls = self._own.client_id, None
         self._session = f"{boot_id()} {broker.host} {broker.port} {self._name}"
         self._stop: Memo[dict[str, float]] = Memo(
@@ -189,7 +186,7 @@ class Subscriber:
                 async with asyncio.timeout(2 * KEEP_ALIVE_S):
                     await self._attempted.wait()
             if not self._connection.open:
-                self._may_jam = False  # It is no Mosquitto 2.
+                self._may_jam &= not self._attempted.is_set()  # One that refuses is no Mosquitto 2.
                 await self._reconnect(wide=False)
                 await asyncio.sleep(WIDEN_GAP_S)
                 self._narrow.clear()
@@ -219,10 +216,7 @@ class Subscriber:
         if not self._former:
             loops += [self._receiver.keep_taking_held()]
             loops += [self._keep_asking()] if self._probes else []
-            each = self
-            for session in reversed(self._subscriptions.former):
-                each = Subscriber(self._settings, self._receiver, self._tasks, former=(each, session))
-                loops += [self._drain(each)]
+            loops += map(self._drain, self.to_drain)
         self._loops = [self._tasks.spawn(each) for each in loops]
         self._connect()
 
@@ -290,7 +284,7 @@ class Subscriber:
     async def _receive(self, connection: _Connection, message: MQTTMessage, came_s: float) -> None:
         if self._later:
             await self._await_twin(connection, message, came_s)
-            if self._later[-1]._closed:
+            if any(each._closed and not each._former for each in self._later):
                 return  # The gateway is stopping, and the broker keeps the message.
         if message.qos:
             connection.freshness.received()
@@ -307,7 +301,9 @@ class Subscriber:
 
     def _take(self, connection: _Connection, message: MQTTMessage, came_s: float) -> Taken | None:
         now_s, topic, payload = time.time(), message.topic, bytes(message.payload)
-        if message.retain and self._copies.take_answer(topic, payload):
+        if message.retain and (
+            any(each._own.matches(topic) for each in self._later) or self._copies.take_answer(topic, payload)
+        ):
             return None
         after_s = connection.freshness.published_after_s
         if not message.retain and self._subscriptions.take_twin(self._own, topic, payload, after_s):
@@ -315,6 +311,8 @@ class Subscriber:
             return None
         copy = not message.retain and self._copies.is_copy(topic, payload, came_s)
         queued_for = self._own.client_id if self._former and not connection.is_live else ""
+        if message.retain and not (self._former or connection.resumed):  # It is older than this session.
+            queued_for = self._subscriptions.former_for(self._own, topic)
         settings = self._receiver.settings_for(topic, queued_for)
         forwarded = self._may_be_forwarded(came_s) or settings.undated == "withhold"
         # With no sign of a bridge, a copy may be a steady device's new reading, and so is withheld.
@@ -440,7 +438,9 @@ class Subscriber:
             self._tell(f"refuses this gateway: {reason}")
             return
         freshness = Freshness(elapsed_s(), flags.session_present, self._wide)
-        self._connection = _Connection(freshness, elapsed_s(), self._wide, stopped_s=self._stopped_s)
+        self._connection = _Connection(
+            freshness, elapsed_s(), self._wide, flags.session_present, stopped_s=self._stopped_s
+        )
         self._asking, self._hangups = False, self._hangups + self._asking
         client.subscribe(self._broker.topic, qos=1)
         self._pass(self._attempted.set)
@@ -484,6 +484,20 @@ class Subscriber:
         if not self._closed:
             self._room.acquire()
             self._pass(partial(self._receive, self._connection, message, came_s))
+
+
+def subscribers(intake: Intake, sources: Mapping[str, MqttSettings], tasks: Background) -> list[Subscriber]:
+    """One for each source. Each also drains its former sessions."""
+    subscriptions, receivers, made = Subscriptions(intake.core, sources), {}, dict[Session, Subscriber]()
+    for name, settings in sources.items():
+        receivers[name] = Receiver(intake, settings, "mqtt", name)
+        receivers[name].settings_for = partial(subscriptions.settings_for, name)
+    for session in [*subscriptions.own.values(), *reversed(subscriptions.former)]:
+        name, later = subscriptions.source_of(session), [made[s] for s in subscriptions.later_than(session)]
+        made[session] = Subscriber(sources[name], receivers[name], tasks, subscriptions, session, later)
+        if later:
+            made[subscriptions.own[name]].to_drain.append(made[session])
+    return [made[session] for session in subscriptions.own.values()]
 
 
 def _send_at_once(_client: Client, _data: Any, connection: Any) -> None:

@@ -76,8 +76,7 @@ class Receiver:
         return parsed
 
     def own(self, name: str) -> str:
-        """The name of a file or of a notice's topic, made distinct from other sources'."""
-        return f"{name}@{self._source}" if self._source else name
+        return of_source(name, self._source)
 
     def tell(self, topic: str, text: str) -> None:
         self.core.notices.tell(self.own(topic), f"source {self._source}: {text}" if self._source else text)
@@ -269,6 +268,11 @@ class Receiver:
                 if cause := self.core.filing.objection(sensor, kind, time_s, value, parsed.received_s):
                     drops.setdefault((f"{sensor}/{kind}", cause), time_s)
         return [f"{name!r}, first at {time_s:.3f}: {DROPS[cause]}" for (name, cause), time_s in drops.items()]
+
+
+def of_source(name: str, source: str) -> str:
+    """The name of a file or of a notice's topic, made distinct from other sources'."""
+    return f"{name}@{source}" if source else name
 
 
 def _name(reading: Reading) -> str:

@@ -51,6 +51,8 @@ class Arrivals:
         """If every sensor was overdue before these arrivals began: since when."""
         self._heard = np.full(sensors, -np.inf)
         """The last window in which it was heard."""
+        self._stamps_s = np.full(sensors, np.nan)
+        """That of its newest reading then."""
         self._gaps = np.full((sensors, 3), np.nan)
         """The last three between such windows. Their median is its cadence, so an outage changes nothing."""
 
@@ -82,6 +84,11 @@ class Arrivals:
     def close(self, window: int, values: Floats | None, now_s: float) -> None:
         """Learns the cadences. A new sensor with several of the window's `values` is taken to be quick."""
         heard = np.maximum(self._prompt_s, self._off_s) > self._closed_s
+        stamps_s = np.maximum(self._prompt_s, self._off_s) - self.latest_lag_s
+        repeats = np.abs(stamps_s - self._stamps_s) < 1e-3
+        if (heard & repeats).any() and not self.any_in_touch(window - 1):
+            heard &= ~repeats  # A broker repeats each sensor's last message to a gateway that connects.
+        self._stamps_s = np.where(heard, stamps_s, self._stamps_s)
         if self._closed_s == -np.inf and not self.overdue_s:
             heard |= self._stated > 1  # One that is known to be slow may have sent just before the start.
         gaps = window - self._heard
@@ -104,7 +111,7 @@ class Arrivals:
         if (new := np.isnan(gaps)).any():
             hourly_s = HOURLY_GAP_S - self.latest_lag_s[new].clip(0) if new.all() else 0
             allowed[new] = np.maximum(np.maximum(hourly_s, FIRST_GAP_S) / self._timing.window_s, 1)
-        if self.overdue_s:  # A broker repeats each sensor's last message to a gateway that starts.
+        if self.overdue_s:  # After a start, only its stamp shows that a first message is such a repeat.
             stamp_s = np.maximum(self._prompt_s, self._off_s) - self.latest_lag_s
             allowed[np.isnan(self._gaps[:, 0]) & (stamp_s < self.overdue_s)] = -1
         return int(max((self._heard + allowed).max() + 1, self.inherited_end))
