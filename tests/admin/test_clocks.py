@@ -52,6 +52,14 @@ def test_a_retraction_covers_the_future_and_outweighs_it_and_all_earlier_ones():
     assert entry_for([view(-900, retractions=(Retraction(1, 2, 90_000),))], TIMING, windows).void > 90_000
 
 
+@pytest.mark.parametrize("plans", [1, 2, 3, 6])
+def test_it_outweighs_a_period_that_has_a_cell_of_each_of_its_plans(plans):
+    first = TIMING.window_at(NOW_S)
+    recuts = [0, *range(first, first + 10 * plans, 10), first + 10_000]
+    entry = entry_for([view(-900, weight=7000)], TIMING, range(first, FOREVER), recuts)
+    assert 7000 * (plans + 1) < entry.void < 7000 * (plans + 2)
+
+
 def test_an_overflow_is_refused_and_the_time_can_still_be_accepted():
     views = [view(-900, weight=VOID_MAX // 2)]
     with pytest.raises(InputError, match="overflow"):

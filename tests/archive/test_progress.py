@@ -12,6 +12,7 @@ from vicinal.archive.progress import Progress
 from vicinal.archive.sql import contents
 from vicinal.core.errors import Damaged
 from vicinal.core.timing import FOREVER, HOUR_S, SPAN, Timing
+from vicinal.replication.store import Claim
 from vicinal.replication.timeline import Retraction
 
 W = MIDNIGHT_S
@@ -147,3 +148,17 @@ def test_sql_heeds_a_retraction_that_its_store_has_missed(past, monkeypatch):
     monkeypatch.setattr(contents, "retractions_of", lambda _: [Retraction(W + SPAN, W + SPAN + 9, 1000)])
     assert (windows(past), complete_until(past)) == ([W, NOW - 1], W + SPAN)
     assert W not in dict(queried(past.site, HOURS))
+
+
+@pytest.mark.parametrize("edge", ["first", "last"])
+def test_no_sum_is_confirmed_while_a_retraction_ends_with_a_plan_that_lacks_that_window(tmp_path, edge):
+    first = SPAN * 500_000 if edge == "last" else Timing().window_at(MIDNIGHT_S) - SPAN
+    with Past(tmp_path, 1) as past:
+        lacking = first if edge == "first" else first + 9
+        retracted = (lacking, first + 5) if edge == "first" else (first - 5, lacking + 1)
+        lone = Lone(past, "n1", first + 20, retractions=[Retraction(*retracted, 1000)], end=first + 10)
+        lone.replica.config.first_window = first
+        for windows, holds in (set(range(first, first + 10)) - {lacking}, False), ([lacking], True):
+            state = lone.commit(block(window, 1001) for window in windows).replica.state
+            claim = past.cell, first, first + 10, state.digest(first, first + 10)
+            assert [lone.replica.holds(Claim(*claim, summed)) for summed in (False, True)] == [True, holds]

@@ -1,5 +1,6 @@
 """A gateway that no longer has a sensor speaks for it only where its present gateway cannot."""
 
+from contextlib import closing
 from dataclasses import replace
 
 import msgspec
@@ -9,17 +10,22 @@ import pytest
 from tests.admin.editing import decide
 from tests.gateway.test_parsers import ROSTER
 from tests.publisher.test_parts import VALUES, WINDOW, reports_of
+from vicinal.admin.dating import empty_edit
 from vicinal.core.city import City
 from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.report import FORMAT, decode_report
+from vicinal.core.report import FORMAT, decode_report, without_parts
 from vicinal.core.timing import Timing
 from vicinal.core.traits import ReadingType, Traits
 from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.node.messages import worker as jobs
+from vicinal.node.workers.main import CellState
 from vicinal.node.workers.remap import Remapper
 from vicinal.publisher.publisher import Publisher
 from vicinal.results import codec
+from vicinal.site.plan import Contents, write_configuration
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.rosters import Rosters
+from vicinal.site.site import Site
 
 FORMER = msgspec.structs.replace(ROSTER, gateway="former")
 ORDERS = {
@@ -30,8 +36,8 @@ ORDERS = {
 }
 
 
-def built(folder, batches, traits=0, window=WINDOW):
-    """The block of a window after all the sensors have moved from `FORMER`."""
+def built(folder, batches, traits=0, window=WINDOW, level=3, unjoined=None):
+    """The block of a window of that `level`, after all the sensors have moved from `FORMER`."""
     columns = [np.array(each) for each in (ROSTER.kinds, ROSTER.lat, ROSTER.lon)]
     before, after = (
         replace(
@@ -41,13 +47,14 @@ def built(folder, batches, traits=0, window=WINDOW):
         for each in (FORMER, ROSTER)
     )
     decide(site := create_site(folder / "site", before), WINDOW - 600, after)
-    configuration = site.of_cell(cell := site.newest.cells[0].id, site.newest.name)
+    configuration = replace(site.of_cell(cell := site.newest.cells[0].id, site.newest.name), level=level)
     remapper, publisher = Remapper(site, Rosters(site), cell), Publisher(configuration.layout, [])
-    publisher.configuration, encoded = configuration, None
+    publisher.configuration, publisher.site_level, encoded = configuration, site.level, None
     for batch in batches:
         own, relayed = remapper.reports(batch, configuration)
         encoded = publisher.build(window, encoded, own, [], relayed=relayed)
     assert not any(publisher.errors.values())
+    assert unjoined in (None, set(publisher.unjoined))
     return codec.decode(*encoded)
 
 
@@ -114,3 +121,38 @@ def test_what_only_the_former_gateway_heard_still_counts(tmp_path, order, until,
 def test_the_same_readings_through_both_gateways_make_one_version(tmp_path):
     block = built(tmp_path, [[steady(FORMER, 20)], [steady(ROSTER, 20)], [steady(FORMER, 60)]])
     assert set(block.sensors.version) == {1}
+
+
+@pytest.mark.parametrize("order", ORDERS)
+def test_nor_can_it_overrule_one_for_a_window_from_before_the_upgrade(tmp_path, order):
+    batches = ORDERS[order]([steady(ROSTER, 20)], [inflated(steady(FORMER, 60))])
+    assert built(tmp_path, batches, level=2).sensors.mean == pytest.approx([20] * 8)
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("level", [2, 3])
+@pytest.mark.parametrize("old", ["", "own", "former", "own former"])
+def test_two_gateways_halves_are_added_up_or_named(tmp_path, order, level, old):
+    """An `old` gateway does not say which periods its half has."""
+    halves = {
+        "own": reports_of(tmp_path / "a", range(5, 7), range(7, 10)),
+        "former": reports_of(tmp_path / "b", range(2), range(2, 4), roster=FORMER),
+    }
+    halves |= {name: list(map(without_parts, halves[name])) for name in old.split()}
+    named = set(ROSTER.sensors if old else ())
+    rows = built(tmp_path, ORDERS[order](**halves), level=level, unjoined=named).sensors
+    assert set(rows.count) == {5 if old else 9}
+
+
+def test_an_ended_cells_worker_adds_up_parts_once_a_later_plan_has_raised_the_level(tmp_path):
+    columns = map(np.array, (ROSTER.kinds, ROSTER.lat, ROSTER.lon))
+    city = City.from_columns(ROSTER.sensors, [ROSTER.gateway] * 6, ["d"] * 6, *columns)
+    site, data = create_site(tmp_path / "site", city, level=2), tmp_path / "data"
+    own = Site.open(site.path, data)
+    with closing(CellState(own, "p1-c1", data, Rosters(own))) as worker:
+        decide(site, WINDOW + 10, folder=data / "site", recut=True)
+        finish = msgspec.structs.replace(empty_edit(site, 10 * WINDOW + 200), level=3)
+        write_configuration(data / "site", finish, Contents())
+        halves = reports_of(tmp_path / "a", range(5)) + reports_of(tmp_path / "b", range(5, 10))
+        made = worker.handle(jobs.Build(WINDOW, None, halves, [], False))
+    assert set(codec.decode(made.summary, made.detail).sensors.count) == {10}

@@ -98,8 +98,9 @@ def test_a_figure_out_of_range_silences_only_its_own_sensor(field, seed):
 @pytest.mark.parametrize(
     ("window", "period_s", "counts"), [(59, 0, False), (59, 600, False), (119, 600, True)]
 )
+@pytest.mark.parametrize("level", [2, 3])
 def test_a_long_mean_that_is_taken_for_a_sample_or_overlaps_others_is_left_out_and_named(
-    tmp_path, window, period_s, counts
+    tmp_path, window, period_s, counts, level
 ):
     roster = roster_of({"00": 1, "01": 1})
     city = City.from_columns(
@@ -115,6 +116,6 @@ def test_a_long_mean_that_is_taken_for_a_sample_or_overlaps_others_is_left_out_a
         window, np.full((2, 10), 40, np.float32), False, periods_s
     )
     remapper = Remapper(site, Rosters(site), cell := site.newest.cells[0].id)
-    [kept], _ = remapper.reports([body], site.of_cell(cell, site.newest.name))
+    [kept], _ = remapper.reports([body], replace(site.of_cell(cell, site.newest.name), level=level))
     assert np.frombuffer(decode_report(kept).counts, "<u2").tolist() == [10, 10 * counts]
     assert ("'01'" in remapper.problem()) != counts

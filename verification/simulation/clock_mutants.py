@@ -36,8 +36,8 @@ def _future_stays(original=Timeline.accepting):
 
 
 def _nothing_is_weighed(original=acceptance.outweighing_serial):
-    def serial(views):
-        return original([replace(each, weight=0) for each in views])
+    def serial(views, plans):
+        return original([replace(each, weight=0) for each in views], plans)
 
     return patch.object(acceptance, "outweighing_serial", serial)
 

@@ -54,7 +54,7 @@ async def _accept(client: AdminClient, options: AcceptOptions, say: Say) -> None
 
     async def entry() -> TimeEntry:
         weighed = await _views(client, windows.start if windows else FOREVER)
-        made = entry_for(weighed.values(), timing, windows)
+        made = entry_for(weighed.values(), timing, windows, [plan.first_window for plan in site.plans])
         if abs(made.step_s - step.by_s) > AGREEMENT_S:
             raise InputError("nothing is changed, as the clocks have just moved again")
         confirmation.require(_quorums(site, made), weighed)

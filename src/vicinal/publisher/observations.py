@@ -61,6 +61,10 @@ class Received:
     """The sensors whose figures are a sum of parts, or disputed, and so no gateway's claim."""
     reclaimed: list[int] = field(default_factory=list)
     """The sensors whose own gateway's full report has displaced what was relayed."""
+    kept_parts: Parts | None = None
+    """Those of the block that it was read from."""
+    unplaced: list[int] = field(default_factory=list)
+    """The sensors of which two gateways each had a part, and one did not say in which periods."""
 
     @classmethod
     def nothing(cls, indices: Indices) -> "Received":
@@ -101,7 +105,7 @@ class Received:
             received.made_up[
                 indices.pair_gateway[(heard.simulated & (heard.sensors > 0))[indices.pair_total]]
             ] = True
-        received.pair_variance[:] = block.imputed_variance
+        received.pair_variance[:], received.kept_parts = block.imputed_variance, block.parts
         received.reported[indices.own_gateways] = True
         received.reported[block.summary.silent_gateways] = False
         return received
@@ -232,6 +236,10 @@ class Received:
         else:
             self.reported[gateways] = True
         rivals = None
+        if relayed or (not halo and self.relayed.any()):
+            meeting = heeded & has_part(count, indices.readings) & (self.relayed[sensors] != relayed)
+            placed = np.repeat([bool(report.parts) for report in reports], sizes)
+            self._note_unplaced(sensors[meeting], placed[meeting])
         if relayed:
             heeded, rivals = self._admit_relayed(sensors, heeded, received)
         elif not halo and (self.relayed.any() or self.disputed.any()):
@@ -271,6 +279,14 @@ class Received:
                 np.minimum(most[at] - indices.readings, DISPUTED - 1),
             )
             self.joined += sensors[at].tolist()
+
+    def _note_unplaced(self, sensors: Ints, placed: Bools) -> None:
+        """These sensors' new parts, of which some are `placed` in periods, may meet another gateway's."""
+        known = np.zeros(len(self.count), bool)
+        for parts in filter(None, [self.kept_parts, *self.parts]):
+            known[parts.sensor] = True
+        held = has_part(self.count[sensors], self.indices.readings)
+        self.unplaced += sensors[held & ~(placed & known[sensors])].tolist()
 
     def _admit_relayed(self, sensors: Ints, heard: Bools, received: Ints) -> tuple[Bools, Bools]:
         """Which sensors of relayed reports count, and which only dispute their own gateways' figures."""

@@ -373,7 +373,9 @@ class Publisher:
             return None
         disputed = list(received.joined)
         parts, lost = add_up(received, before)
-        lost += disputed
+        lost += disputed + [
+            each for each in received.unplaced if received.count[each] < self._indices.readings
+        ]
         self.unjoined += [self.layout.city.sensor_ids[each] for each in lost if each < self.layout.owned]
         return parts
 

@@ -117,15 +117,21 @@ def step_of(views: Collection[TimeView]) -> Step:
     return step
 
 
-def entry_for(views: Collection[TimeView], timing: Timing, windows: range | None) -> TimeEntry:
-    """Accepts the nodes' clocks, and retracts those of `windows` that exist. The views must weigh them."""
+def entry_for(
+    views: Collection[TimeView], timing: Timing, windows: range | None, recuts: Collection[int] = ()
+) -> TimeEntry:
+    """Accepts the nodes' clocks, and retracts those of `windows` that exist. The views must weigh them.
+
+    `recuts` are the first windows of the plans.
+    """
     step = step_of(views)
     if windows is None:
         return TimeEntry(step.to_s, step.by_s)
     last_s = max(step.to_s - step.by_s, *(timing.close_s(each.newest_window) for each in views))
     if (end := min(windows.stop, timing.window_at(last_s + SPREAD_S) + 1)) <= windows.start:
         return TimeEntry(step.to_s, step.by_s)
-    if (void := outweighing_serial(views)) > VOID_MAX:
+    plans = 1 + len({first for first in recuts if windows.start < first < end})
+    if (void := outweighing_serial(views, plans)) > VOID_MAX:
         raise InputError(
             "nothing is changed: these windows have been retracted so often that their versions would "
             "overflow; give --retract-from a later time, if need be one after the newest window"
@@ -133,11 +139,12 @@ def entry_for(views: Collection[TimeView], timing: Timing, windows: range | None
     return TimeEntry(step.to_s, step.by_s, (windows.start, end), void)
 
 
-def outweighing_serial(views: Collection[TimeView]) -> int:
+def outweighing_serial(views: Collection[TimeView], plans: int) -> int:
     """One window of this serial makes up for all that are retracted, in the version of an hour or a day.
 
-    It is over twice their sum, since they are revised until the entry arrives.
+    A period adds up one cell of each of their `plans`. It has room for one more, since they are revised
+    until the entry arrives.
     """
     earlier = [one.void for each in views for one in each.timeline.retractions]
-    held = max([2 * max(each.weight for each in views), *earlier])
+    held = max([(plans + 1) * max(each.weight for each in views), *earlier])
     return (held // SERIALS_PER_RETRACTION + 2) * SERIALS_PER_RETRACTION

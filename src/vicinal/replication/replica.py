@@ -388,9 +388,14 @@ class Replica:
     def _awaits_republishing(self, claim: Claim) -> bool:
         """Whether it has windows beside retracted ones, but not yet one whose version makes up for those."""
         state, config = self.state, self.config
-        edges = self._clock.timeline.edges(config.cell, state.newest_window)
+        timeline = self._clock.timeline
+        has_ended = config.end_window <= config.timing.window_at(timeline.end_s or 0)
+        edges = timeline.edges(config.cell, config.end_window if has_ended else state.newest_window)
+        # A later plan is filled in from its start, even if all that it had from there was retracted.
         filled_from = max(
-            config.first_window, state.oldest_window, state.newest_window - config.lateness_windows
+            config.first_window or state.oldest_window,
+            state.newest_window - config.lateness_windows,
+            self.services.retention.first_kept(),
         )
         first, end = max(claim.first, filled_from), min(claim.end, config.end_window)
         return any(first <= window < end and not state.digest(window, window + 1) for window in edges)

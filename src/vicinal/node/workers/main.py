@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from vicinal.core import levels
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.process import start_logging
@@ -104,6 +105,8 @@ class CellState:
                         publisher.outages.published = max(publisher.outages.published, window)
                     if overloaded:
                         self._keep_suspects(publisher)
+                if self._site.level < levels.NEWEST:  # It may have risen after a recut that ended this cell.
+                    self._site.extend(self._site.unread())
                 publisher.site_level = self._site.level
                 reports, relayed = self._remapper.reports(reports, publisher.configuration)
                 halo, _ = in_range(halo, publisher.layout)

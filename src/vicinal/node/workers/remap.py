@@ -11,6 +11,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.core.layout import Layout
 from vicinal.core.report import (
     DROPPED_S,
+    PARTS_LEVEL,
     Report,
     decode_report,
 )
@@ -65,7 +66,8 @@ class Remapper:
         if sensors:
             text = (
                 f"some readings of {sensors[0]!r} at {time_text(self._site.settings.timing.start_s(window))} "
-                "may not count: two gateways, or two disks of one, reported parts of it that overlap"
+                "may not count: two gateways, or two disks of one, reported parts of it that overlap, "
+                "or that an earlier release could not add up"
             )
             log.warning("%s (sensors: %d)", text, len(sensors))
             self._loss = time.monotonic() + DROPPED_S, text
@@ -78,13 +80,14 @@ class Remapper:
         It raises `Unavailable` for an unknown roster, so that the report stays stored and unused.
         """
         own, relayed = ReportList(configuration.layout), ReportList(configuration.layout)
+        apart = self._site.level >= PARTS_LEVEL  # Every node can then read that in a block of any age.
         for report in map(decode_report, own.add(bodies)):
             for gateway, body in self._rewritten(report, self._roster_of(report), configuration).items():
-                (own if gateway == report.gateway or configuration.level < 3 else relayed).add([body])
+                (relayed if apart and gateway != report.gateway else own).add([body])
         return self._checked(own, configuration), self._checked(relayed, configuration) if relayed else []
 
     def _checked(self, listed: ReportList, configuration: CellConfiguration) -> list[bytes]:
-        if configuration.level >= 3 and configuration.layout.city.traits.any():
+        if configuration.layout.city.traits.any():
             self._drop_false_means(listed)
         checked, dropped = in_range(listed, configuration.layout)
         self._out_of_range |= dropped
