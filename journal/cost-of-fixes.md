@@ -71,6 +71,16 @@ The same at 800 gateways, with a49c7609. No run broke a promise.
 | Nodes' memory, which forked children now share | 1,260 MB | 1,015 MB |
 | A report | 425 bytes | 477 bytes |
 
+A gateway and `vicinal import`, likewise, with e8c6779f. The file has 500 sensors and a column of units.
+
+| Median and range | 4dece0a | e8c6779f |
+|---|---|---|
+| Hearing a window, with a datagram a second | 0.73 ms (0.72 to 0.74) | 0.87 ms (0.82 to 1.19) |
+| With a datagram a reading | 16.7 ms (16.2 to 17.7) | 19.6 ms (19.4 to 19.6) |
+| Closing it | 0.50 ms (0.49 to 0.51) | 0.58 ms (0.54 to 0.76) |
+| Importing 1,000 rows | 0.71 s (0.67 to 0.78) | 0.86 s (0.63 to 1.05) |
+| Importing 5 million | 7.1 s (7.0 to 7.7) | 6.5 s (6.3 to 7.5) |
+
 ### Warnings and alerts
 
 `benchmarks.alerts.levels --seeds 7100-7105`, which were fresh, as missed / false minutes. Neither commit gave a false all-clear.
