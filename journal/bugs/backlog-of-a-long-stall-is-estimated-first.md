@@ -24,4 +24,4 @@
     was not measured on real nodes, so this was not kept.
 - **Test:** `test_a_backlog_that_is_offered_after_a_long_stall_is_in_the_first_blocks` in
   `tests/replication/test_stalls.py`, and an expected failure after it for a backlog that takes 20 s
-- **Still open:** With windows of 2 s, those that are 12 to 15 s old as a stall ends can first be unknown (`window-in-the-middle-of-a-stall-is-first-unknown.py`, by a model tester). No fix has been tried, and it has no test yet.
+- **See also:** [Windows that are 12 to 15 s old as a stall ends](window-in-the-middle-of-a-stall-is-first-unknown.md).

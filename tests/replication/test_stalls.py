@@ -1,18 +1,22 @@
 """What a replica concludes once a stall is over."""
 
 import asyncio
+from itertools import product
 
 import pytest
 
 from tests.replication.test_overload import send_backlog
 from tests.replication.test_recovery import play
 from tests.replication.test_silence import Fleet
+from tests.replication.test_slow_replicas import deliver
 from verification.simulation.world import NAMES, TIMING, Host, true_s
 from vicinal.aio import monotonic_s
+from vicinal.gateway.uplink.http import LIVE_S
 from vicinal.replication.messages import AskValues
 from vicinal.replication.recovery import anti_entropy
 from vicinal.replication.scheduling.gathering import RECONNECT_S
 from vicinal.replication.scheduling.pace import MEMORY_S
+from vicinal.replication.store import StoredReport
 
 
 @pytest.mark.parametrize("stall_s", [9, 11.5, 12.5, 13.5, 14.5, 20])
@@ -181,6 +185,30 @@ def test_a_backlog_that_is_offered_after_a_long_stall_is_in_the_first_blocks(mon
         await asyncio.gather(*sending)
         await asyncio.sleep(120)
         assert {fleet.first[window][1] for window in missed} == {30}
+
+    play(story)
+
+
+@pytest.mark.parametrize("backlog_s", [3.5, 5])
+@pytest.mark.parametrize("stall_s", [20, 20.7, 41.3])
+def test_a_window_that_gateways_send_as_backlog_waits_for_it_though_its_15_seconds_are_not_over(
+    stall_s, backlog_s
+):
+    async def story(world, *hosts):
+        fleet = Fleet(world, 12)
+        await asyncio.sleep(31)
+        first, fleet.silent = TIMING.window_at(true_s()), set(fleet.names)
+        asyncio.get_running_loop().select(stall_s)
+        await asyncio.sleep(1)
+        live, end = TIMING.window_at(true_s() - LIVE_S - 2), TIMING.window_at(true_s())
+        fleet.silent = set()
+        for windows in range(live, end), range(first, live):
+            for name, window in product(fleet.names, windows):
+                report = StoredReport.of(window, f"{name} {window}".encode())
+                world.tasks.spawn(deliver(world, list(hosts), name, report, 0.3))
+            await asyncio.sleep(backlog_s)
+        await asyncio.sleep(15)
+        assert {fleet.first[window][1] for window in range(first, end)} == {12}
 
     play(story)
 

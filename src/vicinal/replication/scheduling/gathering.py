@@ -59,6 +59,10 @@ SEARCH_S = 0.5
 POLL_S, RECHECK_S = 0.05, 0.2
 
 
+class Missed(Unavailable):
+    """The window is no longer live, and will be filled in."""
+
+
 class Gatherer:
     def __init__(
         self,
@@ -234,8 +238,8 @@ class Gatherer:
             if await self._state.serial(window):
                 raise Unavailable("a peer has published it meanwhile")
             age_s, due_s = self.age_s(window), self._due_s(window)
-            if age_s - min(self.taking_s(), RECONNECT_S + 1) > LIVE_S:
-                raise Unavailable("its time ran out in a break, so it waits for the gateways' backlog")
+            if self._awaits_backlog(window, due_s):
+                raise Missed("its time ran out in a break, so it waits for the gateways' backlog")
             limit_s = min(max(BEHIND_S, due_s + SEARCH_S), self._limit_s(window))
             if missing > LACKING_MIN or window == self._caught_up:
                 limit_s = self._with_catching_up_s(window, limit_s)
@@ -252,6 +256,18 @@ class Gatherer:
                             arrivals.concluded.add(window)
                         return
                 await asyncio.sleep(0.001)
+
+    def _awaits_backlog(self, window: int, due_s: float) -> bool:
+        """Whether a break has made it a missed window.
+
+        A gateway that returns after `RECONNECT_UNTIL_S` sends newer reports first, and then older ones.
+        """
+        age_s, taking_s = self.age_s(window), self.taking_s()
+        if self.pressed() or age_s - taking_s + RECONNECT_S <= RECONNECT_UNTIL_S:
+            return age_s - min(taking_s, RECONNECT_S + 1) > LIVE_S
+        if age_s < min(due_s, LIVE_S):
+            return False
+        return age_s > LIVE_S or bool(self.arrivals.overtaken(window) & self._intake.gateways(window)[0])
 
     def _with_catching_up_s(self, window: int, limit_s: float) -> float:
         missing, again = len(self.arrivals.missing(window)), self._was_late()

@@ -14,7 +14,7 @@ from vicinal.replication.interfaces import Builder, Intake, ReplicaConfig
 from vicinal.replication.messages import Heartbeat
 from vicinal.replication.peers import BREAK_S, IDLE_S, Peers
 from vicinal.replication.proposer import Proposer
-from vicinal.replication.scheduling.gathering import BEHIND_S, Gatherer
+from vicinal.replication.scheduling.gathering import BEHIND_S, Gatherer, Missed
 from vicinal.replication.scheduling.watermark import LIVE_S
 from vicinal.replication.timeline import STEP_S
 
@@ -170,6 +170,8 @@ class LiveScheduler:
                     self._peers.check_reachable()
                     draft = False
                     await self._propose(window)
+            except Missed:
+                return
             except Unavailable as error:
                 log.debug("window %d of cell %s waits: %s", window, self._config.cell, error)
                 self.live[window] = False

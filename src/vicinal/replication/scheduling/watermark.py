@@ -114,6 +114,11 @@ class Arrivals:
     def missing(self, window: int) -> Set[str]:
         return self._missing.get(window, frozenset())
 
+    def overtaken(self, window: int) -> Set[str]:
+        """The missing gateways that have reported a later window."""
+        later = [delays_s for each, delays_s in self._delays_s.items() if each > window]
+        return {name for name in self.missing(window) if any(name in each for each in later)}
+
     def lacks_few(self, window: int) -> bool:
         """Whether fewer are missing than in an outage, so that their own links may be to blame."""
         return len(self.missing(window)) <= max(FEW_SHARE * len(self.expected), FEW_MIN)
