@@ -26,3 +26,4 @@
 - **The 503, looked at again:** Open. Until the window is back, the period has a new value, and a sum of versions that is lower than one already served. Counting each absent window at
   its voided serial would mend that. But day files, the archive and SQL each sum versions from blocks alone, and would then give one value two versions, or two values one.
   The expected failure is now the second case of `tests/replication/test_clock_waits.py::test_a_period_that_holds_the_start_of_a_leap_is_readable_whenever_its_windows_are`.
+- **The 503 is now short:** [Those windows are filled in first](long-retraction-refuses-its-first-hour-for-long.md).

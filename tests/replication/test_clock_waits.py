@@ -8,9 +8,10 @@ import pytest
 from tests.replication.test_clock import DAY_S, Node
 from verification.simulation import clocks
 from verification.simulation.clients import on
-from verification.simulation.world import true_s
+from verification.simulation.world import Host, true_s
 from vicinal.core.errors import Unavailable
-from vicinal.replication.store import Claim, digest_of
+from vicinal.replication.scheduling import backfill
+from vicinal.replication.store import SPAN, Claim, digest_of
 
 
 def unless(reason, *case):
@@ -66,6 +67,33 @@ def test_a_period_that_holds_the_start_of_a_leap_is_readable_whenever_its_window
     answers = set()
     clocks.run(0, story)
     assert (True, True) in answers and (True, False) not in answers
+
+
+def test_the_periods_at_the_ends_of_a_long_retraction_do_not_wait_for_its_other_windows(monkeypatch):
+    build = Host.build
+
+    async def slow_build(*arguments):
+        await asyncio.sleep(1)
+        return await build(*arguments)
+
+    async def story(faults):
+        host = faults.hosts[0]
+        await faults.shutdown(5, 90)
+        windows = -clocks.TIMING.window_at(true_s() + 120) % SPAN + 60
+        await asyncio.sleep(windows * clocks.TIMING.window_s)
+        faults.world.set_clocks(0)
+        await asyncio.sleep(10)
+        monkeypatch.setattr(Host, "build", slow_build)
+        await faults.world.accept()
+        await asyncio.sleep(25)
+        first = host.clock.timeline.latest.first - 1
+        held = [(at, each.serial) for at, each in host.platter.values.items() if first <= at < first + 30]
+        claim = Claim("cell", first, first + 30, digest_of(held), summed=True)
+        answers.append(host.replica.holds(claim))
+
+    answers = []
+    monkeypatch.setattr(backfill, "GAPS_MAX", 20)
+    assert clocks.run(0, story).violations == () and answers == [True]
 
 
 def test_a_block_that_is_being_built_as_its_window_is_retracted_gets_no_vote():

@@ -181,7 +181,7 @@ class Backfill:
                 return
 
     def _due(self, open_: Windows, end: int) -> list[int]:
-        """The last two windows, then the fresh ones, then those with reports, the longest waiting first."""
+        """The last two, the fresh ones, `_edges`, then those with reports, the longest waiting first."""
         ahead = self._peers.ahead(self._able())
         cells, turn_s, pause_s = self._intake.cells, FAILOVER_DELAY_S * len(ahead), self._pause_s()
 
@@ -209,7 +209,14 @@ class Backfill:
             and window not in self._failed
             and (window in redelivered or window not in self._gaps)
         ]
-        return sorted(due, key=lambda w: (w < end - 2, w < fresh, w not in waiting, since[w], w))
+        edges = self._edges()
+        return sorted(
+            due, key=lambda w: (w < end - 2, w < fresh, w not in edges, w not in waiting, since[w], w)
+        )
+
+    def _edges(self) -> list[int]:
+        """The windows at the ends of retractions. Their hours and days cannot be read without them."""
+        return self._clock.timeline.edges(self._config.cell, self._state.newest_window)
 
     async def _left_to_us(self, windows: list[int]) -> list[int]:
         """Behind a busy peer, only those that it has twice been found not to be getting to."""
@@ -253,11 +260,13 @@ class Backfill:
             and any(w < held_before for w in state.waiting)
         ):
             gaps.append(end - 1)  # The next close may be an hour away.
-        async with aclosing(missing_windows(self._config, self._clock, state, open_, end)) as missing:
-            async for windows in missing:
-                gaps += [window for window in windows if window not in self._scheduler.live]
-                if len(gaps) >= GAPS_MAX:
-                    break
+        edges = open_ & Windows.of((window, window + 1) for window in self._edges())
+        for among in (edges, open_) if edges.ranges else (open_,):
+            async with aclosing(missing_windows(self._config, self._clock, state, among, end)) as missing:
+                async for windows in missing:
+                    gaps += [window for window in windows if window not in self._scheduler.live]
+                    if len(gaps) >= GAPS_MAX:
+                        break
         slots = {(window, serial) for window, votes in state.votes.items() for serial in votes}
         gaps += sorted(window for window, _ in slots & self._slots)
         self._slots = slots
