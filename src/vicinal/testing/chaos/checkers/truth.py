@@ -9,7 +9,7 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.heat import FORMULAS
 from vicinal.core.kinds import HUMIDITY, Kind
-from vicinal.core.report import Outcome, decode_report
+from vicinal.core.report import Outcome, decode_report, has_part, part_type, received_counts
 from vicinal.testing.chaos.checkers.observations import Things
 from vicinal.testing.chaos.history import Sent
 
@@ -22,7 +22,7 @@ class Expected(NamedTuple):
     total: Floats
     energy: Floats
     sent: Floats
-    """The readings in the fullest report that was spooled."""
+    """The readings that were spooled, each counted once."""
     acknowledged: Floats
 
 
@@ -41,12 +41,9 @@ def expect(
     """
     city, values = things.city, truth.astype(np.float64)
     readings = np.full(len(city), float(truth.shape[1]))
-    spooled, acknowledged = readings * (sent is None), np.zeros(len(city))
-    for each in sent or ():
-        members, heard = _heard(things, each)
-        spooled[members] = np.maximum(spooled[members], heard)
-        if each.outcome is Outcome.STORED and counts(each):
-            acknowledged[members] = np.maximum(acknowledged[members], heard)
+    stored = [each for each in sent or () if each.outcome is Outcome.STORED and counts(each)]
+    acknowledged, _ = _distinct(things, stored, truth.shape[1])
+    spooled = readings.copy() if sent is None else _distinct(things, sent, truth.shape[1])[1]
     longer = things.gives_means[: len(city)] & (city.period_s > window_s)
     spooled[longer] = acknowledged[longer] = 0  # Such a mean is in no window's result.
     energy = (10 ** (np.minimum(values, 200) / 10)).sum(axis=1)
@@ -76,6 +73,34 @@ def corrected_again(things: Things, sent: Sequence[Sent]) -> list[int]:
             seen[smoke, heard[smoke]].add(heard[wet])
     sensors = [sensor for (sensor, count), humidities in seen.items() if count and len(humidities) > 1]
     return sensors + [things.district_of.item(each) for each in sensors if not city.is_evidence[each]]
+
+
+def _distinct(things: Things, sent: Sequence[Sent], readings: int) -> tuple[Floats, Floats]:
+    """For each sensor, the fewest and the most readings that these reports may count for.
+
+    That is those of its fullest report, and one for each further period that another names. The two differ
+    only for a sum that covers the window and has two readings in a period, since that may stay partial.
+    """
+    (fullest, further), overlaps = np.zeros((2, len(things.city))), np.zeros(len(things.city), bool)
+    parts = defaultdict[int, list[tuple[int, int]]](list)
+    for each in sent:
+        members, heard = _heard(things, each)
+        fullest[members] = np.maximum(fullest[members], heard)
+        if (report := decode_report(each.report)).parts:
+            stamped = np.frombuffer(report.parts, part_type(readings))["periods"]
+            overlaps[members] |= received_counts([report]) > heard
+            for at, bits in zip(np.flatnonzero(has_part(heard, readings)), stamped, strict=True):
+                parts[members.item(at)].append((heard.item(at), int.from_bytes(bits.tobytes())))
+    for sensor, its in parts.items():
+        (most, taken), *others = sorted(its, reverse=True)
+        # A fuller report that names no periods may have any of them.
+        for count, periods in others if most == fullest[sensor] else ():
+            if new := periods & ~taken:
+                further[sensor] += min(count, new.bit_count())
+                overlaps[sensor] |= new != periods
+                taken |= periods
+    most = np.minimum(fullest + further, readings)
+    return np.minimum(most, readings - overlaps * (further > 0)), most
 
 
 def _heard(things: Things, sent: Sent) -> tuple[Ints, Ints]:
