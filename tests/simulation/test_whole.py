@@ -45,6 +45,12 @@ def test_a_site_is_upgraded_from_an_earlier_level_and_given_a_spare(level):
     passed(Schedule(4, shape, ("upgrade", "finish-upgrade", "add-spare", "kill")))
 
 
+@pytest.mark.skipif(sys.version_info >= (3, 14), reason="level 1 does not run on this Python")
+def test_two_replicas_can_be_struck_on_a_release_whose_status_names_none():
+    shape = Shape(upgrade=True, old_level=1, old_release=True, windows=8)
+    assert "second-restarts" in run(Schedule(9104, shape, ("second-restarts",))).faults
+
+
 @pytest.mark.parametrize("name", ["reads-use-the-first-list", "long-leap-leaves-misdated-exact-windows"])
 def test_an_earlier_bug_is_found_once_its_fix_is_taken_out(name):
     assert MUTANTS[name].violation(8)

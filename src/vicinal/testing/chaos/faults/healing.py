@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
+from vicinal.core import levels
 from vicinal.testing.chaos import health
 from vicinal.testing.chaos.cluster import SIDES, Cluster, between
 from vicinal.testing.chaos.history import Fault
@@ -119,6 +120,9 @@ def _are_whole(statuses: Statuses) -> bool:
 
 def present_replicas(cluster: Cluster, nodes: Sequence[str]) -> dict[str, tuple[str, ...]]:
     """Each cell's, as these nodes have them. The operator's folder knows nothing of replacements."""
+    if cluster.site.level == levels.FIRST:  # It has none, and its release's status names no replicas.
+        plan = cluster.site.plan_at(cluster.story.timing.window_at(time.time()))
+        return {cell.id: cell.replicas for cell in plan.cells}
     return next((each.replicas for each in _statuses(cluster, nodes).values() if each), {})
 
 
