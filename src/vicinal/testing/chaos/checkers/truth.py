@@ -92,9 +92,9 @@ def _distinct(things: Things, sent: Sequence[Sent], readings: int) -> tuple[Floa
             for at, bits in zip(np.flatnonzero(has_part(heard, readings)), stamped, strict=True):
                 parts[members.item(at)].append((heard.item(at), int.from_bytes(bits.tobytes())))
     for sensor, its in parts.items():
-        (most, taken), *others = sorted(its, reverse=True)
+        (largest, taken), *others = sorted(its, reverse=True)
         # A fuller report that names no periods may have any of them.
-        for count, periods in others if most == fullest[sensor] else ():
+        for count, periods in others if largest == fullest[sensor] else ():
             if new := periods & ~taken:
                 further[sensor] += min(count, new.bit_count())
                 overlaps[sensor] |= new != periods
