@@ -10,6 +10,6 @@
 - **Second try:** Another model tester found two faults in that, both after a step back. The future blocks were lifted too until the node restarted, so
   now only retractions that a node has applied count. And an ending that was dated anew came under a new key, so it now counts as told.
   If no checkpoint is left, versions are low until the next one, so open alerts are `unconfirmed` meanwhile.
-- **Cost:** The retracted summaries are read once at that start. Records that began and ended in the future are dropped, and outages go by the results as they are published again.
+- **Cost:** The retracted summaries are read once at that start. Records that began and ended in the future are dropped. Outages needed [a fix of their own](retraction-drops-told-outages.md).
 - **Test:** `tests/alerts/test_retracted.py`.
 - **Script:** `retraction-strands-and-revives-alerts.py`.

@@ -503,3 +503,21 @@ def test_a_dead_replica_has_no_turn_to_send(tmp_path, inbox, running):
         await nodes.stop()
 
     play(story())
+
+
+def test_a_message_that_is_sent_again_has_the_same_record_under_the_same_version(tmp_path, inbox):
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+
+    async def story():
+        nodes.cell.run(3, mean=36)
+        for rank, mean in enumerate((20, 25)):
+            nodes.cell.run(7, mean=mean)
+            nodes.start(rank)
+            await asyncio.sleep(40)
+            await nodes.stop()
+
+    play(story())
+    assert [each.event for each in inbox] == ["warned", "opened", "cleared"] * 2
+    assert [edit(each.alert, link="") for each in inbox[:3]] == [
+        edit(each.alert, link="") for each in inbox[3:]
+    ]

@@ -20,8 +20,7 @@ class Carrier:
         self._history, self._owed = history, list(history.retracted())
 
     def was_told(self, window: int) -> bool:
-        """Whether a retracted block has spoken for it. Its new one is then only filled in."""
-        return any(each.first <= window < min(each.end, each.present) for each in self._owed)
+        return any(each.has_told(window) for each in self._owed)
 
     def carry(
         self, window: int, tracks: Mapping[Key, Track], are_whole: bool

@@ -392,7 +392,13 @@ class Retracted(msgspec.Struct, frozen=True):
     """The windows [present, until) carry it over. The first is that of the retraction."""
     links: tuple[Link, ...]
     """Each record as it last stood, and then the open alerts. Any `previous` is before `first`."""
+    outages: tuple[bytes, ...] = ()
+    """For each cell that had any, a page of its record of silent gateways."""
     format: Literal[1] = 1
+
+    def has_told(self, window: int) -> bool:
+        """Whether one of those blocks has spoken for it. Its new one is then only filled in."""
+        return self.first <= window < min(self.end, self.present)
 
 
 class SeriesIndex(msgspec.Struct, frozen=True, array_like=True):

@@ -13,7 +13,7 @@ from vicinal.aio import monotonic_s, until_tick_s
 from vicinal.core.errors import Damaged, VicinalError
 from vicinal.core.process import kernel_clock
 from vicinal.core.timing import time_text
-from vicinal.node.alerting.retracted import keep_alerts
+from vicinal.node.alerting.retracted import keep_told
 from vicinal.replication import acceptance
 from vicinal.replication.acceptance import AskTime, TimeView
 from vicinal.replication.clock import AGREEMENT_S, FOLLOWS_ON_S, SILENCE_S, AgreedClock
@@ -192,8 +192,9 @@ class Timekeeper:
         for due in self.clock.timeline.due(self._saved.applied):
             applied = self._saved.applied
             cells = sorted((files.cell for files in self._cells), key=self._site.span)
+            ends = {cell: self._site.span(cell)[1] for cell in cells}
             for retraction in (each for each in due if each.entry):
-                keep_alerts(self._path.parent, cells, retraction, self._timing)
+                keep_told(self._path.parent, ends, retraction, self._timing)
             for files in self._cells:
                 if ours := [each for each in due if files.cell not in each.spared]:
                     retract(files, ours, applied)

@@ -38,10 +38,12 @@ class Silence:
     """Whether it has lasted long enough."""
     connected: bool
     """Whether it sends heartbeats or, once it is back, did so for most of the time."""
+    named: int
+    """Its `first` as that was told."""
 
     @property
-    def seniority(self) -> tuple[int, str]:
-        return self.first, self.gateway.id
+    def seniority(self) -> tuple[int, int, str]:
+        return self.first, self.named, self.gateway.id
 
 
 @dataclass(eq=False)
@@ -53,7 +55,7 @@ class Incident:
 
     @property
     def id(self) -> str:
-        first, gateway = self.silences[0].seniority
+        _, first, gateway = self.silences[0].seniority
         return f"{first}-{hashlib.blake2b(gateway.encode(), digest_size=4).hexdigest()}"
 
     @property
@@ -86,9 +88,16 @@ class Incident:
     def undecided(self, pages: Iterable[Page], since_listed: Iterable[str] = ()) -> Counter[Key]:
         """For how many of its windows each rule had no verdict, in each of its districts then or since."""
         windows, districts, end = Counter[Key](), self.districts.union(since_listed), self.end
-        for record in (record for record, _ in pages if record.first < end and self.first <= record.window):
-            for run in (run for run in record.undecided if run.district in districts):
-                windows[run.rule, run.district] += max(min(run.end, end) - max(run.first, self.first), 0)
+        runs = (run for record, _ in pages if self.first <= record.window for run in record.undecided)
+        counted: dict[
+            Key, int
+        ] = {}  # A run that was carried over a retraction can be on several later pages.
+        for run in sorted(
+            (r for r in runs if r.first < end and r.district in districts), key=lambda r: r.first
+        ):
+            since = counted.get(key := (run.rule, run.district), self.first)
+            windows[key] += max(min(run.end, end) - max(run.first, since), 0)
+            counted[key] = max(since, run.end)
         return +windows
 
 
@@ -108,7 +117,7 @@ def incidents(pages: Sequence[Page], timing: Timing) -> list[Incident]:
     failure that spreads over a few windows, or over cells that publish moments apart, never has two ids.
     """
     together, hold = together_windows(timing), hold_windows(timing)
-    of: dict[tuple[int, str], Incident] = {}
+    of: dict[tuple[int, int, str], Incident] = {}
     newest: dict[str, Silence] = {}
     named_by, merged = defaultdict[str, set[str]](set), []
     silences = (each for each in joined(pages, timing) if each.counts or each.end == FOREVER)
@@ -145,7 +154,9 @@ def joined(pages: Sequence[Page], timing: Timing) -> Iterator[Silence]:
     for own in pieces.values():
         run: list[tuple[Spell, Page]] = []
         reach = -1
-        for piece in sorted(own, key=lambda piece: (piece[0].first, piece[1].record.window)):
+        for piece in sorted(
+            _with_known_ends(own), key=lambda piece: (piece[0].first, piece[1].record.window)
+        ):
             if run and piece[0].first > reach:
                 silence = _whole(run, hold, newest)
                 if not silence.counts or piece[0].first - reach >= hold:
@@ -154,6 +165,17 @@ def joined(pages: Sequence[Page], timing: Timing) -> Iterator[Silence]:
             run.append(piece)
             reach = max(reach, _end(*piece))
         yield _whole(run, hold, newest)
+
+
+def _with_known_ends(pieces: list[tuple[Spell, Page]]) -> Iterator[tuple[Spell, Page]]:
+    """A page that a retraction has cut short lacks the ends of its spells, which a later page has."""
+    ended = [(spell.first, spell.end) for spell, _ in pieces if spell.end]
+    for spell, page in pieces:
+        if spell.end is None and page.following and page.following > page.record.window + 1:
+            end = max((end for first, end in ended if first <= spell.first), default=-1)
+            yield spell, page._replace(following=end) if page.record.window < end < page.following else page
+        else:
+            yield spell, page
 
 
 def _end(spell: Spell, page: Page) -> int:
@@ -169,7 +191,9 @@ def _whole(pieces: list[tuple[Spell, Page]], hold: int, newest: int) -> Silence:
     if counts or not current:  # A new page may not know how long it had lasted, or of its return.
         is_over &= min((window for _, window in current), default=newest) + 1 - end >= hold
     connected = any(_was_connected(spell, seen_until, hold) for spell, _ in pieces)
-    return Silence(opening.gateway, opening.first, end, is_over, counts, connected)
+    return Silence(
+        opening.gateway, opening.first, end, is_over, counts, connected, opening.named or opening.first
+    )
 
 
 def _was_connected(spell: Spell, seen_until: int, hold: int) -> bool:

@@ -53,8 +53,14 @@ class _Walk:
     """What lies before this window has yet to be read."""
     records: list[Record] = field(default_factory=list)
     failed: bool = False
+    is_cut_short: bool = False
+    """Whether its newest blocks were retracted, and none has yet carried over what they recorded."""
     unpublished: int = 0
     """How many of the windows that were tried have no block yet."""
+
+
+def retracted_in(site: Site) -> list[tuple[int, int]]:
+    return [each.time.retracted for each in site.configurations if each.time and each.time.retracted]
 
 
 class PageReader:
@@ -92,6 +98,8 @@ class PageReader:
                 following = record.first
             if first <= in_force and (walk.failed or (first == in_force and not walk.records)):
                 found.unread |= dict.fromkeys(site.cell(cell).districts, walk.end if walk.failed else FOREVER)
+            if first == in_force and walk.is_cut_short:
+                found.unread |= dict.fromkeys(site.cell(cell).districts, FOREVER)
             if first == in_force and walk.records and walk.end <= walk.records[0].window:
                 found.newest[cell] = walk.records[0].window
         if tuple(key) not in self._grouped:
@@ -129,6 +137,7 @@ class PageReader:
             entry = await self._reads.newest(cell)
             if entry and (record := decode(entry.summary.outages)):
                 self._newest[cell] = record
+                walk.is_cut_short = any(record.window < first for first, _ in retracted_in(self._site()))
                 return record
             if end == FOREVER:
                 return None

@@ -14,7 +14,9 @@ import msgspec
 from vicinal.core.errors import Damaged
 from vicinal.core.timing import Timing
 
-FORMAT = 1
+FORMAT, NAMED_LEVEL = 2, 3
+"""Only a record with a `named` spell has that format, which needs that level."""
+PLAIN_FORMAT, PLAIN_SPELL_FIELDS = 1, 5
 HOLD_S = 40
 """Longer than a change of node takes, and than the 36 s that can lie between an idle gateway's heartbeats."""
 
@@ -48,6 +50,8 @@ class Spell(msgspec.Struct, frozen=True, array_like=True):
     """The last window for which its newest heartbeat vouches."""
     connected_windows: int = 0
     """In how many it was connected."""
+    named: int | None = None
+    """Its `first` before a step back of the time. Its outage's id goes by that."""
 
     def is_over(self, window: int, hold: int) -> bool:
         """Whether a silence after that window would be another spell."""
@@ -77,8 +81,12 @@ class Record(msgspec.Struct, frozen=True, array_like=True):
 _DECODER = msgspec.msgpack.Decoder(Record)
 
 
-def encode(record: Record) -> bytes:
-    return bytes([FORMAT]) + msgspec.msgpack.encode(record)
+def encode(record: Record, level: int = NAMED_LEVEL) -> bytes:
+    if level >= NAMED_LEVEL and any(spell.named for spell in record.spells):
+        return bytes([FORMAT]) + msgspec.msgpack.encode(record)
+    fields = msgspec.structs.asdict(record)
+    fields["spells"] = [msgspec.structs.astuple(each)[:PLAIN_SPELL_FIELDS] for each in record.spells]
+    return bytes([PLAIN_FORMAT]) + msgspec.msgpack.encode(list(fields.values()))
 
 
 def decode(data: bytes) -> Record | None:

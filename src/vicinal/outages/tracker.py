@@ -7,10 +7,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from vicinal.alerts import state as alert_state
+from vicinal.alerts.history import History
+from vicinal.core import levels
 from vicinal.core.layout import Layout
 from vicinal.core.timing import DAY_S
 from vicinal.outages.adjacency import Adjacency
 from vicinal.outages.record import Record, Spell, Undecided, decode, encode, hold_windows
+from vicinal.outages.retracted import Carrier, with_carried
 from vicinal.results.block import Summary
 
 PAGE_ENTRIES = 64
@@ -18,7 +21,8 @@ PAGE_ENTRIES = 64
 
 
 class Tracker:
-    def __init__(self, layout: Layout) -> None:
+    def __init__(self, layout: Layout, history: History | None = None) -> None:
+        self._carrier = Carrier(history) if history else None
         self.heartbeats: Mapping[str, int] = {}
         """The newest window in which each gateway called this node with nothing to store."""
         self._layout, self._hold = layout, hold_windows(layout.timing)
@@ -41,22 +45,26 @@ class Tracker:
         self.published = max(self.published, summary.window)
         if summary.window > newest:
             self._newest = decode(summary.outages) or self._newest
+        if self._carrier and self._newest:
+            self._carrier.note(self._newest)
 
-    def record(self, summary: Summary) -> bytes:
+    def record(self, summary: Summary, level: int = levels.NEWEST) -> bytes:
         """For a block's first version, which may yet lose the vote."""
         window, before = summary.window, self._newest
-        if self.published >= window:
+        if self.published >= window or (self._carrier and self._carrier.was_told(window)):
             return b""
         if before is None or window - before.window > self._hold:
             before = Record(window - 1, window, before.window if before else -1)
         elif self._is_full(before, window):
             going_on = tuple(spell for spell in before.spells if not spell.is_over(before.window, self._hold))
             before = Record(before.window, window, before.window, going_on)
+        for kept in self._carrier.owed(window) if self._carrier else ():
+            before = with_carried(before, kept)
         silent = summary.silent_gateways[self._heard[summary.silent_gateways] < window]
         spells = tuple(self._spells(before, silent.tolist(), window))
         districts = {name for each in silent.tolist() for name in self._adjacency.describe(each).districts}
         undecided = tuple(_extended(before, _undecided_now(summary, districts), window))
-        return encode(replace(before, window=window, spells=spells, undecided=undecided))
+        return encode(replace(before, window=window, spells=spells, undecided=undecided), level)
 
     def _is_full(self, page: Record, window: int) -> bool:
         over = sum(spell.is_over(page.window, self._hold) for spell in page.spells)
@@ -91,7 +99,8 @@ class Tracker:
         until = spell.connected_until
         if (heartbeat := self.heartbeats.get(spell.gateway.id, -1)) > spell.first:
             until = max(until, heartbeat + 2 * self._hold)
-        return Spell(spell.gateway, spell.first, None, until, spell.connected_windows + (window <= until))
+        connected = spell.connected_windows + (window <= until)
+        return replace(spell, end=None, connected_until=until, connected_windows=connected)
 
 
 def has_outage(summary: Summary) -> bool:

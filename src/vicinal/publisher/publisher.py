@@ -85,7 +85,7 @@ class Publisher:
         """Starts cold. Without a `history`, alerts know only what is absorbed, and make no corrections."""
         self.layout, self._rules = layout, rules
         self.alerts = Evaluator(layout, rules, history)
-        self.outages = Tracker(layout)
+        self.outages = Tracker(layout, history)
         self.errors = Counter(estimator=0, screen=0, alerts=0, outages=0)
         self.skipped_reports = 0
         self.unjoined: list[str] = []
@@ -172,9 +172,8 @@ class Publisher:
             block = _with_alerts(block, state)
         if self.configuration.level >= 2:
             with self._guard("outages", window):
-                block = replace(
-                    block, summary=replace(block.summary, outages=self.outages.record(block.summary))
-                )
+                record = self.outages.record(block.summary, self.configuration.level)
+                block = replace(block, summary=replace(block.summary, outages=record))
         return block
 
     def _draft(self, window: int, reports: list[bytes]) -> Summary:

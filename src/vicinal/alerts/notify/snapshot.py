@@ -114,8 +114,12 @@ class Snapshot:
         return self._verdicts[head]
 
     def view(self, alert: Alert) -> AlertView:
+        """An ending or an earlier step keeps its version, so it gets no newer verdict."""
         track = self.track((alert.rule, alert.district))
-        view = self.views.present(alert, track, self.verdicts(alert.district), stale=False)
+        present = (each for each in (track.alert, *self.status.successors) if each and each.id == alert.id)
+        is_newest = any(each.steps[-1] == alert.steps[-1] for each in present)
+        verdicts = self.verdicts(alert.district) if is_newest else None
+        view = self.views.present(alert, track, verdicts, stale=False)
         head = self.status.heads.get(alert.district)
         view.provisional = head is not None and head.is_provisional(alert)
         if (

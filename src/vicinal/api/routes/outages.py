@@ -14,7 +14,7 @@ from vicinal.core import levels
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import DAY_S, FOREVER
 from vicinal.outages.incidents import Incident, first_window_of
-from vicinal.outages.pages import Findings
+from vicinal.outages.pages import Findings, retracted_in
 from vicinal.outages.record import hold_windows
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.outages import Outage, Outages
@@ -85,6 +85,8 @@ async def _page(
 async def outage(node: ReadNode, request: web.Request) -> web.Response:
     name, at = request.match_info["id"], _at(node, request)
     if (first := first_window_of(name)) is not None:
+        # After a step back of the time, it can have ended before the window that names it.
+        first = min((start for start, end in retracted_in(node.site) if start <= first < end), default=first)
         found = await views.find(node, first, at)
         if listed := await views.ranked(node, found, [each for each in found.incidents if each.id == name]):
             return json_response(listed[0])

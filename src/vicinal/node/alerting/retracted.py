@@ -1,6 +1,6 @@
-"""Keeps what blocks have told before a retraction removes them, for `vicinal.alerts.retracted`."""
+"""Keeps what blocks have told before a retraction removes them, for the alerts' and the outages' carriers."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -11,16 +11,28 @@ from vicinal.alerts.state import Alert, Link, Retracted, State, decode
 from vicinal.core.errors import VicinalError
 from vicinal.core.timing import DAY_S, SPAN, Timing
 from vicinal.node.alerting.disk import RETRACTED, readable
+from vicinal.outages import record
+from vicinal.outages.retracted import summed_up
 from vicinal.replication.timeline import Retraction
+from vicinal.results.block import Summary
 from vicinal.site.files import write_atomic
 from vicinal.storage.reader import BlockReader
 
 
-def keep_alerts(data_dir: Path, cells: Iterable[str], retraction: Retraction, timing: Timing) -> None:
-    """Takes the cells oldest first. It is safe to repeat after a crash in which some blocks have gone."""
+def keep_told(data_dir: Path, cells: Mapping[str, int], retraction: Retraction, timing: Timing) -> None:
+    """Takes the cells' ends, oldest first. It is safe to repeat after a crash in which some blocks went."""
     path = data_dir / RETRACTED.format(f"{retraction.serial}-{retraction.first}")
-    states = (state for cell in cells for state in _states(data_dir, cell, retraction))
-    if not path.exists() and (kept := told_in(states, retraction, timing)).links:
+    if path.exists():
+        return
+    first, end = retraction.first, retraction.end
+    states = (decode(each.alerts) for cell in cells for each in _summaries(data_dir, cell, first, end))
+    kept = told_in(filter(None, states), retraction, timing)
+    for cell, ends in cells.items():
+        # With the block before, since a silence that came to nothing is in no later record.
+        records = (record.decode(each.outages) for each in _summaries(data_dir, cell, first - 1, end))
+        if page := summed_up(filter(None, records), ends < end, max(first, kept.present), timing):
+            kept = replace(kept, outages=(*kept.outages, record.encode(page)))
+    if kept.links or kept.outages:
         write_atomic(path, msgspec.msgpack.encode(kept))
 
 
@@ -43,12 +55,11 @@ def told_in(states: Iterable[State], retraction: Retraction, timing: Timing) -> 
     return Retracted(retraction.first, retraction.end, present, until, tuple(kept))
 
 
-def _states(data_dir: Path, cell: str, retraction: Retraction) -> Iterator[State]:
+def _summaries(data_dir: Path, cell: str, first: int, end: int) -> Iterator[Summary]:
     with suppress(VicinalError), closing(BlockReader(data_dir, cell)) as reader:
         for span in sorted(reader.spans()):
-            first, end = max(span * SPAN, retraction.first), min((span + 1) * SPAN, retraction.end)
-            summaries = readable(reader, first, end) if first < end else ()
-            yield from filter(None, (decode(summary.alerts) for summary in summaries))
+            start, stop = max(span * SPAN, first), min((span + 1) * SPAN, end)
+            yield from readable(reader, start, stop) if start < stop else ()
 
 
 def _is_open(link: Link) -> bool:
