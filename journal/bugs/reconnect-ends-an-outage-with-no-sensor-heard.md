@@ -1,9 +1,9 @@
-# A reconnection to the broker ended an outage
+# Repeats of a reading passed for word from its sensor
 
 - **Found by:** A model tester, at 1a80009a.
-- **How it showed:** Dead sensors had left dated, retained messages. After a cut of 2 s their outage was past.
-- **Cause:** Any message counted as hearing its sensor.
-- **Fix:** Once all sensors are overdue, a reading with the stamp of the last brings none back, by whichever input it comes.
-- **Cost:** Three small array operations a window.
-- **Test:** `tests/gateway/test_arrivals.py::test_a_repeat_of_its_last_reading_brings_no_overdue_sensor_back`.
-- **Script:** `reconnect-ends-an-outage-with-no-sensor-heard.py`.
+- **How it showed:** Dead sensors' retained messages ended their outage after a cut of 2 s. A poller's repeats hid an outage for good, or made sound sensors suspect and opened a false `dark` alert.
+- **Cause:** Any message counted as an arrival, so repeats looked like a steady lag.
+- **Fix:** A message whose newest stamp is that of the sensor's last is no arrival, by whichever input it comes.
+- **Cost:** One comparison a message.
+- **Test:** The last two in `tests/gateway/test_arrivals.py`.
+- **Script:** `reconnect-ends-an-outage-with-no-sensor-heard.py`, and the three `repeats-*.py`.

@@ -1,5 +1,6 @@
 """When a gateway counts as silent."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -52,3 +53,16 @@ def test_a_repeat_of_its_last_reading_brings_no_overdue_sensor_back(later_s, in_
             arrivals.note(0, stamp_s, stamp_s, start_s + 10 * window + 0.7)
         arrivals.close(window, None, start_s + 10 * window + 9)
     assert arrivals.any_in_touch(41) == in_touch
+
+
+def test_a_pollers_repeats_neither_keep_a_sensor_in_touch_nor_make_it_late():
+    polled, plain = (Arrivals(2, Timing(10), [Traits(60).packed()] * 2) for _ in range(2))
+    for each in polled, plain:
+        each.note(0, 2, 2, 2)
+        each.note(slice(None), 2, 2, 2)
+        for now_s in range(3, 400):
+            for rows in (0, slice(None), np.array([1])) if each is polled else ():
+                each.note(rows, 2, 2, now_s)
+            if now_s % 10 == 0:
+                each.close(now_s // 10 - 1, None, now_s)
+    assert polled.in_touch_end() == plain.in_touch_end() == 16 and polled.all_prompt

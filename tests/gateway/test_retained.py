@@ -14,7 +14,7 @@ from tests.gateway.centre import Centre, until
 from tests.gateway.pole import START, Pole
 from tests.gateway.test_inputs import gateway_of
 from vicinal.core.timing import Timing
-from vicinal.gateway.inputs.mqtt import Subscriber
+from vicinal.gateway.inputs.mqtt import Subscriber, subscribers
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.retained import RetainedCopies
@@ -342,3 +342,34 @@ def test_a_broker_that_is_down_is_not_taken_for_one_that_cannot_jam(tmp_path, mo
             assert tries[0]._may_jam
 
     uvloop.run(story())
+
+
+@needs_mosquitto
+def test_queued_qos_0_messages_hold_up_no_others_of_an_input_that_is_always_dated(tmp_path, values):
+    centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
+
+    async def story():
+        async with gateway_of(centre, inputs := SOURCE.format("a", broker.port, "a", 1) + 'time = "time"'):
+            await until(lambda: values.subscribed)
+        for second in range(60):
+            broker.publish("city/a", {"id": "s000", "time": start_s + second, "x": 20}, qos=second % 2)
+        async with gateway_of(centre, inputs):
+            await until(lambda: values.keys() >= set(range(start_s + 1, start_s + 60, 2)))
+
+    with Mosquitto(tmp_path, in_flight=5, more=["queue_qos0_messages true"]) as broker:
+        uvloop.run(story())
+
+
+def test_a_renamed_source_takes_over_the_held_messages_even_on_another_port(tmp_path, monkeypatch):
+    async def start(name, port):
+        pole.start()
+        [each] = subscribers(pole.intake, {name: MqttSettings(url=f"mqtt://h:{port}/t")}, None)
+        return each
+
+    pole = Pole(tmp_path, monkeypatch, Timing())
+    (strangers := asyncio.run(start("", 1))._receiver.strangers).hold(Message(b"[]", START), "known")
+    asyncio.run(strangers.save(stopping=True))
+    for _ in range(2):
+        strangers = (heir := asyncio.run(start("city", 2)))._receiver.strangers
+        assert len(heir.to_drain) == 1
+        assert strangers.take("known").message.payload == b"[]" and not strangers.take("known")

@@ -529,3 +529,20 @@ def test_on_a_shared_input_a_sensor_that_has_left_is_another_gateways(pole):
     parsed = receiver.parse(Message(json.dumps(pack).encode(), START + 31), shared=True)
     assert not receiver.unlisted(parsed, shared=True)
     assert (pole.core.counters["not_ours"], pole.core.counters["unknown_sensor"]) == (1, 0)
+
+
+def test_what_counted_of_a_held_message_does_not_count_again_by_new_settings(pole):
+    def receiver_by(time):
+        kind = pole.core.file.kind_table[pole.core.file.roster.kinds[0]].name
+        settings = PayloadSettings(format="json", time=time, fields={"x": kind, "rh": "humidity"})
+        return Receiver(Intake(pole.core, lambda: None), settings)
+
+    document = {"id": "s0", "sent": START + 31, "made": START + 21, "x": 40, "rh": 60}
+    receiver, message = receiver_by("sent"), Message(json.dumps(document).encode(), START + 40)
+    receiver.take(parsed := receiver.parse(message), START + 40, kept=False)
+    receiver.hold(message, parsed)
+    asyncio.run(receiver.save_held())
+    pole.core.filing.flush(START + 41)
+    pole.start(START + 50)
+    assert receiver_by("made").take_held(START + 51)
+    assert pole.counts(START + 70) == {("s0", 3): 1}

@@ -17,6 +17,7 @@ from vicinal.recording.tables.table import write_rows
 from vicinal.site.plan import Contents
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
+from vicinal.web.search import matches_then
 
 ADDRESS = '=1+1 <img src=x onerror="x">, Café Street'
 KEPT = ("Feeder", "address", "status")
@@ -178,3 +179,11 @@ def test_the_map_finds_by_todays_labels_at_a_past_time_too(tmp_path, monkeypatch
         town.cells.clear()
         town.publish(2)
         assert rig.get(f"/map/find?id=quay2&at={rig.site.timing.close_s(W)}")["matches"]
+
+
+def test_a_search_in_the_past_finds_the_sensor_of_that_time_and_not_its_replacement(tmp_path):
+    then = create_site(tmp_path / "then", contents_of(path := write_list(tmp_path / "list.csv"))).newest
+    path.write_text(path.read_text().replace("s400", "new"))
+    now = create_site(tmp_path / "now", contents_of(path)).newest
+    for shown, wanted in (then, "s400"), (now, "new"):
+        assert [each.id for each in matches_then(now, shown, f"{ADDRESS} 40")] == [wanted]

@@ -156,8 +156,7 @@ async def find(node: ReadNode, request: web.Request) -> web.StreamResponse:
         found = search.find(shown.sensors, kinds, names, text, scope, request.query.get("kind"))
         if found or scope:
             return {"found": found, "matches": []}
-        # Labels have no history, but only an earlier list has those of a retired sensor.
-        return {"found": None, "matches": search.matches(node.due(), text) or search.matches(shown, text)}
+        return {"found": None, "matches": search.matches_then(node.due(), shown, text)}
 
     with node.limits.renders:
         return json_response(await asyncio.to_thread(look))

@@ -90,6 +90,18 @@ def matches(shown: Configuration, text: str) -> list[Match]:
     return list(islice(found(), MATCHES_MAX)) if words else []
 
 
+def matches_then(now: Configuration, shown: Configuration, text: str) -> list[Match]:
+    """Those that `shown` has. Labels have no history, but only an earlier list has a retired sensor's."""
+
+    def existed(match: Match) -> bool:
+        if match.scope == "place":
+            return match.id in shown.places.ids
+        sensors = shown.sensors.like(match.id) if match.scope == "sensor" else shown.sensors
+        return match.id in getattr(sensors, f"{match.scope}_ids")
+
+    return list(filter(existed, matches(now, text))) or matches(shown, text)
+
+
 def _plain(text: str) -> str:
     return (
         text.lower() if text.isascii() else _ACCENTS.sub("", unicodedata.normalize("NFKD", text).casefold())

@@ -13,8 +13,9 @@ import sys
 import threading
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
+from itertools import product
 from typing import Any, NamedTuple
 
 from paho.mqtt.client import Client, ConnectFlags, MQTTMessage
@@ -29,10 +30,11 @@ from vicinal.gateway.inputs.bridges import STATES, Bridges
 from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.freshness import Freshness, is_datable
 from vicinal.gateway.inputs.readings import Message
-from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
+from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s, of_source
 from vicinal.gateway.inputs.retained import RetainedCopies
 from vicinal.gateway.inputs.saver import Saver
 from vicinal.gateway.inputs.settings import MqttSettings, broker_of
+from vicinal.gateway.inputs.strangers import hand_over
 from vicinal.gateway.inputs.subscription import Session, Subscriptions
 from vicinal.gateway.intake import Intake, Taken
 from vicinal.gateway.memo import Memo
@@ -76,6 +78,14 @@ class _Connection:
     open: bool = True
     stopped_s: float = -math.inf
     """For the first after a clean stop: what the broker has queued was published after this."""
+    levels: set[int] = field(default_factory=set)
+    """Of QoS, in its messages."""
+
+    def mixes(self, message: MQTTMessage) -> bool:
+        """Whether, with this one, QoS 0 messages may have jammed a queue of others."""
+        if self.resumed and not (self.wide or message.retain):
+            self.levels.add(message.qos)
+        return self.open and len(self.levels) > 1
 
     @property
     def is_live(self) -> bool:
@@ -292,6 +302,8 @@ class Subscriber:
             jammed = connection.freshness.received_unconfirmed(IN_FLIGHT_MAX if connection.wide else 1)
             if jammed and connection.open:
                 self._narrow.set()
+        if not self._probes and self._may_jam and connection.mixes(message):
+            self._narrow.set()  # With no probes, nothing would show that the queue stands still.
         is_state = self._bridges.take_state(message.topic, bytes(message.payload), message.retain, came_s)
         taken = None if is_state else self._take(connection, message, came_s)
         if message.qos:
@@ -489,6 +501,8 @@ class Subscriber:
 def subscribers(intake: Intake, sources: Mapping[str, MqttSettings], tasks: Background) -> list[Subscriber]:
     """One for each source. Each also drains its former sessions."""
     subscriptions, receivers, made = Subscriptions(intake.core, sources), {}, dict[Session, Subscriber]()
+    for (departed, heir), held in product(subscriptions.heirs().items(), ("mqtt", "mqtt-fields")):
+        hand_over(intake.core, of_source(held, departed), of_source(held, heir))
     for name, settings in sources.items():
         receivers[name] = Receiver(intake, settings, "mqtt", name)
         receivers[name].settings_for = partial(subscriptions.settings_for, name)

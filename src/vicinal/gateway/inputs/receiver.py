@@ -3,7 +3,7 @@
 import asyncio
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
@@ -159,11 +159,18 @@ class Receiver:
 
         A sender that is `told` of unknown sensors may send their readings again, so those are left out.
         """
-        taken = (_name(each) for each, stamper in self._all_stamped(parsed) if stamper in _TIMELESS)
+        taken = self._taken(parsed)
         if not told and (parsed.unknown or parsed.unlisted_kinds):
             self.strangers.hold(message, self._sensors, taken=taken)
         elif parsed.unlisted_kinds or parsed.other_field:
             self._unread.hold(message, self._sensors, taken=taken)
+
+    def _taken(self, parsed: Parsed) -> Iterator[str]:
+        """See `Held.taken`. A sensor that an edit has changed may have readings on both sides of that."""
+        in_part = {*map(self._sensors.owner, parsed.unknown), *parsed.unlisted_kinds}
+        for each, stamper in self._all_stamped(parsed):
+            if stamper in _TIMELESS or in_part.isdisjoint((each.sensor, _name(each))):
+                yield _name(each)
 
     async def save_held(self) -> bool:
         """Call it before a message is confirmed. Returns False if the disk takes no unknown sensor's."""
@@ -203,10 +210,10 @@ class Receiver:
             for r, stamper in (self._stamped if message.retained else self._all_stamped)(parsed)
             if (stranger or self._sensors.has_gained(r.sensor, r.kind))
             and not (known and r.kind in known.kinds_at(r.sensor, r.time_s))
-            and not (stamper in _TIMELESS and _name(r) in held.taken)
+            and _name(r) not in held.taken
         ]
         if pairs:
-            held.taken.update(_name(each) for each, _ in pairs)
+            held.taken.update(_name(each) for each, stamper in pairs if stamper in _TIMELESS)
             pairs = self._kept_apart(pairs, round(1000 * message.received_s))
             self.intake.take_late(self._logged(message, pairs, message.waited), held, now_s)
             self.core.tally.retract("unknown_sensor", self.core.notices)

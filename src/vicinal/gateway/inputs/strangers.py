@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections import deque
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Generic, NamedTuple, TypeVar
 
 import msgspec
@@ -53,7 +54,7 @@ class Held(NamedTuple, Generic[Known]):
     known: Known | None
     """The terms of its last try. None after a restart."""
     taken: set[str]
-    """Each `ID/KIND` whose readings with no time have been taken, and would count again."""
+    """Each `ID/KIND` that has been taken. With no time, or by new settings, it would count again."""
     since_s: float
     """When it came or was last tried, by the monotonic clock."""
 
@@ -62,7 +63,7 @@ class Strangers(Generic[Known]):
     """One input's held messages. An edit that would let them in applies `lead_windows` after the next."""
 
     def __init__(self, core: GatewayCore, source: str, lead_windows: int = LIST_LEAD_WINDOWS) -> None:
-        self._core, self._path = core, core.spool.data_dir / f"strangers-{source}"
+        self._core, self._path = core, _path_of(core, source)
         self._held: deque[Held[Known]] = deque()
         self._unsaved: deque[Held[Known]] = deque()
         self._lead_windows, self._saving = lead_windows, asyncio.Lock()
@@ -186,6 +187,20 @@ class Strangers(Generic[Known]):
         self._bytes -= _size(self._held.popleft().message)
         if len(self._unsaved) > len(self._held):
             self._unsaved.popleft()
+
+
+def hand_over(core: GatewayCore, source: str, heir: str) -> None:
+    """Gives a departed input's saved messages to one that is yet to start. A failure leaves them."""
+    with contextlib.suppress(OSError):
+        left, own = _path_of(core, source), _path_of(core, heir)
+        data, kept = left.read_bytes(), own.read_bytes() if own.exists() else b""
+        if not kept.endswith(data):
+            write_atomic(own, kept + data)
+        left.unlink()
+
+
+def _path_of(core: GatewayCore, source: str) -> Path:
+    return core.spool.data_dir / f"strangers-{source}"
 
 
 def _size(message: Message) -> int:

@@ -37,7 +37,8 @@ class _Use(msgspec.Struct):
 
     source: str
     """The one that reads it, which may have taken it over."""
-    broker: str
+    made_by: str
+    broker: tuple[str, int]
     user: str
     settings: PayloadSettings
     is_drained: bool = False
@@ -88,6 +89,11 @@ class Subscriptions:
 
     def source_of(self, session: Session) -> str:
         return self._uses[session].source
+
+    def heirs(self) -> dict[str, str]:
+        """By departed source, the one that has taken it over."""
+        pairs = ((use.made_by, use.source) for use in self._uses.values())
+        return {source: heir for source, heir in pairs if heir in self.own and source not in self.own}
 
     def later_than(self, session: Session) -> list[Session]:
         """Those of its broker that followed a former session."""
@@ -151,7 +157,7 @@ def _session_of(core: GatewayCore, source: str, settings: MqttSettings) -> tuple
     name = f"{of_source(core.site, source)} {core.gateway} {broker.topic}"
     session = Session(broker.topic, f"vicinal{hashlib.sha256(name.encode()).hexdigest()[:16]}")
     payloads = PayloadSettings(**{key: getattr(settings, key) for key in PayloadSettings.__struct_fields__})
-    return session, _Use(source, f"{broker.host}:{broker.port}", broker.username or "", payloads)
+    return session, _Use(source, source, (broker.host, broker.port), broker.username or "", payloads)
 
 
 def _is_own(session: Session, known: dict[Session, _Use]) -> bool:
@@ -160,8 +166,12 @@ def _is_own(session: Session, known: dict[Session, _Use]) -> bool:
 
 
 def _taken_over(session: Session, use: _Use, heirs: list[tuple[Session, _Use]]) -> _Use:
-    """A departed source's session goes to a new one of its account. With none, it waits for its source."""
-    for _, heir in sorted(heirs, key=lambda pair: pair[0].topic != session.topic):
-        if (heir.broker, heir.user) == (use.broker, use.user):
+    """A departed source's session goes to a new one of its account, or of its host and topic.
+
+    With no such heir, it waits for its source.
+    """
+    for own, heir in sorted(heirs, key=lambda pair: pair[0].topic != session.topic):
+        is_renamed = (heir.broker[0], own.topic) == (use.broker[0], session.topic)
+        if is_renamed or (heir.broker, heir.user) == (use.broker, use.user):
             return msgspec.structs.replace(use, source=heir.source)
     return use

@@ -52,12 +52,22 @@ class Arrivals:
         self._heard = np.full(sensors, -np.inf)
         """The last window in which it was heard."""
         self._stamps_s = np.full(sensors, np.nan)
-        """That of its newest reading then."""
+        """That of the newest reading in its last message."""
         self._gaps = np.full((sensors, 3), np.nan)
         """The last three between such windows. Their median is its cadence, so an outage changes nothing."""
 
     def note(self, rows: Ints | slice | int, first_s: float, last_s: float, now_s: float) -> None:
-        """A message came with readings of these sensors, stamped from `first_s` to `last_s`."""
+        """A message came with readings of these sensors, stamped from `first_s` to `last_s`.
+
+        Brokers and pollers repeat a sensor's last reading, which says nothing of that sensor.
+        """
+        is_repeat = self._stamps_s[rows] == last_s
+        if isinstance(rows, int):
+            if is_repeat:
+                return
+        elif np.count_nonzero(is_repeat) and not len(rows := np.arange(len(self._heard))[rows][~is_repeat]):
+            return
+        self._stamps_s[rows] = last_s
         period_s, self.latest_lag_s[rows] = self._timing.period_s, now_s - last_s
         if first_s - SLACK_S <= now_s <= last_s + period_s + SLACK_S:
             self._prompt_s[rows] = now_s
@@ -84,11 +94,6 @@ class Arrivals:
     def close(self, window: int, values: Floats | None, now_s: float) -> None:
         """Learns the cadences. A new sensor with several of the window's `values` is taken to be quick."""
         heard = np.maximum(self._prompt_s, self._off_s) > self._closed_s
-        stamps_s = np.maximum(self._prompt_s, self._off_s) - self.latest_lag_s
-        repeats = np.abs(stamps_s - self._stamps_s) < 1e-3
-        if (heard & repeats).any() and not self.any_in_touch(window - 1):
-            heard &= ~repeats  # A broker repeats each sensor's last message to a gateway that connects.
-        self._stamps_s = np.where(heard, stamps_s, self._stamps_s)
         if self._closed_s == -np.inf and not self.overdue_s:
             heard |= self._stated > 1  # One that is known to be slow may have sent just before the start.
         gaps = window - self._heard
@@ -111,7 +116,7 @@ class Arrivals:
         if (new := np.isnan(gaps)).any():
             hourly_s = HOURLY_GAP_S - self.latest_lag_s[new].clip(0) if new.all() else 0
             allowed[new] = np.maximum(np.maximum(hourly_s, FIRST_GAP_S) / self._timing.window_s, 1)
-        if self.overdue_s:  # After a start, only its stamp shows that a first message is such a repeat.
+        if self.overdue_s:  # After a start, only its stamp shows that a first message is a repeat.
             stamp_s = np.maximum(self._prompt_s, self._off_s) - self.latest_lag_s
             allowed[np.isnan(self._gaps[:, 0]) & (stamp_s < self.overdue_s)] = -1
         return int(max((self._heard + allowed).max() + 1, self.inherited_end))
