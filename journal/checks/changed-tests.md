@@ -183,3 +183,4 @@ A model that wrote none of these read their diffs.
 | `archive/test_live.py`, `test_rebuild.py` | They begin once five blocks are published, in place of one of a given age | It sets the scene, and no check changed |
 | `blackbox/checks.py` | An overload run needs no case of an upgrade | As strict for the other sorts of run |
 | `test_starved.py` | Eight busy programs again, as at 4dece0a, and the expected failure is not strict | Right, as it depends on timing. The bug is still open |
+| `checkers/truth.py` (14585a07) | A window's disjoint parts add up, where only the fullest counted | The old check was wrong for parts. The new one is stricter, as acknowledged parts must count. Forged histories with a reading too many or too few fail |

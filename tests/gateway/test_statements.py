@@ -459,3 +459,17 @@ def test_a_pair_with_a_foreign_unit_is_refused_and_one_with_a_flag_is_not(receiv
     for text in texts.split(","):
         taker = receiver(format="json", fields={"p.0": "pm25"})
         assert bool(read(taker, {"id": "pier:dust", "p": [150, text]})[0]) == counts, text
+
+
+@pytest.mark.parametrize(
+    ("more", "label"),
+    [
+        ({"time": NOW - 900}, "'t'"),
+        ({"unit": "degF"}, "'u'"),
+        *((more, "") for more in ({"time": NOW}, {"ts": 77}, {"unit": "Cel"}, {"unit": "A7"}, {"x": "degF"})),
+        ({"t": NOW, "time": NOW - 900, "u": "Cel", "unit": "degF"}, ""),
+    ],
+)
+def test_senml_ignores_an_unknown_label_unless_it_has_the_only_time_or_unit(receiver, more, label):
+    found, problems = read(receiver(), [{"n": "pier:air/temperature", "v": 41} | more])
+    assert (len(found), f"and not {label}" in problems) == ((0, True) if label else (1, False))

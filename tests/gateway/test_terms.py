@@ -546,3 +546,11 @@ def test_what_counted_of_a_held_message_does_not_count_again_by_new_settings(pol
     pole.start(START + 50)
     assert receiver_by("made").take_held(START + 51)
     assert pole.counts(START + 70) == {("s0", 3): 1}
+
+
+def test_a_held_message_is_still_known_as_retained_after_a_restart(pole):
+    (strangers := Strangers(pole.core, "mqtt")).hold(
+        message := Message(b"[]", START, "t", True, True), "known"
+    )
+    asyncio.run(strangers.save())
+    assert Strangers(pole.core, "mqtt").take("known").message == message

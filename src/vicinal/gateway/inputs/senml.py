@@ -4,11 +4,13 @@ from contextlib import suppress
 from typing import Any
 
 from vicinal.core.errors import InputError
+from vicinal.core.headings import is_any_unit, unit_subject
 from vicinal.core.kinds import KindSpec
 from vicinal.core.timing import TIME_S_MAX
-from vicinal.core.units import conversion_of
+from vicinal.core.units import SAME, conversion_of, fits
 from vicinal.gateway.inputs.missing_kinds import Contents
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number, number_in
+from vicinal.gateway.inputs.unread import agrees, is_stamp_name, times_in
 
 RELATIVE_S = 2**28
 """A time under this counts from now."""
@@ -128,6 +130,8 @@ def _add_record(
         return
     _check_type(record, name, "bu", "u", *_NUMBERS)
     sensor, kind = found
+    if not record.keys() <= _LABELS:
+        _check_unknown_labels(name, record, kind, message.received_s)
     value = _converted(record.get("bv", 0) + record["v"], record.get("u", record.get("bu")), name, kind)
     if time_s >= TIME_S_MAX:
         raise InputError(f"{name!r} has the time {time_s:.0f}, but SenML times are in seconds")
@@ -136,6 +140,19 @@ def _add_record(
     if time_s + message.received_s < 0:
         raise InputError(f"{name!r} has the time {time_s:.3g}, which is before 1970")
     parsed.add(Reading(sensor, kind.name, stamp_s, value), message, dated=time_s >= RELATIVE_S)
+
+
+def _check_unknown_labels(name: str, record: dict[str, Any], kind: KindSpec, now_s: float) -> None:
+    """SenML ignores them. But one may give another time or unit than would be assumed for want of any."""
+    others = {label: record[label] for label in record.keys() - _LABELS}
+    for label, value in others.items():
+        is_time = not _time_s(record) and is_stamp_name(label) and times_in({(label,): value}, now_s)
+        if is_time and not agrees(label, value, now_s, AHEAD_S_MAX):
+            raise InputError(f"{name!r:.60} sent its time under the label {label!r:.40}, and not 't'")
+        is_sole_unit = record.keys().isdisjoint(("u", "bu")) and unit_subject(label[:40]) == []
+        unit = value if is_sole_unit and isinstance(value, str) else ""
+        if unit and (conversion_of(kind, unit) != SAME if fits(kind, unit) else is_any_unit(unit)):
+            raise InputError(f"{name!r:.60} sent its unit under the label {label!r:.40}, and not 'u'")
 
 
 def _converted(value: float, unit: str | None, name: str, kind: KindSpec) -> float:

@@ -41,6 +41,7 @@ class _Record(msgspec.Struct, array_like=True, frozen=True):
     let_go: int = 0
     """How many had given way, that an edit might have let in."""
     queued_for: str = ""
+    retained: bool = False
 
 
 _FRAMING: Framing[_Record] = Framing((b"\xc1VU1", b"\xc1VU2"), _Record)
@@ -85,6 +86,7 @@ class Strangers(Generic[Known]):
                     each.received_s or time.time(),
                     each.topic,
                     each.replayed,
+                    each.retained,
                     queued_for=each.queued_for,
                 )
                 self._held.appendleft(
@@ -168,7 +170,7 @@ class Strangers(Generic[Known]):
     def _packed(self, held: Held[Known]) -> bytes:
         message, timed = held.message, (held.basis, held.proved)
         sent = message.topic, message.payload, message.received_s, message.replayed
-        rest = *timed, frozenset(held.taken), self._overflowed, message.queued_for
+        rest = *timed, frozenset(held.taken), self._overflowed, message.queued_for, message.retained
         return _FRAMING.pack(_Record(self._core.site, *(sent + rest)))
 
     def _expire(self) -> None:
