@@ -204,7 +204,6 @@ def samples(rig):
 
 def test_metrics_hold_all_that_the_example_rules_and_the_manual_use(town):
     town.get("/v1/districts")
-    town.await_worker("n1")
     found = samples(town)
     for file in ("deploy/prometheus/rules.yml", "docs/monitoring.md"):
         used = set(re.findall(r"vicinal_\w+", (ROOT / file).read_text(encoding="utf-8")))
@@ -304,3 +303,8 @@ def test_a_worker_has_the_priority_of_other_reads(town, tmp_path, monkeypatch):
             await pool.close()
 
     assert asyncio.run(at_work()) == os.nice(0)
+
+
+def test_metrics_do_not_wait_for_a_worker(town, monkeypatch):
+    monkeypatch.setattr(Workers, "run", lambda *_, **__: asyncio.Event().wait())
+    assert [sample.value for sample in samples(town) if sample.name == "vicinal_silent_gateways"] == [2]

@@ -44,7 +44,6 @@ def test_an_outage_across_two_cells_is_one_on_every_node_and_outlives_its_late_d
     assert [each["id"] for each in outage["gateways"] if each["link"] == "connected"] == ["g33"]
     assert {each["district"] for one in outage["gateways"] for each in one["settles"]} == {"east", "west"}
     assert "3 unreachable, 1 connected but hearing no sensor. Repair in this order" in outage["summary"]
-    rig.await_worker("n2")
     assert re.search(rb"vicinal_silent_gateways_connected\S+ 1.0", rig.raw("/metrics", "n2")[1])
 
     town.publish(4)
