@@ -1,6 +1,7 @@
 """Crashes, a full disk, a slow one, and years of history."""
 
 import asyncio
+import errno
 import random
 import resource
 import shutil
@@ -568,10 +569,24 @@ def test_a_replica_can_start_on_a_wholly_full_disk(tmp_path, monkeypatch):
         assert [reader.value(BASE), reader.value(BASE + 1)] == [value_of(BASE), value_of(BASE + 1)]
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="SQLite needs a -shm file to read its log")
 def test_a_replica_that_was_killed_can_start_on_a_wholly_full_disk(tmp_path, monkeypatch):
     with closing(Disk(CellFiles(tmp_path / "running", CELL))) as disk:
         disk.commit([value_of(BASE)])
         shutil.copytree(tmp_path / "running", tmp_path / "killed")
-    with wholly_full(monkeypatch):
-        Disk(CellFiles(tmp_path / "killed", CELL)).close()
+    killed, connect = tmp_path / "killed", database.connect
+
+    def unless_it_needs_room(path, mode):
+        """Unlike in `wholly_full`, there is room in memory."""
+        if path.is_relative_to(killed) and "immutable" not in mode:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return connect(path, mode)
+
+    with closing(BlockReader(killed, CELL)) as reader:
+        with monkeypatch.context() as patches:
+            patches.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=0))
+            patches.setattr(database, "connect", unless_it_needs_room)
+            disk = Disk(CellFiles(killed, CELL))
+            assert (disk.spans[BASE // SPAN].serials(), reader.value(BASE)) == ({BASE: 1}, value_of(BASE))
+        with closing(disk):
+            disk.commit([value_of(BASE + 1)])
+        assert [reader.value(BASE), reader.value(BASE + 1)] == [value_of(BASE), value_of(BASE + 1)]

@@ -6,12 +6,14 @@ its name only once it is whole, so one that is empty or lacks its label is damag
 
 import os
 import sqlite3
+import subprocess
 import zlib
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 from vicinal.core.errors import Damaged, InputError, Unavailable
@@ -25,6 +27,7 @@ SQLITE_MIN = (3, 32)
 BUSY_S_MAX = 5.0
 WAL_BYTES_KEPT = 8 << 20
 ROWS_PER_STATEMENT = 240
+_FROZEN, _IN_MEMORY = "ro&immutable=1", "/dev/shm"
 
 Row = tuple[Any, ...]
 
@@ -196,6 +199,24 @@ def finish_draft(connection: sqlite3.Connection, draft: Path) -> None:
     sync(draft)
 
 
+def _folded_copy(file: File) -> sqlite3.Connection:
+    """A connection to a copy of the file that has taken in its log. The copy lasts until it is closed."""
+
+    def stamps() -> list[tuple[int, int]]:
+        return [(each.st_mtime_ns, each.st_size) for each in map(os.stat, (file.path, file.wal))]
+
+    before = stamps()
+    sync(file.wal)  # A killed process may have left commits that are not yet on disk.
+    with TemporaryDirectory(dir=_IN_MEMORY if os.access(_IN_MEMORY, os.W_OK) else None) as folder:
+        # Closing any descriptor of the file would drop the locks of this process's other connections.
+        copying = subprocess.run(["cp", "--", file.path, file.wal, folder], capture_output=True)
+        if copying.returncode or before != stamps():
+            raise Unavailable(f"the disk of {file.path} is full, and a copy could not be made in {folder}")
+        with closing(connect(copy := Path(folder, file.path.name), "rw")) as folding:
+            folding.execute("PRAGMA journal_mode = DELETE").fetchall()
+        return connect(copy, _FROZEN)
+
+
 class Database:
     """A connection, for one thread at a time. Only one in all processes may be writable."""
 
@@ -208,17 +229,18 @@ class Database:
         try:
             self._open("rw" if writable else "ro")
         except Unavailable:  # Even a reader must make a -shm file, unless it needs no log.
-            if not space.is_full(file.path.parent) or self._has_log():
+            if not space.is_full(file.path.parent):
                 raise
             self._frozen = True
-            self._open("ro&immutable=1")
+            self._open(_FROZEN)
 
     def _open(self, mode: str) -> None:
         with explained(self.file.path):
             self._seen = self._look()
             if self._seen is None:
                 raise FileDamaged(self.file.path, "it is missing")
-            self.connection = connect(self.file.path, mode)
+            needs_copy = mode == _FROZEN and any(log.st_size for log in self._seen[1:])
+            self.connection = _folded_copy(self.file) if needs_copy else connect(self.file.path, mode)
             try:
                 self._check_label()
                 if mode == "rw":
@@ -241,10 +263,6 @@ class Database:
             raise
         reading.close()
         self._frozen = False
-
-    def _has_log(self) -> bool:
-        with explained(self.file.path):
-            return any(part.st_size for part in (self._look() or [])[1:])
 
     def close(self) -> None:
         self.connection.close()
