@@ -4,9 +4,13 @@
 - **How it showed:** A mute was made with n3 down. Then n1 died, n2 lost its disk and n3 returned. Those two judged without the mute until n1 was back.
   If n2's disk is empty, it stops at the first gateway's word, and so does publishing.
 - **Cause:** Such an edit needs only a majority, and a majority that starts may share only the lost disk with it.
-- **Tried on paper:** A write quorum would refuse every mute while one of three nodes is down. Stopping at a gateway's signed word would end all alerts for the sake of one mute.
+- **Tried on paper:** A write quorum would refuse every mute while one of three nodes is down.
 - **Built and undone:** In a8539fcb, gateways kept an encrypted copy of each edit that a registrar lacked, and nodes took it back from them. On real nodes that brought the mute back
   within 1.5 s of their start. But a model tester had a gateway bring an edit that had been written off to an emptied node, which forked the chain for good
   (`gateway-brings-a-written-off-edit-to-an-emptied-node.py`). That is worse than the lapse. Asking a read quorum first would mend that case and was not tried: it leaves a second way for an edit to enter the chain.
+- **Fix, in part:** On a plain copy of a disk the two went on for as long as n1 was down. Now any node that has not heard every registrar stops once a gateway shows the authority's
+  signature on a change, and a read quorum that is asked afterwards lacks it. One of those must have lost it. They go on when n1 returns, or `apply` sends the edit from the folder.
+- **Cost:** In that case nothing is published meanwhile, as on an empty disk. A report that comes within that one round trip can still be stored.
 - **Why the nodes alone cannot know:** Until a gateway calls, the two have exactly the files and messages of a site that made no edit, which must publish.
-- **Test:** `tests/node/test_start_read.py::test_no_node_acts_without_a_confirmed_mute_after_one_lost_disk`, an expected failure.
+  The manual promises both that a mute needs only a majority, and that a node on an old disk goes on once it hears one that kept its own. Closing the rest would break one of them.
+- **Test:** `tests/node/test_start_read.py::test_no_node_acts_without_a_confirmed_mute_after_one_lost_disk`, an expected failure, and the two after it.

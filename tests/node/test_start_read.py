@@ -700,3 +700,42 @@ def test_no_node_acts_without_a_confirmed_mute_after_one_lost_disk(play, disk):
         assert 1 not in site.acting().values()
 
     play(story)
+
+
+@pytest.mark.parametrize("disk", ["empty", "copied"])
+@pytest.mark.parametrize("cure", ["n1", "apply"])
+def test_they_stop_once_a_gateway_proves_that_mute_and_go_on_when_they_have_it(play, disk, cure):
+    async def story(site):
+        await site.start()
+        site.report()
+        site.copy_disks()
+        await site.stop("n3")
+        await mute(site)
+        await site.stop("n1")
+        await site.lose(disk, "n2")
+        await site.start("n2", "n3")
+        site.report(knows=2)
+        for pause_s in 0.01, 600:
+            await asyncio.sleep(pause_s)
+            assert not site.acting() and "knows of change 2" in site.problems("n3")
+        await (site.start("n1") if cure == "n1" else site.apply())
+        await asyncio.sleep(2)
+        assert site.acting() == dict.fromkeys(site.nodes, 2)
+
+    play(story)
+
+
+@pytest.mark.parametrize("word", ["unsigned", "early"])
+def test_with_a_registrar_down_no_gateway_stops_nodes_that_have_lost_nothing(play, word):
+    async def story(site):
+        await site.start()
+        site.report()
+        await site.stop("n3")
+        await mute(site) if word == "early" else None
+        await site.stop("n1")
+        await site.start("n3", wait_s=0.0001 if word == "early" else 5)
+        site.report(knows=2, signed=word == "early")
+        await asyncio.sleep(5)
+        assert site.acting() == dict.fromkeys(("n2", "n3"), 1 + (word == "early"))
+
+    play(story)

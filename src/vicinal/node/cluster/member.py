@@ -62,7 +62,7 @@ class Member:
             lambda: protocol.state.fence,
         )
         self.epochs = EpochCheck(site, name, protocol.hurry)
-        self.witnesses = Witnesses(site, name, access, start_read, protocol.nudge)
+        self.witnesses = Witnesses(site, name, access, start_read, protocol.nudge, protocol.hurry)
         self.credentials = CredentialKeeper(name, access, self._credentials_changed)
         self.gossip = Gossip(node, self.credentials, self._hear_news)
         self.resends = Resends(node.data_dir, self._outages)

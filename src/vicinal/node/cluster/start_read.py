@@ -18,6 +18,8 @@ moment to show that it is none.
 
 A read that includes a lost disk has no margin for an edit that was never confirmed, or for a second loss. So
 until it has heard every registrar, such a node also stops if a gateway knows of a change that it lacks.
+A plain copy of a disk does not know what it is. So until then any node stops if a gateway proves a change
+that a read quorum still lacks, since one of them must have lost it.
 Any node stops if two gateways know of one that no registrar has, since all were then put back on old copies.
 
 A site's only node has nobody to ask. It waits a little for nodes that may have joined since its disk was
@@ -72,6 +74,9 @@ class _Claim(NamedTuple):
     """When it first named one that this node lacks."""
     credible: int
     """Up to this number, it counts without a second."""
+    proved: int = 0
+    """The newest for which it has shown the authority's signature."""
+    proved_s: float = 0.0
 
 
 class StartRead:
@@ -187,14 +192,18 @@ class StartRead:
             self._set_disk(Disk.SOUND)
         self._has_read(self._registrars())
 
-    def hear_of(self, number: int, source: str, credible: int) -> bool:
+    def hear_of(self, number: int, source: str, credible: int, proved: int = 0) -> bool:
         """Notes that a gateway or a node knows of this configuration, and returns whether that is news."""
         claims, registrars = self._open_claims(), self._registrars()
         earlier = claims.get(source) or _Claim(self._known(), monotonic_s(), 0)
         unheard = len(self._heard(registrars)) < len(registrars.nodes)
         if self._disk is not Disk.SOUND or (self._started_blank and unheard):
             credible = number
-        claims[source] = _Claim(max(number, earlier.number), earlier.since_s, max(credible, earlier.credible))
+        claims[source] = earlier._replace(
+            number=max(number, earlier.number), credible=max(credible, earlier.credible)
+        )
+        if proved > earlier.proved:
+            claims[source] = claims[source]._replace(proved=proved, proved_s=monotonic_s())
         if number <= self._known() or claims[source] == earlier:
             return False
         self._claims = dict(sorted(claims.items(), key=lambda each: -each[1].number)[:2])
@@ -236,10 +245,17 @@ class StartRead:
         if self._site.is_alone(self._name):
             return True
         if len(self._heard(registrars)) < len(registrars.nodes):
-            return self._started_blank
+            return self._started_blank or any(map(self._is_lost, claims.values()))
         named_s = max(claim.since_s for claim in claims.values())
         peers = (self._answers[node] for node in registrars.nodes if node != self._name)
         return len(claims) > 1 and all(each.asked_s > named_s for each in peers)
+
+    def _is_lost(self, claim: _Claim) -> bool:
+        """Whether a read quorum, asked since its proof, lacks the change."""
+        registrars = self._registrars()
+        asked = [node for node, each in self._answers.items() if each.asked_s >= claim.proved_s]
+        lacking = {self._name, *asked}.intersection(registrars.nodes)
+        return claim.proved > self._known() and len(lacking) >= registrars.readers
 
     def _registrars(self) -> Quorum:
         return Quorum.of_registrars(self._site.registrars)

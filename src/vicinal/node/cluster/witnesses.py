@@ -20,10 +20,16 @@ def _named_by(batch: Batch) -> int:
 
 class Witnesses:
     def __init__(
-        self, site: Site, name: str, access: Access, start_read: StartRead, on_first_start: Callable[[], None]
+        self,
+        site: Site,
+        name: str,
+        access: Access,
+        start_read: StartRead,
+        on_first_start: Callable[[], None],
+        ask_peers: Callable[[], None],
     ) -> None:
         self._site, self._name, self._access = site, name, access
-        self._start_read, self._on_first_start = start_read, on_first_start
+        self._start_read, self._on_first_start, self._ask_peers = start_read, on_first_start, ask_peers
         self._claimants: dict[str, list[str]] = {}
         """The gateways that named a configuration which it lacked, and the proofs of their tokens then."""
 
@@ -43,18 +49,25 @@ class Witnesses:
     def hear_gateway(self, batch: Batch) -> None:
         number, source = _named_by(batch), f"gateway {batch.gateway!r}"
         is_ahead = number > self._site.newest.number
-        if is_ahead and self._start_read.hear_of(number, source, self._credible(batch)):
+        proved = self._proved(batch) if is_ahead else 0
+        if is_ahead and self._start_read.hear_of(number, source, self._credible(batch), proved):
             self._claimants[source] = self._access.gateway_proofs(batch.gateway)
+            if proved > self._site.newest.number:
+                self._ask_peers()
         has_reported = bool(batch.acknowledged or batch.schedule) or number > 1
         if self._start_read.hear_gateway(has_reported, number):
             self._on_first_start()
 
     def _credible(self, batch: Batch) -> int:
         """The newest change for which the batch needs no second witness. A lone gateway has none."""
-        site, proof = self._site, batch.proof
+        site = self._site
         if site.level < PROOF_LEVEL or all(cell.gateways == (batch.gateway,) for cell in site.newest.cells):
             return _named_by(batch)
-        return proof.signed if proof and _proves(proof.signature, proof.signed, site.path) else 0
+        return self._proved(batch)
+
+    def _proved(self, batch: Batch) -> int:
+        proof = batch.proof
+        return proof.signed if proof and _proves(proof.signature, proof.signed, self._site.path) else 0
 
     def hear_peer(self, plans: int) -> None:
         """Notes how many plans a peer has. The only node makes its own, so it has lost any it lacks."""
