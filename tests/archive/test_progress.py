@@ -1,19 +1,25 @@
 """SQL gives each span's current generation, whole hours only, and says truly how far it reaches."""
 
 import json
+import shutil
 from dataclasses import replace
 
 import pytest
 
 from tests.archive.lone import Lone, block, queried
-from tests.archive.past import MIDNIGHT_S, Past
+from tests.archive.past import MIDNIGHT_S, Past, sql
+from tests.node.tier import until
+from vicinal.admin.clocks import header_of
 from vicinal.archive.archiver import Archiver, Horizons
 from vicinal.archive.progress import Progress
 from vicinal.archive.sql import contents
+from vicinal.core.configuration import TimeEntry
 from vicinal.core.errors import Damaged
 from vicinal.core.timing import FOREVER, HOUR_S, SPAN, Timing
 from vicinal.replication.store import Claim
 from vicinal.replication.timeline import Retraction
+from vicinal.site.plan import Contents, write_configuration
+from vicinal.site.site import Site
 
 W = MIDNIGHT_S
 """Windows last a second, so that ten spans share an hour."""
@@ -162,3 +168,19 @@ def test_no_sum_is_confirmed_while_a_retraction_ends_with_a_plan_that_lacks_that
             state = lone.commit(block(window, 1001) for window in windows).replica.state
             claim = past.cell, first, first + 10, state.digest(first, first + 10)
             assert [lone.replica.holds(Claim(*claim, summed)) for summed in (False, True)] == [True, holds]
+
+
+@pytest.mark.live
+def test_sql_on_a_mirror_heeds_a_retraction_that_only_the_nodes_know_and_needs_no_node(tmp_path):
+    with Past(tmp_path, 1, Timing(1, 1), mirror_url=str(tmp_path / "mirror")) as past:
+        Lone(past, "n1", NOW).commit(map(block, (W + SPAN + 5, NOW - 1))).archive()
+        shutil.rmtree(past.store)
+        past.stop("n1")
+        old = Site.open(
+            shutil.copytree(past.site.path, tmp_path / "old", ignore=shutil.ignore_patterns("cells"))
+        )
+        assert len(sql(old, WINDOWS)) == 3
+        retraction = header_of(past.site, TimeEntry(NOW, 0, (W + SPAN, W + SPAN + 9), 1000))
+        write_configuration(past.site.path, retraction, Contents())
+        past.start("n2")
+        until(lambda: len(sql(old, WINDOWS)) == 2)

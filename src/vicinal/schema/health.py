@@ -32,6 +32,8 @@ class Status(NodeStatus, frozen=True, kw_only=True):
     """Of every cell of the site, but for new replicas that are still being filled."""
     moving: list[str] = msgspec.field(default_factory=list)
     """The cells with a replica that is moving to another node, or is about to."""
+    retracted: tuple[tuple[int, int, int], ...] = ()
+    """Of each retraction: its first window, its end, and the highest serial that it voids."""
     silent_gateways: list[SilentGateway] | None
     """Null if the node is too busy to look, or cannot read its disk."""
     subscribers: int

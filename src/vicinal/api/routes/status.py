@@ -14,6 +14,7 @@ from vicinal.api.http.routing import TEXT, Param, Route, json_response
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.requests import Fetch
+from vicinal.archive.archive import retractions_of
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.core.report import CONTENT_TYPE, content_type
 from vicinal.core.timing import time_text
@@ -51,6 +52,7 @@ async def status(node: ReadNode, request: web.Request) -> web.StreamResponse:
             spares=membership.pool.spares,
             replicas={cell: membership.full_replicas(cell) for cell in membership.replicas},
             moving=membership.pool.moving(),
+            retracted=tuple((each.first, each.end, each.void) for each in retractions_of(node.site)),
             silent_gateways=silent,
             subscribers=subscribers,
         )

@@ -1,6 +1,6 @@
 """Which spans an archive has, as of one query."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import takewhile
@@ -51,9 +51,14 @@ class Contents:
         self._unfinished: dict[str, list[Interval]] = {}
 
     @classmethod
-    def of(cls, site: Site) -> "Contents":
-        """After a move it is the former store's, until the nodes have brought the copy up to that."""
-        contents = cls(Archive.of(site), cells_of(site), retractions_of(site))
+    def of(cls, site: Site, ask_nodes: Callable[[], Iterable[Retraction]] = tuple) -> "Contents":
+        """After a move it is the former store's, until the nodes have brought the copy up to that.
+
+        The first store may have withdrawn what the mirror still has, so reading that it must `ask_nodes`.
+        """
+        contents = cls(archive := Archive.of(site), cells_of(site), retractions := retractions_of(site))
+        if archive.copies.fell_back and (missed := set(ask_nodes()).difference(retractions)):
+            contents = cls(archive, cells_of(site), retractions := [*retractions, *missed])
         homes = homes_of(site)
         present = [latest_home(site, each) for each in (site.archive.stores if site.archive else ())]
         former = list(takewhile(lambda home: home != present[0], homes))
@@ -61,7 +66,7 @@ class Contents:
             return contents
         with suppress(VicinalError):
             for home in reversed(former):
-                earlier = cls(Archive.of(site, addresses=[homes[home]]), contents.cells, retractions_of(site))
+                earlier = cls(Archive.of(site, addresses=[homes[home]]), contents.cells, retractions)
                 if home in earlier._homes:
                     return earlier
         raise Unavailable(

@@ -4,13 +4,17 @@ import gc
 import shutil
 import sys
 import tempfile
+from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from vicinal.core.errors import InputError
+from vicinal.core.errors import InputError, VicinalError
+
+if TYPE_CHECKING:
+    from vicinal.replication.timeline import Retraction
 
 CONTEXT = {"ignore_unknown_options": True}
 """A query may begin with a `--` comment."""
@@ -40,7 +44,7 @@ def command(
     gc.freeze()
     gc.enable()
     opened = Site.open(site)
-    contents = Contents.of(opened)
+    contents = Contents.of(opened, partial(_retractions_on_nodes, site))
     # A query that meets damage midway must print no rows.
     with tempfile.TemporaryFile() as spool:
         with connected(contents, opened) as database:
@@ -52,3 +56,17 @@ def command(
     until_s = contents.complete_until_s()
     reach = f"complete up to {time_text(until_s)}" if until_s else "not yet complete for any time"
     print(f"The archive is {reach}.", file=sys.stderr)
+
+
+def _retractions_on_nodes(site: Path) -> list["Retraction"]:
+    """Those of the nodes that answer. A query needs no node, nor a folder that has the means to ask one."""
+    from vicinal.client import Client
+    from vicinal.client.survey import survey
+    from vicinal.replication.timeline import Retraction
+
+    try:
+        with Client.for_site(site) as client:
+            nodes = survey(client.transport, list(client.transport.names.values())).nodes
+    except (VicinalError, OSError):
+        return []
+    return [Retraction(*each) for node in nodes if node.status for each in node.status.retracted]
