@@ -91,6 +91,19 @@ def test_sql_does_not_go_back_to_the_copy_that_the_archive_moves_to(keeper, tmp_
         assert queried(site.site, WINDOWS) == [(5,)]
 
 
+@pytest.mark.parametrize("stirred_by", ["restart", "late data"])
+def test_nor_if_the_span_is_no_longer_quiet_and_status_waits_for_it(keeper, tmp_path, stirred_by):
+    with keeper(hot_days=None) as site:
+        shutil.copytree(tmp_path / "a", tmp_path / "b")
+        site.commit([block(OLD + 2)])
+        site.settle().change(quiet_s=HOUR_S)
+        site.back_up("backup") if stirred_by == "restart" else site.revise(OLD)
+        assert "keep any former one" in site.change(0.001, url=str(tmp_path / "b")).status()
+        assert not site.settle().status()
+        site.shares.down.add(tmp_path / "a")
+        assert queried(site.site, WINDOWS) == [(5,)]
+
+
 def test_sql_stays_with_the_former_store_while_the_copy_takes_only_the_progress(
     keeper, tmp_path, monkeypatch
 ):

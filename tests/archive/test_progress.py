@@ -10,6 +10,7 @@ from tests.archive.lone import Lone, block, queried
 from tests.archive.past import MIDNIGHT_S, Past, sql
 from tests.node.tier import until
 from vicinal.admin.clocks import header_of
+from vicinal.archive import encoding
 from vicinal.archive.archiver import Archiver, Horizons
 from vicinal.archive.progress import Progress
 from vicinal.archive.sql import contents
@@ -184,3 +185,22 @@ def test_sql_on_a_mirror_heeds_a_retraction_that_only_the_nodes_know_and_needs_n
         write_configuration(past.site.path, retraction, Contents())
         past.start("n2")
         until(lambda: len(sql(old, WINDOWS)) == 2)
+
+
+@pytest.mark.parametrize("replaced", [False, True])
+def test_sql_keeps_a_lost_recuts_span_until_the_operator_moves_its_folder(past, replaced):
+    """Nodes of an earlier release may have `replaced` it, and no window may be given twice."""
+    jobs, span, lone = past.jobs(), W // SPAN + 1, Lone(past, "n1", NOW)
+    lone.commit(map(block, (W + SPAN + 5, NOW - 1))).archive(2 * replaced)
+    lost = replace(jobs, cell="p2-c1", cells={past.cell: (0, W + SPAN), "p2-c1": (W + SPAN, FOREVER)})
+    values = map(block, (W + SPAN + 5, W + SPAN + 6))
+    made = jobs.archive.upload(encoding.encode(past.site.id, lost.cell, values, jobs.index_of, None))
+    lost.publish(Progress([], [((span + 1) * SPAN, FOREVER)]).listing({span: made.generation.number}))
+    forks, own = lone.archive().take_up.forks, [W, W + SPAN + 5, NOW - 1]
+    assert windows(past) == sorted(own + [W + SPAN + 6] * (not replaced)) and bool(forks) != replaced
+    assert not queried(
+        past.site, "SELECT 1 FROM windows GROUP BY window_start, scope, id, kind, stat HAVING count(*) > 1"
+    )
+    for folder in forks.values():
+        shutil.rmtree(past.store / folder)
+    assert not Lone(past, "n1", NOW).archive().take_up.forks and windows(past) == own

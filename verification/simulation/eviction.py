@@ -213,6 +213,9 @@ class ArchivingHost(Host):
         self.scrubbed = max((span for span in spans if span < self.scrubbed), default=max(spans))
         return [self.scrubbed]
 
+    async def is_copy(self):
+        return False
+
     async def is_safe(self):
         return True
 

@@ -1,5 +1,6 @@
 """A site's archive: finds, opens, writes, checks and deletes the generations of spans. Every call blocks."""
 
+import re
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from functools import lru_cache, partial
@@ -132,6 +133,11 @@ class Archive:
     def spans(self, cell: str) -> set[int]:
         """Those that have a folder in any store."""
         return set().union(*self.copies.read_each(partial(self.spans_in, cell=cell)))
+
+    def cells_but(self, known: Collection[str]) -> list[str]:
+        """The other cells that have spans, as those of a recut that a restore has lost."""
+        listed = self.copies.read(lambda store: store.folders(manifest.SPANS))
+        return sorted(each for each in listed.difference(known) if re.fullmatch(r"p\d+-c\d+", each))
 
     def spans_in(self, store: ObjectStore, cell: str) -> set[int]:
         named = (manifest.span_named(name, self.timing) for name in store.list(manifest.cell_folder(cell)))

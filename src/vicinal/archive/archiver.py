@@ -110,6 +110,9 @@ class Jobs(TakeUpJobs, Protocol):
     async def mark_retracted(self) -> None:
         """Tells the mirror alone which generations are void, as `publish` tells all stores."""
 
+    async def is_copy(self) -> bool:
+        """Whether the progress is that of a former store, which may since have got more than this one has."""
+
     async def publish(self, view: Progress, uploaded: Collection[int], is_whole: bool) -> None:
         """Merges it into the stores' progress. This replica has just `uploaded` those spans.
 
@@ -154,6 +157,8 @@ class Archiver:
         self._unpassed: int | None = None
         """The first span that no store could call complete when the stores last changed."""
         self._republish = self._was_whole = False
+        self._uncopied: set[int] | None = None
+        """After a move, the spans that may be further on in the former store. None until it has looked."""
         self.progress: Progress | None = None
         """As it was last published."""
         self.damaged: dict[int, str] = {}
@@ -165,13 +170,17 @@ class Archiver:
     def is_auditing(self) -> bool:
         return self._unaudited != []
 
+    @property
+    def may_lag_former_store(self) -> bool:
+        return self.is_auditing or self._uncopied != set()
+
     def start_over(self, quiet_s: float, failing: Sequence[bool]) -> None:
         """Forgets what it saw in the stores, which may be others now. It must not be running."""
         self._quiet_s, self._failing = quiet_s, failing
         self._uploaded, self._unaudited, self._deleted_before = {}, None, 0
         self._republish, self.unsafe, self.failure = True, False, ""
         self._suspects |= self.damaged.keys()
-        self._unpassed, self._was_whole = None, False
+        self._unpassed, self._was_whole, self._uncopied = None, False, None
         self._take_up.look_again()
 
     def want(self, span: int) -> None:
@@ -239,6 +248,8 @@ class Archiver:
         return await _each_apart([self._audit, mend, add, self._free, self._delete_old])
 
     async def _add(self, spans: Collection[int]) -> bool:
+        if self._uncopied is None:
+            self._uncopied = set(self._unchanged) if await self._jobs.is_copy() else set()
         await self._survey()
         if self._unpassed is None:
             archived = [span for span in spans if self._is_archived(span)]
@@ -350,8 +361,11 @@ class Archiver:
         return (replicas.index(self._config.node) - span) % len(replicas)
 
     def _is_quiet(self, span: int, turn: int = 0) -> bool:
-        """The hours of an expired span that a load has added to cannot be read until it is written again."""
-        quiet_s = 0.0 if self._has_expired(span) else self._quiet_s
+        """The hours of an expired span that a load has added to cannot be read until it is written again.
+
+        Nor need a move wait for a span to be quiet.
+        """
+        quiet_s = 0.0 if self._has_expired(span) or span in (self._uncopied or ()) else self._quiet_s
         patience_s = quiet_s + turn * (TURN_S + quiet_s / 4)
         return monotonic_s() - self._unchanged[span][1] >= patience_s
 
@@ -633,12 +647,16 @@ class Archiver:
 
     def _is_whole(self) -> bool:
         """Whether the stores have been seen to hold every stub's objects, and every span that is quiet."""
+        return not (self.is_auditing or self.lacking or any(map(self._is_quiet, self._unuploaded())))
+
+    def _unuploaded(self) -> set[int]:
         spans = self._unchanged.keys() - self.damaged.keys() - self._take_up.forks.keys()
-        owed = (self._is_quiet(span) and not self._is_uploaded(span) for span in spans)
-        return not (self.is_auditing or self.lacking or any(owed))
+        return {span for span in spans if not self._is_uploaded(span)}
 
     async def _publish(self, spans: Collection[int], again: bool = False) -> None:
         config, progress = self._config, await self._view(spans)
+        if self._uncopied:
+            self._uncopied &= self._unuploaded()
         is_whole = self._was_whole or self._is_whole()
         changed = (progress, is_whole) != (self.progress, self._was_whole)
         if again or self._republish or self._just_uploaded or changed:

@@ -59,7 +59,7 @@ class CellJobs:
 
     @property
     def _lineage(self) -> Lineage:
-        return Lineage(self.archive, self.cell, self.blocks, self.index_of, self.retractions)
+        return Lineage(self.archive, self.cell, self.blocks, self.index_of, self.retractions, self.cells)
 
     def survey(self, claims: Sequence[Claim]) -> dict[int, Uploaded]:
         def look(claim: Claim) -> Uploaded | None:
@@ -181,6 +181,9 @@ class CellJobs:
         document = CellProgress(archive.site, self.cell, archive.timing, dict(self.cells), merged, home=home)
         for store in archive.copies.stores:
             store.put(progress.name_of(self.cell), progress.encode(document, self.level))
+
+    def is_copy(self) -> bool:
+        return self._stored_home() not in (0, self.home)
 
     def _stored_home(self) -> int:
         with suppress(Damaged):

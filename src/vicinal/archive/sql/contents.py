@@ -47,6 +47,9 @@ class Contents:
                 self._homes |= {found.home} if found and found.progress.spans else set()
                 for other, (first, end) in found.cells.items() if found else ():
                     self.cells[other] = first, min(end, self.cells.get(other, (0, FOREVER))[1])
+        self._site_cells = dict(self.cells)
+        for cell in archive.cells_but(self.cells):
+            self._add_lost(cell)
         self._current = {cell: found.current for cell, found in self._found.items() if found}
         self._unfinished: dict[str, list[Interval]] = {}
 
@@ -66,7 +69,7 @@ class Contents:
             return contents
         with suppress(VicinalError):
             for home in reversed(former):
-                earlier = cls(Archive.of(site, addresses=[homes[home]]), contents.cells, retractions)
+                earlier = cls(Archive.of(site, addresses=[homes[home]]), contents._site_cells, retractions)
                 if home in earlier._homes:
                     return earlier
         raise Unavailable(
@@ -92,6 +95,30 @@ class Contents:
         void = (span for span in listed if self.archive.void(cell, span, self._retractions))
         withdrawn = [span for span in void if not self._newest(CellSpan(span, cell), listed[span])]
         return replace(found, progress=progress.adding(added).without(withdrawn))
+
+    def _add_lost(self, cell: str) -> None:
+        """Adds a lost recut's spans, but for those that the site has archived or deleted since."""
+        own = {name: each for name in self._site_cells if (each := self._found[name])}
+        kept = max((each.deleted_before for each in own.values()), default=0)
+        currents = {name: each.current for name, each in own.items()}
+
+        def windows(place: CellSpan, number: int) -> set[int]:
+            newest = self._newest(place, number)
+            return set(self.archive.open(place.cell, place.span, *newest).manifest.serials if newest else ())
+
+        def is_replaced(span: int) -> bool:
+            rivals = (
+                windows(CellSpan(span, name), its[span]) for name, its in currents.items() if span in its
+            )
+            return any(each & windows(CellSpan(span, cell), listed[span]) for each in rivals)
+
+        if not ((present := self.archive.spans(cell)) and (found := self._progress(cell))):
+            return
+        listed = found.progress.current
+        gone = [span for span in listed if span not in present or span < kept // SPAN or is_replaced(span)]
+        if (progress := replace(found.progress, deleted_before=kept).without(gone)).spans:
+            first, end = found.cells[cell]
+            self._found[cell], self.cells[cell] = progress, (first, min(end, progress.spans[-1][1] * SPAN))
 
     def spans(self) -> list[CellSpan]:
         """Oldest first. Nodes note their progress as they start, so a store with none is the wrong one."""

@@ -21,7 +21,7 @@ from vicinal.site.keeping import Decision
 from vicinal.site.site import Site
 
 PROBING = RetryPolicy(4.0, 2)
-WITHOUT_MIRROR = ("survey", "upload", "publish")
+WITHOUT_MIRROR = ("is_copy", "survey", "upload", "publish")
 """These go on while the mirror is down. Not so with the other store, which SQL would then find behind."""
 
 

@@ -162,11 +162,15 @@ class Archiving:
         return any(each.state.store.pointers for each in self._replicas.values())
 
     def _is_moving(self) -> bool:
-        """Whether a store was named lately, and is not yet known to have all that is evicted."""
+        """Whether a store was named lately, and is not yet known to have all that a former one has."""
         site, now_s, seen = self._site, self._node.now_s(), self._watch.stores
-        if not ((table := site.keeping(now_s + site.timing.window_s).archive) and self._has_evicted()):
+        if not ((table := site.keeping(now_s + site.timing.window_s).archive) and self._replicas):
             return False
-        if not seen or seen.table != table or any(each.is_auditing for each in self._archivers.values()):
+        if (
+            not seen
+            or seen.table != table
+            or any(each.may_lag_former_store for each in self._archivers.values())
+        ):
             since = site.settings_from(now_s - NEW_S)
             return any(each.archive and each.archive.stores != table.stores for each in since)
         return False
