@@ -90,6 +90,25 @@ def test_a_partial_answer_must_name_what_it_leaves_out(unavailable):
 
 
 @pytest.mark.parametrize(
+    ("named", "version", "broken"),
+    [
+        ("unavailable", 1, set()),
+        ("incomplete", 2, set()),
+        ("incomplete", 1, {"No confirmed alert's version goes back"}),
+        ("stale", 2, {"Only a named district's alert is unconfirmed"}),
+    ],
+)
+def test_an_unconfirmed_alert_may_go_back_only_in_an_unavailable_district(named, version, broken):
+    judge, alert = Judge(CITY), {"id": "a", "district": "d0", "version": 2}
+    marked = {"open": [alert | {"version": version, "unconfirmed": True}], named: ["d0"]}
+    asked = {"type": "read", "purpose": "poll", "node": "n1", "path": "/v1/alerts", "status": 200}
+    for at_s, answer in enumerate([{"open": [alert]}, marked]):
+        body = json.dumps({"past": [], "unavailable": []} | answer)
+        judge.take(asked | {"asked": at_s, "time": at_s + 0.5, "body": body})
+    assert set(judge.broken) == broken
+
+
+@pytest.mark.parametrize(
     ("changes", "of", "promise"),
     [
         ({"version": 1}, "s1-00", "No version goes back"),

@@ -58,7 +58,7 @@ PROMISES = (
     "No alert vanishes",
     "One version of an alert has one value",
     "No confirmed alert's version goes back",
-    "Only an unavailable district's alert is unconfirmed",
+    "Only a named district's alert is unconfirmed",
     "A webhook's key names one message",
     "No message tells of the future",
 )
@@ -207,11 +207,9 @@ class Judge:
 
     def _list(self, body: Row, entry: Entry) -> None:
         for alert in (alerts := body["open"] + body["past"]):
-            self._alert(alert, entry)
-            kept = not alert.get("unconfirmed") or alert["district"] in body["unavailable"]
-            self.expect(
-                "Only an unavailable district's alert is unconfirmed", kept, clock(entry["time"]), alert
-            )
+            self._alert(alert, entry, lost := alert["district"] in body["unavailable"])
+            kept = not alert.get("unconfirmed") or lost or alert["district"] in body.get("incomplete", ())
+            self.expect("Only a named district's alert is unconfirmed", kept, clock(entry["time"]), alert)
         if entry["purpose"] == "final":
             ids = {alert["id"] for alert in alerts}
             for time_s, message in self._messages:
@@ -263,14 +261,15 @@ class Judge:
         elif row["status"] == "partial" and result.stat == "avg" and row["confidence"] == 0.95:
             self._held[result, row["version"]] = row["lo"] <= value <= row["hi"]
 
-    def _alert(self, alert: Row, entry: Entry) -> None:
+    def _alert(self, alert: Row, entry: Entry, unavailable: bool = False) -> None:
+        """The mark `unconfirmed` excuses a lower version only in a district that is `unavailable`."""
         if "version" in alert:
             value = [alert.get(field) for field in ("type", "state", "opened", "closed", "replaced_by")]
             earlier = self._values.setdefault((alert["id"], alert["version"]), value)
             where = clock(entry["time"]), entry.get("node"), alert["id"], alert["version"], value
             self.expect("One version of an alert has one value", earlier == value, *where, "was", earlier)
             rose = self._rising.holds(alert["id"], alert["version"], entry)
-            if alert.get("unconfirmed"):
+            if unavailable and alert.get("unconfirmed"):
                 self._unconfirmed[rose] += 1
             else:
                 self.expect("No confirmed alert's version goes back", rose, *where)
