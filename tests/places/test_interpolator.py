@@ -12,7 +12,7 @@ from vicinal.core.layout import Layout
 from vicinal.core.places import geocentric_m
 from vicinal.core.spread import NORMAL_CURVE
 from vicinal.places.interpolator import Interpolator
-from vicinal.results.block import SensorRows
+from vicinal.results.block import APART, NO_SUSPECTS, SensorRows, Suspects
 from vicinal.results.table import Status, place_values
 
 TOWN = town(kind=Kind.PM25)
@@ -25,10 +25,11 @@ def heard(values):
     return rows
 
 
-def at(layout, rows, xy_m, confidence=0.95, interpolator=None):
+def at(layout, rows, xy_m, confidence=0.95, interpolator=None, suspects=NO_SUSPECTS):
     interpolator = interpolator or Interpolator(layout)
     spots = interpolator.spots(geocentric_m(*np.array(xy_m).T[::-1] / METRES_PER_DEGREE))
-    return place_values(layout, interpolator.rows(interpolator.fields(rows), spots), confidence, likely=True)
+    found = interpolator.rows(interpolator.fields(rows, suspects), spots)
+    return place_values(layout, found, confidence, likely=True)
 
 
 @pytest.mark.parametrize("kind", [Kind.TEMPERATURE, Kind.PM25])
@@ -110,3 +111,30 @@ def test_among_few_sensors_a_bound_reaches_past_a_sunlit_neighbour_on_that_side_
     found = at(layout, heard(values), [(1500, 1500)])
     assert found.hi > 28
     assert found.lo > 15
+
+
+def beside_suspects(*read):
+    layout, count = few_thermometers(), len(read)
+    rows = heard(20 + np.random.default_rng(0).normal(0, 0.1, 40))
+    rows.count[:count], rows.sd[:count] = 0, 0.1
+    suspects = Suspects(
+        np.arange(count), np.full(count, APART[0]), np.zeros(count, int), np.array(read), rows.mean[:count]
+    )
+    return at(layout, rows, [(2000, 1500)], suspects=suspects)
+
+
+def test_among_few_sensors_every_spot_may_be_like_one_that_is_suspect_for_its_warmth():
+    found = beside_suspects(26.0)
+    assert found.lo > 18 and 26 < found.hi < 30
+
+
+@pytest.mark.parametrize("read", [(60.0,), (60.0, 50.0), (14.0,), (14.0, -40.0), (14.0, -40.0, 60.0)])
+def test_a_few_sensors_that_read_too_little_or_far_too_much_widen_no_spot(read):
+    found = beside_suspects(*read)
+    assert found.lo > 18 and found.hi < 22
+
+
+def test_a_plume_gives_no_room_to_spots_far_from_it():
+    smoke = 300 * np.exp(-0.5 * ((TOWN.city.xy_m + 700) ** 2).sum(axis=1) / 160**2)
+    found = at(TOWN, heard(VALUES + smoke), [(2600, 2600)], 0.99)
+    assert found.hi - found.mean < 15

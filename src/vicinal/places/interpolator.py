@@ -17,7 +17,7 @@ from vicinal.core.layout import Layout
 from vicinal.core.places import geocentric_m
 from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
 from vicinal.estimator.covariance.transforms import ROOT, RootScale, scale_of
-from vicinal.places import unsampled
+from vicinal.places import hot_spots, unsampled
 from vicinal.places.kriging import Neighbourhoods
 from vicinal.places.surface import RESOLUTION, Network, Surface, summed
 from vicinal.results.block import APART, NO_SUSPECTS, SensorRows, Suspects
@@ -86,11 +86,16 @@ class Interpolator:
 
 
 def _apart(spec: KindSpec, read: Floats, values: Floats) -> Floats:
-    """What suspects `read`, on the model's scale, but within the kind's margin of their `values`."""
+    """What suspects `read`, on the model's scale, but within the kind's margin of their `values`.
+
+    A few that read beyond it are taken to be broken, or one would keep every place from an all-clear.
+    """
     if np.isnan(read).all() or np.isnan(values).all():
         return read
     scale, margin = scale_of(spec), spec.margin or strength(spec)
     usual = scale.backward(np.where(np.isnan(values), np.nanmedian(values), values))
+    if np.count_nonzero(beyond := np.abs(read - usual) > margin) <= hot_spots.BROKEN:
+        read = np.where(beyond, np.nan, read)
     return scale.forward(read.clip(usual - margin, usual + margin))
 
 
@@ -115,11 +120,11 @@ def _rows(field: Field, spots: Neighbourhoods) -> SensorRows:
         )
     # On the root scale, the curve leans upward by the deviation over the base of the root.
     lean = scale.relative(scaled, sd) if isinstance(scale, RootScale) else np.zeros(len(at))
-    sd = rounded_up(sd * slope)
+    least, sd = surface.least.max() / sd, rounded_up(sd * slope)
     passed, source = _passed_on(field.sensors, spots, kriged.weights)
     away = spots.nearest[at] * field.network.spacing_m / spec.source_width_m
     bound, likely, shape = _curves(
-        field.sensors, surface.quantiles, lean, skew, passed[at] / sd, source[at], away
+        field.sensors, surface, lean, skew, least, passed[at] / sd, source[at], away
     )
     grid = np.ldexp(1.0, np.frexp(sd / MEAN_STEPS)[1] - 1)
     rows.mean[at] = (np.rint(scale.backward(scaled) / grid) * grid).clip(spec.low, spec.high)
@@ -140,9 +145,10 @@ def _passed_on(sensors: SensorRows, spots: Neighbourhoods, weights: Floats) -> t
 
 def _curves(
     sensors: SensorRows,
-    quantiles: Floats,
+    surface: Surface,
     lean: Floats,
     skew: Ints,
+    least: Floats,
     passed: Floats,
     source: Ints,
     away: Floats,
@@ -150,16 +156,19 @@ def _curves(
     """The curves of the bound and of the likely range, and each spot's shape.
 
     `skew` is the steps by which the lower side is shorter than the upper.
-    `passed` is in units of the spot's sd, and `away` from the nearest sensor in widths of a source.
+    `least` is the surface's greatest. It and `passed` are in units of the spot's sd.
+    `away` is from the nearest sensor, in widths of a source.
     """
-    counted = passed > NEGLIGIBLE * _widths(quantiles)
+    counted = passed > NEGLIGIBLE * _widths(surface.quantiles)
     halves = (4 - away).clip(0, 2).astype(np.int64)  # Of the room: all within two widths, none beyond three.
-    traits = _steps(lean), skew + STEPS, counted * _steps(passed), counted * halves, counted * source
-    sizes = *[2 * STEPS + 1] * 3, 3, len(sensors.curves)
+    passing = counted * _steps(passed), counted * halves, counted * source
+    traits = _steps(lean), skew + STEPS, _steps(least), *passing
+    sizes = *[2 * STEPS + 1] * 4, 3, len(sensors.curves)
     keys, shape = np.unique(np.ravel_multi_index(traits, sizes), return_inverse=True)
-    leans, skews, amounts, halves, source = np.unravel_index(keys, sizes)
-    lean, passed = (STEP ** (each[:, None, None] - float(STEPS)) for each in (leans, amounts))
-    quantiles = quantiles * STEP ** np.minimum(SIDES * (skews[:, None, None] - STEPS), 0)
+    leans, skews, leasts, amounts, halves, source = np.unravel_index(keys, sizes)
+    lean, least, passed = (STEP ** (each[:, None, None] - float(STEPS)) for each in (leans, leasts, amounts))
+    quantiles = surface.quantiles * STEP ** np.minimum(SIDES * (skews[:, None, None] - STEPS), 0)
+    quantiles = np.maximum(quantiles, least * surface.least / (surface.least.max() or 1))
     own = np.abs((1 + SIDES * quantiles * lean).clip(0) ** (1 / ROOT) - 1) * ROOT / lean
     bound, likely = sensors.curves[source], sensors.likely().curves[source]
     passed *= ((amounts > 0) / _widths(bound).clip(1e-9))[:, None, None]

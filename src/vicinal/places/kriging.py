@@ -39,6 +39,10 @@ class Neighbourhoods:
             self.nearest: Floats = np.where(self._used, self.away, np.inf).min(axis=0)
             """Each spot's distance to a sensor that is used."""
 
+    def values(self, of_sensors: Floats) -> Floats:
+        """Those of each spot's neighbours. NaN where one is not used."""
+        return np.where(self._used, of_sensors.take(self.near), np.nan)
+
     def solution(self, variogram: int) -> Floats:
         """(NEIGHBOURS + 1, spots): the weights, and then the kriging variance over γ(1)."""
         if variogram not in self._solved:

@@ -14,6 +14,7 @@ from scipy.special import stdtrit
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.spread import CONFIDENCES
+from vicinal.places import hot_spots
 from vicinal.places.kriging import VARIOGRAMS, Neighbourhoods
 
 HIDDEN_MIN, HIDDEN_MAX = 5, 1500
@@ -40,13 +41,6 @@ WILD_ERRORS, RARE = 2, 0.01
 """With fewer still it is Student's alone: the furthest errors are a wild guide to all but rare misses."""
 BEYOND = 1.25
 """Times the furthest error, for a quantile that lies beyond them all."""
-TOLERATED = 0.02
-"""The promise lets so many more miss than were asked for."""
-BROKEN = 2
-"""So few suspects are taken to be broken, or one would keep every place of its cell from an all-clear."""
-OUTLYING = 6
-"""Times the median error. Where there are more suspects, a sound sensor so far out is of their sort."""
-RANK_ERRORS, OUTLIER_SLACK = 3, 1.2
 RESOLUTION = 1e-4
 
 
@@ -88,6 +82,8 @@ class Surface:
     """The factor that makes `sd` the deviation of the hidden sensors' errors."""
     quantiles: Floats
     """(2, KNOTS), in units of `sd`."""
+    least: Floats
+    """(2, KNOTS), on the model's scale: the room for `hot_spots`."""
     reach: float
     """In spacings: no bound is vouched for further from a sensor."""
     hidden: int
@@ -119,13 +115,10 @@ class Surface:
         reach = max(REACH_MIN, REACH_SLACK * float(np.quantile(hidden.nearest[chosen], REACH_QUANTILE)))
         unit = max(float(np.sqrt(np.mean(scores[best] ** 2))), RESOLUTION)
         quantiles = _quantiles(scores[best] / unit)
-        if len(odd := np.flatnonzero(np.isfinite(apart[network.sample] + hidden.nearest))) > BROKEN:
-            mean, variance, scatter = (each[odd].astype(np.float64) for each in kriged)
-            sd = (unit * np.sqrt(variance * (scatter + pooled[best]))).clip(RESOLUTION)
-            sizes = np.abs(sound := scores[best] / unit)
-            far = np.r_[(apart[network.sample[odd]] - mean) / sd, sound[sizes > OUTLYING * np.median(sizes)]]
-            quantiles = np.maximum(quantiles, _like_outliers(far, len(np.union1d(chosen, odd))))
-        return cls(values, known, blend, float(pooled[best]), unit, quantiles, reach, len(chosen))
+        read = np.where(np.isnan(apart), values, apart)[network.sample]
+        shown = np.union1d(chosen, np.flatnonzero(np.isfinite(apart[network.sample] + hidden.nearest)))
+        least = hot_spots.reach(read[shown], hidden.values(values).T[shown])
+        return cls(values, known, blend, float(pooled[best]), unit, quantiles, least, reach, len(chosen))
 
     def at(self, spots: Neighbourhoods) -> tuple[Kriged, Floats]:
         """The spots' estimates, and the `sd` of each."""
@@ -170,20 +163,6 @@ def summed(terms: Floats) -> Floats:
     for term in terms[1:]:
         total += term
     return np.asarray(total)
-
-
-def _like_outliers(scores: Floats, count: int) -> Floats:
-    """(2, KNOTS): the quantiles that these outlying `scores` ask for, among so many hidden sensors.
-
-    Such spots lie far out, so no slack makes up for a sample that holds too few of them by chance. Each
-    rank therefore counts for more, by a few of its standard errors. Ordinary spots need most of the misses.
-    """
-    rank = np.arange(1, len(scores) + 1)
-    spared = np.searchsorted(
-        (rank + RANK_ERRORS * np.sqrt(rank)) / count, (TAILS + 1.5 * TOLERATED) / 2, "right"
-    )
-    ranked = -np.sort(np.append(scores, 0) * [[1], [-1]], axis=1)
-    return np.asarray(OUTLIER_SLACK * ranked[:, spared].clip(0))
 
 
 def _quantiles(scores: Floats) -> Floats:

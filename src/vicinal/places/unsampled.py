@@ -10,8 +10,10 @@ from scipy.special import stdtrit
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
 from vicinal.places.kriging import Neighbourhoods
-from vicinal.places.surface import TAIL_FREEDOM, TOLERATED, Surface
+from vicinal.places.surface import TAIL_FREEDOM, Surface
 
+TOLERATED = 0.02
+"""The promise lets so many more miss than were asked for."""
 NEAREST, STRETCH = 6, 1.5
 """A bound reaches this much further than the lowest and the highest of so many neighbours."""
 HALF_WIDTH = float(stdtrit(TAIL_FREEDOM, (1 + CONFIDENCE_DEFAULT) / 2))

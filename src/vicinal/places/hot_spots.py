@@ -1,0 +1,37 @@
+"""Room for spots that stand far from their street, as some sensors do.
+
+What sets such a spot apart is its own, like a stove or a sunlit wall. So the room is the same everywhere,
+however well a spot's neighbours agree. `journal/places.md` has the trials.
+"""
+
+import numpy as np
+
+from vicinal.core.arrays import Floats
+from vicinal.core.spread import CONFIDENCES
+from vicinal.estimator.columnwise import nanmedian
+
+OUTLYING = 6
+"""Times the median distance from the neighbours' median, there and in the whole cell."""
+BROKEN = 2
+"""So few sensors may be broken. They ask for no room below, which would hold back every place's alert."""
+MISSES = (1 - np.array(CONFIDENCES)) / 4 + 0.015
+"""The share of spots that may lie beyond the room. Ordinary spots need most of the misses."""
+RANK_ERRORS, SLACK = 3, 1.2
+
+
+def reach(read: Floats, around: Floats) -> Floats:
+    """(2, KNOTS), on the model's scale, from what sensors `read` and their neighbours' values.
+
+    `around` is (sensors, neighbours), and NaN where one has none. No slack makes up for a sample that holds
+    too few such spots by chance, so each rank counts for more, by a few of its standard errors.
+    """
+    middle = nanmedian(around)
+    excess = read - middle
+    usual = np.maximum(nanmedian(np.abs(around - middle[:, None])), np.median(np.abs(excess)))
+    far = excess[np.abs(excess) > OUTLYING * usual]
+    if np.count_nonzero(far < 0) <= BROKEN:
+        far = far[far > 0]
+    rank = np.arange(1, len(far) + 1)
+    spared = np.searchsorted((rank + RANK_ERRORS * np.sqrt(rank)) / len(read), MISSES, "right")
+    ranked = -np.sort(np.append(far, 0) * [[1], [-1]], axis=1)
+    return np.asarray(SLACK * ranked[:, spared].clip(0))
