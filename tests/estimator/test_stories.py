@@ -12,11 +12,11 @@ SEEDS = {
     "village": (18_002,),
     "habit": (18_003, 5_000_015, 5_000_037),
     "interference": (18_003,),
-    "hotspots": (18_001, 5_200_008),
+    "hotspots": (18_001, 5_200_008, 6_100_012, 7_000_017, 7_000_087, 7_000_150, 7_000_174),
     "stranger": (18_001, 18_002, 6_100_006),
     "narrow": (18_001, 18_003, 18_005),
     "blaze": (18_011, 5_200_021),
-    "stay": (18_003, 18_034, 18_036),
+    "stay": (18_003, 18_034, 18_036, 5_300_038, 6_100_003, 6_100_021, 7_000_123),
 }
 
 
@@ -46,8 +46,3 @@ def test_places_hold_through_a_source_that_reaches_no_sensor():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="so small a step looks like the weather")
 def test_bounds_hold_where_silent_sensors_stay_through_a_small_step():
     assert judge(STORIES["stay"](np.random.default_rng(18_053))).holds
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="room for it holds back real alerts of smoke")
-def test_bounds_hold_where_an_outage_stays_clean_while_a_pollutant_rises_all_around():
-    test_bounds_hold_at_every_confidence("stay", 5_300_038)

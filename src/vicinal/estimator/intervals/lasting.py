@@ -11,6 +11,7 @@ from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import History
 from vicinal.estimator.intervals import steps, strangers
 from vicinal.estimator.intervals.habits import BY_KNOT, Habits
+from vicinal.estimator.intervals.quantiles import DISTRICT
 from vicinal.estimator.intervals.stations import Stations
 from vicinal.estimator.kriging.districts import DistrictTotals
 from vicinal.estimator.kriging.posterior import PosteriorField
@@ -52,10 +53,12 @@ class LastingErrors:
         least = np.maximum(
             likely, BY_KNOT * real(self.habits.reach(window, values, field, silent_s)[:, :, None])
         )
-        stayed = steps.reach(self._geometry, self._history, window, values, field, members.window_s)
-        if members.spec.transform == "root":
-            stayed[0] = 0  # Smoke that rises all around an outage enters it, and its alert must not wait.
-        if stayed.any():
+        step, beyond = steps.reach(self._geometry, self._history, window, values, field, members.window_s)
+        if step.any():
+            stayed = np.array([step + beyond] * 2)
+            if members.spec.transform == "root":
+                # Smoke rises unevenly, which swells the errors. Summed, they would hold back its alert.
+                stayed[DISTRICT, 0] = step[0]
             least = np.maximum(least, real(stayed * sound))
         if (unheard & sound).any():
             error = np.nan_to_num(real(np.array([KNOT_Z[:, None] * np.sqrt(field.variance)] * 2)))

@@ -27,8 +27,11 @@ BEFORE_S = 600
 def reach(
     geometry: Geometry, history: History, window: int, values: Floats, field: PosteriorField, window_s: int
 ) -> Floats:
-    """(2, KNOTS, targets), on the model's scale: how far below and above its mean each may have stayed."""
-    found, present = np.zeros((2, KNOTS, len(field.targets))), history.columns(values)[geometry.sensors :]
+    """How far below and above its mean each target may have stayed, and then its error on top of that.
+
+    Each of the two is (2, KNOTS, targets), on the model's scale.
+    """
+    found, present = np.zeros((2, 2, KNOTS, len(field.targets))), history.columns(values)[geometry.sensors :]
     lit = np.flatnonzero(~np.isnan(present))
     dark = np.flatnonzero((field.home < len(field.covariance) - 1) & np.isfinite(field.age))
     # In longer windows, a step cannot be told from the course of the day.
@@ -61,5 +64,5 @@ def reach(
     size = np.fmax(np.abs(middle), np.sign(middle) * whole[:, own])
     step, share = np.fmax.reduce(share * size, axis=1, initial=0), share.max(axis=1)
     error = KNOT_Z[:, None] * np.sqrt(field.variance[dark])
-    found[..., dark] = SLACK * (step[:, None, case] + share[:, None, case] * error)
-    return found
+    found[0][..., dark], found[1][..., dark] = step[:, None, case], share[:, None, case] * error
+    return SLACK * found
