@@ -15,6 +15,7 @@ import pyarrow.compute as pc
 
 from vicinal.client import Client, NotPublished
 from vicinal.core.arrays import Floats
+from vicinal.core.city import City
 from vicinal.core.errors import Unavailable
 from vicinal.core.kinds import DEFAULT_KINDS, Kind
 from vicinal.core.process import usable_cores
@@ -33,7 +34,9 @@ HISTORY = 40
 LATE_EVERY = 3
 DARK_WINDOWS_MIN = 9
 DARK_GATEWAYS_MIN = 12
-"""In a small city more than the usual share die, so that most of a district is dark."""
+"""In a small city more than the usual share die, so that much of a district is dark."""
+DARK_SHARE_MAX = 0.46
+"""Of the district that is shown. A darker one gets only a warning, since its outage may have stayed clean."""
 RULE = """[[rules]]
 name = "smoke"
 kind = "pm25"
@@ -54,15 +57,9 @@ def gateways_to_suit() -> int:
     return max(40, min(GATEWAYS_PER_CORE * len(usable_cores()), by_memory, GATEWAYS_MAX))
 
 
-def run(
-    folder: Path,
-    gateways: int,
-    minutes: float,
-    look_minutes: float,
-    seed: int,
-    say: Callable[[str], None],
-    window_s: int = 10,
-) -> None:
+def stage(
+    folder: Path, gateways: int, minutes: float, look_minutes: float, seed: int, window_s: int
+) -> Story:
     """The outage starts with the story, and lasts `minutes`. Every third gateway in it delivers late."""
     dark_windows = max(DARK_WINDOWS_MIN, math.ceil(60 * minutes / window_s))
     run_minutes = (dark_windows + 1) * window_s / 60 + look_minutes
@@ -80,8 +77,28 @@ def run(
     late, span = story.dark[::LATE_EVERY], (0, dark_windows)
     dead = tuple(gateway for gateway in story.dark if gateway not in late)
     story = msgspec.structs.replace(story, dark=dead, dark_span=span, late=late, late_span=span)
-    msgspec.structs.replace(story, smoke_span=(0, 2 * dark_windows)).save(folder)
+    story = msgspec.structs.replace(story, smoke_span=(0, 2 * dark_windows))
+    story.save(folder)
     (folder / paths.ALERTS).write_text(RULE.format(2 * window_s))
+    return story
+
+
+def shown_district(city: City, story: Story) -> str:
+    dark = np.isin(city.gateway, [city.gateway_index[name] for name in story.late + story.dark])
+    shares = np.bincount(city.district, dark) / np.bincount(city.district)
+    return city.district_ids[int(np.argmax(shares * (shares <= DARK_SHARE_MAX)))]
+
+
+def run(
+    folder: Path,
+    gateways: int,
+    minutes: float,
+    look_minutes: float,
+    seed: int,
+    say: Callable[[str], None],
+    window_s: int = 10,
+) -> None:
+    stage(folder, gateways, minutes, look_minutes, seed, window_s)
     with LiveCity(folder) as live:
         city = live.site.plans[0].city
         say(
@@ -104,13 +121,9 @@ class _Narrator:
         self._truth: dict[int, Floats] = {}
         self._first: dict[int, list[Row]] = {}
         self._estimates = self._held = self._unknown = 0
-        late, dead = (
-            np.isin(city.gateway, [city.gateway_index[name] for name in names])
-            for names in (self._story.late, self._story.dark)
-        )
-        darkest = np.argmax(np.bincount(city.district, late | dead) / np.bincount(city.district))
+        late = np.isin(city.gateway, [city.gateway_index[name] for name in self._story.late])
         sensor = int(np.flatnonzero(late & (city.kind == Kind.PM25))[0])
-        self._district = city.district_ids[darkest]
+        self._district = shown_district(city, self._story)
         self._shown = pa.array([self._district, city.sensor_ids[sensor]])
         self._told: set[str] = set()
         (live.site.path / paths.TRUTH).mkdir()
@@ -127,7 +140,7 @@ class _Narrator:
                 self._say(
                     f"\nA substation fails. {len(story.dark)} adjacent gateways are killed, and "
                     f"{len(story.late)} among them lose their uplink. Wildfire smoke is drifting in.\n"
-                    f"District {self._district} is the darkest. Its smoke rule is at 55.5 µg/m³."
+                    f"District {self._district} is partly dark. Its smoke rule is at 55.5 µg/m³."
                 )
             agenda.run(timing.close_s(window))
             sleep_until(timing.close_s(window))
@@ -140,7 +153,7 @@ class _Narrator:
             self._show_alerts(window)
 
     def _show_alerts(self, window: int) -> None:
-        """Prints each step of the darkest district's alerts, once."""
+        """Prints each step of the shown district's alerts, once."""
         with contextlib.suppress(NotPublished, Unavailable):
             self._client.window(self._story.timing.start_s(window), scope="district", wait=WAIT_S)
             answer = self._client.alerts(district=self._district, rule="smoke")
