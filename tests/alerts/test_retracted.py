@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reader, just_after, make_site
+from tests.alerts.test_api import ask
 from tests.alerts.test_delivery import Nodes
 from tests.alerts.test_returns import inbox, play, publish  # noqa: F401
 from tests.alerts.town import HEAT
@@ -174,3 +175,18 @@ def test_a_period_that_has_passed_takes_no_record_with_it_nor_any_that_those_led
         cell.commit(cell.build(window, mean=36 if 4 <= window - first < 8 else 20))
     town.run(20, 20)
     assert len(told) == 4 and told.keys() == town.listed().keys()
+
+
+def test_the_calm_before_the_retracted_windows_is_no_all_clear(tmp_path):
+    town, answers = Town(tmp_path), []
+    first = town.cell.window
+    town.run(36)
+    town.retract(first, town.cell.window, town.cell.window)
+
+    async def story(get):
+        answers.append((await get("/v1/alerts"))["clear"])
+
+    for levels in ([], [36], [20]):
+        town.run(*levels)
+        ask((town.site, town.cells, None), story, now_s=lambda: just_after(town.cell))
+    assert answers == [False, False, True]

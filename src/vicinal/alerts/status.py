@@ -116,6 +116,8 @@ class Status:
     """Districts that have had no verdicts lately, or ever."""
     incomplete: dict[str, int] = field(default_factory=dict)
     """Districts whose builders went on without windows that may have told something, and the end of those."""
+    retracted: set[str] = field(default_factory=set)
+    """Those of them whose newest verdicts were retracted. The ones before give no all-clear."""
     tracks: dict[Key, Track] = field(default_factory=dict)
     unsettled: set[str] = field(default_factory=set)
     successors: list[Alert] = field(default_factory=list)
@@ -291,6 +293,7 @@ class StatusReader:
         for names, at in windows:
             if 0 <= at < retracted:  # No block has carried over what the retracted ones told.
                 status.incomplete |= dict.fromkeys(names, retracted)
+                status.retracted |= names
             elif retracted and any(status.heads[name].is_founding for name in names & status.heads.keys()):
                 status.incomplete |= dict.fromkeys(names, at + 1)  # No checkpoint is left to give versions.
             # A clock that is behind a published window cannot tell how old that is.

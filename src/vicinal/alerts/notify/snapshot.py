@@ -43,7 +43,7 @@ class Snapshot:
         return self._overdue_s(district) < STALE_AFTER_S
 
     def is_fresh(self, district: str) -> bool:
-        return self._overdue_s(district) < FRESH_S
+        return self._overdue_s(district) < FRESH_S and district not in self.status.retracted
 
     def is_newest(self, district: str) -> bool:
         """Whether no other node can have a later block, even by the time that a post has arrived."""
