@@ -5,6 +5,7 @@
 - **Cause:** SQL found later cells only in the progress, which restored nodes write with their own list. And a replica looked for forks only in its own cell.
 - **Fix:** Both list the store's cells. A replica uploads no span that has windows of an unknown cell's, and `status` names that folder. SQL gives those spans, unless the site's own
   have replaced them, or retention has passed them.
+- **See also:** [A recut that gets the lost one's number](remade-recut-doubles-rows-in-sql.md).
 - **Cost:** One more listing for each upload and query. Until the operator moves those folders, `complete_until` stays before them, and `hours` lacks the hour of the lost recut.
   Nodes never delete a lost cell's objects.
 - **Test:** `tests/archive/test_progress.py::test_sql_keeps_a_lost_recuts_span_until_the_operator_moves_its_folder`.

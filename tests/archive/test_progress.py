@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import pytest
 
+from tests.admin.editing import decide
 from tests.archive.lone import Lone, block, queried
 from tests.archive.past import MIDNIGHT_S, Past, sql
 from tests.node.tier import until
@@ -188,7 +189,8 @@ def test_sql_on_a_mirror_heeds_a_retraction_that_only_the_nodes_know_and_needs_n
 
 
 @pytest.mark.parametrize("replaced", [False, True])
-def test_sql_keeps_a_lost_recuts_span_until_the_operator_moves_its_folder(past, replaced):
+@pytest.mark.parametrize("remade", [False, True])
+def test_sql_keeps_a_lost_recuts_span_until_the_operator_moves_its_folder(past, replaced, remade):
     """Nodes of an earlier release may have `replaced` it, and no window may be given twice."""
     jobs, span, lone = past.jobs(), W // SPAN + 1, Lone(past, "n1", NOW)
     lone.commit(map(block, (W + SPAN + 5, NOW - 1))).archive(2 * replaced)
@@ -196,6 +198,9 @@ def test_sql_keeps_a_lost_recuts_span_until_the_operator_moves_its_folder(past, 
     values = map(block, (W + SPAN + 5, W + SPAN + 6))
     made = jobs.archive.upload(encoding.encode(past.site.id, lost.cell, values, jobs.index_of, None))
     lost.publish(Progress([], [((span + 1) * SPAN, FOREVER)]).listing({span: made.generation.number}))
+    if remade:
+        decide(past.site, NOW + SPAN, recut=True)
+        replace(past.jobs(), cell=lost.cell).publish(Progress([], [(NOW + SPAN, FOREVER)]))
     forks, own = lone.archive().take_up.forks, [W, W + SPAN + 5, NOW - 1]
     assert windows(past) == sorted(own + [W + SPAN + 6] * (not replaced)) and bool(forks) != replaced
     assert not queried(

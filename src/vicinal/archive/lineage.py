@@ -5,7 +5,7 @@ block *covers* another if it has absorbed every report that the other has, and o
 other's place, on a disk or in the archive. A generation that has a retracted block is *void*.
 """
 
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -34,8 +34,8 @@ class Lineage:
     blocks: BlockReader
     index_of: Callable[[Name | None], Index]
     retractions: Sequence[Retraction]
-    cells: Collection[str]
-    """All that the site has."""
+    cells: Mapping[str, Interval]
+    """The windows of all that the site has."""
 
     def standing(self, found: ArchivedSpan) -> dict[int, int]:
         """The serials of its blocks that are not retracted."""
@@ -104,10 +104,10 @@ class Lineage:
             with suppress(Damaged):  # What cannot be read can only be mended by replacing it.
                 if self._lacking(found):
                     raise Forked(manifest.span_folder(self.cell, span, self.archive.timing))
-        for cell in self.archive.cells_but(
-            self.cells
-        ):  # Of a lost recut. Each window may have only one plan.
-            for found in self.archive.in_any_store(cell, span):
+        # Each window may have only one plan. A lost recut's cells are unknown, or have a later one's ids.
+        later = [cell for cell, (first, _) in self.cells.items() if first >= self.cells[self.cell][1]]
+        for cell in (*self.archive.cells_but(self.cells), *later):
+            for found in self.archive.in_any_store(cell, span) if cell != self.cell else ():
                 with suppress(Damaged):
                     if self.standing(found).keys() & self._serials(span):
                         raise Forked(manifest.span_folder(cell, span, self.archive.timing))

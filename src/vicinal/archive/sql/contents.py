@@ -48,8 +48,7 @@ class Contents:
                 for other, (first, end) in found.cells.items() if found else ():
                     self.cells[other] = first, min(end, self.cells.get(other, (0, FOREVER))[1])
         self._site_cells = dict(self.cells)
-        for cell in archive.cells_but(self.cells):
-            self._add_lost(cell)
+        self._add_lost()
         self._current = {cell: found.current for cell, found in self._found.items() if found}
         self._unfinished: dict[str, list[Interval]] = {}
 
@@ -96,11 +95,24 @@ class Contents:
         withdrawn = [span for span in void if not self._newest(CellSpan(span, cell), listed[span])]
         return replace(found, progress=progress.adding(added).without(withdrawn))
 
-    def _add_lost(self, cell: str) -> None:
-        """Adds a lost recut's spans, but for those that the site has archived or deleted since."""
+    def _add_lost(self) -> None:
+        """Allows for the spans of a recut that a restore has lost. A later one may have its cells' ids."""
+        for cell, (first, _) in self._site_cells.items():
+            if (progress := self._found[cell]) and progress.spans and progress.spans[0][0] < first // SPAN:
+                self._found[cell] = self._unreplaced(cell, progress, first // SPAN)
+        for cell in self.archive.cells_but(self._site_cells):
+            if self.archive.spans(cell) and (found := self._progress(cell)):
+                progress, (first, end) = self._unreplaced(cell, found.progress, FOREVER), found.cells[cell]
+                if progress.spans:
+                    self._found[cell] = progress
+                    self.cells[cell] = first, min(end, progress.spans[-1][1] * SPAN)
+
+    def _unreplaced(self, cell: str, progress: Progress, before: int) -> Progress:
+        """Without those of the spans `before` that one which the site has archived or deleted since."""
         own = {name: each for name in self._site_cells if (each := self._found[name])}
         kept = max((each.deleted_before for each in own.values()), default=0)
         currents = {name: each.current for name, each in own.items()}
+        firsts = {name: first // SPAN for name, (first, _) in self._site_cells.items()}
 
         def windows(place: CellSpan, number: int) -> set[int]:
             newest = self._newest(place, number)
@@ -108,17 +120,18 @@ class Contents:
 
         def is_replaced(span: int) -> bool:
             rivals = (
-                windows(CellSpan(span, name), its[span]) for name, its in currents.items() if span in its
+                windows(CellSpan(span, name), its[span])
+                for name, its in currents.items()
+                if span in its and span >= firsts[name]
             )
             return any(each & windows(CellSpan(span, cell), listed[span]) for each in rivals)
 
-        if not ((present := self.archive.spans(cell)) and (found := self._progress(cell))):
-            return
-        listed = found.progress.current
-        gone = [span for span in listed if span not in present or span < kept // SPAN or is_replaced(span)]
-        if (progress := replace(found.progress, deleted_before=kept).without(gone)).spans:
-            first, end = found.cells[cell]
-            self._found[cell], self.cells[cell] = progress, (first, min(end, progress.spans[-1][1] * SPAN))
+        present, listed = self.archive.spans(cell), progress.current
+        lost = [span for span in listed if span < before]
+        gone = [span for span in lost if span not in present or span < kept // SPAN or is_replaced(span)]
+        if gone == lost:
+            return progress.listing({span: listed[span] for span in listed.keys() - lost})
+        return replace(progress, deleted_before=kept).without(gone)
 
     def spans(self) -> list[CellSpan]:
         """Oldest first. Nodes note their progress as they start, so a store with none is the wrong one."""
