@@ -9,12 +9,10 @@ from verification.simulation.changes import run as changes
 from vicinal.admin.request import Request
 from vicinal.core.levels import NEWEST
 
-BOOTS_AGAIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="at level 1 they boot again")
-
 
 @pytest.mark.parametrize(
     ("level", "heir_lives_s"),
-    [(NEWEST, 10), (NEWEST, 4), (NEWEST, 0), (1, 10), pytest.param(1, 0, marks=BOOTS_AGAIN)],
+    [(NEWEST, 10), (NEWEST, 4), (NEWEST, 0), (1, 10), (1, 0)],
 )
 def test_the_two_replicas_that_stay_are_trusted_with_their_history_if_the_heir_dies(
     monkeypatch, level, heir_lives_s

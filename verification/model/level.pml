@@ -54,6 +54,8 @@ end:
             last_ballot++; ballot[n] = last_ballot; proposal[n] = 0; promised[n] = last_ballot }
     :: d_step { n == HEIR && !decided && (!lost || WITHOUT == 134) -> decided = true; lost = lost | BIT(HEIR) }
     :: d_step { decided && !holds[n] -> holds[n] = true; restart(n) }
+    /* From release 0.4, a replica that stays and had caught up is still trusted. Any node may do either. */
+    :: d_step { decided && !holds[n] && n != HEIR && !owed[n] -> holds[n] = true; ballot[n] = 0; proposal[n] = 0 }
     :: d_step { MAY_RESTART && SEATED(n) -> COUNT_RESTART; restart(n) }
     :: d_step { MAY_RESTART && SEATED(n) && !(lost & ~BIT(n)) -> COUNT_RESTART; lost = lost | BIT(n);
             promised[n] = 0; accepted[n] = 0; value[n] = 0; holds[n] = false; restart(n) }

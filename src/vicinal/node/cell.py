@@ -142,6 +142,7 @@ class HeldCell:
             if self._replica:
                 self._replica.change_peers()
         else:
+            self._resumes = stays and self.is_intact()  # Its disk does not leave this process's sight.
             if self._replica:
                 self._replica.peers.change(())
             self.config, self._boot = config, None
@@ -171,7 +172,7 @@ class HeldCell:
             except (Damaged, Unavailable) as error:
                 if str(error) != self._trouble:
                     log.error("cell %s starts again, and will catch up: %s", self.config.cell, error)
-                self._trouble = str(error)
+                self._trouble, self._resumes = str(error), False
             self.config.predecessor = ""
             await asyncio.sleep(REBOOT_S)
 
@@ -301,7 +302,9 @@ class HeldCell:
             )
         finally:
             self._replica, self._boot, self.resting = None, None, False
+            resumes, self._resumes = self._resumes, False
             await store.close()
+            self._resumes = resumes and not store.lost and not store.problems
 
     async def _work(self, replica: Replica) -> None:
         while True:
