@@ -56,6 +56,24 @@ Cities of 16 gateways also missed, in 5 of 64 runs at 0.8. So the slack now goes
 No width holds for every single place: with this rule, up to 3% of the hidden stations were still inside their bounds for under 93% of the time, where it had been 8% to 11%.
 [Accuracy](../docs/accuracy.md#places) has fresh hidings.
 
+## Hot spots
+
+The first room for hot spots was a quantile in units of each spot's own deviation, and began with three suspects. Fresh stories showed two faults in that. A stove adds as much
+among calm neighbours as among lively ones. And where a sixth of the sensors are hot, the screen calls few of them suspect.
+The trials are on three windows of each of 1,200 `hotspots` stories from seed 7000000.
+
+| Rule | Stories that miss | Score at 0.95 |
+|---|---|---|
+| The first | 42 | 66.6 |
+| The same room at every spot, from three outlying sensors, suspect or not | 20 | 62.4 |
+| From one, with a lone suspect cut to a third of the `margin` | 11 | 62.8 |
+| **From one, up to the `margin`** | 2 | 63.2 |
+
+In both that are left, some places are 1.5 to 2.6 times as hot as any sensor. The price is that one drifting sensor of a small network keeps its places undecided until it is muted.
+If one spot in fifty is seen to be over, though, no other is under at 99%. A sensor is outlying only beside its own neighbours' spread too, or a plume would widen the whole cell.
+
+With `benchmarks.accuracy.places --direct`, the synthetic cities' scores and those of `dublin-noise` and `intel-lab` moved by 1% at most. That of `aqi36` rose from 1.17 to 1.31 of kriging's, on 18 hidings.
+
 ## Alerts
 
 A track is a rule and a district, all through hand-overs, corrections and delivery. A second kind of subject would have touched all of those. So a rule at a

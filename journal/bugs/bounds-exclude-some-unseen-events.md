@@ -12,4 +12,4 @@
 
   A place cannot have less room for being one of many, since its result must not depend on the others.
 - **State:** Open. Both lie outside the fault model, and covering them would hold back real alerts, or all-clears, inside it.
-- **Test:** The two expected failures in `tests/estimator/test_stories.py`.
+- **Test:** The first two expected failures in `tests/estimator/test_stories.py`.

@@ -3,10 +3,10 @@
 - **Found by:** A model tester, on 4dece0a.
 - **How it showed:** One spot in ten stood beside a stove, and places' 95% bounds held 90% of the time.
 - **Cause:** The sensors at such spots were suspect, so the errors that gave the bounds lacked just the largest.
-- **Fix:** Once three suspects stand apart, their errors count, up to the kind's `margin`. A fresh story (5200008) then held 96.9% at 0.99, since the furthest of 82 errors
-  stood for that quantile. A quantile beyond all the errors is now a quarter further out.
-- **Cost:** Places in a cell with three such suspects are wider, and so are 99% bounds among under 200 sensors with long tails.
-- **Left:** In a few stories, three to six places are hot and none of the 49 to 100 sensors is (5000007, 5200026, 5200027). They hold 95% to 97% at 0.99.
-  Their inputs are a calm town's: see [sources at places](bounds-exclude-some-unseen-events.md).
-- **Test:** The story `hotspots` in `tests/estimator/test_stories.py`.
+- **Fix:** Every spot has the same room for as hot a spot as the sensors show, suspect or not. A first fix scaled that room by each spot's deviation and needed three suspects, and
+  [42 of 1,200 stories](../places.md#hot-spots) still missed. A quantile beyond all the errors is also a quarter further out, since story 5200008 held 96.9% at 0.99.
+- **Cost:** Places' score on `aqi36` rises by 12%. Among under 230 sensors, one that reads high by less than the `margin` widens every place until it is muted.
+- **Left:** By chance, a small network's places can be hotter than any of its sensors (6100000, 7000274, 7000715), or be hot while none is (5000007, 5200027).
+  The inputs are then those of a town that needs no more room: see [sources at places](bounds-exclude-some-unseen-events.md).
+- **Test:** The story `hotspots` in `tests/estimator/test_stories.py`, and `tests/places/test_interpolator.py`. What is left is an expected failure.
 - **Script:** `places-leave-no-room-for-hot-spots.py`

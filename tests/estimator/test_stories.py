@@ -46,3 +46,8 @@ def test_places_hold_through_a_source_that_reaches_no_sensor():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="so small a step looks like the weather")
 def test_bounds_hold_where_silent_sensors_stay_through_a_small_step():
     assert judge(STORIES["stay"](np.random.default_rng(18_053))).holds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no sensor shows how hot they are")
+def test_bounds_hold_where_places_are_hotter_spots_than_any_sensor():
+    assert judge(STORIES["hotspots"](np.random.default_rng(6_100_000))).holds
