@@ -242,14 +242,23 @@ def test_restored_nodes_do_not_delete_by_a_period_that_a_lost_change_lengthened(
 
 
 @pytest.mark.parametrize(
-    "retires",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="its past alerts need the span"))],
+    ("retires", "concludes"),
+    [
+        (False, False),
+        (True, True),
+        pytest.param(
+            True, False, marks=pytest.mark.xfail(strict=True, reason="its past alerts need the span")
+        ),
+    ],
 )
-def test_the_last_span_before_a_recut_expires_like_any_other(keeper, retires):
+def test_the_last_span_before_a_recut_expires_like_any_other(keeper, retires, concludes):
     with keeper(window_days=2) as site:
         rows = rows_of(city := replayed()[0])
         renamed = {name: (row[0], f"new-{row[1]}", *row[2:]) for name, row in rows.items()}
         site.apply(site.first, recut=True, sensors=lambda _: Contents(city_of(renamed) if retires else city))
+        if concludes:
+            last = site.settle(1).replica.config.end_window - 1
+            site.commit([block(last, shift=20 - last)])  # That block is a checkpoint.
         site.wait(3)
         assert not site.settle().serial(window_at(0.1)) and not site.files("a")
 

@@ -1,10 +1,18 @@
 """Past alerts and outages outlive their windows."""
 
+from unittest.mock import patch
+
+import pytest
+
+from tests.admin.editing import decide
 from tests.api.rig import START_S, Rig, W
 from tests.archive.past import configure, jobs_of
+from tests.node.changing import city_of, rows_of
+from tests.node.tier import until
 from tests.outages import grid
 from tests.report.test_command import report
 from tests.web.town import Clock
+from vicinal.archive.tables import records
 from vicinal.core.rules import Rule
 from vicinal.core.timing import SPAN
 from vicinal.outages import tracker
@@ -53,3 +61,41 @@ def test_they_are_listed_and_reported_as_before(tmp_path, monkeypatch):
         assert (
             rig.get("/v1/alerts")["unavailable"] == rig.get("/v1/outages")["unavailable"] == ["east", "west"]
         )
+
+
+@pytest.mark.parametrize("archived_by", ["this release", "an earlier one"])
+def test_so_are_those_of_a_district_that_has_left_with_its_cell(tmp_path, monkeypatch, archived_by):
+    monkeypatch.setattr(grid, "RULES", (Rule("smoke", "pm25", 50, average_s=10, clear_s=10),))
+    clock, rig = Clock(monkeypatch), Rig(tmp_path / "site", city=(city := grid.grid_city(3)))
+    rig.site, end = configure(rig.site, url=str(tmp_path / "store"), hot_days=0), W + 200
+    renamed = {name: (row[0], f"new-{row[1]}", *row[2:]) for name, row in rows_of(city).items()}
+    decide(rig.site, end, city_of(renamed), recut=True)
+    with rig:
+        town = grid.Town(rig, clock)
+        for windows in 40, 148:
+            town.publish(windows)
+            town.publish(6, faulty=city.sensor_ids[1::3])
+        town.publish(80)
+        before = rig.get("/v1/alerts?state=past")["past"]
+        assert {"cleared", "withdrawn"} <= {each["state"] for each in before}
+
+        jobs, write = jobs_of(rig.site, rig.cell), records.write
+        assert jobs.is_concluded()
+        with patch.object(
+            records, "write", write if archived_by == "this release" else lambda s: write(s[:-1])
+        ):
+            pointer = jobs.upload(Claim(rig.cell, W, W + SPAN, rig.stores["n1", rig.cell].digest(W, end)))
+        stub = jobs.stub(W // SPAN, pointer, summaries=False, expired=True)
+        rig.stop(*rig.names)
+        for name in rig.names:
+            rig.run(rig.stores[name, rig.cell].evict(stub))
+        jobs.delete_superseded(W // SPAN, stub.pointer, [])
+        rig.start(*rig.names)
+        assert rig.raw(f"/v1/windows/{START_S}")[0] == 404 and not list(tmp_path.rglob("*.sensors.parquet"))
+        until(lambda: rig.raw("/v1/alerts?state=past")[0] == 200)  # Its reader of the archive must start.
+        assert rig.get("/v1/alerts?state=past")["past"] == before
+
+        next(tmp_path.rglob("*.records")).unlink()
+        rig.stop(*rig.names)
+        rig.start(*rig.names)
+        assert rig.raw("/v1/alerts?state=past")[0] == 503

@@ -26,7 +26,7 @@ Walk = tuple[Key, bool]
 
 
 class WindowRecords(msgspec.Struct, array_like=True, frozen=True):
-    """The fields of a `Summary` that outlive its window. A state is kept only if it has records."""
+    """The fields of a `Summary` that outlive its window. Most states with no records are left out."""
 
     alerts: bytes
     outages: bytes
@@ -118,7 +118,7 @@ class RecordReader:
         for window in (window for window in alert.dropped if window >= first):
             if (cell := self.cell_of(alert.district, window)) and (cell, window) not in self._steps:
                 with suppress(VicinalError):
-                    if state := await self._state(cell, window):
+                    if state := await self.state_at(cell, window):
                         last = ((each.id, each.steps[-1]) for track in state.tracks if (each := track.alert))
                         self._steps[cell, window] = {
                             name: step for name, step in last if step.window == window
@@ -131,7 +131,7 @@ class RecordReader:
         """By cell, leaving out the cells of these districts."""
         left_out = {self.cell_of(district, window) for district in but}
         cells = [cell.id for cell in self._site().plan_at(window).cells if cell.id not in left_out]
-        states = await asyncio.gather(*(self._state(cell, window) for cell in cells))
+        states = await asyncio.gather(*(self.state_at(cell, window) for cell in cells))
         return {cell: state for cell, state in zip(cells, states, strict=True) if state}
 
     def cell_of(self, district: str, window: int) -> str | None:
@@ -141,7 +141,7 @@ class RecordReader:
             self._cells[last.number] = {name: cell.id for cell in last.cells for name in cell.districts}
         return self._cells[last.number].get(district)
 
-    async def _state(self, cell: str, window: int) -> State | None:
+    async def state_at(self, cell: str, window: int) -> State | None:
         entry = await self._reads.window(cell, window)
         kept = entry.summary if entry else self._expired and await self._expired(cell, window)
         return decode(kept.alerts) if kept else None
@@ -185,7 +185,7 @@ class RecordReader:
         if place in self._records:
             return self._records[place]
         with suppress(VicinalError):
-            state = await self._state(*place)
+            state = await self.state_at(*place)
             if state or (newest - place[1]) * self._site().settings.timing.window_s >= DECIDED_AFTER_S:
                 self._records[place] = records = state.records if state else ()
                 return records

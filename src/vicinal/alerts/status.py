@@ -171,6 +171,8 @@ class _Found:
     error: VicinalError | None = None
     doubtful: bool = False
     settled: bool = False
+    last: State | None = None
+    """In place of any heads, if the tenure's last window has expired."""
 
     @property
     def head(self) -> Head | None:
@@ -240,8 +242,18 @@ class _Found:
 
 
 class StatusReader:
-    def __init__(self, site: Callable[[], Site], reads: Reads, local: Reads | None = None) -> None:
-        """`local` has this node's own blocks, which it may have told of since `reads` last confirmed one."""
+    def __init__(
+        self,
+        site: Callable[[], Site],
+        reads: Reads,
+        local: Reads | None = None,
+        state_at: Callable[[str, int], Awaitable[State | None]] | None = None,
+    ) -> None:
+        """`local` has this node's own blocks, which it may have told of since `reads` last confirmed one.
+
+        `state_at` reads a cell's window even once that has expired.
+        """
+        self._state_at, self._last_states = state_at, dict[str, State]()
         self._site, self._reads, self._local = site, reads, local
         self._tenures: tuple[int, dict[str, list[Tenure]]] = (0, {})
         self._heads: dict[str, Head] = {}
@@ -263,7 +275,9 @@ class StatusReader:
         for tenure, each in sorted(found.items(), key=lambda item: item[0].first):
             head, long_over = each.head, status.newest > tenure.end + LOOK_BACK_WINDOWS
             ended = head is not None and head.summary.window == tenure.end - 1
-            if (each.error or each.doubtful) and long_over:
+            if each.last:
+                _retire(status, list(merged([each.last]).values()), tenure.end - 1)
+            elif (each.error or each.doubtful) and long_over:
                 status.unread.append(tenure)
             elif not each.error and (long_over or (ended and each.is_whole)):
                 _retire(status, list(each.tracks(tenure).values()), tenure.end - 1)
@@ -353,11 +367,24 @@ class StatusReader:
                 if (unsettled := [s for s in tenures[cell.id] if not found.setdefault(s, _Found()).settled])
             }
             outcomes = await asyncio.gather(*(self._try(cell, first, end) for cell in waiting))
-            for unsettled, (head, error) in zip(waiting.values(), outcomes, strict=True):
+            for (cell, unsettled), (head, error) in zip(waiting.items(), outcomes, strict=True):
                 status.newest = max(status.newest, head.summary.window if head else -1)
                 for tenure in unsettled:
                     found[tenure].add(head, error, first)
+                    if not (head or error) and tenure.end == end < status.newest - LOOK_BACK_WINDOWS:
+                        await self._add_expired(found[tenure], cell, tenure)
         return found
+
+    async def _add_expired(self, found: _Found, cell: str, tenure: Tenure) -> None:
+        try:
+            if self._state_at and cell not in self._last_states:
+                async with asyncio.timeout(READ_S_MAX / 2):
+                    if (state := await self._state_at(cell, tenure.end - 1)) and state.is_checkpoint:
+                        self._last_states[cell] = state
+        except (VicinalError, TimeoutError):
+            found.doubtful = found.settled = True
+        if state := self._last_states.get(cell):
+            found.last, found.settled = state.of_districts(tenure.districts), True
 
     async def _try(self, cell: str, first: int, end: int) -> tuple[Head | None, VicinalError | None]:
         """Reads a cell's head. With an error, it gives the last head that was seen."""

@@ -42,6 +42,8 @@ SCRUB_S = 28 * DAY_S
 RETRY_S = 30.0
 """One of the damaged spans is checked again this often."""
 SURVEY_SPANS, AUDIT_SPANS = 1000, 200
+LAST_STATE_LEVEL = 3
+"""From it on, every node finds a departed district's past alerts without its cell's last windows."""
 
 
 class Horizons(NamedTuple):

@@ -65,7 +65,7 @@ def encode(
     files[manifest.HOURS] = results.write(
         table for scope, source in sources.items() for table in hours.tables([source], scope, *hours_s)
     )
-    files[manifest.RECORDS] = Encoded(records.write(each.summary for each in rests), [])
+    files[manifest.RECORDS] = Encoded(records.write([each.summary for each in rests]), [])
     lists = [layouts.encode(run.index) for run in runs]
     parts = [part_of(run, layouts.name_of(data)) for run, data in zip(runs, lists, strict=True)]
     files |= _row_files(runs)

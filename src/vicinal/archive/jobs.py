@@ -11,9 +11,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from vicinal.alerts.state import decode
 from vicinal.archive import encoding, manifest, progress
 from vicinal.archive.archive import Archive
-from vicinal.archive.archiver import Audited, Uploaded
+from vicinal.archive.archiver import LAST_STATE_LEVEL, Audited, Uploaded
 from vicinal.archive.audit import audit
 from vicinal.archive.extension import extended
 from vicinal.archive.lineage import Lineage
@@ -21,6 +22,7 @@ from vicinal.archive.manifest import Generation
 from vicinal.archive.ownership import Foreign
 from vicinal.archive.progress import CellProgress, Progress
 from vicinal.archive.span import ArchivedSpan
+from vicinal.archive.tables import records
 from vicinal.archive.tables.blocks import Fingerprint
 from vicinal.core import levels
 from vicinal.core.archive_settings import ArchiveSettings
@@ -30,6 +32,7 @@ from vicinal.core.intervals import Interval
 from vicinal.core.timing import SPAN
 from vicinal.replication.store import Claim, Pointer, Stub, Value, awaits_revision, digest_of
 from vicinal.replication.timeline import Retraction
+from vicinal.results.codec import decode_summary
 from vicinal.results.index import Index
 from vicinal.storage.database import FileDamaged
 from vicinal.storage.files import CellFiles
@@ -182,6 +185,14 @@ class CellJobs:
         for store in archive.copies.stores:
             store.put(progress.name_of(self.cell), progress.encode(document, self.level))
 
+    def is_concluded(self) -> bool:
+        """Whether the cell's last window alone says how its alerts stood in the end."""
+        end = self.cells[self.cell][1]
+        states = (decode(decode_summary(each).alerts) for _, _, each in self.blocks.summaries(end - 1, end))
+        return bool(self.blocks.expired(end - 1, end)) or any(
+            each and each.is_checkpoint and not each.gaps for each in states
+        )
+
     def is_copy(self) -> bool:
         return self._stored_home() not in (0, self.home)
 
@@ -217,16 +228,27 @@ class CellJobs:
         return None
 
     def _cut_for_zone(self, span: ArchivedSpan) -> ArchivedSpan:
-        """The same blocks with the hours of `time_zone`, if there are still windows to make them from."""
+        """The same blocks with the hours of `time_zone`, if there are still windows to make them from.
+
+        A cell's last span also needs its last state, which earlier releases left out.
+        """
         archive, zone, listed = self.archive, self.settings.time_zone, span.manifest
-        if span.is_cut_at(cuts := encoding.cuts_of(listed.span, archive.timing, zone)):
+        cuts, last = encoding.cuts_of(listed.span, archive.timing, zone), self.cells[self.cell][1] - 1
+
+        def is_fit(found: ArchivedSpan) -> bool:
+            needs_state = last in listed.serials and self.level >= LAST_STATE_LEVEL
+            return found.is_cut_at(cuts) and (
+                not needs_state or last in records.read(found.fetch(manifest.RECORDS))
+            )
+
+        if is_fit(span):
             return span
         source = span
         for twin in self._standing(listed.span):
             with suppress(Damaged):
                 if twin.manifest.fingerprint == listed.fingerprint:
                     archive.mend(twin)
-                    if twin.is_cut_at(cuts):
+                    if is_fit(twin):
                         return twin
                     source = twin if twin.has_windows else source
         if not source.has_windows:

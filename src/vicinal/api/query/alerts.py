@@ -43,8 +43,10 @@ class AlertReader:
         catalog = node.catalog
         self._catalog, self._reads, self._data_dir = catalog, node.reads, node.data_dir
         self._access = node.access
-        self._statuses = StatusReader(lambda: catalog.site, node.reads, OwnBlocks(node.data_dir))
         self.past = RecordReader(lambda: catalog.site, node.reads, node.reads.expired_records)
+        self._statuses = StatusReader(
+            lambda: catalog.site, node.reads, OwnBlocks(node.data_dir), self.past.state_at
+        )
         self._verdicts: WeakKeyDictionary[Head, Verdicts] = WeakKeyDictionary()
         self._settings, self._loaded_s = AlertSettings(), float("-inf")
         self.stoppages = StoppageReader(node)

@@ -1,6 +1,6 @@
 """What outlives a span's windows of their alerts and outages."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import msgspec
 import zstandard
@@ -10,11 +10,12 @@ from vicinal.alerts.records import WindowRecords
 from vicinal.results.codec import decode_summary
 
 
-def write(summaries: Iterable[bytes]) -> bytes:
+def write(summaries: Sequence[bytes]) -> bytes:
+    """The last window keeps its state in any case, as that leads to the records of a district that leaves."""
     kept = {}
-    for summary in map(decode_summary, summaries):
+    for count, summary in enumerate(map(decode_summary, summaries), 1):
         found = state.decode(summary.alerts)
-        alerts = summary.alerts if found and found.records else b""
+        alerts = summary.alerts if found and (found.records or count == len(summaries)) else b""
         if alerts or summary.outages:
             kept[summary.window] = WindowRecords(alerts, summary.outages)
     return zstandard.compress(msgspec.msgpack.encode(kept))

@@ -4,16 +4,17 @@ import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
 from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any
 
 from vicinal.aio import Signal, monotonic_s, together, until_tick_s
 from vicinal.alerts.tenure import tenures_by_cell
-from vicinal.archive.archiver import Archiver, Horizons
+from vicinal.archive.archiver import LAST_STATE_LEVEL, Archiver, Horizons
 from vicinal.archive.take_up import TakeUp
 from vicinal.core import levels
-from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.errors import InputError, Unavailable, VicinalError
 from vicinal.core.rules import SPAN_S_MAX
 from vicinal.core.timing import DAY_S, SPAN
 from vicinal.node.archiving.stores import LEVEL, StoreWatch
@@ -61,6 +62,8 @@ class Archiving:
         self._replicas: dict[str, Replica] = {}
         self._archivers: dict[str, Archiver] = {}
         self._take_ups: dict[str, TakeUp] = {}
+        self._concluded: dict[str, bool] = {}
+        """`CellJobs.is_concluded` of the ended cells that have been looked at."""
         self._looked = Signal()
         self._tenures = lru_cache(1)(lambda _: tenures_by_cell(node.site))
 
@@ -86,6 +89,17 @@ class Archiving:
             while watch.stores == stores:
                 await self._looked.wait(LOOK_S)
 
+        async def look_at_end() -> None:
+            """Only once the last window is due to expire, so that it can no longer be filled in."""
+            while True:
+                await self._looked.wait(LOOK_S)
+                end, kept = replica.config.end_window, self._horizons(replica)
+                is_due = kept and end <= kept.windows and site.level >= LAST_STATE_LEVEL
+                if is_due and cell not in self._concluded and not self._is_over(replica.config, end):
+                    with suppress(VicinalError):
+                        if replica.state.newest_window == end - 1:
+                            self._concluded[cell] = await call("is_concluded")
+
         self._replicas[cell] = replica
         self._take_ups[cell] = take_up = TakeUp(
             replica,
@@ -102,7 +116,7 @@ class Archiving:
                 if stores := watch.stores:
                     self._archivers[cell] = archiver
                     archiver.start_over(stores.table.quiet_s, stores.failing)
-                    loops.append(archiver.run())
+                    loops += archiver.run(), look_at_end()
                 await together(*loops)
                 self._archivers.pop(cell, None)
         finally:
@@ -234,12 +248,14 @@ class Archiving:
     def _is_over(self, config: ReplicaConfig, closed_before: int) -> bool:
         """Whether nothing needs a cell's newest windows.
 
-        A worker starts from them, and only they lead to the past alerts of a district that has left the site.
+        A worker starts from them. They also lead to the past alerts of a district that has left the site,
+        unless the last one's state does that alone.
         """
         if config.end_window > closed_before:
             return False
         tenures = self._tenures(len(self._site.configurations))[config.cell]
-        return all(each.end > config.end_window + SPAN for each in tenures)
+        ends = {each.end for each in tenures if each.end <= config.end_window + SPAN}
+        return not ends or (ends == {config.end_window} and self._concluded.get(config.cell, False))
 
 
 class _RemoteJobs:
