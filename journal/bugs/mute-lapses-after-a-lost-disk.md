@@ -10,7 +10,8 @@
   (`gateway-brings-a-written-off-edit-to-an-emptied-node.py`). That is worse than the lapse. Asking a read quorum first would mend that case and was not tried: it leaves a second way for an edit to enter the chain.
 - **Fix, in part:** On a plain copy of a disk the two went on for as long as n1 was down. Now any node that has not heard every registrar stops once a gateway shows the authority's
   signature on a change, and a read quorum that is asked afterwards lacks it. One of those must have lost it. They go on when n1 returns, or `apply` sends the edit from the folder.
+- **Then:** A model tester released them with a plain `apply` from a folder that lacked the mute too (`stale-apply-releases-nodes-that-lost-a-mute.py`). That is now refused, as after an empty disk.
 - **Cost:** In that case nothing is published meanwhile, as on an empty disk. A report that comes within that one round trip can still be stored.
 - **Why the nodes alone cannot know:** Until a gateway calls, the two have exactly the files and messages of a site that made no edit, which must publish.
   The manual promises both that a mute needs only a majority, and that a node on an old disk goes on once it hears one that kept its own. Closing the rest would break one of them.
-- **Test:** `tests/node/test_start_read.py::test_no_node_acts_without_a_confirmed_mute_after_one_lost_disk`, an expected failure, and the two after it.
+- **Test:** `tests/node/test_start_read.py::test_no_node_acts_without_a_confirmed_mute_after_one_lost_disk`, an expected failure, and the three after it.

@@ -739,3 +739,26 @@ def test_with_a_registrar_down_no_gateway_stops_nodes_that_have_lost_nothing(pla
         assert site.acting() == dict.fromkeys(("n2", "n3"), 1 + (word == "early"))
 
     play(story)
+
+
+@pytest.mark.parametrize("disk", ["empty", "copied"])
+def test_a_folder_that_lacks_that_mute_too_does_not_release_them(play, disk):
+    async def story(site):
+        await site.start()
+        site.report()
+        site.copy_disks()
+        old = shutil.copytree(site.site.path, site.root / "old")
+        await site.stop("n3")
+        await mute(site)
+        await site.stop("n1")
+        await site.lose(disk, "n2")
+        await site.start("n2", "n3")
+        site.report(knows=2)
+        await asyncio.sleep(1)
+        site.site = Site.open(old)
+        for command in site.apply, lambda: mute(site):
+            with pytest.raises(InputError, match="knows of change 2"):
+                await command()
+        assert not site.acting()
+
+    play(story)

@@ -91,13 +91,13 @@ async def _news_after_gateways(client: AdminClient, names: list[str]) -> dict[st
 def refuse_lost_change(site: Site, news: dict[str, News]) -> None:
     """Raises if only gateways know of a change, since another must not be given its number.
 
-    An absent registrar may have it, and the others then know of it by their votes, unless one is blank.
+    An absent registrar may have it, and the others then have votes on it, unless one has lost its disk.
     """
     known = max([site.newest.number, *(len(each.chain) for each in news.values())])
     claims = [(each.lacking, each.doubted) for each in news.values() if each.lacking]
     seconded = len({source for (_, source), _ in claims}) > 1
     number, source = max((claim for claim, doubted in claims if seconded or not doubted), default=(0, ""))
-    blank = any(each.disk is not Disk.SOUND for each in news.values())
+    blank = any(each.disk is not Disk.SOUND or each.outdated for each in news.values())
     if number > known and (blank or news.keys() >= set(site.registrars)):
         raise InputError(
             f"{source} knows of change {number}, which neither {site.path} nor any node that answers has; "
