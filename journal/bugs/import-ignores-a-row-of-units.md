@@ -7,3 +7,4 @@
 - **Cost:** None.
 - **Test:** `tests/recording/test_quantities.py::test_a_zone_or_unit_by_the_headings_is_honoured_or_refused`.
 - **Script:** `import-ignores-a-row-of-units.py`.
+- **Then:** A second tester had titles such as `Position, 53.1°N` refused. A foreign unit must now be the whole cell, in a row of units.

@@ -2,8 +2,8 @@
 
 - **Found by:** A model tester, at 1a80009a.
 - **How it showed:** 35 with `units: metric` was an exact 1.67 °C, since the wind's object said `imperial`. A stored reading's own `imperial` lost to its message's `C`.
-- **Cause:** `metric` was dropped as saying nothing, and a system of units had its own rule for which value it spoke of.
-- **Fix:** Both systems are placed by the rule for any unit. They only rank after a unit that is spelled out as near.
-- **Cost:** `imperial` in an unknown object with numbers of its own now gets the temperature refused, where it was converted.
+- **Cause:** `metric` was dropped as saying nothing.
+- **Fix:** Both systems are statements, and the nearer one counts. Placing them by the rule for any unit was tried first: a second tester showed that a setting then beat a unit that was spelled out.
+- **Cost:** None.
 - **Test:** `tests/gateway/test_statements.py`: `test_fahrenheit_is_heeded_however_a_message_says_it`, and the two after it.
 - **Script:** `json-metric-loses-to-imperial.py`.

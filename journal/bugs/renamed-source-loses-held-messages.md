@@ -2,8 +2,9 @@
 
 - **Found by:** A model tester, at 1a80009a.
 - **How it showed:** An added sensor's acknowledged readings stayed unread on the disk. With a new port too, the broker's queue was left as well.
-- **Cause:** Files are named by source, and only sessions were taken over, and only within one account.
-- **Fix:** The heir also takes those files, and the same host and topic make an heir too.
-- **Cost:** None. A queue on a different broker is still not read, as the gateway no longer has that one's secrets.
-- **Test:** `tests/gateway/test_retained.py::test_a_renamed_source_takes_over_the_held_messages_even_on_another_port`.
+- **Cause:** Files are named by source, and only sessions were taken over, and only on one port.
+- **Fix:** Held messages carry their settings, so a departed input's are read with no heir to guess. A session also goes to a source that differs only in its port.
+- **Cost:** None. A queue on a different broker or account is still not read, as the gateway no longer has its secrets.
+- **Test:** `tests/gateway/test_retained.py -k departed`.
 - **Script:** `renamed-source-loses-held-messages.py` and `changed-broker-abandons-its-queue.py`.
+- **Then:** The first fix handed the files to the session's heir. A second tester showed that this left out HTTP, and that another account could become the heir and lose the queue.

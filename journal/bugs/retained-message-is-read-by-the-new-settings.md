@@ -7,3 +7,4 @@
 - **Cost:** None. A later reconnection reads it by the present settings, if the device has sent nothing since. That is then a second value, which is named and widens the bound.
 - **Test:** `tests/gateway/test_retained.py::test_each_message_is_read_one_way_however_sources_share_out_the_topics`.
 - **Script:** `retained-message-is-read-by-the-new-settings.py`.
+- **Then:** A second tester lost such a reading by correcting a wrong `format`. If the former settings find nothing in it, the present ones apply.

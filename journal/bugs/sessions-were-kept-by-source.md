@@ -7,3 +7,4 @@
 - **Cost:** None.
 - **Test:** `tests/gateway/test_retained.py::test_each_message_is_read_one_way_however_sources_share_out_the_topics`.
 - **Script:** `split-source-is-read-twice-by-two-settings.py` and `merged-source-abandons-its-queue.py`.
+- **Then:** A second tester had a queue held up by another source whose password had expired. Only connected ones are now awaited.

@@ -66,3 +66,15 @@ def test_a_pollers_repeats_neither_keep_a_sensor_in_touch_nor_make_it_late():
             if now_s % 10 == 0:
                 each.close(now_s // 10 - 1, None, now_s)
     assert polled.in_touch_end() == plain.in_touch_end() == 16 and polled.all_prompt
+
+
+def test_nor_do_repeats_of_its_last_few_readings(tmp_path, monkeypatch):
+    monkeypatch.setattr(poles, "ROSTER", replace(poles.ROSTER, traits=(Traits(60).packed(),) * 6))
+    pole, stamps_s = poles.Pole(tmp_path, monkeypatch, Timing(10)), []
+    for turn in range(8):
+        stamps_s += [pole.true_s] * (turn < 3)
+        for stamp_s in stamps_s:
+            pole.post([("s001", stamp_s, 5)])
+        pole.run(60)
+    pole.true_s += 11
+    assert not pole.core.step(pole.true_s)[0]

@@ -4,21 +4,22 @@ import asyncio
 import shutil
 import threading
 import time
-from functools import partial
+from types import SimpleNamespace
 
 import pytest
 import uvloop
 
 from tests.gateway.broker import Mosquitto, needs_mosquitto
 from tests.gateway.centre import Centre, until
-from tests.gateway.pole import START, Pole
+from tests.gateway.pole import Pole
 from tests.gateway.test_inputs import gateway_of
 from vicinal.core.timing import Timing
-from vicinal.gateway.inputs.mqtt import Subscriber, subscribers
+from vicinal.gateway.inputs.mqtt import Subscriber, _Connection
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.retained import RetainedCopies
 from vicinal.gateway.inputs.settings import Field, MqttSettings
+from vicinal.gateway.inputs.strangers import Strangers
 from vicinal.gateway.inputs.subscription import Subscriptions
 
 
@@ -162,7 +163,7 @@ def values(monkeypatch):
 
 
 def is_drained(core, sources=1):
-    return (core.spool.data_dir / "sessions").read_bytes().count(b'"is_drained":false') == sources
+    return (core.spool.data_dir / "sessions").read_bytes().count(b'"vicinal') == sources
 
 
 def publish(broker, value):
@@ -230,20 +231,23 @@ def test_a_message_goes_by_the_settings_of_its_time_though_the_former_session_is
         uvloop.run(story())
 
 
-def test_a_message_is_read_by_the_settings_of_the_latest_topic_that_matches_it(tmp_path, monkeypatch):
-    pole, payload = Pole(tmp_path, monkeypatch, Timing()), b'{"id": "s000", "time": %d, "x": 10}' % START
-    ids = {}
-    for topic, scale in ("$share/g/a/+", 1), ("b/+", 2), ("+/both", 3), ("+/both", 4):
-        pole.start()
-        fields, url = {"x": Field("temperature", scale)}, f"mqtts://h/{topic}"
-        settings = MqttSettings(url=url, format="json", fields=fields, password="hunter2")
-        receiver, subscriptions = Receiver(pole.intake, settings), Subscriptions(pole.core, {"": settings})
-        receiver.settings_for = partial(subscriptions.settings_for, "")
-        ids[topic] = subscriptions.own[""].client_id
-    parsed = [receiver.parse(Message(payload, START, topic)) for topic in ("a/1", "b/1", "a/both")]
-    assert [each.readings[0].value for each in parsed] == [10, 20, 40]
-    assert receiver.parse(Message(payload, START, "b/both", queued_for=ids["b/+"])).readings[0].value == 20
+def test_a_message_is_read_by_the_settings_of_the_latest_topic_of_its_account(tmp_path, monkeypatch):
+    def source(url, scale):
+        fields = {"x": Field("temperature", scale)}
+        return MqttSettings(url=f"mqtts://{url}", format="json", fields=fields, password="hunter2")
+
+    core = Pole(tmp_path, monkeypatch, Timing()).core
+    for topic, scale in ("#", 0.5), ("$share/g/a/+", 1), ("b/+", 2), ("+/both", 3), ("+/both", 4):
+        found = Subscriptions(core, {"": source(f"h/{topic}", scale), "other": source("them@h/#", 9)})
+    first = found.former[0]
+    readers = [
+        found.latest_for(first, each, found.later_than(first)) for each in ("c", "a/1", "b/1", "a/both")
+    ]
+    assert [found.settings_of(each).fields["x"].scale for each in readers] == [0.5, 1, 2, 4]
     assert b"hunter2" not in (tmp_path / "sessions").read_bytes()
+    moved = Subscriptions(core, {"": source("elsewhere/a/1", 5)})
+    own = moved.own[""]
+    assert moved.latest_for(own, "a/1", moved.beside[own]) == own
 
 
 @needs_mosquitto
@@ -360,16 +364,79 @@ def test_queued_qos_0_messages_hold_up_no_others_of_an_input_that_is_always_date
         uvloop.run(story())
 
 
-def test_a_renamed_source_takes_over_the_held_messages_even_on_another_port(tmp_path, monkeypatch):
-    async def start(name, port):
-        pole.start()
-        [each] = subscribers(pole.intake, {name: MqttSettings(url=f"mqtt://h:{port}/t")}, None)
-        return each
+@pytest.mark.parametrize("queued", [False, True])
+def test_a_connection_that_had_no_queue_is_never_given_up_for_a_jam(queued):
+    connection = _Connection(None, 0.0, subscribed=not queued)
+    assert not connection.may_be_jammed_by(SimpleNamespace(qos=1, retain=False))
+    connection.subscribed = True
+    assert connection.may_be_jammed_by(SimpleNamespace(qos=0, retain=False)) == queued
 
-    pole = Pole(tmp_path, monkeypatch, Timing())
-    (strangers := asyncio.run(start("", 1))._receiver.strangers).hold(Message(b"[]", START), "known")
-    asyncio.run(strangers.save(stopping=True))
-    for _ in range(2):
-        strangers = (heir := asyncio.run(start("city", 2)))._receiver.strangers
-        assert len(heir.to_drain) == 1
-        assert strangers.take("known").message.payload == b"[]" and not strangers.take("known")
+
+@pytest.mark.parametrize(
+    ("urls", "heirs"),
+    [
+        (["them@h:1/t", "us@h:2/t", "us@h:1/other"], ["2"]),
+        (["them@h:1/t", "us@h:2/t"], ["1"]),
+        (["them@h:1/t", "us@h:2/other"], []),
+    ],
+)
+def test_a_departed_sources_heir_has_its_account_or_only_another_port(tmp_path, monkeypatch, urls, heirs):
+    core = Pole(tmp_path, monkeypatch, Timing()).core
+    Subscriptions(core, {"": MqttSettings(url="mqtt://us@h:1/t")})
+    found = Subscriptions(core, {str(at): MqttSettings(url=f"mqtt://{url}") for at, url in enumerate(urls)})
+    assert list(map(found.source_of, found.former)) == heirs
+
+
+@pytest.mark.parametrize("protocol", ["mqtt", "http"])
+def test_a_departed_sources_held_messages_are_read_by_its_own_settings(tmp_path, protocol):
+    centre, time_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
+    settings = MqttSettings(format="json", fields={"x": Field("temperature", 0.1)}, password="hunter2")
+
+    async def story():
+        async with gateway_of(centre) as core:
+            strangers, payload = Strangers(core, f"{protocol}@old"), b'{"id": "s000", "time": %d, "x": 200}'
+            strangers.hold(Message(payload % time_s, time_s, settings=settings), None)
+            await strangers.save(stopping=True)
+        assert b"hunter2" not in strangers.path.read_bytes()
+        async with gateway_of(centre) as core:
+            await until(lambda: core.counters["readings"] == 1)  # Unscaled, it would be out of range.
+
+    uvloop.run(story())
+
+
+@needs_mosquitto
+def test_a_retained_reading_counts_once_the_settings_are_corrected(tmp_path, values):
+    centre, time_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
+
+    async def story():
+        async with gateway_of(centre, f'[sources.a]\nurl = "mqtt://127.0.0.1:{broker.port}/city/#"'):
+            await until(lambda: values.subscribed)
+        broker.publish("city/a", {"id": "s000", "time": time_s, "x": 20}, retain=True)
+        async with gateway_of(centre, SOURCE.format("a", broker.port, "a", 1)):
+            await until(lambda: values == {time_s: [20]})
+
+    with Mosquitto(tmp_path) as broker:
+        uvloop.run(story())
+
+
+@needs_mosquitto
+def test_a_source_that_cannot_connect_holds_up_no_other_ones_former_queue(tmp_path, monkeypatch, values):
+    centre, time_s, connect = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600, Subscriber._on_connect
+    monkeypatch.setattr(
+        Subscriber, "_on_connect", lambda self, *rest: self._own.topic == "city/#" or connect(self, *rest)
+    )
+
+    def gateway(topic):
+        return gateway_of(
+            centre, SOURCE.format("a", broker.port, topic, 1) + SOURCE.format("b", broker.port, "#", 1)
+        )
+
+    async def story():
+        async with gateway("old"):
+            await until(lambda: values.subscribed)
+        broker.publish("city/old", {"id": "s000", "time": time_s, "x": 20})
+        async with gateway("new"):
+            await until(lambda: values == {time_s: [20]})
+
+    with Mosquitto(tmp_path) as broker:
+        uvloop.run(story())

@@ -531,21 +531,26 @@ def test_on_a_shared_input_a_sensor_that_has_left_is_another_gateways(pole):
     assert (pole.core.counters["not_ours"], pole.core.counters["unknown_sensor"]) == (1, 0)
 
 
-def test_what_counted_of_a_held_message_does_not_count_again_by_new_settings(pole):
+@pytest.mark.parametrize("sensor", ["s0", "new"])
+def test_what_counted_of_a_held_message_does_not_count_again_by_new_settings(pole, sensor):
     def receiver_by(time):
         kind = pole.core.file.kind_table[pole.core.file.roster.kinds[0]].name
         settings = PayloadSettings(format="json", time=time, fields={"x": kind, "rh": "humidity"})
         return Receiver(Intake(pole.core, lambda: None), settings)
 
-    document = {"id": "s0", "sent": START + 31, "made": START + 21, "x": 40, "rh": 60}
+    document = {"id": sensor, "sent": START + 31, "made": START + 21, "x": 40, "rh": 60}
     receiver, message = receiver_by("sent"), Message(json.dumps(document).encode(), START + 40)
-    receiver.take(parsed := receiver.parse(message), START + 40, kept=False)
+    if (parsed := receiver.parse(message)).readings:
+        receiver.take(parsed, START + 40, kept=False)
     receiver.hold(message, parsed)
     asyncio.run(receiver.save_held())
+    pole.change(1, add=["new"], kind=pole.rows["s0"][2])
+    pole.ask(START + 40)
+    receiver.take_held(START + 40)
     pole.core.filing.flush(START + 41)
     pole.start(START + 50)
     assert receiver_by("made").take_held(START + 51)
-    assert pole.counts(START + 70) == {("s0", 3): 1}
+    assert pole.counts(START + 70) == {(sensor, 3): 1}
 
 
 def test_a_held_message_is_still_known_as_retained_after_a_restart(pole):

@@ -187,3 +187,4 @@ def test_a_search_in_the_past_finds_the_sensor_of_that_time_and_not_its_replacem
     now = create_site(tmp_path / "now", contents_of(path)).newest
     for shown, wanted in (then, "s400"), (now, "new"):
         assert [each.id for each in matches_then(now, shown, f"{ADDRESS} 40")] == [wanted]
+    assert "s400" in [each.id for each in matches_then(now, then, "F4")]

@@ -176,7 +176,17 @@ def test_no_values_take_the_unit_of_others(names, values, wanted):
         (",°F\ntime,t,note\n2025-01-01 10:00,41,x", "", (10, 5)),
         ("UTC,F,\ntime,t\n2025-01-01 10:00,41", "", (10, 5)),
         ("time,t\n,F\n2025-01-01 10:00,41", "", (10, 5)),
-        ("Sensor,F\ntime,t\n2025-01-01 10:00,41", "", (10, 41)),
+        *(
+            (f"{title}\ntime,t\n2025-01-01 10:00,41", "", (10, 41))
+            for title in (
+                "Sensor,F",
+                "At,53.1°N",
+                "Capteur,n°3",
+                ",gases in ug/m3",
+                "Limit,50 ppb",
+                ",Air (°C)",
+            )
+        ),
         ("Limit,50,°F\ntime,x,t,y\n2025-01-01 10:00,1,41,1", "", (10, 41)),
         *(
             (f",{unit}\ntime,t\n2025-01-01 10:00,41", "", "cannot be converted")

@@ -64,7 +64,7 @@ _IN_HEADING = re.compile(
     r"|(?<![a-z])(aqi|fraction|db_?[cz]|[μumn]?(g|mol)[_/](per_)?(l|kg|m3))(?![a-z])"
 )
 """What is surely a unit, of whichever kind and wherever in a heading it stands."""
-_PER_VOLUME = re.compile(r"(/|per)[\d.\s]*([cd]?m\^?3|[dm]?l|c[cf]|ft3)$")
+_PER_VOLUME = re.compile(r"[\w#]+\s*(/|per)[\d.\s]*([cd]?m\^?3|[dm]?l|c[cf]|ft3)")
 _BRACKET = re.compile(r"[(\[]((?:[^()\[\]]|\([^()]*\))+)[)\]]")
 _ENDING = re.compile(r"[_/]([^_(\[]+)$|(?:^t|te?mp(?:erature)?_?(?:in|out)?)[\d.]*([cfk])\.?$", re.IGNORECASE)
 _LETTERED = re.compile(r"(sensor|channel|ch|device|node|site|station)_[a-z]", re.IGNORECASE)
@@ -150,10 +150,10 @@ def stated_quantity(heading: str, text: str) -> str:
 
 def is_any_unit(text: str) -> bool:
     """Whether it is surely a unit, even one that nothing converts, and no flag or remark."""
-    text = folded(text[:UNIT_CHARACTERS_MAX]).strip()
+    text = re.sub(r"^([\d.,]+|(us|epa|eu)(?![a-z]))\s*", "", folded(text[:UNIT_CHARACTERS_MAX]).strip())
     stem = _BRACKET.sub("", text).strip() or text
-    named = _IN_HEADING.search("_".join(words_of(text)))
-    return bool((len(stem) > 1 and is_unit(stem)) or named or _PER_VOLUME.search(text) or "°" in text)
+    named = _IN_HEADING.fullmatch("_".join(words_of(text)))
+    return bool((len(stem) > 1 and is_unit(stem)) or named or _PER_VOLUME.fullmatch(text))
 
 
 def unit_in_name(kind: KindSpec, name: str) -> str:

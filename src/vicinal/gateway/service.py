@@ -23,6 +23,7 @@ from vicinal.gateway import control, datagram, recovery
 from vicinal.gateway.config import FORMAT, Kept, current_file, read_kept
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.settings import Inputs, MqttSettings, PostSettings, read_inputs, read_secret
+from vicinal.gateway.inputs.strangers import PREFIX
 from vicinal.gateway.intake import TIDY_S, Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.patience import KeptPatience
@@ -183,6 +184,11 @@ class Gateway(asyncio.DatagramProtocol):
             from vicinal.gateway.inputs.http import serving
 
             await stack.enter_async_context(serving(inputs.http, inputs.all_of(PostSettings), intake))
+        if left := set(self._data_dir.glob(f"{PREFIX}*")) - {each.path for each in intake.held}:
+            from vicinal.gateway.inputs.receiver import departed_receivers
+
+            for receiver in departed_receivers(intake, (path.name.removeprefix(PREFIX) for path in left)):
+                self._tasks.spawn(receiver.keep_taking_held())
 
     def _held(self) -> bool:
         with contextlib.suppress(OSError):  # A failing disk changes no order.

@@ -22,8 +22,9 @@ class UnitRows:
             has_figures = any(_FIGURE.match(cell) and not is_any_unit(cell) for cell in row)
             if not row or is_quantity(row[0]) or (has_figures and len(row) != len(header.names)):
                 continue  # A title, such as "O3 units, ppm" or "Limit, 50, ppb".
-            sure = {cell for cell in row if is_any_unit(cell) and (is_unit(cell) or not has_figures)}
+            sure = {cell for cell in row if len(cell) > 1 and is_unit(cell)}
             if not has_figures and (sure or _UNDER_TIMES.fullmatch(row[0])):
-                sure.update(filter(is_unit, row))  # In any other row, a letter may be a flag or a name.
+                # In any other row, a letter may be a flag or a name, and "50 ppb" a limit.
+                sure.update(cell for cell in row if is_unit(cell) or is_any_unit(cell))
                 self.numbers += [number] * bool(sure)
             self.units |= {name: cell for name, cell in zip(header.names, row, strict=False) if cell in sure}

@@ -93,13 +93,15 @@ def matches(shown: Configuration, text: str) -> list[Match]:
 def matches_then(now: Configuration, shown: Configuration, text: str) -> list[Match]:
     """Those that `shown` has. Labels have no history, but only an earlier list has a retired sensor's."""
 
-    def existed(match: Match) -> bool:
+    def has(listed: Configuration, match: Match) -> bool:
         if match.scope == "place":
-            return match.id in shown.places.ids
-        sensors = shown.sensors.like(match.id) if match.scope == "sensor" else shown.sensors
+            return match.id in listed.places.ids
+        sensors = listed.sensors.like(match.id) if match.scope == "sensor" else listed.sensors
         return match.id in getattr(sensors, f"{match.scope}_ids")
 
-    return list(filter(existed, matches(now, text))) or matches(shown, text)
+    present = [each for each in matches(now, text) if has(shown, each)]
+    retired = [each for each in matches(shown, text) if not has(now, each)] if shown is not now else []
+    return (retired + present)[:MATCHES_MAX] or matches(shown, text)
 
 
 def _plain(text: str) -> str:

@@ -13,9 +13,8 @@ import sys
 import threading
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
-from itertools import product
 from typing import Any, NamedTuple
 
 from paho.mqtt.client import Client, ConnectFlags, MQTTMessage
@@ -30,11 +29,10 @@ from vicinal.gateway.inputs.bridges import STATES, Bridges
 from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.freshness import Freshness, is_datable
 from vicinal.gateway.inputs.readings import Message
-from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s, of_source
+from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
 from vicinal.gateway.inputs.retained import RetainedCopies
 from vicinal.gateway.inputs.saver import Saver
-from vicinal.gateway.inputs.settings import MqttSettings, broker_of
-from vicinal.gateway.inputs.strangers import hand_over
+from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, broker_of
 from vicinal.gateway.inputs.subscription import Session, Subscriptions
 from vicinal.gateway.intake import Intake, Taken
 from vicinal.gateway.memo import Memo
@@ -78,14 +76,12 @@ class _Connection:
     open: bool = True
     stopped_s: float = -math.inf
     """For the first after a clean stop: what the broker has queued was published after this."""
-    levels: set[int] = field(default_factory=set)
-    """Of QoS, in its messages."""
+    had_queue: bool = False
 
-    def mixes(self, message: MQTTMessage) -> bool:
-        """Whether, with this one, QoS 0 messages may have jammed a queue of others."""
-        if self.resumed and not (self.wide or message.retain):
-            self.levels.add(message.qos)
-        return self.open and len(self.levels) > 1
+    def may_be_jammed_by(self, message: MQTTMessage) -> bool:
+        """Call it with each. Only a queue's messages come before the subscription is answered."""
+        self.had_queue |= not self.subscribed
+        return self.had_queue and self.open and not (self.wide or message.qos or message.retain)
 
     @property
     def is_live(self) -> bool:
@@ -285,6 +281,7 @@ class Subscriber:
         for later in self._later:
             while (
                 later._own.matches(message.topic)
+                and (later._receiver is self._receiver or later._connection.open)
                 and later._connection.freshness.published_after_s < came_s
                 and not (later._closed or self._subscriptions.has_twin(*twin))
             ):
@@ -302,7 +299,7 @@ class Subscriber:
             jammed = connection.freshness.received_unconfirmed(IN_FLIGHT_MAX if connection.wide else 1)
             if jammed and connection.open:
                 self._narrow.set()
-        if not self._probes and self._may_jam and connection.mixes(message):
+        if not self._probes and self._may_jam and connection.may_be_jammed_by(message):
             self._narrow.set()  # With no probes, nothing would show that the queue stands still.
         is_state = self._bridges.take_state(message.topic, bytes(message.payload), message.retain, came_s)
         taken = None if is_state else self._take(connection, message, came_s)
@@ -322,10 +319,7 @@ class Subscriber:
             self._heard.set()
             return None
         copy = not message.retain and self._copies.is_copy(topic, payload, came_s)
-        queued_for = self._own.client_id if self._former and not connection.is_live else ""
-        if message.retain and not (self._former or connection.resumed):  # It is older than this session.
-            queued_for = self._subscriptions.former_for(self._own, topic)
-        settings = self._receiver.settings_for(topic, queued_for)
+        settings = self._settings_for(connection, message)
         forwarded = self._may_be_forwarded(came_s) or settings.undated == "withhold"
         # With no sign of a bridge, a copy may be a steady device's new reading, and so is withheld.
         retained = bool(message.retain) or (copy and forwarded)
@@ -341,8 +335,11 @@ class Subscriber:
         )
         again = retained or bool(message.dup)
         waited = not again and (forwarded or age_s > core.timing.period_s + self._probe_gap_s)
-        content = Message(payload, received_s, topic, again or not fresh, retained, waited, queued_for)
+        content = Message(payload, received_s, topic, again or not fresh, retained, waited, settings)
         parsed = self._receiver.parse(content, bool(settings.shared))
+        if not (self._former or settings is self._settings or parsed.readings or parsed.undated):
+            content = content._replace(settings=None)  # The former ones may have been mistaken.
+            parsed = self._receiver.parse(content, bool(settings.shared))
         if parsed.lacks_time and not copy and self._settings.undated == "check":
             self._copies.note(topic, payload, retained, came_s, self._receiver.period_s(parsed))
         self._receiver.hold(content, parsed)
@@ -351,6 +348,17 @@ class Subscriber:
             if not message.retain:
                 self._subscriptions.expect_twins(self._own, topic, payload, came_s)
         return self._receiver.take(parsed, now_s, kept=message.qos > 0) if found else None
+
+    def _settings_for(self, connection: _Connection, message: MQTTMessage) -> PayloadSettings:
+        """Those of the session that had its topic when it was published."""
+        subscriptions, own, others = self._subscriptions, self._own, []
+        if self._former and connection.is_live:
+            others = subscriptions.later_than(own)
+        elif message.retain and not (self._former or connection.resumed):
+            others = subscriptions.beside[own]
+        return subscriptions.settings_of(
+            subscriptions.latest_for(own, message.topic, others) if others else own
+        )
 
     def _may_be_forwarded(self, came_s: float) -> bool:
         """Whether a message may have waited before it reached this broker."""
@@ -500,12 +508,8 @@ class Subscriber:
 
 def subscribers(intake: Intake, sources: Mapping[str, MqttSettings], tasks: Background) -> list[Subscriber]:
     """One for each source. Each also drains its former sessions."""
-    subscriptions, receivers, made = Subscriptions(intake.core, sources), {}, dict[Session, Subscriber]()
-    for (departed, heir), held in product(subscriptions.heirs().items(), ("mqtt", "mqtt-fields")):
-        hand_over(intake.core, of_source(held, departed), of_source(held, heir))
-    for name, settings in sources.items():
-        receivers[name] = Receiver(intake, settings, "mqtt", name)
-        receivers[name].settings_for = partial(subscriptions.settings_for, name)
+    subscriptions, made = Subscriptions(intake.core, sources), dict[Session, Subscriber]()
+    receivers = {name: Receiver(intake, settings, "mqtt", name) for name, settings in sources.items()}
     for session in [*subscriptions.own.values(), *reversed(subscriptions.former)]:
         name, later = subscriptions.source_of(session), [made[s] for s in subscriptions.later_than(session)]
         made[session] = Subscriber(sources[name], receivers[name], tasks, subscriptions, session, later)

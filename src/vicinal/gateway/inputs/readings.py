@@ -15,6 +15,7 @@ from vicinal.core.kinds import KindSpec
 from vicinal.core.schedule import place_of
 from vicinal.core.traits import ReadingType, Traits
 from vicinal.gateway.inputs.missing_kinds import Contents
+from vicinal.gateway.inputs.settings import PayloadSettings
 from vicinal.site.gateway_file import GatewayFile
 
 MESSAGE_BYTES_MAX = 256 << 10
@@ -35,8 +36,8 @@ class Message(NamedTuple):
     """It is the broker's copy of an earlier message, which every subscription is sent."""
     waited: bool = False
     """It may have queued for over a period, so one that comes with it and is equal need be no copy."""
-    queued_for: str = ""
-    """A former MQTT session's client id, if the message is from that one's time."""
+    settings: PayloadSettings | None = None
+    """Those of its time, where they may not be its input's present ones."""
 
     def json(self) -> Any:
         """Reads it as firmware writes it: a failed probe's bare NaN is null, and a C string's end is cut."""
@@ -76,8 +77,7 @@ class Parsed:
     undated: list[Reading] = field(default_factory=list)
     """Readings of unknown age, with the time of their arrival."""
     received_s: float = 0.0
-    topic: str = ""
-    queued_for: str = ""
+    settings: PayloadSettings | None = None
     waited: bool = False
     by_arrival: set[int] = field(default_factory=set)
     """The places of the readings that are dated by their arrival, and would count again if sent again."""

@@ -3,7 +3,8 @@
 import asyncio
 import re
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -46,9 +47,8 @@ class Receiver:
         )
         self._counters = Counters(self._sizes.read() or {})
         self.settings = settings
-        self.settings_for: Callable[[str, str], PayloadSettings] = lambda *_: settings
-        """By a message's `topic` and `queued_for`."""
-        self._parsers = {id(settings): self._parser_of(settings)}
+        self._parsers = {id(settings): (settings, self._parser_of(settings))}
+        """By the id of their settings, which are kept so that it stays theirs."""
         self._harmless: Memo[Harmless] = Memo(
             self.core.spool.data_dir / self.own(f"fields-{protocol}"), Harmless, self.core.notices
         )
@@ -69,10 +69,10 @@ class Receiver:
         return MappedParser(settings, self._file.kind_table, self.intake.frames, period_s, self._counters)
 
     def _parse(self, message: Message, sensors: Sensors) -> Parsed:
-        if id(settings := self.settings_for(message.topic, message.queued_for)) not in self._parsers:
-            self._parsers[id(settings)] = self._parser_of(settings)
-        parsed = self._parsers[id(settings)](message, sensors)
-        parsed.topic, parsed.queued_for = message.topic, message.queued_for
+        if id(settings := message.settings or self.settings) not in self._parsers:
+            self._parsers[id(settings)] = settings, self._parser_of(settings)
+        parsed = self._parsers[id(settings)][1](message, sensors)
+        parsed.settings = settings
         return parsed
 
     def own(self, name: str) -> str:
@@ -159,18 +159,12 @@ class Receiver:
 
         A sender that is `told` of unknown sensors may send their readings again, so those are left out.
         """
-        taken = self._taken(parsed)
+        message = message._replace(settings=parsed.settings)
+        taken = (_name(each) for each, stamper in self._all_stamped(parsed) if stamper in _TIMELESS)
         if not told and (parsed.unknown or parsed.unlisted_kinds):
             self.strangers.hold(message, self._sensors, taken=taken)
         elif parsed.unlisted_kinds or parsed.other_field:
             self._unread.hold(message, self._sensors, taken=taken)
-
-    def _taken(self, parsed: Parsed) -> Iterator[str]:
-        """See `Held.taken`. A sensor that an edit has changed may have readings on both sides of that."""
-        in_part = {*map(self._sensors.owner, parsed.unknown), *parsed.unlisted_kinds}
-        for each, stamper in self._all_stamped(parsed):
-            if stamper in _TIMELESS or in_part.isdisjoint((each.sensor, _name(each))):
-                yield _name(each)
 
     async def save_held(self) -> bool:
         """Call it before a message is confirmed. Returns False if the disk takes no unknown sensor's."""
@@ -200,17 +194,21 @@ class Receiver:
         stranger = self.strangers.take(self._sensors)
         if (held := stranger or self._unread.take(self._sensors)) is None:
             return False
-        message, known = held.message, held.known
-        try:
-            parsed = self._parse(message, self._sensors)
-        except InputError:  # A saved message may be in a format that `inputs.toml` no longer names.
+        known = held.known
+        # Settings that found nothing in it may since have been corrected.
+        for message in held.message, held.message._replace(settings=None):
+            with suppress(InputError):
+                parsed = self._parse(message, self._sensors)
+                if parsed.readings or parsed.undated or parsed.settings is self.settings:
+                    break
+        else:
             return True
         pairs = [
             (r, stamper)
             for r, stamper in (self._stamped if message.retained else self._all_stamped)(parsed)
             if (stranger or self._sensors.has_gained(r.sensor, r.kind))
             and not (known and r.kind in known.kinds_at(r.sensor, r.time_s))
-            and _name(r) not in held.taken
+            and not (stamper in _TIMELESS and _name(r) in held.taken)
         ]
         if pairs:
             held.taken.update(_name(each) for each, stamper in pairs if stamper in _TIMELESS)
@@ -251,7 +249,7 @@ class Receiver:
         return self._logged(parsed, self._stamped(parsed))
 
     def _stamped(self, parsed: Parsed) -> list[tuple[Reading, Stamper]]:
-        stamper = BY_SETTING[self.settings_for(parsed.topic, parsed.queued_for).stamped_by]
+        stamper = BY_SETTING[(parsed.settings or self.settings).stamped_by]
         return [
             (each, Stamper.ARRIVAL if place in parsed.by_arrival else stamper)
             for place, each in enumerate(parsed.readings)
@@ -264,7 +262,7 @@ class Receiver:
         self, source: Message | Parsed, pairs: list[tuple[Reading, Stamper]], waited: bool = False
     ) -> Readings:
         readings, stampers = zip(*pairs, strict=True)
-        came_s, delay_s = source.received_s, self.settings_for(source.topic, source.queued_for).delay_s
+        came_s, delay_s = source.received_s, (source.settings or self.settings).delay_s
         return replace(Readings.of(came_s, readings, stampers=stampers, delay_s=delay_s), waited=waited)
 
     def drops(self, parsed: Parsed, taken: Taken) -> list[str]:
@@ -275,6 +273,14 @@ class Receiver:
                 if cause := self.core.filing.objection(sensor, kind, time_s, value, parsed.received_s):
                     drops.setdefault((f"{sensor}/{kind}", cause), time_s)
         return [f"{name!r}, first at {time_s:.3f}: {DROPS[cause]}" for (name, cause), time_s in drops.items()]
+
+
+def departed_receivers(intake: Intake, names: Iterable[str]) -> Iterator[Receiver]:
+    """For held messages, by their files' `names`, whose inputs have been renamed or taken out."""
+    parts = (name.partition("@") for name in names)
+    for protocol, source in sorted({(own.removesuffix("-fields"), source) for own, _, source in parts}):
+        if protocol in ("mqtt", "http"):
+            yield Receiver(intake, PayloadSettings(), protocol, source)
 
 
 def of_source(name: str, source: str) -> str:

@@ -189,6 +189,11 @@ class Broker(NamedTuple):
     password: str | None
 
 
+def payload_settings(settings: PayloadSettings) -> PayloadSettings:
+    """Those alone, without an input's address and secrets."""
+    return PayloadSettings(**{key: getattr(settings, key) for key in PayloadSettings.__struct_fields__})
+
+
 def broker_of(settings: MqttSettings, gateway: str) -> Broker:
     """Parses the broker's URL. All after the address is the topic, so a `#` is a wildcard, not a fragment."""
     scheme, _, rest = settings.url.partition("://")

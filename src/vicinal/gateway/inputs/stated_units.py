@@ -135,25 +135,16 @@ class StatedUnits:
         self, unit: _Statement, keys: Keys, kind: KindSpec, beside: Sequence[KindSpec]
     ) -> tuple[_Claim, int] | None:
         """With how far above the value it is stated. None if it is not about this value."""
-        claim = self._claim_by_place(unit, keys, kind, beside)
-        if not (claim and unit.is_system):
-            return claim
-        apart = _NOT_MEASURED.search(path_of(tuple(key for key in unit.keys if key not in keys)))
-        if apart or not fits(kind, unit.text) or "metric" in map(_squashed, keys):
-            return None
-        if unit.text == "°C" and conversion_of(kind, unit.text) != SAME:  # Kelvin is metric too.
-            return None
-        # Any unit that is spelled out goes before it.
-        return (_Claim.SYSTEM, claim[1]) if claim[0] is _Claim.SHARED else claim
-
-    def _claim_by_place(
-        self, unit: _Statement, keys: Keys, kind: KindSpec, beside: Sequence[KindSpec]
-    ) -> tuple[_Claim, int] | None:
         shared = max(at for at in range(unit.depth + 1) if unit.keys[:at] == keys[:-1][:at])
         own, within = [_squashed(key) for key in keys[shared:]], unit.keys[shared : unit.depth]
         distance, fitting = len(keys) - shared, fits(kind, unit.text)
         if not (unit.sure or fitting or is_unit(unit.text)):
             return None
+        if unit.is_system:
+            # Any unit that is spelled out goes before it, and one beside the value before one in a setting.
+            claim = _Claim.SYSTEM, 4 * distance + 2 * bool(within) - bool(unit.subject)
+            ranked = (_Claim.NAMED, distance + 2) if self._outer and not within else claim
+            return ranked if fitting and self._is_system_of(unit, within, own, kind) else None
         doubt = (_Claim.NEARBY, 0) if fitting and conversion_of(kind, unit.text) != SAME else None
         if unit.subject:
             if self._is_about(unit.subject, own, kind):
@@ -174,6 +165,16 @@ class StatedUnits:
             return None
         # That of a stored reading's own entry goes before any that the rest of the message names.
         return (_Claim.NAMED if self._outer else _Claim.SHARED), distance + bool(self._outer)
+
+    def _is_system_of(self, unit: _Statement, within: Keys, own: list[str], kind: KindSpec) -> bool:
+        if "metric" in own or (unit.text == "°C" and conversion_of(kind, "°C") != SAME):  # Kelvin is metric.
+            return False
+        apart = within and (
+            unit.keys[: unit.depth] in self._valued
+            or _NOT_MEASURED.search(path_of(within))
+            or headings.is_other_quantity(kind.name, str(within[-1]))
+        )
+        return not apart and (not unit.subject or self._is_about(unit.subject, own, kind))
 
     def _is_anothers(self, unit: _Statement, apart: bool, beside: Sequence[KindSpec]) -> bool:
         """For a unit that does not fit the value: whether another quantity, or a setting, accounts for it."""
@@ -212,7 +213,7 @@ def _statement(keys: Keys, text: str) -> _Statement | None:
             about = "".join(word for word in words if word not in headings.LABELS | _VAGUE)
             whose = about.removesuffix("system")
             if _US_CUSTOMARY.search(f"{name}={text[:KEY_CHARACTERS_MAX]}"):
-                return _Statement(keys, "°F", depth, whose, sure=True, is_system=not whose)
+                return _Statement(keys, "°F", depth, whose, sure=True, is_system=not whose or whose != about)
             if text.lower() == "metric":
                 return _Statement(keys, "°C", depth, whose, sure=True, is_system=True)
             text = _COMMON_CODES.get(text, text) if "code" in words else text

@@ -5,7 +5,6 @@ import contextlib
 import time
 from collections import deque
 from collections.abc import Iterable
-from pathlib import Path
 from typing import Generic, NamedTuple, TypeVar
 
 import msgspec
@@ -14,10 +13,12 @@ from vicinal.core.schedule import LIST_LEAD_WINDOWS
 from vicinal.gateway.clock import TimeBase
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.readings import Message
+from vicinal.gateway.inputs.settings import PayloadSettings, payload_settings
 from vicinal.gateway.spool.disk import sync
 from vicinal.gateway.spool.records import Framing
 from vicinal.site.files import write_atomic
 
+PREFIX = "strangers-"
 BYTES_MAX = 8 << 20
 """The oldest then give way. The file is written anew once it has twice as much."""
 MESSAGE_BYTES = 300
@@ -40,7 +41,7 @@ class _Record(msgspec.Struct, array_like=True, frozen=True):
     taken: frozenset[str] = frozenset()
     let_go: int = 0
     """How many had given way, that an edit might have let in."""
-    queued_for: str = ""
+    settings: PayloadSettings | None = None
     retained: bool = False
 
 
@@ -55,7 +56,7 @@ class Held(NamedTuple, Generic[Known]):
     known: Known | None
     """The terms of its last try. None after a restart."""
     taken: set[str]
-    """Each `ID/KIND` that has been taken. With no time, or by new settings, it would count again."""
+    """Each `ID/KIND` whose readings with no time have been taken, and would count again."""
     since_s: float
     """When it came or was last tried, by the monotonic clock."""
 
@@ -64,7 +65,7 @@ class Strangers(Generic[Known]):
     """One input's held messages. An edit that would let them in applies `lead_windows` after the next."""
 
     def __init__(self, core: GatewayCore, source: str, lead_windows: int = LIST_LEAD_WINDOWS) -> None:
-        self._core, self._path = core, _path_of(core, source)
+        self._core, self.path = core, core.spool.data_dir / f"{PREFIX}{source}"
         self._held: deque[Held[Known]] = deque()
         self._unsaved: deque[Held[Known]] = deque()
         self._lead_windows, self._saving = lead_windows, asyncio.Lock()
@@ -77,17 +78,19 @@ class Strangers(Generic[Known]):
     def _read(self) -> None:
         if self._is_read:
             return
-        data, core = self._path.read_bytes() if self._path.exists() else b"", self._core
+        data, core = self.path.read_bytes() if self.path.exists() else b"", self._core
         self._saved_bytes, self._is_read = len(data), True
+        settings = None
         for _, _, each in reversed(list(_FRAMING.unpack(data))):
             if each and each.site == core.site:
+                settings = settings if each.settings == settings else each.settings  # They share a parser.
                 message = Message(
                     each.payload,
                     each.received_s or time.time(),
                     each.topic,
                     each.replayed,
                     each.retained,
-                    queued_for=each.queued_for,
+                    settings=settings,
                 )
                 self._held.appendleft(
                     Held(
@@ -125,7 +128,7 @@ class Strangers(Generic[Known]):
         self._saved_s = time.monotonic()
         self._held.append(held._replace(known=known, since_s=self._saved_s))
         if self._overflowed and held.known:
-            self._core.tally.losses.add(OVERFLOWED, self._path.name, self._overflowed)
+            self._core.tally.losses.add(OVERFLOWED, self.path.name, self._overflowed)
             self._overflowed = 0
         return held
 
@@ -150,7 +153,7 @@ class Strangers(Generic[Known]):
 
     async def _write(self, unsaved: deque[Held[Known]]) -> None:
         def append() -> None:
-            with self._path.open("ab") as file:
+            with self.path.open("ab") as file:
                 file.write(data)
 
         if not unsaved:
@@ -159,18 +162,19 @@ class Strangers(Generic[Known]):
         if self._saved_bytes < 2 * BYTES_MAX:
             data = b"".join(map(self._packed, unsaved))
             self._core.spool.making_room(append)
-            self._saved_bytes += len(data)
+            self._saved_bytes += sum(_size(each.message) for each in unsaved)
         else:
             data = b"".join(map(self._packed, self._held))
-            self._core.spool.making_room(lambda: write_atomic(self._path, data))
-            self._saved_bytes = len(data)
+            self._core.spool.making_room(lambda: write_atomic(self.path, data))
+            self._saved_bytes = self._bytes
         self._saved_s = time.monotonic()
-        await asyncio.to_thread(sync, [self._path, self._path.parent])
+        await asyncio.to_thread(sync, [self.path, self.path.parent])
 
     def _packed(self, held: Held[Known]) -> bytes:
         message, timed = held.message, (held.basis, held.proved)
         sent = message.topic, message.payload, message.received_s, message.replayed
-        rest = *timed, frozenset(held.taken), self._overflowed, message.queued_for, message.retained
+        settings = message.settings and payload_settings(message.settings)
+        rest = *timed, frozenset(held.taken), self._overflowed, settings, message.retained
         return _FRAMING.pack(_Record(self._core.site, *(sent + rest)))
 
     def _expire(self) -> None:
@@ -182,27 +186,13 @@ class Strangers(Generic[Known]):
         if self._overflowed_s < until_s:
             self._overflowed = 0
         if self._saved_bytes and self._saved_s < until_s:
-            self._path.unlink(missing_ok=True)
+            self.path.unlink(missing_ok=True)
             self._saved_bytes = 0
 
     def _drop_oldest(self) -> None:
         self._bytes -= _size(self._held.popleft().message)
         if len(self._unsaved) > len(self._held):
             self._unsaved.popleft()
-
-
-def hand_over(core: GatewayCore, source: str, heir: str) -> None:
-    """Gives a departed input's saved messages to one that is yet to start. A failure leaves them."""
-    with contextlib.suppress(OSError):
-        left, own = _path_of(core, source), _path_of(core, heir)
-        data, kept = left.read_bytes(), own.read_bytes() if own.exists() else b""
-        if not kept.endswith(data):
-            write_atomic(own, kept + data)
-        left.unlink()
-
-
-def _path_of(core: GatewayCore, source: str) -> Path:
-    return core.spool.data_dir / f"strangers-{source}"
 
 
 def _size(message: Message) -> int:

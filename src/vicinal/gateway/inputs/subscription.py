@@ -6,7 +6,8 @@ A session's name follows from the settings alone, so that a gateway with a new d
 import hashlib
 import re
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -14,12 +15,10 @@ from paho.mqtt.client import topic_matches_sub
 
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.receiver import of_source
-from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, broker_of
+from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, broker_of, payload_settings
 from vicinal.gateway.memo import Memo
 
 NAME = "sessions"
-DRAINED_KEPT = 20
-"""Held messages may be read again after their topic's queue is drained."""
 TWINS_MAX = 20_000
 _SHARE = re.compile(r"^\$(share/[^/]+|queue)/")
 
@@ -37,11 +36,9 @@ class _Use(msgspec.Struct):
 
     source: str
     """The one that reads it, which may have taken it over."""
-    made_by: str
     broker: tuple[str, int]
     user: str
     settings: PayloadSettings
-    is_drained: bool = False
 
 
 class _Record(msgspec.Struct):
@@ -73,7 +70,7 @@ class Subscriptions:
             self.memo.write(self._record())
 
     def _index(self) -> None:
-        read = [each for each, use in self._uses.items() if use.source in self.own and not use.is_drained]
+        read = [each for each, use in self._uses.items() if use.source in self.own]
         self.former = [each for each in read if each not in self.own.values()]
         """Those that may still have a queue, the latest last."""
         broker = {each: self._uses[self.own[self.source_of(each)]].broker for each in read}
@@ -90,32 +87,20 @@ class Subscriptions:
     def source_of(self, session: Session) -> str:
         return self._uses[session].source
 
-    def heirs(self) -> dict[str, str]:
-        """By departed source, the one that has taken it over."""
-        pairs = ((use.made_by, use.source) for use in self._uses.values())
-        return {source: heir for source, heir in pairs if heir in self.own and source not in self.own}
-
     def later_than(self, session: Session) -> list[Session]:
         """Those of its broker that followed a former session."""
         order = list(self._uses)
         return [each for each in self.beside[session] if order.index(each) > order.index(session)]
 
-    def former_for(self, session: Session, published_on: str) -> str:
-        """The client id of the latest former session that had the topic before this present one, if any."""
-        return next((each.client_id for each in self.beside[session][::-1] if each.matches(published_on)), "")
+    def settings_of(self, session: Session) -> PayloadSettings:
+        use = self._uses[session]
+        return use.settings if session in self.former else self._sources[use.source]
 
-    def settings_for(self, source: str, published_on: str, queued_for: str = "") -> PayloadSettings:
-        """Those of the session that it was queued for, or else of the latest that matches."""
-        for session, use in self._uses.items() if queued_for else ():
-            if session.client_id == queued_for:
-                return use.settings
-        if len(self._uses) > len(self.own) and not self.own[source].matches(published_on):
-            broker = self._uses[self.own[source]].broker
-            for session, use in reversed(self._uses.items()):
-                is_near = use.source == source or (use.source in self.own and use.broker == broker)
-                if is_near and session.matches(published_on):
-                    return use.settings
-        return self._sources[source]
+    def latest_for(self, session: Session, published_on: str, others: Iterable[Session]) -> Session:
+        """The last of these others that has its account and the topic, or else this one."""
+        account = attrgetter("broker", "user")
+        own = [each for each in others if account(self._uses[each]) == account(self._uses[session])]
+        return next((each for each in reversed(own) if each.matches(published_on)), session)
 
     def expect_twins(self, session: Session, published_on: str, payload: bytes, came_s: float) -> None:
         """Call it when this session has brought a message. One with no time would count twice."""
@@ -140,9 +125,7 @@ class Subscriptions:
         return False
 
     def forget(self, session: Session) -> None:
-        self._uses[session].is_drained = True
-        for each in [each for each, use in self._uses.items() if use.is_drained][:-DRAINED_KEPT]:
-            del self._uses[each]
+        del self._uses[session]
         self._twins = {key: each for key, each in self._twins.items() if each and key[0] != session}
         self._index()
         self.memo.write(self._record())
@@ -152,12 +135,12 @@ class Subscriptions:
 
 
 def _session_of(core: GatewayCore, source: str, settings: MqttSettings) -> tuple[Session, _Use]:
-    """It leaves out the password."""
     broker = broker_of(settings, core.gateway)
     name = f"{of_source(core.site, source)} {core.gateway} {broker.topic}"
     session = Session(broker.topic, f"vicinal{hashlib.sha256(name.encode()).hexdigest()[:16]}")
-    payloads = PayloadSettings(**{key: getattr(settings, key) for key in PayloadSettings.__struct_fields__})
-    return session, _Use(source, source, (broker.host, broker.port), broker.username or "", payloads)
+    return session, _Use(
+        source, (broker.host, broker.port), broker.username or "", payload_settings(settings)
+    )
 
 
 def _is_own(session: Session, known: dict[Session, _Use]) -> bool:
@@ -166,12 +149,14 @@ def _is_own(session: Session, known: dict[Session, _Use]) -> bool:
 
 
 def _taken_over(session: Session, use: _Use, heirs: list[tuple[Session, _Use]]) -> _Use:
-    """A departed source's session goes to a new one of its account, or of its host and topic.
+    """A departed source's session goes to a new one of its account, or else to one with only another port.
 
     With no such heir, it waits for its source.
     """
-    for own, heir in sorted(heirs, key=lambda pair: pair[0].topic != session.topic):
-        is_renamed = (heir.broker[0], own.topic) == (use.broker[0], session.topic)
-        if is_renamed or (heir.broker, heir.user) == (use.broker, use.user):
-            return msgspec.structs.replace(use, source=heir.source)
-    return use
+    fitting = [
+        ((heir.broker != use.broker, own.topic != session.topic), heir.source)
+        for own, heir in heirs
+        if (heir.broker[0], heir.user) == (use.broker[0], use.user)
+        and (heir.broker == use.broker or own.topic == session.topic)
+    ]
+    return msgspec.structs.replace(use, source=min(fitting)[1]) if fitting else use

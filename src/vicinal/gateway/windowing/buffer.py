@@ -105,7 +105,8 @@ class ReadingBuffer:
             self._tally.add(cause, piece.sensors[0], piece.values.size)
         elif piece.values.size == 1 and (row := rows.get(piece.sensors[0])) is not None:
             if not math.isnan(value := piece.values.item()):
-                self.arrivals.note(row, *(piece.span_s or (piece.time_s, piece.time_s)), now_s)
+                if not self._has(row, window, stamp):
+                    self.arrivals.note(row, *(piece.span_s or (piece.time_s, piece.time_s)), now_s)
                 value = self.in_range(row, value)
                 if piece.distinct:
                     self.sheets[window] = sheet = self.sheet(window)
@@ -115,6 +116,11 @@ class ReadingBuffer:
                 self.note_mean(row, window, stamp, mean)
         else:
             self._hear_many(piece, window, stamp, now_s)
+
+    def _has(self, row: int, window: int, stamp: int) -> bool:
+        """Whether the period's first reading has this stamp."""
+        sheet, column = self.sheet(window), stamp // self._period_ms
+        return sheet.stamps.item(row, column) == stamp and math.isfinite(sheet.values.item(row, column))
 
     def held_at(self, name: str, time_s: float) -> float | None:
         """The value of this `ID/KIND` that is filed under just this time."""
