@@ -10,7 +10,7 @@ from tests.alerts.site import Reader, just_after, make_site, replan
 from tests.alerts.town import HEAT, NORTH, Cell, events, open_alerts, town
 from vicinal.alerts import loader
 from vicinal.alerts.notify.cap import Writer
-from vicinal.alerts.state import Alert, decode
+from vicinal.alerts.state import Alert, Verdict, decode
 from vicinal.alerts.views import Views
 from vicinal.core.timing import Timing
 
@@ -217,6 +217,52 @@ def test_a_spell_that_came_and_went_in_a_gap_is_told_while_the_rest_of_the_gap_i
     cell.run(8)
     undone, first = Reader(site, cells).read(just_after(cell)).recent
     assert undone.record.supersedes and (first,) == told.records
+
+
+@pytest.mark.parametrize("before", [1, 2])
+def test_a_spell_that_began_before_a_gap_is_told_while_the_rest_of_the_gap_is_still_missing(before):
+    cell = Cell([edit(AT_ONCE, duration_s=30)])
+    first = cell.run(4).window + 1
+    cell.run(before, mean=36)
+    cell.miss(3)
+    cell.evaluator = cell.replica()
+    resumed = cell.run(1).window
+    for window in range(first + before, first + 3):
+        cell.commit(cell.build(window, mean=36))
+    told = cell.run(1)
+    assert corrected(told) == set(range(first, first + 3)) and not told.is_checkpoint
+    for window in range(first + 3, resumed):
+        cell.commit(cell.build(window, mean=20))
+    cell.run(8)
+    hazards = [link for link in cell.records() if getattr(link.record, "now", None) == Verdict.OVER]
+    assert hazards == list(told.records)
+
+
+def test_a_spell_that_outlasted_its_gap_is_told_while_a_later_gap_is_still_missing():
+    cell = Cell([edit(AT_ONCE, duration_s=30)])
+    first = cell.run(4).window + 1
+    cell.miss(2)
+    cell.run(1, mean=36)
+    cell.run(1)
+    cell.miss(1)
+    cell.run(1)
+    for window in (first, first + 1):
+        cell.commit(cell.build(window, mean=36))
+    told = cell.run(1)
+    assert corrected(told) == set(range(first, first + 3)) and not told.is_checkpoint
+
+
+def test_on_short_windows_a_spell_that_began_before_a_gap_is_told_in_one_piece():
+    cell = Cell([edit(AT_ONCE, average_s=2, duration_s=4)], town(timing=Timing(2, 1)))
+    cell.run(20)
+    first = cell.run(1, mean=36).window
+    cell.miss(30)
+    cell.run(2)
+    for step in range(1, 5):
+        cell.commit(cell.build(first + step, mean=36 if step < 4 else 20))
+        cell.run(1)
+    [told] = cell.records()
+    assert (told.record.first, told.record.last) == (first, first + 3)
 
 
 @pytest.mark.parametrize("pieces", [1, 3])

@@ -459,18 +459,21 @@ class Evaluator:
     def _missed_hazards(self, reviews: Reviews, window: int) -> list[Finding]:
         """The corrections that cannot wait for a checkpoint, which needs the rest of their gap filled in.
 
-        The builder must have every block that may have told them, so that none is told twice.
+        The builder must have every block that may have told them, so that none is told twice. Those are
+        the blocks since the last of a spell's windows came, wherever it began.
         """
 
         def has_all_after(earlier: int) -> bool:
             return not self._recent.lacks(window, min(window - 1 - earlier, LOOK_BACK_WINDOWS))
 
         def is_due(spell: Correction) -> bool:
-            filled = min(self._filled.get(at, at) for at in range(spell.first, spell.last + 1))
+            came = {at: self._filled.get(at, at) for at in range(spell.first, spell.last + 1)}
+            gap = min(came.keys() & self._filled.keys(), default=spell.first)
+            waits_since = min(then for at, then in came.items() if at >= gap)
             around = spell.last + 2 - spell.first + windows_in(self._layout, spell.terms.average_s)
             may_grow = self._recent.lacks(spell.last + 2, min(around, self._recent.length))
-            can_wait = (window + 1 - filled) * self._layout.timing.window_s <= GROWTH_S
-            return has_all_after(filled) and not (may_grow and can_wait)
+            can_wait = (window + 1 - waits_since) * self._layout.timing.window_s <= GROWTH_S
+            return has_all_after(max(came.values())) and not (may_grow and can_wait)
 
         if window <= self._newest or not self._filled or not has_all_after(max(self._filled.values())):
             return []
