@@ -12,6 +12,7 @@ a wait. The live tests of gateways, the map, the chart and old releases were onl
 | The API's rig starts a worker at first need, and `/readyz` then refused | `make test` | The rig waits out that one refusal |
 | The alerts' live test took one 503 after a kill for an empty list | Reading | It allows the promised 5 s, and fails on any other error |
 | A test of degraded reads failed if a node was silent for under a second | Reading | It asks again after a silence, and fails on any answer |
+| The fuzzer of rows could start no thread. Allocators' arenas took 496 of its 512 MB of address space, and more on a busy core | `make test` | One arena. It then needs 49 MB, under the same cap |
 
 No test that starts a server was found to fix its port. The sleeps that remain in live tests give something time *not* to happen, or pace the input.
 The reader in `tests/node/changing.py` still counts a short silence as a refusal. The tests that assert on that are marked `loaded`.
@@ -29,5 +30,5 @@ one window late says for 60 s that it is overloaded, which outlasts that script'
 
 `make test` ran in a fresh clone of bcb80127, with a copied environment. In 73 minutes on two cores it ran 1,474 tests, and no live one failed. Those include the rolls, the
 short chaos run, and the edits and recuts. It went on with one core, and was stopped after 6,044 tests. Its two failures are in the table above.
-**So it has still not passed whole on two cores,** which would take about two hours, and CI keeps six cores for each test with deadlines.
+A fresh clone of 1a80009a then ran to the end on two cores, in 81 minutes: 8,272 passed, every live test among them, and **the fuzzer of rows failed,** as in the table.
 `make demo` passed on one shared core, just before 60b5fe55.

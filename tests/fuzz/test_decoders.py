@@ -21,7 +21,8 @@ def test_spoiled_input_is_refused_or_harmless(target):
     done = subprocess.run(
         [sys.executable, "-m", "tests.fuzz.targets", target, "0", str(CASES[target])],
         cwd=Path(__file__).parents[2],
-        env=os.environ | {"OPENBLAS_NUM_THREADS": "1", "PYTHONHASHSEED": "0"},
+        # Each further arena would take 64 MB of the capped address space, whenever threads overlap.
+        env=os.environ | {"OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "1", "PYTHONHASHSEED": "0"},
         capture_output=True,
         text=True,
     )
