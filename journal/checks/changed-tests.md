@@ -168,7 +168,7 @@ A model took fixes out by hand, one part at a time, and ran each one's test.
 - **Earlier fixes of the archive:** 18 of 19 removals failed a test. The test of a killed load never demanded that its span stay, and now does.
   The tests of `kept.json`, renewed keys, ownership, mount points, former stores, a longer lateness and retracted loads were not tried.
 
-## A further reading, up to 1a80009a
+## A further reading, up to fc615e54
 
 A model that wrote none of these read their diffs.
 
@@ -184,3 +184,7 @@ A model that wrote none of these read their diffs.
 | `blackbox/checks.py` | An overload run needs no case of an upgrade | As strict for the other sorts of run |
 | `test_starved.py` | Eight busy programs again, as at 4dece0a, and the expected failure is not strict | Right, as it depends on timing. The bug is still open |
 | `checkers/truth.py` (14585a07) | A window's disjoint parts add up, where only the fullest counted | The old check was wrong for parts. The new one is stricter, as acknowledged parts must count. Forged histories with a reading too many or too few fail |
+| `blackbox/checks.py`, later | An `incomplete` district's alerts may be `unconfirmed` too. It followed a failed run | The manual's rule had changed before. As strict about versions, which only `unavailable` excuses |
+| `test_config_repair.py`, `test_reassignment.py`, `test_keeping.py` | Expected failures become tests that pass | The first now asks real nodes. The last keeps its expected failure for the case that is left |
+| `test_disk.py`, a killed replica | `connect` fails, in place of a limit on files' size | Looser, as SQLite's own failure is now imitated. The limit would also stop the copy in memory |
+| Two tests of metrics | They wait for no worker | Stricter. That undoes E4 |
