@@ -22,6 +22,8 @@ SLIP, SLIP_STEPS = 1 / 3, 4.0
 """For several that then stand still, a fall of so many margins and so many usual steps is enough."""
 FLOOR_MAX_DB = 45.0
 """Few microphones' ranges begin higher, and those show their floor on any quiet night."""
+UNDER_FLOOR = 0.25
+"""For a site's own kind, a value is no floor if this share of the other sensors read lower."""
 STILL_LOUD = 2 / 3
 """A microphone this share of a fall above its end is still in that noise. A lower one may hear a road."""
 
@@ -41,7 +43,7 @@ class Dropouts:
     """For these `sensors` of a layout. Other arrays have an entry for each of them."""
 
     def __init__(self, sensors: Ints, gateway: Ints, check: BuddyCheck, stops_dead: bool) -> None:
-        """A kind that `stops_dead`, as rain does, may leap to what a dead sensor reads."""
+        """A kind that `stops_dead`, as rain does, may leap to its floor or to what a dead sensor reads."""
         self.sensors, self._gateway, self._check, self._stops_dead = sensors, gateway, check, stops_dead
 
     def find(self, memory: Memory, window: int, values: Floats, old: Bools) -> Bools:
@@ -101,6 +103,11 @@ class Dropouts:
         """
         check, sensors, x = self._check, self.sensors, self._in_margins(values)
         known = leapt & (values == memory.floor[sensors])
+        if self._stops_dead:  # Nothing is known of its range, and its floor may be the hazard, as in fog.
+            rest = values[(values == values) & ~leapt]
+            return np.asarray(
+                known | (values <= (np.quantile(rest, UNDER_FLOOR) if len(rest) >= QUORUM else np.inf))
+            )
         first = leapt & check.is_sound & (values <= FLOOR_MAX_DB)
         believed = (known | first) & (~failed | (memory.eased[sensors] == memory.window[sensors]))
         at = np.flatnonzero(first)
