@@ -193,21 +193,39 @@ def test_most_of_the_few_gateways_that_send_in_one_window_are_not_most_of_the_to
     assert set(gateway[np.isfinite(instead)]) == {0, 1, 2, 5}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the air can give the same readings")
-@pytest.mark.parametrize("remote", [True, False], ids=["one remote gateway", "two of six"])
-def test_under_four_gateways_that_fail_alike_open_nothing(remote):
+def few_leap(remote):
+    """One remote gateway, or two of six, leap to 400. Nothing in their reports says whether that is true."""
     fleet, level = village() if remote else (Fleet(SMOKE, gateways=6), 12)
     fleet.run(3, level)
     fleet.run(6, np.where(np.isin(fleet.gateway, [23] if remote else [4, 5]), 400, level))
-    assert "opened" not in fleet.story("d1")
+    return fleet
+
+
+def leap_in_turn():
+    fleet = Fleet(SMOKE, gateways=16, each=6)
+    fleet.run(5, 12)
+    fleet.run(8, roll_out(fleet, [(0,), (1,), (2, 3), (4, 5), (6, 7)], 12, 400, windows=1))
+    return fleet
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the air can give the same readings")
+@pytest.mark.parametrize("remote", [True, False], ids=["one remote gateway", "two of six"])
+def test_under_four_gateways_that_fail_alike_open_nothing(remote):
+    assert "opened" not in few_leap(remote).story("d1")
+
+
+@pytest.mark.parametrize("remote", [True, False], ids=["a village", "one end of a small town"])
+def test_smoke_that_gives_those_very_readings_opens_an_alert(remote):
+    assert "opened" in few_leap(remote).story("d1")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an update gives the same readings")
 def test_a_front_that_takes_a_few_whole_gateways_in_each_window_opens_an_alert():
-    fleet = Fleet(SMOKE, gateways=16, each=6)
-    fleet.run(5, 12)
-    fleet.run(8, roll_out(fleet, [(0,), (1,), (2, 3), (4, 5), (6, 7)], 12, 400, windows=1))
-    assert "opened" in fleet.story()
+    assert "opened" in leap_in_turn().story()
+
+
+def test_an_update_that_gives_those_very_readings_only_warns():
+    assert leap_in_turn().story() == ["warned"]
 
 
 def test_a_broken_gateway_holds_back_no_alert_for_smoke_over_several_at_once():
