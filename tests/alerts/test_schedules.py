@@ -234,6 +234,14 @@ def test_a_twin_from_a_gap_names_the_alert_with_its_opening_though_that_has_ende
     assert not findings.examples
 
 
+def test_a_new_cell_that_is_cut_off_from_the_old_one_ends_no_alert_again(tmp_path):
+    schedule, findings = Schedule(tmp_path, 62051, Timing(120, 12), has_disk=True), Findings()
+    schedule.heeds_incomplete = True
+    asyncio.run(schedule.run())
+    alerts_tell_one_story(schedule.answers, findings)
+    assert not findings.examples
+
+
 def test_a_new_cell_withdraws_no_alert_whose_ending_is_in_a_block_that_it_has_yet_to_get(tmp_path):
     schedule, findings = Schedule(tmp_path, 33, has_disk=True), Findings()
     asyncio.run(schedule.run())

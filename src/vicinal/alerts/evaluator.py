@@ -381,7 +381,7 @@ class Evaluator:
 
         A new cell's first waits longer if it has inherited nothing of some district, or not all since the
         earlier cell's last checkpoint. A lack of only that cell's last windows is a gap like any other, since
-        it may have died.
+        it may have died, unless an alert is open that those may have ended.
 
         Where endings are shown at once, one that this builder lacks may have been told. So it goes on without
         a window only after two more, which leaves that one at least a whole window in which to arrive.
@@ -394,6 +394,9 @@ class Evaluator:
         if inheriting and (
             self._recent.lacks_all(begins, LOOK_BACK_WINDOWS)
             or self._recent.lacks_among(window, LOOK_BACK_WINDOWS, self._merger.inherited_windows)
+            or self._recent.lacks_among(
+                window, LOOK_BACK_WINDOWS, self._merger.may_have_ended(begins, self._life)
+            )
         ):
             return True
         return lacks(window, needed)

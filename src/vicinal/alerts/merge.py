@@ -168,6 +168,22 @@ class Merger:
             if chain
         }
 
+    def may_have_ended(self, begins: int, life: int) -> dict[str, range]:
+        """The rest of the earlier cells' windows, for each district whose alert may have ended in them.
+
+        One that was open and not yet clearing needs `life` windows for that.
+        """
+        found, inherited = {}, self.inherited_windows
+        for track in self.tracks.values():
+            if track.alert and track.alert.steps[0].window < begins and track.district in inherited:
+                rest = range(inherited[track.district].stop + 1, begins)
+                last = self._inherited[track.district][-1].tracks
+                if len(rest) >= life or not any(
+                    each.key == track.key and each.phase == Phase.OPEN for each in last
+                ):
+                    found[track.district] = rest
+        return found
+
     @property
     def gaps(self) -> tuple[Gap, ...]:
         """The gaps of this cell, and of the cells before it. None precedes the site."""
