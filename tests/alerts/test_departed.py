@@ -1,11 +1,12 @@
-"""Late data for a district that has been renamed can bring no correction, so the node's status names it."""
+"""Late data for a district that has gone. A recut keeps that in a cell, or else the status names it."""
 
 import asyncio
 
 import pytest
 
-from tests.alerts.site import just_after, make_site, replan
-from tests.alerts.town import Disk
+from tests.admin.editing import decide
+from tests.alerts.site import Reader, heir, just_after, make_site, replan
+from tests.alerts.town import Cell, Disk, events, town
 from vicinal.node.alerting import departed, disk
 from vicinal.node.alerting.departed import Departed
 
@@ -46,3 +47,41 @@ def test_a_late_spell_in_a_district_that_has_been_renamed_is_named_for_a_day(
     assert ["district north " in each and period in each for each in restarted.problems()] == [True] * named
     new.window += departed.SHOWN_S // 10
     assert not restarted.problems()
+
+
+def recut(site, cells, districts):
+    """As `apply` makes one. Returns the new cell."""
+    earlier = list(cells.values())
+    old = earlier[-1]
+    decide(site, old.window, town(districts).city, recut=True, now_s=just_after(old))
+    [cell] = site.plans[-1].cells
+    cells[cell.id] = new = Cell(old.rules, site.layout(cell.id, None), old.window, cell.id)
+    new.districts, new.evaluator = cell.districts, heir(site, cells, cell.id, earlier)
+    return new
+
+
+@pytest.mark.parametrize("names", [["upper"], ["upper", "top"], ["upper", "north"]], ids=str)
+def test_after_recuts_a_renamed_district_is_corrected_and_keeps_its_past_alerts(tmp_path, names):
+    site, cells = make_site(tmp_path, start=180_000_000)
+    [old] = cells.values()
+    old.run(5)
+    window = old.run(1, **VAGUE).window
+    old.run(5)
+    old.run(5, mean=36)
+    for name in names:
+        new = recut(site, cells, (name, "south"))
+        assert new.run(1).is_checkpoint
+        new.run(40)
+    old.revise(window, mean=100)
+    new.run(10)
+    seen = Reader(site, cells).read(just_after(new))
+    correction, alert = (link.record for link in seen.recent)
+    assert (correction.district, correction.first, correction.now.label) == ("north", window, "over")
+    assert events(alert) == ["opened", "withdrawn"] and not seen.open
+
+
+@pytest.mark.parametrize(("margin", "kept"), [(-1, True), (1, False)])
+def test_a_recut_drops_a_district_once_no_late_data_can_reach_it(tmp_path, margin, kept):
+    site, cells = make_site(tmp_path, start=180_000_000)
+    recut(site, cells, ("upper", "south")).window += site.longest_lateness_days * 8640 + margin
+    assert ("north" in recut(site, cells, ("top", "south")).districts) == kept

@@ -2,12 +2,14 @@
 
 import asyncio
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 
 from tests.admin.editing import decide
 from tests.alerts.site import Reader, Reads, heir, just_after, make_site, replan
 from tests.alerts.town import NORTH, START, Cell, events, open_alerts, town
+from vicinal.admin import changes
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS, SETTLE_S
 from vicinal.alerts.state import Correction
 from vicinal.alerts.status import StatusReader
@@ -344,7 +346,8 @@ def test_an_alert_stays_withdrawn_when_an_edit_brings_back_the_district_that_a_r
     site, cells = make_site(tmp_path)
     [old] = cells.values()
     old.run(5, mean=36)
-    decide(site, old.window, town(("south",)).city, recut=True)
+    with mock.patch.object(changes, "_may_be_corrected", return_value=False):  # As below level 3.
+        decide(site, old.window, town(("south",)).city, recut=True)
     [cell] = site.plans[-1].cells
     cells[cell.id] = new = Cell(old.rules, site.layout(cell.id, None), old.window)
     new.evaluator = heir(site, cells, cell.id, [old])

@@ -129,6 +129,10 @@ class Disk:
     def districts_of(self, cell):
         return next((each.layout.city.district_ids for each in self.cells if each.name == cell), ())
 
+    def cellmates(self, district, window):
+        then = (getattr(each, "districts", ()) for each in self.cells if window in each.summaries)
+        return next((names for names in then if district in names), ())
+
     def editions(self):
         found = {}
         for cell in self.cells:

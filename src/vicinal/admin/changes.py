@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 
 import numpy as np
 
@@ -18,8 +18,9 @@ from vicinal.core.fleet import check_fleet
 from vicinal.core.labels import Labels
 from vicinal.core.places import NO_PLACES, Places
 from vicinal.core.rules import check_derived, check_districts, check_places, check_timing, watching_nothing
+from vicinal.core.timing import DAY_S
 from vicinal.site import paths
-from vicinal.site.cells import CELL_SENSORS, NeedsRecut, cut_cells, edited_cells, retired_after
+from vicinal.site.cells import CELL_SENSORS, NeedsRecut, cut_cells, edited_cells, retired_after, with_departed
 from vicinal.site.list_edit import ListEdit
 from vicinal.site.places import check_sizes, kept_in_cells, located
 from vicinal.site.plan import Cell, Configuration, Contents, Header, place_lists
@@ -127,7 +128,11 @@ def work_out(
     reassigned = node_changes.heirs(site, request.hand_over) if request.hand_over else {}
     cells, because = old.cells, ""
     holders = pool.without_spares(names)
-    cut = cache(lambda: cut_cells(city(), holders, old.number + 1, sensors_max, pool.zones))
+    is_owed = partial(_may_be_corrected, site, now_s=now_s)
+    fresh = partial(
+        cut_cells, node_names=holders, number=old.number + 1, sensors_max=sensors_max, zones=pool.zones
+    )
+    cut = cache(lambda: with_departed(fresh(city()), old.cells, is_owed))
     if of_nodes := node_changes.recut_because(site, request, holders, pool):
         because = of_nodes
     elif not request.mute and site.plans[-1].made_in_a_leap(now_s):
@@ -181,6 +186,15 @@ def work_out(
         patch=old.sensors.patch_for(edit.city, edit.gateways) if edit and relisted and not because else None,
         pool=None if pool == old.pool else pool,
     )
+
+
+def _may_be_corrected(site: Site, district: str, now_s: float) -> bool:
+    """Whether late data can still reach a time before that district lost its sensors."""
+    then = site.due(site.timing.window_at(now_s - site.longest_lateness_days * DAY_S))
+    had_gone = (
+        any(district in cell.districts for cell in then.cells) and district not in then.sensors.district_ids
+    )
+    return site.level >= 3 and not had_gone
 
 
 def _given_list(site: Site, request: Request, settings: SharedSettings) -> Contents:

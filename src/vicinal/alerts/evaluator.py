@@ -408,8 +408,11 @@ class Evaluator:
         """The districts that the cell has from that state. None if the state is the cell's own."""
         if (history := self._history) is None or state.window >= history.first_window:
             return None
-        names = (state.index or index_of(layout, state.rules)).districts
-        return [name for name in names if history.since.get(name, FOREVER) <= state.window]
+        names = {
+            *(state.index or index_of(layout, state.rules)).districts,
+            *(t.district for t in state.tracks),
+        }
+        return [name for name in sorted(names) if history.since.get(name, FOREVER) <= state.window]
 
     def _pull(self, end: int) -> None:
         """Notes what has reached the disk since the last look, and after a long gap what came before it."""

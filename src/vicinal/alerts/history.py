@@ -58,6 +58,9 @@ class History(Protocol):
     def districts_of(self, cell: str) -> Collection[str]:
         """Nothing for a cell that is not among these."""
 
+    def cellmates(self, district: str, window: int) -> Collection[str]:
+        """The districts of the cell that had it then, with or without sensors."""
+
     def retracted(self) -> Iterable[Retracted]:
         """What this node kept of the blocks that it has retracted."""
 

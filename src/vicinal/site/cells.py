@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_left
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import cache
 
@@ -47,6 +47,22 @@ def cut_cells(
         for at, districts in enumerate(groups)
     ]
     return _with_gateways(city, cells, gateways_m)
+
+
+def with_departed(cut: Sequence[Cell], old: Sequence[Cell], is_owed: Callable[[str], bool]) -> list[Cell]:
+    """Adds the `old` cells' districts that have no sensors now, but may yet be owed a correction.
+
+    Only a cell that has a district can tell of it. Each goes to the main heir of its cell, if that has one,
+    since an heir ends nothing before it has that cell's alerts.
+    """
+    cells, present = list(cut), {name for cell in cut for name in cell.districts}
+    for former in (set(cell.districts) for cell in old):
+        if former & present and (owed := list(filter(is_owed, former - present))):
+            at = int(np.argmax([len(former.intersection(cell.districts)) for cell in cut]))
+            cells[at] = msgspec.structs.replace(
+                cells[at], districts=tuple(sorted((*cells[at].districts, *owed)))
+            )
+    return cells
 
 
 class NeedsRecut(Exception):

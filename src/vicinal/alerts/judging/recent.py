@@ -100,6 +100,7 @@ class Recent:
         self._row_district = np.array([place[row.district] for row in judge.rows], int)
         self.series_district = self._row_district[judge.series_row]
         self._since = np.array([since.get(name, 0) for name in names])
+        self._history = history
         self.oldest = FOREVER
         """Of all the windows that were noted. The site may have begun then."""
         self._windows = np.full(length, -1)
@@ -127,6 +128,10 @@ class Recent:
         self._districts[slot, sample.districts] |= _district_flags(sample)
         if state is None:
             return
+        if self._history and window < self._first_window and not self._held[slot].all():
+            # The block also speaks for its cell's districts that had no sensors then.
+            mates = self._history.cellmates(layout.city.district_ids[layout.city.district[0]], window)
+            self._held[slot] |= [name in mates for name in judge.sampler.districts]
         ours, theirs = judge.match(state, layout)
         if state.index is not None and len(theirs) < len(state.judged):
             others = _unmatched(state.rules, state.index, tuple(theirs.tolist()))

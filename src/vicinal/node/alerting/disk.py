@@ -152,6 +152,10 @@ class LocalHistory:
     def districts_of(self, cell: str) -> Collection[str]:
         return self._site.cell(cell).districts if cell in self._readers else ()
 
+    def cellmates(self, district: str, window: int) -> Collection[str]:
+        then = (self.districts_of(cell) for cell in self._readers if window in range(*self._site.span(cell)))
+        return next((names for names in then if district in names), ())
+
     def reports(self, window: int) -> list[bytes]:
         with suppress(VicinalError):
             return self._readers[self._cell].reports(window)
