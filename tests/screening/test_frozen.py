@@ -75,7 +75,7 @@ def test_a_concert_that_ends_stage_by_stage_beside_a_road_leaves_no_suspect(floo
         ("pm25", 5, 200, 3, 3),
         ("co2", 420, 2000, 400, 400),
         ("co2", 20, 2000, None, 0),
-        ("co2", 450, 2500, None, 400),
+        ("co2", 420, 2500, None, 400),
     ],
 )
 def test_other_kinds_that_rest_after_a_hazard_leave_no_suspect(kind, calm, peak, floor, end, stages):
