@@ -157,6 +157,20 @@ def test_a_window_that_is_late_because_its_votes_were_refused_is_not_blamed_on_t
     assert ("overloaded" in run_virtual(story())) != refused
 
 
+@pytest.mark.parametrize(("age_s", "review_s"), [(0.5, 6.5), (12, 1)])
+def test_a_build_has_the_less_time_for_corrections_the_later_it_is(age_s, review_s):
+    async def story():
+        async with loading(1, leads=False) as (process, [builder]):
+            await until_ready([builder])
+            replica = builder._replica
+            replica.scheduler.live, replica.state.serial = {1000: False}, lambda _: asyncio.sleep(0, 0)
+            replica.gatherer = SimpleNamespace(age_s=lambda _: age_s, estimates_by_s=lambda _: 0.0)
+            await builder.build(1000, None, [])
+            return [each.job.review_s for each in process.jobs_of(jobs.Build)]
+
+    assert run_virtual(story()) == [review_s]
+
+
 @pytest.mark.parametrize(
     ("leads", "pressed_until", "tried"), [(True, 0, [7, 14]), (True, 9, [9, 16]), (False, 0, [])]
 )

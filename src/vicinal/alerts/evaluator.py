@@ -106,6 +106,8 @@ class Evaluator:
         self._is_warm = False
         self.age_s = 0.0
         """How long ago the window that is being decided closed."""
+        self.review_until_s = math.inf
+        """By the monotonic clock: when its block stops waiting for corrections."""
 
     @property
     def _newest(self) -> int:
@@ -459,8 +461,7 @@ class Evaluator:
 
     def _findings(self, reviews: Reviews) -> list[Finding]:
         unread = self._loader.unread if self._loader else range(0)
-        reviews.review_urgent(self._newest, unread.stop if unread else -FOREVER)
-        return reviews.findings
+        return reviews.review_urgent(self._newest, unread.stop if unread else -FOREVER, self.review_until_s)
 
     def _missed_hazards(self, reviews: Reviews, window: int) -> list[Finding]:
         """The corrections that cannot wait for a checkpoint, which needs the rest of their gap filled in.

@@ -8,7 +8,6 @@ reviews, and the next live block announces what its builder found.
 
 import math
 import time
-from collections import deque
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import cache, partial
@@ -170,12 +169,16 @@ class Reviewer:
         at_once = run.urgent and run.tried < newest
         return at_once or newest - run.latest >= self._settle or newest - run.since >= self._wait_max
 
-    def review_urgent(self, newest: int, read_from: int) -> None:
+    def review_urgent(self, newest: int, read_from: int, until_s: float) -> bool:
         """Reviews the urgent runs that need nothing from the disk, for a block that is about to be built.
 
         Of a run that is longer or is under way, it reviews only the urgent part, and the rest takes its time.
-        The windows before `read_from` have yet to be read.
+        The windows before `read_from` have yet to be read. Returns False if the monotonic clock passed
+        `until_s` first. The runs are then left to `work`.
         """
+
+        def finishes(run: _Run) -> bool:
+            return all(time.monotonic() <= until_s for _ in self._review(run, newest))
 
         def is_at_hand(first: int) -> bool:
             return (
@@ -185,12 +188,16 @@ class Reviewer:
         slow = [run for run in self._runs if not is_at_hand(run.first)]
         slow += [self._under_way[0]] if self._under_way else []
         spans, self._urgent = [span for span in self._urgent if is_at_hand(span[0])], set()
-        if ends := [at for span in spans for at in span if any(run.first <= at <= run.last for run in slow)]:
-            deque(self._review(_Run(min(ends), max(ends), newest, newest, urgent=True), newest), 0)
+        ends = [at for span in spans for at in span if any(run.first <= at <= run.last for run in slow)]
+        if ends and not finishes(_Run(min(ends), max(ends), newest, newest, urgent=True)):
+            return False
         for run in [run for run in self._runs if run.urgent]:
             if run in self._runs and is_at_hand(run.first):
                 self._runs.remove(run)
-                deque(self._review(run, newest), 0)
+                if not finishes(run):
+                    self._runs.append(run)
+                    return False
+        return True
 
     def note(self, state: State) -> None:
         """Drops the findings that have been announced, and reviews again those that others may overlap."""

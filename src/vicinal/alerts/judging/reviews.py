@@ -41,10 +41,6 @@ class Reviews:
                 each.follow(*self._following)
 
     @property
-    def findings(self) -> list[Finding]:
-        return [finding for each in self._reviewers for finding in each.findings]
-
-    @property
     def unreviewed(self) -> tuple[tuple[int, int], ...]:
         return tuple(sorted({run for each in self._reviewers for run in each.unreviewed}))
 
@@ -57,9 +53,10 @@ class Reviews:
         for each in self._reviewers:
             each.touch(first, last, now, urgent)
 
-    def review_urgent(self, newest: int, read_from: int) -> None:
-        for each in self._reviewers:
-            each.review_urgent(newest, read_from)
+    def review_urgent(self, newest: int, read_from: int, until_s: float) -> list[Finding]:
+        """The findings that a block may announce. Those of a reviewer that ran out of time may yet grow."""
+        done = [each for each in self._reviewers if each.review_urgent(newest, read_from, until_s)]
+        return [finding for each in done for finding in each.findings]
 
     def work(self, newest: int, followed_from: int, for_s: float, hours_are_read: bool) -> None:
         """Does a bounded share. It finds the revisions before `followed_from`, which begins a span.

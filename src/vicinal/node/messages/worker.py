@@ -50,6 +50,8 @@ class Build(Message, frozen=True, tag="Build"):
     """Whether the window is only being filled in, so that a gateway's report may still be in its backlog."""
     age_s: float = 0.0
     """Since the window's close."""
+    review_s: float = math.inf
+    """For how long it may look for corrections that the block should announce."""
 
 
 class Estimate(Message, frozen=True, tag="Estimate"):

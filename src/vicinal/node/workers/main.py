@@ -4,6 +4,7 @@ import gc
 import logging
 import os
 import socket
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -95,12 +96,13 @@ class CellState:
             case jobs.Open():
                 publisher.review()
                 return jobs.Opened(publisher.alerts.reach)
-            case jobs.Build(window, previous, reports, halo, overloaded, heartbeats, missed, age_s):
+            case jobs.Build(window, previous, reports, halo, overloaded, heartbeats, missed, age_s, review_s):
                 if previous is not None:
                     publisher = self._publishers.for_revision(codec.decode_configuration(previous[0]))
                 else:
                     publisher = self._publishers.for_first_block(window)
                     publisher.outages.heartbeats, publisher.alerts.age_s = heartbeats, age_s
+                    publisher.alerts.review_until_s = time.monotonic() + review_s
                     if missed:
                         publisher.outages.published = max(publisher.outages.published, window)
                     if overloaded:

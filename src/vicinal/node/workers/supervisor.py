@@ -25,7 +25,8 @@ STANDBY_LATER_S = 5.0
 """For each replica ahead of ours: how much later the deadlines for loading the cell's model are."""
 WARM_WAIT_S, WARM_BY_S = 3.0, 6.0
 """How long a window waits for the model to load, and how long after its close a live one does at most."""
-REVIEW_S = 1.0
+REVIEW_S, REVIEW_BY_S = 1.0, 7.0
+"""How long a job may look for corrections. A build may go on until this long after its window's close."""
 HUNG_S = 3.0
 """While one job lasts longer than this, the worker's cells give up their turns."""
 SETTLE_S = 1.0
@@ -118,7 +119,10 @@ class WorkerBuilder:
             if window - 1 in self._unseen and not overloaded:
                 await self._absorb(window - 1)
             halo, age_s = self._halo_of(window), gatherer.age_s(window)
-            job = jobs.Build(window, None, reports, halo, overloaded, self.heartbeats, not live, age_s)
+            review_s = max(REVIEW_S, REVIEW_BY_S - age_s)
+            job = jobs.Build(
+                window, None, reports, halo, overloaded, self.heartbeats, not live, age_s, review_s
+            )
             built = await self._call(job)
         self._build_s = self._build_s / 2 if overloaded else monotonic_s() - began_s
         unhindered = self._replica.scheduler.live.get(window) and gatherer.taking_s() > gatherer.age_s(window)
