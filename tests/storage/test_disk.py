@@ -590,3 +590,22 @@ def test_a_replica_that_was_killed_can_start_on_a_wholly_full_disk(tmp_path, mon
         with closing(disk):
             disk.commit([value_of(BASE + 1)])
         assert [reader.value(BASE), reader.value(BASE + 1)] == [value_of(BASE), value_of(BASE + 1)]
+
+
+def test_a_replica_that_started_on_a_wholly_full_disk_reads_the_reports_that_it_stores_later(
+    tmp_path, monkeypatch
+):
+    use(tmp_path, lambda store: store.commit([value_of(BASE)]))
+    report = StoredReport.of(BASE, b"late")
+
+    async def story():
+        with monkeypatch.context() as patches, wholly_full(patches):
+            store = await SqliteStore.open(tmp_path, CELL)
+            assert not await store.report_ids()
+        try:
+            await store.add_reports([report])
+            return await store.reports(BASE)
+        finally:
+            await store.close()
+
+    assert asyncio.run(story()) == [report]

@@ -339,6 +339,10 @@ class Database:
         with self.writing() as connection:
             _write_label(connection, self.file.label)
 
+    def is_frozen(self) -> bool:
+        """If so, it sees no write that was made since it was opened."""
+        return self._frozen
+
     def is_replaced(self) -> bool:
         return self._frozen or self._is_another_file()
 

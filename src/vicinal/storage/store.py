@@ -367,6 +367,9 @@ class SqliteStore:
             log.error("%s, and setting it aside failed: %s", found, error)
 
     def _hot_reader(self) -> Database:
+        if self._hot and self._hot.is_frozen():
+            self._hot.close()
+            self._hot = None
         self._hot = self._hot or Database(self.files.hot)
         return self._hot
 
