@@ -209,3 +209,15 @@ def test_sql_keeps_a_lost_recuts_span_until_the_operator_moves_its_folder(past, 
     for folder in forks.values():
         shutil.rmtree(past.store / folder)
     assert not Lone(past, "n1", NOW).archive().take_up.forks and windows(past) == own
+
+
+def test_a_lost_recuts_span_that_only_the_mirror_has_is_copied_to_the_first_store(tmp_path):
+    with Past(tmp_path, 1, Timing(1, 1), mirror_url=str(tmp_path / "mirror")) as past:
+        jobs, span = past.jobs(), W // SPAN + 1
+        lost = replace(jobs, cell="p2-c1", cells={past.cell: (0, W + SPAN), "p2-c1": (W + SPAN, FOREVER)})
+        values = map(block, (W + SPAN + 5, W + SPAN + 6))
+        made = jobs.archive.upload(encoding.encode(past.site.id, lost.cell, values, jobs.index_of, None))
+        lost.publish(Progress([], [((span + 1) * SPAN, FOREVER)]).listing({span: made.generation.number}))
+        shutil.rmtree(past.store)
+        Lone(past, "n1", NOW).commit(map(block, (W + SPAN + 5, NOW - 1))).archive()
+        assert windows(past) == [W, W + SPAN + 5, W + SPAN + 6, NOW - 1]

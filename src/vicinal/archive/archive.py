@@ -134,9 +134,12 @@ class Archive:
         """Those that have a folder in any store."""
         return set().union(*self.copies.read_each(partial(self.spans_in, cell=cell)))
 
-    def cells_but(self, known: Collection[str]) -> list[str]:
+    def cells_but(self, known: Collection[str], anywhere: bool = False) -> list[str]:
         """The other cells that have spans, as those of a recut that a restore has lost."""
         listed = self.copies.read(lambda store: store.folders(manifest.SPANS))
+        for store in self.copies.stores if anywhere and len(self.copies.stores) > 1 else ():
+            with suppress(Unavailable):  # Nothing is uploaded to it either.
+                listed |= store.folders(manifest.SPANS)
         return sorted(each for each in listed.difference(known) if re.fullmatch(r"p\d+-c\d+", each))
 
     def spans_in(self, store: ObjectStore, cell: str) -> set[int]:

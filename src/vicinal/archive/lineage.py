@@ -104,13 +104,21 @@ class Lineage:
             with suppress(Damaged):  # What cannot be read can only be mended by replacing it.
                 if self._lacking(found):
                     raise Forked(manifest.span_folder(self.cell, span, self.archive.timing))
-        # Each window may have only one plan. A lost recut's cells are unknown, or have a later one's ids.
+        if lost := list(self._of_lost_plans(span)):
+            for cell, found in lost:  # SQL looks for their cells in only one store.
+                if not self.archive.in_all_stores(cell, span):
+                    with suppress(Damaged):
+                        self.archive.mend(found)
+            raise Forked(manifest.span_folder(lost[0][0], span, self.archive.timing))
+
+    def _of_lost_plans(self, span: int) -> Iterator[tuple[str, ArchivedSpan]]:
+        """Those with any of its windows. A lost recut's cells are unknown, or have a later one's ids."""
         later = [cell for cell, (first, _) in self.cells.items() if first >= self.cells[self.cell][1]]
-        for cell in (*self.archive.cells_but(self.cells), *later):
+        for cell in (*self.archive.cells_but(self.cells, anywhere=True), *later):
             for found in self.archive.in_any_store(cell, span) if cell != self.cell else ():
                 with suppress(Damaged):
                     if self.standing(found).keys() & self._serials(span):
-                        raise Forked(manifest.span_folder(cell, span, self.archive.timing))
+                        yield cell, found
 
     def _serials(self, span: int) -> dict[int, int]:
         return self.blocks.serials(span * SPAN, (span + 1) * SPAN)
