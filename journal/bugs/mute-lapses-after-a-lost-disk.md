@@ -11,6 +11,8 @@
 - **Fix, in part:** On a plain copy of a disk the two went on for as long as n1 was down. Now any node that has not heard every registrar stops once a gateway shows the authority's
   signature on a change, and a read quorum that is asked afterwards lacks it. One of those must have lost it. They go on when n1 returns, or `apply` sends the edit from the folder.
 - **Then:** A model tester released them with a plain `apply` from a folder that lacked the mute too (`stale-apply-releases-nodes-that-lost-a-mute.py`). That is now refused, as after an empty disk.
+- **And then:** `tests/node/test_edits.py::test_two_nodes_publish_after_a_blackout_although_only_the_third_has_the_edit` failed: they also stopped after a power cut just as one node had announced an edit.
+  A node that knows of a vote for the change now goes on. That test's set-up had erased both nodes' votes, which takes two lost disks, so it now leaves one. On the old set-up the nodes still stop.
 - **Cost:** In that case nothing is published meanwhile, as on an empty disk. A report that comes within that one round trip can still be stored.
 - **Why the nodes alone cannot know:** Until a gateway calls, the two have exactly the files and messages of a site that made no edit, which must publish.
   The manual promises both that a mute needs only a majority, and that a node on an old disk goes on once it hears one that kept its own. Closing the rest would break one of them.

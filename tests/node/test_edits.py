@@ -15,7 +15,10 @@ from tests.node.tier import until
 from tests.site.cities import vicinal
 from vicinal.core.errors import VicinalError
 from vicinal.gateway import control
+from vicinal.node.cluster.fence_file import write_acceptor
 from vicinal.recording.sensors import write_sensors
+from vicinal.replication.reconfiguration.messages import AcceptorState
+from vicinal.replication.store import Value, Vote
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.site.site import Site
 
@@ -210,6 +213,9 @@ def test_two_nodes_publish_after_a_blackout_although_only_the_third_has_the_edit
     for node in ("n2", "n3"):
         shutil.rmtree(tier.data(node) / "site")
         shutil.copytree(tier.root / f"{node}-before", tier.data(node) / "site")
+    # No blackout can take the vote that n1 needed. Without it two disks are lost, and they must stop.
+    vote = Vote(0, 0, (1, "n1"), (1, "n1"), Value(0, 0, b"", b"", tier.site.newest.packed()))
+    write_acceptor(tier.data("n2"), AcceptorState((1, 0), vote=vote))
     sleep_until(tier.site.newest.first_window + 2)
     tier.start("n2", "n3")
     until(lambda: history(tier.client("n2"), kept, now() - 3, now()), 30)

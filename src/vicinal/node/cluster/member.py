@@ -51,7 +51,7 @@ class Member:
     ) -> None:
         self.node, self._cells, self._listeners = node, cells, listeners
         site, name = node.site, node.name
-        self._start_read = start_read = StartRead(site, name, node.data_dir)
+        self._start_read = start_read = StartRead(site, name, node.data_dir, self._has_vote)
         self.chain = ChainKeeper(node, cells, start_read, self._take_up, listeners.on_vote)
         protocol = self.chain.protocol
         self._permissions = NodePermissions(
@@ -232,6 +232,9 @@ class Member:
             self.chain.superseded,
             *(cell.outage() for cell in self._cells.values()),
         ]
+
+    def _has_vote(self) -> bool:
+        return self.chain.protocol.state.vote.value is not None
 
     def _may_delete(self) -> bool:
         """Only once it is sure of the settings, since its peers will delete as much."""

@@ -32,6 +32,7 @@ has its own reason to think that it lacks something.
 
 import hashlib
 import logging
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache
@@ -80,7 +81,9 @@ class _Claim(NamedTuple):
 
 
 class StartRead:
-    def __init__(self, site: Site, name: str, data_dir: Path) -> None:
+    def __init__(self, site: Site, name: str, data_dir: Path, has_vote: Callable[[], bool] = bool) -> None:
+        """`has_vote` says whether it knows of a vote for the next change."""
+        self._has_vote = has_vote
         self._site, self._name, self._data_dir = site, name, data_dir
         self._on_bundle = not (site.path / paths.AUTHORITY_KEY).exists()
         """If not, it runs in the operator's own folder, which every change rewrites."""
@@ -251,11 +254,14 @@ class StartRead:
         return len(claims) > 1 and all(each.asked_s > named_s for each in peers)
 
     def _is_lost(self, claim: _Claim) -> bool:
-        """Whether a read quorum, asked since its proof, lacks the change."""
+        """Whether a read quorum, asked since its proof, lacks the change.
+
+        One that is still being voted on is not lost: a power cut may have come as one node announced it.
+        """
         registrars = self._registrars()
         asked = [node for node, each in self._answers.items() if each.asked_s >= claim.proved_s]
         lacking = {self._name, *asked}.intersection(registrars.nodes)
-        return claim.proved > self._known() and len(lacking) >= registrars.readers
+        return claim.proved > self._known() + self._has_vote() and len(lacking) >= registrars.readers
 
     def _registrars(self) -> Quorum:
         return Quorum.of_registrars(self._site.registrars)
