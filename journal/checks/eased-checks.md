@@ -8,6 +8,8 @@ by hand. Live runs shared three busy cores with other work.
 
 | What had been eased | Runs | Verdict |
 |---|---|---|
+| E3. CI ran the tests with deadlines first, with six cores each (14f31965) | One run of CI at 1bf76c30, on cores that other work used too. One such test failed: `test_edits.py::test_two_nodes_publish_after_a_blackout_although_only_the_third_has_the_edit` | Undone in d8a7d32b. That failure is taken up in e757fde8, and the others passed. One run does not show that they are dependable |
+| E4. Two tests of metrics waited for a worker (fd7bf819) | Both pass with no wait, and the first also if no worker ever answers | The metrics use no worker, so the waits hid nothing. `test_metrics_do_not_wait_for_a_worker` guards that |
 | E6. Up to twelve microphones atop a cliff excused a missing alert (b68f66f8) | The screen alone, on the noise of 12 chaos cities of 800 gateways. In 30,000 district windows it left more room than the check allows once with the excuse, and three times without. After the fix, in none of those three, nor in 12 fresh cities | [A bug](../bugs/short-loud-street-only-warns.md). The excuse is gone |
 | E8. Alert schedules 3129 and 3191 got disks | With disks that stay empty until the faults end, 3191 failed, and now passes | [A bug](../bugs/recut-forgets-a-gap.md) |
 | E9. On long windows, builders had all that their cell could confirm | The twelve pinned seeds run both ways. Without that help, 2 of the fresh seeds 62000 to 62099 failed | 62081 was [a bug](../bugs/twin-of-an-ended-alert-is-withdrawn.md). 62051 still fails: a new cell is cut off from the old one for four windows, and [ends an alert again](../bugs/alerts-that-nodes-cannot-know.md). With that help, 360 fresh schedules on 10, 30 and 120 s windows showed [two](../bugs/ended-alert-is-listed-as-open-too.md) [bugs](../bugs/recut-forgets-a-gap.md). After the fixes, 510 more passed |

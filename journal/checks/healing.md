@@ -51,6 +51,13 @@ fault, which is counted too.
 | 43 | 5aac2f24 | Healing, 37 | 20 | 51 | 17 | Pass |
 | 44 | 5aac2f24 | Healing, 34 | 21 | 53 | 17 | Pass |
 | 45 | 5aac2f24 | All, 39 | 22 | 68 | 4 | **Fail:** one node refused old windows, and a window and its alerts took up to 15.2 s |
+| 46 | 1a80009a | Healing, 40 | 22 | 56 | 18 | Pass |
+| 47 | 72d61e41 | All, 39 | 22 | 75 | 4 | Pass, with no fix for the late window |
+| 48 | 8898280d, before a rebase | Both blackouts, 39 | 9 | 12 | | Pass |
+| 49 | f0d0e14a, before a rebase | `blackout`, 39, on slowed cores | 6 of 8 | | | Stopped before it was judged, with a window of 16.9 s |
+| 50 | f0d0e14a | The same | 4 | 3 | | **Fail:** three windows took up to 19.6 s, and 33.9 s to resume |
+| 51 | With that fix | The same | 5 | 4 | | Pass |
+| 52 | 1bf76c30, with that fix | All, 39 | 22 | 72 | 4 | **Fail:** a resolved alert fired again for 1.2 s |
 
 On six nodes and three spares, runs 7, 11, 16, 20 and 23 passed with 325 faults and 34 replacements, against a target of 200 with 20. But they are of five commits, and
 most long runs failed, nearly all on slow reads of history. None up to 28 has the fix for run 25, which is 8a68f408. No judged run lost an acknowledged report, or gave
@@ -131,10 +138,15 @@ which the check allows until the next fault is 5 s old.
 
 **Run 41** had no slow read for ten minutes. Then the machine's host began to take 30 to 43% of its processor time, and the site did not recover.
 
-**Run 42** found [a refusal at a move](../bugs/read-across-a-move-is-refused.md), which is fixed in 60b5fe55. Its seed has not been run since.
+**Run 42** found [a refusal at a move](../bugs/read-across-a-move-is-refused.md), which is fixed in 60b5fe55. Its seed passed in run 46.
 
 **Run 45** found that [a damaged old sensor list waits for its turn](../bugs/damaged-old-list-is-mended-late.md) to be mended. Its late window closed 28 s after
 a blackout of all nine nodes had ended, and was not traced. No run from 42 on broke the promise on slow reads.
+
+**Runs 47 to 51** traced that window to [a review of corrections in its build](../bugs/live-window-waits-for-corrections.md). In the last three, a busy program took
+a quarter of each core, and the nodes logged each step.
+
+**Run 52** had no window later than 7.9 s, but [two stale nodes fired a resolved alert again](../bugs/two-stale-nodes-fire-a-resolved-alert-again.md). That is open.
 
 ## Dropping a dead registrar
 
