@@ -7,3 +7,4 @@
 - **Cost:** Each saved message grows by its settings, some 100 bytes and more with many fields.
 - **Test:** `tests/gateway/test_terms.py::test_what_counted_of_a_held_message_does_not_count_again_by_new_settings`.
 - **Script:** `changed-settings-read-held-messages-again.py`.
+- **Then:** A third tester added a field, and lost its held readings. The present settings now apply to each kind that the former do not find.

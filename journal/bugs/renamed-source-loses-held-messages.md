@@ -8,3 +8,4 @@
 - **Test:** `tests/gateway/test_retained.py -k departed`.
 - **Script:** `renamed-source-loses-held-messages.py` and `changed-broker-abandons-its-queue.py`.
 - **Then:** The first fix handed the files to the session's heir. A second tester showed that this left out HTTP, and that another account could become the heir and lose the queue.
+  A third lost the queue by giving an anonymous source a user, which now makes an heir of last resort.

@@ -188,3 +188,4 @@ A model that wrote none of these read their diffs.
 | `test_config_repair.py`, `test_reassignment.py`, `test_keeping.py` | Expected failures become tests that pass | The first now asks real nodes. The last keeps its expected failure for the case that is left |
 | `test_disk.py`, a killed replica | `connect` fails, in place of a limit on files' size | Looser, as SQLite's own failure is now imitated. The limit would also stop the copy in memory |
 | Two tests of metrics | They wait for no worker | Stricter. That undoes E4 |
+| `test_edits.py`, a blackout (e757fde8) | The second node keeps its vote. It followed a failure | The old set-up put back two disks, which no blackout does, and nodes must then stop (D19). The checks are the same |

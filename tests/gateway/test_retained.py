@@ -440,3 +440,25 @@ def test_a_source_that_cannot_connect_holds_up_no_other_ones_former_queue(tmp_pa
 
     with Mosquitto(tmp_path) as broker:
         uvloop.run(story())
+
+
+@needs_mosquitto
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="either scale may be the right one")
+def test_a_retained_message_gets_no_second_value_from_a_new_scale(tmp_path, values):
+    centre, time_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
+
+    async def story(scale):
+        async with gateway_of(centre, SOURCE.format("a", broker.port, "a", scale)) as core:
+            await until(lambda: core.counters["messages"])
+
+    with Mosquitto(tmp_path) as broker:
+        broker.publish("city/a", {"id": "s000", "time": time_s, "x": 20}, retain=True)
+        for scale in 1, 2:
+            uvloop.run(story(scale))
+    assert set(values[time_s]) == {20}
+
+
+def test_a_source_that_is_renamed_as_it_gets_its_first_user_keeps_its_session(tmp_path, monkeypatch):
+    core = Pole(tmp_path, monkeypatch, Timing()).core
+    before = Subscriptions(core, {"": MqttSettings(url="mqtt://h/t")})
+    assert Subscriptions(core, {"city": MqttSettings(url="mqtt://us@h/t")}).former == [before.own[""]]

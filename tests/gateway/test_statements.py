@@ -478,3 +478,15 @@ def test_a_pair_with_a_foreign_unit_is_refused_and_one_with_a_flag_is_not(receiv
 def test_senml_ignores_an_unknown_label_unless_it_has_the_only_time_or_unit(receiver, more, label):
     found, problems = read(receiver(), [{"n": "pier:air/temperature", "v": 41} | more])
     assert (len(found), f"and not {label}" in problems) == ((0, True) if label else (1, False))
+
+
+@pytest.mark.parametrize("key", ["deviceUnitSystem", "station_unit_system"])
+def test_a_system_of_units_that_may_be_the_values_is_not_passed_over(receiver, key):
+    found, problems = read(receiver(format="json"), {"id": "pier:air", "temperature": 50, key: "imperial"})
+    assert not found and "may or may not" in problems
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a station's own settings look the same")
+def test_another_instruments_system_of_units_changes_no_temperature(receiver):
+    document = {"id": "pier:air", "temperature": 10, "anemometer": {"speed": 3, "units": "imperial"}}
+    assert read(receiver(format="json"), document)[0] in ([], [("pier:air", "temperature", 0, 10)])

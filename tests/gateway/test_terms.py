@@ -559,3 +559,19 @@ def test_a_held_message_is_still_known_as_retained_after_a_restart(pole):
     )
     asyncio.run(strangers.save())
     assert Strangers(pole.core, "mqtt").take("known").message == message
+
+
+def test_a_held_message_gives_a_kind_that_only_the_new_settings_read(pole):
+    def receiver_by(**fields):
+        return Receiver(Intake(pole.core, lambda: None), PayloadSettings(format="json", fields=fields))
+
+    document = [{"id": "new", "time": START + 31, "x": 40}, {"id": "wet", "time": START + 31, "rh": 60}]
+    receiver, message = receiver_by(x="pm25"), Message(json.dumps(document).encode(), START + 40)
+    receiver.hold(message, receiver.parse(message))
+    asyncio.run(receiver.save_held())
+    pole.change(1, add=["new"])
+    pole.change(2, add=["wet"], kind=pole.core.file.kind_table.named("humidity").code)
+    pole.start(START + 50)
+    pole.ask(START + 50)
+    assert receiver_by(x="pm25", rh="humidity").take_held(START + 51)
+    assert pole.counts(START + 70) == {("new", 3): 1, ("wet", 3): 1}

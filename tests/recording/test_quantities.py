@@ -211,3 +211,13 @@ def test_a_zone_or_unit_by_the_headings_is_honoured_or_refused(tmp_path, text, o
         run(*given)
         [row] = pq.read_table(tmp_path / "out/readings.parquet").to_pylist()
         assert (row["time"].hour, row["value"]) == wanted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a unit among other words passes for a title")
+def test_a_row_of_units_may_name_a_statistic_too(tmp_path):
+    run(
+        tmp_path,
+        {"a.csv": ",°F avg\ntime,t\n2025-01-01 10:00,41\n"},
+        "--position 50,5 --id-in-name a --temperature t",
+    )
+    assert values(tmp_path) == [(None, 5)]

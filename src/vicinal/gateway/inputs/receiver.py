@@ -14,7 +14,7 @@ from vicinal.gateway.inputs.missing_kinds import Harmless, MissingKinds
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors
 from vicinal.gateway.inputs.senml import parse_senml
 from vicinal.gateway.inputs.settings import PayloadSettings
-from vicinal.gateway.inputs.strangers import Strangers
+from vicinal.gateway.inputs.strangers import Held, Strangers
 from vicinal.gateway.inputs.unread import Counters
 from vicinal.gateway.intake import Intake, Taken
 from vicinal.gateway.memo import Memo
@@ -194,19 +194,25 @@ class Receiver:
         stranger = self.strangers.take(self._sensors)
         if (held := stranger or self._unread.take(self._sensors)) is None:
             return False
-        known = held.known
-        # Settings that found nothing in it may since have been corrected.
-        for message in held.message, held.message._replace(settings=None):
+        kinds = set[str]()
+        # Its own settings may have been corrected since, for a kind that they did not find.
+        for settings in {id(each): each for each in (held.message.settings, self.settings) if each}.values():
             with suppress(InputError):
-                parsed = self._parse(message, self._sensors)
-                if parsed.readings or parsed.undated or parsed.settings is self.settings:
-                    break
-        else:
-            return True
+                kinds |= self._take_late(
+                    held, held.message._replace(settings=settings), bool(stranger), kinds, now_s
+                )
+        return True
+
+    def _take_late(
+        self, held: Held[Sensors], message: Message, stranger: bool, done: set[str], now_s: float
+    ) -> set[str]:
+        """Leaves out the kinds that are `done`, and returns those that it has found."""
+        parsed, known = self._parse(message, self._sensors), held.known
         pairs = [
             (r, stamper)
             for r, stamper in (self._stamped if message.retained else self._all_stamped)(parsed)
-            if (stranger or self._sensors.has_gained(r.sensor, r.kind))
+            if r.kind not in done
+            and (stranger or self._sensors.has_gained(r.sensor, r.kind))
             and not (known and r.kind in known.kinds_at(r.sensor, r.time_s))
             and not (stamper in _TIMELESS and _name(r) in held.taken)
         ]
@@ -215,7 +221,7 @@ class Receiver:
             pairs = self._kept_apart(pairs, round(1000 * message.received_s))
             self.intake.take_late(self._logged(message, pairs, message.waited), held, now_s)
             self.core.tally.retract("unknown_sensor", self.core.notices)
-        return True
+        return {each.kind for each in (*parsed.readings, *parsed.undated)}
 
     def take(self, parsed: Parsed, now_s: float, kept: bool) -> Taken:
         """Begins to file a message that has readings. One that is `kept` must then be confirmed.

@@ -140,7 +140,7 @@ class StatedUnits:
         distance, fitting = len(keys) - shared, fits(kind, unit.text)
         if not (unit.sure or fitting or is_unit(unit.text)):
             return None
-        if unit.is_system:
+        if unit.is_system and (not unit.subject or self._is_about(unit.subject, own, kind)):
             # Any unit that is spelled out goes before it, and one beside the value before one in a setting.
             claim = _Claim.SYSTEM, 4 * distance + 2 * bool(within) - bool(unit.subject)
             ranked = (_Claim.NAMED, distance + 2) if self._outer and not within else claim
@@ -174,7 +174,7 @@ class StatedUnits:
             or _NOT_MEASURED.search(path_of(within))
             or headings.is_other_quantity(kind.name, str(within[-1]))
         )
-        return not apart and (not unit.subject or self._is_about(unit.subject, own, kind))
+        return not apart
 
     def _is_anothers(self, unit: _Statement, apart: bool, beside: Sequence[KindSpec]) -> bool:
         """For a unit that does not fit the value: whether another quantity, or a setting, accounts for it."""

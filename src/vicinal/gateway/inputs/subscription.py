@@ -149,14 +149,15 @@ def _is_own(session: Session, known: dict[Session, _Use]) -> bool:
 
 
 def _taken_over(session: Session, use: _Use, heirs: list[tuple[Session, _Use]]) -> _Use:
-    """A departed source's session goes to a new one of its account, or else to one with only another port.
+    """A departed source's session goes to a new one of its account, or to one with a new port or first user.
 
     With no such heir, it waits for its source.
     """
     fitting = [
-        ((heir.broker != use.broker, own.topic != session.topic), heir.source)
+        ((heir.user != use.user, heir.broker != use.broker, own.topic != session.topic), heir.source)
         for own, heir in heirs
-        if (heir.broker[0], heir.user) == (use.broker[0], use.user)
-        and (heir.broker == use.broker or own.topic == session.topic)
+        if heir.broker[0] == use.broker[0]
+        and use.user in (heir.user, "")
+        and ((heir.broker, heir.user) == (use.broker, use.user) or own.topic == session.topic)
     ]
     return msgspec.structs.replace(use, source=min(fitting)[1]) if fitting else use
