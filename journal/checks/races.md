@@ -32,3 +32,8 @@ one window late says for 60 s that it is overloaded, which outlasts that script'
 short chaos run, and the edits and recuts. It went on with one core, and was stopped after 6,044 tests. Its two failures are in the table above.
 A fresh clone of 1a80009a then ran to the end on two cores, in 81 minutes: 8,272 passed, every live test among them, and **the fuzzer of rows failed,** as in the table.
 `make demo` passed on one shared core, just before 60b5fe55.
+
+## Deadlines beside all other tests
+
+CI gives each test with deadlines six cores. Without that, at 1bf76c30, all of those passed once, among nine workers on 18 cores that
+other work shared. One run does not show that this is dependable, so the two phases stay. d8a7d32b takes them out.
