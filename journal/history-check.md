@@ -592,5 +592,15 @@ Each ran for 20 minutes at 800 gateways, on five cores of its own on a busy mach
 
 | Seed | Commit | Faults | What broke |
 |---|---|---|---|
-| 14001 | `0e1ad8da` | 54 | One alert for a missed window came 2 s late. Not traced |
-| 14003, `--cells 3` | `466705ab` | 50 | 746 answers had more readings than the record says were sent. The first is of the window in which all clocks jumped back. No exact value differed from the truth, so the record of the spools may lack reports. Not traced |
+| 14001 | `0e1ad8da` | 54 | One alert for a missed window came 2 s late. The record is lost, but the next run failed alike |
+| 14003, `--cells 3` | `466705ab` | 50 | 746 answers had more readings than the record says were sent. The first is of the window in which all clocks jumped back. No exact value differed from the truth. In that first, [the check was wrong](bugs/history-check-refuses-added-parts.md) |
+
+They were then run in the same way again:
+
+| Seed | Commit | Faults | Worst wait | Verdict |
+|---|---|---|---|---|
+| 14001 | `1a80009a` | 53 | 7.3 s | **Failed:** one alert for a missed window came 2.3 s late. [Traced and fixed](bugs/spell-across-a-gap-is-told-late.md) |
+| 14003, `--cells 3` | `1a80009a` | 51 | 9.5 s | Passed, by both the old check and the mended one. So it did not meet the case that failed before |
+| 14001 | `dda43131` with `b58f8ec2` | 54 | 6.5 s | Passed, with that fix |
+
+That is 158 faults, on no fresh seed. Seed 13005 was not run again. Its correction had come 8.6 s late, so it is the first to try.

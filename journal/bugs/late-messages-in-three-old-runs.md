@@ -10,7 +10,7 @@
 
 - **The new failure:** Three times, a warning or alert was told just after a restore, and had ended within 10 s. Its ending waited for an unbroken run of windows, but the
   district's `restored` message did not, and left it out of `open`. So receivers ended it early, in two of the cases by 5 and 22 s.
-  That was fixed in a869f893, and the seed has not been run since.
+  That was fixed in a869f893. At e757fde8 the seed passed, with 55 faults, and eight restores resumed within 6.7 s. That run had five cores of its own, which is more than those that failed.
 - **13003 on four cores:** Other programs used some of them, and windows took up to 17 s with no fault. With 25 faults, seven reads of windows took up to 17.9 s, two alerts for
   missed windows were up to 10 s late, and six all-clears were out of date. One window that late data made over had no correction: the last block still listed it as awaiting its review.
   The others were not traced. It has yet to run on six cores.

@@ -19,3 +19,5 @@
 - **Cost:** A block that the builder lacks may have told a shorter piece of the spell. The new correction then overlaps it, and does not say that it supersedes one.
 - **Tests:** In `tests/alerts/test_gaps.py`, `test_a_spell_that_began_before_a_gap_is_told_while_the_rest_of_the_gap_is_still_missing` and the next fail without the fix.
 - **Slack that is left:** A correction rides on the next live block, so it comes up to a window and that block's wait after the spell is filled in. The run's other corrections had at least 6 s to spare.
+- **Rerun:** The same command passed with the fix, in [one run](../history-check.md#seeds-14001-and-14003-again).
+  It met the same case: the close of 300 was served at 327.6 s, and the block of 320 had told the spell at 326.4 s.
