@@ -10,7 +10,7 @@
 | 315.7 | The third has caught up, so the gap can be filled in |
 | 317.4 | The closes of 280 and 290 are served |
 | 323.9 | The block of 320 tells 16 spells that lay within the gap. It has found this one too, and only lists it as `unreviewed` |
-| 327.9 | The close of 300, which was calm, is served. A node had been killed at 320.6. Why it was not filled in before that is not known |
+| 327.9 | The close of 300, which was calm, is served. A node had been killed at 320.6. [The third node had held it back](last-replica-waits-for-the-backlog-again.md) |
 | 334.5 | The block of 330, a checkpoint, tells the spell |
 
 - **Cause:** So as not to tell a spell twice, a builder needed every block since the *first* of its windows came. For a spell that began in a live window, that is the whole gap.

@@ -1,7 +1,7 @@
 """What a replica concludes once a stall is over."""
 
 import asyncio
-from itertools import product
+from itertools import count, product
 
 import pytest
 
@@ -16,6 +16,7 @@ from vicinal.replication.messages import AskValues
 from vicinal.replication.recovery import anti_entropy
 from vicinal.replication.scheduling.gathering import RECONNECT_S
 from vicinal.replication.scheduling.pace import MEMORY_S
+from vicinal.replication.scheduling.redelivery import REDELIVERY_S
 from vicinal.replication.store import StoredReport
 
 
@@ -228,3 +229,35 @@ def test_a_backlog_that_takes_20_seconds_to_come_is_in_the_first_blocks():
         assert {fleet.first[window][1] for window in missed} == {30}
 
     play(story)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_missed_windows_do_not_wait_for_the_backlog_again_when_the_last_replica_returns(seed):
+    """Its peers took that before it started. Late readings of other windows keep it busy."""
+
+    async def trickle(world, hosts, old):
+        for number in count():
+            await deliver(world, hosts, "g0", StoredReport.of(old - number % 5, b"late %d" % number), 0.3)
+            await asyncio.sleep(1)
+
+    async def story(world, last, *others):
+        fleet = Fleet(world, 12)
+        await asyncio.sleep(30 + world.random.uniform(0, 2))
+        first = TIMING.window_at(true_s())
+        for host in last, *others:
+            host.crash()
+        await asyncio.sleep(10)
+        missed = range(first, TIMING.window_at(true_s()))
+        for host in others:
+            host.boot()
+        await asyncio.sleep(16)
+        assert fleet.first.keys().isdisjoint(missed)
+        last.boot()
+        back_s = true_s()
+        world.tasks.spawn(trickle(world, list(others), first - 2))
+        await asyncio.sleep(30)
+        assert {fleet.first[window][1] for window in missed} == {12}
+        took_s = max(TIMING.close_s(window) + fleet.first[window][0] for window in missed) - back_s
+        assert took_s < REDELIVERY_S
+
+    play(story, seed)

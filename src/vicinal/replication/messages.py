@@ -68,6 +68,8 @@ class Heartbeat(Message, frozen=True, tag="Standing"):
     caught_up_for_s: float = 0.0
     regained: Windows = Windows()
     """What a token has added to `trusted_from`."""
+    taking_s: float = 0.0
+    """`Gatherer.taking_s`"""
 
 
 class AskToken(Message, frozen=True, tag="AskToken"):

@@ -306,6 +306,7 @@ class Replica:
             held_window=self._held_window(),
             caught_up_for_s=max(at_s - self.voting.caught_up_s, 0.0),
             regained=self.voting.regained,
+            taking_s=self.gatherer.taking_s(),
         )
 
     def _held_window(self) -> int:

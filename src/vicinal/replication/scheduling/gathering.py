@@ -198,13 +198,18 @@ class Gatherer:
 
     def redelivered(self, missed: Collection[int], present: int) -> Collection[int]:
         """Those of these missed windows that need wait no longer for the gateways' backlog."""
-        if (taking_s := self.taking_s()) > REDELIVERY_S_MAX or not missed:
+        if (taking_s := self.taking_s()) > REDELIVERY_S_MAX or not missed or self._peer_has_waited():
             return missed
         awaited = (self.arrivals.alive() | self._redelivery.back) & self._intake.gateways(present)[0]
         waiting, is_over = self._state.waiting, self._redelivery.is_over
         return {
             w for w in missed if is_over(w, len(waiting[w].ids) if w in waiting else 0, awaited, taking_s)
         }
+
+    def _peer_has_waited(self) -> bool:
+        """Whether the wait for the backlog is over on a peer, whose reports it has copied since its break."""
+        copied = 0 <= monotonic_s() - self._permissions.voting.caught_up_s <= self.taking_s()
+        return copied and any(peer.taking_s > REDELIVERY_S_MAX for peer in self._peers.heard().values())
 
     def pressed(self) -> bool:
         """Whether live windows are short of time, so that late work should keep to its share."""
