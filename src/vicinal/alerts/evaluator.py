@@ -206,7 +206,7 @@ class Evaluator:
             hours_are_read = not (self._ledger and self._ledger.is_behind)
             self._reviews.work(self._newest, followed_from, for_s, hours_are_read)
             if self._ledger:
-                self._ledger.read_on()
+                self._ledger.read_on(for_s)
 
     def decide(
         self,

@@ -9,8 +9,9 @@ Of two tellings of an hour, that with more windows stands, or else that with lat
 works hours out from its own windows: from memory as they close, and from the disk after late data.
 """
 
+import time
 from collections.abc import Callable, Iterator
-from itertools import compress, islice
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -31,8 +32,8 @@ from vicinal.results.rollup import SIDES
 
 REPEAT_WINDOWS = 16, 180
 """An hour is carried again every half hour, within these limits. A starting evaluator reads further back."""
-STEP_WINDOWS = 720
-"""How many are read between two live windows."""
+STEP_WINDOWS, STEP_S = 720, 1.0
+"""How many are read between two live windows. A worker that is short of time gives them no longer."""
 
 Hours = dict[int, NDArray[np.void]]
 """By each hour's last window: its `_KEPT` for each daily series."""
@@ -160,14 +161,16 @@ class Ledger:
             found.put(own, self._answers[terms])
         return found._replace(simulated=simulated)
 
-    def read_on(self) -> None:
+    def read_on(self, for_s: float) -> None:
         """Between windows: reads a bounded share of the hours that have changed on the disk."""
         if self._history and self._newest >= 0:
             reading, self._reading = self._reading or self._read(self._history), None
-            count = len(list(islice(reading, STEP_WINDOWS)))
+            count, until_s = 0, time.monotonic() + max(for_s, STEP_S)
+            for count, _ in enumerate(reading, 1):
+                if count == STEP_WINDOWS or time.monotonic() > until_s:
+                    self._reading = reading
+                    break
             self.is_behind = count > 0
-            if count == STEP_WINDOWS:
-                self._reading = reading
 
     def _read(self, history: History) -> Iterator[None]:
         """Yields after each window."""
