@@ -366,3 +366,21 @@ def test_a_batch_that_waited_out_the_nodes_pause_is_not_blamed_on_the_gateways_c
             assert blamed(gateway, now_s - 80, now_s + 10)
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize(("steady", "status"), [(True, 503), (None, 503), (False, 200)])
+def test_a_node_that_stands_aside_still_judges_a_clock_that_has_no_proof(
+    tmp_path, monkeypatch, steady, status
+):
+    """Every replica can stand aside at once, each for another cell, and no report is sent without a proof."""
+    lone = Lone(tmp_path / "site", monkeypatch)
+    file = GatewayFile.load(lone.site.path, lone.site.plans[0].cells[0].gateways[0])
+    monkeypatch.setattr(Forwarder, "stands_aside", lambda _: True)
+
+    async def story():
+        async with lone.running():
+            await lone.publishes()
+            batch = Batch(file.roster.gateway, time.time(), [], steady=steady)
+            return await lone.node._ingest.submit(f"Bearer {file.token}", encode(batch))
+
+    assert asyncio.run(asyncio.wait_for(story(), 120))[0] == status

@@ -149,8 +149,8 @@ class Ingest:
             return
         if self._forwarder.stands_aside():
             # A gateway moves back to its first choice as soon as that answers an empty batch.
-            _turn_away([each for each in submissions if not each.outcomes], b"this node is warming up")
-            submissions = [each for each in submissions if each.outcomes]
+            _turn_away([each for each in submissions if _is_probe(each)], b"this node is warming up")
+            submissions = [each for each in submissions if not _is_probe(each)]
         try:
             self._look_for_losses(submissions, now_s - (at_s - self._member.node.booted_s))
             self._store(self._admitted(self._offers(submissions, now_s), now_s), now_s)
@@ -352,6 +352,11 @@ def _read_batch(gateway: str, body: bytes) -> Batch | tuple[int, bytes]:
     if not math.isfinite(batch.sent_s):
         return HTTPStatus.BAD_REQUEST, b"sent_s must be a time"
     return batch
+
+
+def _is_probe(submission: Submission) -> bool:
+    """Whether nothing waits for the answer. A gateway sends no report until a node has judged its clock."""
+    return not submission.outcomes and submission.batch.steady is not False
 
 
 def _turn_away(submissions: list[Submission], reason: bytes) -> None:
