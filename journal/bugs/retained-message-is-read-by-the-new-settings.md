@@ -8,4 +8,4 @@
 - **Test:** `tests/gateway/test_retained.py::test_each_message_is_read_one_way_however_sources_share_out_the_topics`.
 - **Script:** `retained-message-is-read-by-the-new-settings.py`.
 - **Then:** A second tester lost such a reading by correcting a wrong `format`. If the former settings find nothing in it, the present ones apply.
-- **Still open:** A third tester changed only the scale, and the last exact result became partial, as on 4dece0a. With a new `time` it counted twice. No fix has been tried: it would take a saved digest of each topic's last message. It has an expected failure.
+- **Replaced:** By the rule of [retained-message-counts-again-under-new-settings](retained-message-counts-again-under-new-settings.md).

@@ -102,6 +102,36 @@ def test_a_copy_is_known_with_no_word_from_a_bridge(tmp_path, topic):
 
 
 @needs_mosquitto
+def test_a_former_topic_is_still_checked_for_bridges_and_copies(tmp_path, monkeypatch):
+    centre, formers, subscribed = Centre(tmp_path, Timing(1, 1)), [], Subscriber._subscribed
+
+    def noting(self, connection):
+        formers.extend([self] * self._former)
+        subscribed(self, connection)
+
+    async def story(broker):
+        url = f"mqtt://127.0.0.1:{broker.port}"
+        async with gateway_of(centre, url=f"{url}/city/g/#") as core:
+            await until(lambda: broker.publish("city/g/a", "online") or core.counters["messages"])
+        async with gateway_of(centre, url=f"{url}/new", settings='[mqtt]\nundated = "live"') as core:
+            await until(lambda: formers)
+            async with asyncio.timeout(25):
+                while not core.counters["readings"]:
+                    publish(broker, 33)
+                    await asyncio.sleep(0.5)
+            await until(lambda: any(each.copy for each in formers[0]._copies._topics.values()))
+            monkeypatch.setattr(formers[0]._bridges, "may_replay", lambda _: True)
+            before = core.counters.copy()
+            publish(broker, 34)
+            await until(lambda: core.counters["undated"] > before["undated"])
+            assert core.counters["readings"] == before["readings"]
+
+    monkeypatch.setattr(Subscriber, "_subscribed", noting)
+    with Mosquitto(tmp_path) as broker:
+        uvloop.run(story(broker))
+
+
+@needs_mosquitto
 def test_the_brokers_queue_outlasts_a_change_of_the_topic_and_a_new_disk(tmp_path):
     centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
 
@@ -240,14 +270,11 @@ def test_a_message_is_read_by_the_settings_of_the_latest_topic_of_its_account(tm
     for topic, scale in ("#", 0.5), ("$share/g/a/+", 1), ("b/+", 2), ("+/both", 3), ("+/both", 4):
         found = Subscriptions(core, {"": source(f"h/{topic}", scale), "other": source("them@h/#", 9)})
     first = found.former[0]
-    readers = [
-        found.latest_for(first, each, found.later_than(first)) for each in ("c", "a/1", "b/1", "a/both")
-    ]
+    readers = [found.latest_for(first, each) for each in ("c", "a/1", "b/1", "a/both")]
     assert [found.settings_of(each).fields["x"].scale for each in readers] == [0.5, 1, 2, 4]
     assert b"hunter2" not in (tmp_path / "sessions").read_bytes()
     moved = Subscriptions(core, {"": source("elsewhere/a/1", 5)})
-    own = moved.own[""]
-    assert moved.latest_for(own, "a/1", moved.beside[own]) == own
+    assert not moved.earlier_settings(moved.own[""], "a/1", 0)
 
 
 @needs_mosquitto
@@ -443,19 +470,72 @@ def test_a_source_that_cannot_connect_holds_up_no_other_ones_former_queue(tmp_pa
 
 
 @needs_mosquitto
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="either scale may be the right one")
-def test_a_retained_message_gets_no_second_value_from_a_new_scale(tmp_path, values):
+@pytest.mark.parametrize(
+    ("starts", "wanted"),
+    [
+        ([("a", 1, "time"), ("a", 2, "time"), ("a", 2, "time")], {0: {20}}),
+        ([("a", 1, "time"), ("#", 2, "time"), ("#", 2, "time"), ("+", 0.5, "time")], {0: {20}}),
+        ([("a", 1, "time"), ("a", 1, "ts")], {0: {20}}),
+        ([("a", 100, "time"), ("a", 1, "time")], {0: {2000, 20}}),
+        ([("a", 1, "typo"), ("a", 1, "time")], {0: {20}}),
+    ],
+    ids=["scale", "topic", "time", "first was out of range", "first found no time"],
+)
+def test_a_retained_message_counts_one_way_whatever_becomes_of_the_settings(tmp_path, values, starts, wanted):
     centre, time_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
 
-    async def story(scale):
-        async with gateway_of(centre, SOURCE.format("a", broker.port, "a", scale)) as core:
+    async def story(topic, scale, path):
+        inputs = SOURCE.format("a", broker.port, topic, scale) + f'time = "{path}"'
+        async with gateway_of(centre, inputs) as core:
             await until(lambda: core.counters["messages"])
 
     with Mosquitto(tmp_path) as broker:
+        broker.publish("city/a", {"id": "s000", "time": time_s, "ts": time_s - 3, "x": 20}, retain=True)
+        for each in starts:
+            uvloop.run(story(*each))
+    assert {at - time_s: set(each) for at, each in values.items()} == wanted
+
+
+@needs_mosquitto
+@pytest.mark.parametrize("upgraded", [False, True])
+def test_a_retained_message_counts_again_on_a_new_disk_and_not_after_an_upgrade(tmp_path, values, upgraded):
+    """Earlier releases kept no record of their settings, and read some messages otherwise."""
+    centre, time_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
+
+    async def story():
+        async with gateway_of(centre, SOURCE.format("a", broker.port, "a", 1)) as core:
+            await until(lambda: core.counters["messages"] and any(core.spool.waiting().values()))
+        return core.spool.data_dir
+
+    with Mosquitto(tmp_path) as broker:
         broker.publish("city/a", {"id": "s000", "time": time_s, "x": 20}, retain=True)
-        for scale in 1, 2:
-            uvloop.run(story(scale))
-    assert set(values[time_s]) == {20}
+        folder = uvloop.run(story())
+        for path in folder.glob("past-settings*"):
+            path.unlink()
+        if not upgraded:
+            shutil.rmtree(folder)
+        uvloop.run(story())
+    assert values == {time_s: [20] if upgraded else [20, 20]}
+
+
+def test_former_settings_have_no_say_in_a_message_from_well_after_their_end(tmp_path, monkeypatch):
+    def start(path):
+        return Subscriptions(core, {"": MqttSettings(url="mqtt://h/a/+", format="json", time=path)})
+
+    def paths(found, topic, stamp_s):
+        return [each.time for each in found.earlier_settings(found.own[""], topic, stamp_s)]
+
+    core = Pole(tmp_path, monkeypatch, Timing()).core
+    start("old").note_time(1000)
+    found = start("new")
+    assert paths(found, "a/1", 9000) == ["old"]  # The clock is yet to be proved.
+    found.note_time(5000)
+    (found := start("new")).note_time(9000)
+    assert [paths(found, *each) for each in [("a/1", 5001), ("b/1", 5001), ("a/1", 6000)]] == [
+        ["old"],
+        [],
+        [],
+    ]
 
 
 def test_a_source_that_is_renamed_as_it_gets_its_first_user_keeps_its_session(tmp_path, monkeypatch):

@@ -28,7 +28,7 @@ from vicinal.core.process import boot_id
 from vicinal.gateway.inputs.bridges import STATES, Bridges
 from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.freshness import Freshness, is_datable
-from vicinal.gateway.inputs.readings import Message
+from vicinal.gateway.inputs.readings import Message, Parsed
 from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
 from vicinal.gateway.inputs.retained import RetainedCopies
 from vicinal.gateway.inputs.saver import Saver
@@ -127,6 +127,8 @@ class Subscriber:
         self._former, self._drained, self._heard = bool(later), asyncio.Event(), asyncio.Event()
         may_lack_time = settings.format == "senml" or (settings.format == "json" and not settings.time)
         self._probes = may_lack_time or bool(subscriptions.beside[session])
+        readers = settings, *map(subscriptions.settings_of, (session, *(each._own for each in later)))
+        self._checks = self._probes and any(each.undated == "check" for each in readers)
         self._bridges, self._asking, self._hangups = Bridges(), False, 0
         """Whether its request for their states awaits an answer, and how often a connection ended so."""
         self._copies = RetainedCopies(core.timing.period_s)
@@ -216,12 +218,12 @@ class Subscriber:
 
     async def __aenter__(self) -> None:
         self._receiver.intake.keep_spares()
-        self._tasks.spawn(asyncio.to_thread(self._subscriptions.memo.sync))
+        for memo in self._subscriptions.memo, self._subscriptions.past.memo:
+            self._tasks.spawn(asyncio.to_thread(memo.sync))
         loops = [self._handle_events(), self._acknowledge(), self._widen()]
-        loops += [self._keep_probing()] if self._probes else []
+        loops += [self._keep_probing(), self._keep_asking()] if self._probes else []
         if not self._former:
             loops += [self._receiver.keep_taking_held()]
-            loops += [self._keep_asking()] if self._probes else []
             loops += map(self._drain, self.to_drain)
         self._loops = [self._tasks.spawn(each) for each in loops]
         self._connect()
@@ -320,7 +322,7 @@ class Subscriber:
             return None
         copy = not message.retain and self._copies.is_copy(topic, payload, came_s)
         settings = self._settings_for(connection, message)
-        forwarded = self._may_be_forwarded(came_s) or settings.undated == "withhold"
+        forwarded = self._may_be_forwarded(came_s, settings)
         # With no sign of a bridge, a copy may be a steady device's new reading, and so is withheld.
         retained = bool(message.retain) or (copy and forwarded)
         received_s = now_s - (elapsed_s() - came_s)
@@ -337,10 +339,13 @@ class Subscriber:
         waited = not again and (forwarded or age_s > core.timing.period_s + self._probe_gap_s)
         content = Message(payload, received_s, topic, again or not fresh, retained, waited, settings)
         parsed = self._receiver.parse(content, bool(settings.shared))
-        if not (self._former or settings is self._settings or parsed.readings or parsed.undated):
-            content = content._replace(settings=None)  # The former ones may have been mistaken.
-            parsed = self._receiver.parse(content, bool(settings.shared))
-        if parsed.lacks_time and not copy and self._settings.undated == "check":
+        if core.clock_check.verified and not core.clock.look():
+            self._subscriptions.note_time(now_s)
+        if message.retain and self._was_read_otherwise(connection, content, parsed):
+            text = "is left out, as it is from the time of other settings, which may have counted it"
+            self._receiver.tell("retained", f"the retained message on {topic[:80]!r} {text}")
+            return None
+        if parsed.lacks_time and not copy and "check" in (self._settings.undated, settings.undated):
             self._copies.note(topic, payload, retained, came_s, self._receiver.period_s(parsed))
         self._receiver.hold(content, parsed)
         if found := parsed.readings or parsed.undated:
@@ -351,19 +356,25 @@ class Subscriber:
 
     def _settings_for(self, connection: _Connection, message: MQTTMessage) -> PayloadSettings:
         """Those of the session that had its topic when it was published."""
-        subscriptions, own, others = self._subscriptions, self._own, []
+        own = self._own
         if self._former and connection.is_live:
-            others = subscriptions.later_than(own)
-        elif message.retain and not (self._former or connection.resumed):
-            others = subscriptions.beside[own]
-        return subscriptions.settings_of(
-            subscriptions.latest_for(own, message.topic, others) if others else own
+            own = self._subscriptions.latest_for(own, message.topic)
+        return self._subscriptions.settings_of(own)
+
+    def _was_read_otherwise(self, connection: _Connection, message: Message, parsed: Parsed) -> bool:
+        """For a retained one. Unless it came at QoS 0 during a stop, a session has brought it or will."""
+        stamp_s = max((each.time_s for each in parsed.readings), default=None)
+        return stamp_s is not None and any(
+            self._receiver.counts_otherwise(message, parsed, settings)
+            if settings
+            else connection.resumed and self._settings.format != "senml"  # Which has one meaning.
+            for settings in self._subscriptions.earlier_settings(self._own, message.topic, stamp_s)
         )
 
-    def _may_be_forwarded(self, came_s: float) -> bool:
-        """Whether a message may have waited before it reached this broker."""
-        undated = self._settings.undated
-        return undated == "withhold" or (undated == "check" and self._bridges.may_replay(came_s))
+    def _may_be_forwarded(self, came_s: float, settings: PayloadSettings | None = None) -> bool:
+        """Whether a message may have waited before it reached this broker, by its settings or the present."""
+        undated = self._settings.undated, (settings or self._settings).undated
+        return "withhold" in undated or ("check" in undated and self._bridges.may_replay(came_s))
 
     async def _acknowledge(self) -> None:
         saver = Saver(
@@ -408,7 +419,8 @@ class Subscriber:
         """Has the broker send the retained message of each topic that falls silent."""
         while True:
             await asyncio.sleep(ASK_GAP_S)
-            if self._connection.open and self._connection.subscribed and self._hangups < HANGUPS_MAX:
+            now = self._connection
+            if now.open and now.subscribed and not now.leaving and self._hangups < HANGUPS_MAX:
                 for topic in self._copies.to_ask(elapsed_s()):
                     own = topic == self._broker.topic
                     self._client.subscribe(topic, qos=int(own))
@@ -473,7 +485,7 @@ class Subscriber:
         if self._connection.granted:
             return
         self._connection.granted = True
-        if self._probes and self._settings.undated == "check" and self._hangups < HANGUPS_MAX:
+        if self._checks and self._hangups < HANGUPS_MAX:
             self._asking = True
             client.subscribe(STATES, qos=1)
         if reasons[0].is_failure:

@@ -115,6 +115,16 @@ class Receiver:
             core.tally.add("unlisted_kind", name)
         return parsed
 
+    def counts_otherwise(self, message: Message, parsed: Parsed, settings: PayloadSettings) -> bool:
+        """Whether by these settings, had it come live, one of its readings had another value or time."""
+        live = message._replace(settings=settings, replayed=settings.undated == "withhold")
+        try:
+            others = set(self._parse(live, self._sensors.at_any_time).readings) - set(parsed.readings)
+        except InputError:
+            return False
+        names, objection = set(map(_name, parsed.readings)), self.core.filing.objection
+        return any(_name(each) in names and not objection(*each, message.received_s) for each in others)
+
     def _check_kinds(self, parsed: Parsed) -> None:
         losses = self.core.tally.losses
         for contents in parsed.contents:

@@ -14,6 +14,7 @@ import msgspec
 from paho.mqtt.client import topic_matches_sub
 
 from vicinal.gateway.core import GatewayCore
+from vicinal.gateway.inputs.past_settings import PastSettings, Reader
 from vicinal.gateway.inputs.receiver import of_source
 from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, broker_of, payload_settings
 from vicinal.gateway.memo import Memo
@@ -28,7 +29,7 @@ class Session(NamedTuple):
     client_id: str
 
     def matches(self, published_on: str) -> bool:
-        return topic_matches_sub(_SHARE.sub("", self.topic), published_on)
+        return _matches(self.topic, published_on)
 
 
 class _Use(msgspec.Struct):
@@ -66,6 +67,7 @@ class Subscriptions:
         self._twins: dict[tuple[Session, int], deque[float]] = {}
         """By session and a message's hash: when other sessions brought what it may bring too."""
         self._index()
+        self.past = PastSettings(core, self._readers(present))
         if kept != self._record():
             self.memo.write(self._record())
 
@@ -73,6 +75,7 @@ class Subscriptions:
         read = [each for each, use in self._uses.items() if use.source in self.own]
         self.former = [each for each in read if each not in self.own.values()]
         """Those that may still have a queue, the latest last."""
+        self._are_ends_noted = False
         broker = {each: self._uses[self.own[self.source_of(each)]].broker for each in read}
         self.beside = {
             one: [
@@ -96,11 +99,30 @@ class Subscriptions:
         use = self._uses[session]
         return use.settings if session in self.former else self._sources[use.source]
 
-    def latest_for(self, session: Session, published_on: str, others: Iterable[Session]) -> Session:
-        """The last of these others that has its account and the topic, or else this one."""
-        account = attrgetter("broker", "user")
-        own = [each for each in others if account(self._uses[each]) == account(self._uses[session])]
+    def latest_for(self, session: Session, published_on: str) -> Session:
+        """The last of those after this one that has its account and the topic, or else this one."""
+        account, later = attrgetter("broker", "user"), self.later_than(session)
+        own = [each for each in later if account(self._uses[each]) == account(self._uses[session])]
         return next((each for each in reversed(own) if each.matches(published_on)), session)
+
+    def earlier_settings(
+        self, session: Session, published_on: str, stamp_s: float
+    ) -> list[PayloadSettings | None]:
+        """Those that may have read a message which this session brings. None stands for unrecorded ones."""
+        return [
+            each.settings
+            for each in self.past.since(stamp_s)
+            if each.broker == self._uses[session].broker and _matches(each.topic, published_on)
+        ]
+
+    def note_time(self, now_s: float) -> None:
+        """Call it often, with a proved clock."""
+        if not self._are_ends_noted:
+            self._are_ends_noted = True
+            self.past.note_ends(self._readers(self.beside), now_s)
+
+    def _readers(self, sessions: Iterable[Session]) -> list[Reader]:
+        return [Reader(self._uses[each].broker, each.topic, self._uses[each].settings) for each in sessions]
 
     def expect_twins(self, session: Session, published_on: str, payload: bytes, came_s: float) -> None:
         """Call it when this session has brought a message. One with no time would count twice."""
@@ -132,6 +154,10 @@ class Subscriptions:
 
     def _record(self) -> _Record:
         return _Record(self._owner, list(self._uses.items()))
+
+
+def _matches(topic: str, published_on: str) -> bool:
+    return topic_matches_sub(_SHARE.sub("", topic), published_on)
 
 
 def _session_of(core: GatewayCore, source: str, settings: MqttSettings) -> tuple[Session, _Use]:
