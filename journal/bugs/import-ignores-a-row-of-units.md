@@ -8,4 +8,4 @@
 - **Test:** `tests/recording/test_quantities.py::test_a_zone_or_unit_by_the_headings_is_honoured_or_refused`.
 - **Script:** `import-ignores-a-row-of-units.py`.
 - **Then:** A second tester had titles such as `Position, 53.1°N` refused. A foreign unit must now be the whole cell, in a row of units.
-- **Still open:** A third tester showed that `°F avg` and `ppm vol` are ignored, as is `AQI` after a cell with a date's format. No fix has been tried. The first has an expected failure.
+- **And then:** See [import-ignores-a-unit-among-other-words](import-ignores-a-unit-among-other-words.md).

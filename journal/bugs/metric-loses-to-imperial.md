@@ -8,4 +8,4 @@
 - **Test:** `tests/gateway/test_statements.py`: `test_fahrenheit_is_heeded_however_a_message_says_it`, and the two after it.
 - **Script:** `json-metric-loses-to-imperial.py`.
 - **Then:** A third tester had `deviceUnitSystem` ignored. It casts doubt again, like any unit of an unknown subject.
-- **Still open:** `imperial` in an `anemometer` or `gps` object converts the temperature, which 4dece0a left alone. Refusing it was tried, and refused ordinary layouts too. It has an expected failure.
+- **And then:** See [another-parts-unit-converts-the-temperature](another-parts-unit-converts-the-temperature.md).

@@ -486,7 +486,45 @@ def test_a_system_of_units_that_may_be_the_values_is_not_passed_over(receiver, k
     assert not found and "may or may not" in problems
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a station's own settings look the same")
-def test_another_instruments_system_of_units_changes_no_temperature(receiver):
-    document = {"id": "pier:air", "temperature": 10, "anemometer": {"speed": 3, "units": "imperial"}}
-    assert read(receiver(format="json"), document)[0] in ([], [("pier:air", "temperature", 0, 10)])
+@pytest.mark.parametrize("stated", [{"units": "imperial"}, {"unit": "°F"}, {"config": {"units": "imperial"}}])
+@pytest.mark.parametrize("numbers", [{}, {"level": 3}])
+@pytest.mark.parametrize(
+    ("name", "counts"),
+    [
+        *((name, True) for name in ("anemometer", "gps", "visibility", "display", "cpu", "rain")),
+        *((name, False) for name in ("probe", "ui", "devices")),
+    ],
+)
+def test_the_unit_of_another_part_changes_no_temperature(receiver, stated, numbers, name, counts):
+    document = {"id": "pier:air", "temperature": 10, name: stated | numbers}
+    found, problems = read(receiver(format="json"), document)
+    assert found == [("pier:air", "temperature", 0, 10)] * counts
+    assert (f"under '{name}." in problems) != counts
+
+
+@pytest.mark.parametrize(
+    ("path", "values", "wanted"),
+    [
+        ("out.t.v", {"out": {"t": {"v": 10, "unit": "C"}}, "in": {"t": {"v": 70, "unit": "F"}}}, [10]),
+        ("out.t", {"out": {"t": 10, "unit": "C"}, "in": {"t": 70, "t_unit": "F"}}, [10]),
+        ("out.t", {"out": {"t": 10}, "in": {"t": 70, "t_unit": "F"}}, []),
+        ("t", {"t": 10, "display": {"t_unit": "F"}}, [10]),
+        ("t", {"t": 50, "status": {"battery": 90, "t_unit": "F"}}, [10]),
+        ("t", {"t": 50, "station": {"name": "Quay", "unit": "F"}}, [10]),
+        ("t", {"t": 10, "params": [{"name": "t"}, {"name": "gust", "units": "imperial"}]}, []),
+        ("t", {"t": 10, "units": {"distance": "imperial"}}, [10]),
+        ("t", {"t": 10, "airpress": 1000, "unit": "hPa"}, [10]),
+        ("t", {"t": 10, "county": "Imperial", "aqi": {"system": "US"}, "measurement_system": "BAM"}, [10]),
+        *(
+            ("t", {"t": 50, key: "imperial"}, [10])
+            for key in ("measurement_system", "system", "measurements")
+        ),
+        ("t", {"t": 50, "systemOfMeasurement": "U.S."}, [10]),
+        *(("t.1", {"t": [label, 10]}, [10]) for label in ("Temp (°C)", "Sensor F", "K 2", "PA 12", "n°1")),
+        *(("t.1", {"t": [label, 50]}, [10]) for label in ("Temp (°F)", "°F avg", "F avg", "Â°F")),
+        *(("t.1", {"t": [label, 50]}, []) for label in ("Roof (°F)", "°C x10", "AQI (US)")),
+    ],
+)
+def test_a_unit_counts_only_where_it_is_known_to_be_the_values(receiver, path, values, wanted):
+    found, problems = read(receiver(format="json", fields={path: "temperature"}), {"id": "pier:air"} | values)
+    assert [each[3] for each in found] == wanted and (wanted or "which it states" in problems)

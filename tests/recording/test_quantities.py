@@ -173,6 +173,23 @@ def test_no_values_take_the_unit_of_others(names, values, wanted):
             )
             for name in names.split()
         ),
+        ("time,t\nUTC+02:00,°C\n2025-01-01 10:00,4", "", (8, 4)),
+        ("local,°C\ntime,t\n2025-01-01 10:00,4", "", "may be local"),
+        *(
+            (f"{name},t\n2025-07-01 10:00,4", f"--time {name} {option}", wanted)
+            for names, outcomes in (
+                (
+                    "t(UTC+01:00_standard_time) t(UTC+1_no_DST) Local_standard_time(GMT+1)",
+                    [("", (9, 4)), ("--timezone Europe/Berlin", "drop --timezone")],
+                ),
+                (
+                    "t(UTC+01:00)_W._Europe_Standard_Time t(UTC+01:00_Berlin)",
+                    [("", "may be local"), ("--timezone Europe/Berlin", (8, 4))],
+                ),
+            )
+            for name in names.split()
+            for option, wanted in outcomes
+        ),
         (",°F\ntime,t,note\n2025-01-01 10:00,41,x", "", (10, 5)),
         ("UTC,F,\ntime,t\n2025-01-01 10:00,41", "", (10, 5)),
         ("time,t\n,F\n2025-01-01 10:00,41", "", (10, 5)),
@@ -213,11 +230,48 @@ def test_a_zone_or_unit_by_the_headings_is_honoured_or_refused(tmp_path, text, o
         assert (row["time"].hour, row["value"]) == wanted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a unit among other words passes for a title")
-def test_a_row_of_units_may_name_a_statistic_too(tmp_path):
-    run(
-        tmp_path,
-        {"a.csv": ",°F avg\ntime,t\n2025-01-01 10:00,41\n"},
-        "--position 50,5 --id-in-name a --temperature t",
-    )
-    assert values(tmp_path) == [(None, 5)]
+@pytest.mark.parametrize("form", ["{},{}\ntime,x", "time,x\n{},{}"], ids=["above", "below"])
+@pytest.mark.parametrize("first", ["", "Units", "yyyy-mm-dd hh:mm", "UTC+00:00"])
+@pytest.mark.parametrize(
+    ("kind", "cells", "wanted"),
+    [
+        ("temperature", "°F avg;Avg °F;Â°F;Temp (°F);F avg;Deg F max", 5),
+        ("ozone", "ppb vol;in ppb;O3 ppb;ppb dry", 81.8),
+        ("pm25", "PM2.5 (µg/m³);Âµg/mÂ³;ug/m3 hourly mean", 41),
+        ("pm25", "AQI;AQI (US);US EPA AQI;#/cm3;1/cm3;ppm vol;ug/m3 x10;roughly mg/m3", None),
+    ],
+)
+def test_a_row_of_units_may_have_further_words(tmp_path, form, first, kind, cells, wanted):
+    for at, cell in enumerate(cells.split(";")):
+        (folder := tmp_path / str(at)).mkdir()
+        files = {"a.csv": form.format(first, cell) + "\n2025-01-01 10:00,41\n"}
+        given = folder, files, f"--position 50,5 --id-in-name a --{kind} x"
+        if wanted is None:
+            with pytest.raises(InputError, match="cannot be converted"):
+                run(*given)
+        else:
+            run(*given)
+            assert values(folder)[0][1] == pytest.approx(wanted, abs=0.1), cell
+
+
+@pytest.mark.parametrize(
+    ("title", "wanted"),
+    [
+        *((title, [19, 20, 10]) for title in ("Units,ppb", "Units: ppb", "Unit,ppb,,\nStation,Quay,,")),
+        *((title, [10, 20, 10]) for title in ("O3 units,ppb", "Ozone (ppb)\n", "Units,,ppb")),
+        *(
+            (title, [10, 10, 10])
+            for title in ("CO units,ppm", "Units,µg/m³", "Ozone limit,50 ppb", "Report,Daily AQI summary")
+        ),
+        *((title, None) for title in ("Units,ppb,,", "Note,All gases in ppb", "Units,ppb\nUnits,ppm\n")),
+    ],
+)
+def test_a_titles_unit_applies_to_the_kinds_that_it_fits_or_names(tmp_path, title, wanted):
+    files = {"a.csv": f"{title}\ntime,a,b,c\n2025-01-01 10:00,10,10,10\n"}
+    given = tmp_path, files, "--position 50,5 --id-in-name a --no2 a --ozone b --pm25 c"
+    if wanted is None:
+        with pytest.raises(InputError, match="may or may not"):
+            run(*given)
+    else:
+        run(*given)
+        assert [round(dict(values(tmp_path))[kind]) for kind in ("no2", "ozone", "pm25")] == wanted

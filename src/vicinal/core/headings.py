@@ -8,7 +8,16 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from vicinal.core.kinds import KindSpec
-from vicinal.core.units import UNIT_CHARACTERS_MAX, fits, folded, is_by_volume, is_unit, may_change_unit
+from vicinal.core.units import (
+    SAME,
+    UNIT_CHARACTERS_MAX,
+    conversion_of,
+    fits,
+    folded,
+    is_by_volume,
+    is_unit,
+    may_change_unit,
+)
 
 KIND_NAMES = {
     "temperature": "temp",
@@ -22,7 +31,7 @@ KIND_NAMES = {
 """What a name may have in it that stands for each. A site's own kind may be any other quantity."""
 _UNSHIPPED = re.compile(
     r"pressure|co2|tvoc|illum|monoxide|sul(f|ph)ur|dew_?p|wind_?(speed|dir|gust)"
-    r"|(?<![a-z])(press|baro|b?voc|lux|wind(?!ow)|([a-z]+ly)?rain|dew|motion|(?<!street_)light(?!_?po))"
+    r"|(?<![a-z])((air|atm|abs|rel)?press|baro|b?voc|lux|wind(?!ow)|([a-z]+ly)?rain|dew|motion|(?<!street_)light(?!_?po))"
     r"|(?<![a-z])(uv|co|so2|nox|pm_?[14]([._]0)?)(?![a-z0-9])"
 )
 _LOOK_ALIKE = re.compile(r"dew|(?<!di)oxides?|nitric|feels|apparent|absolute|wet_?bulb|heat_?index")
@@ -64,7 +73,7 @@ _IN_HEADING = re.compile(
     r"|(?<![a-z])(aqi|fraction|db_?[cz]|[μumn]?(g|mol)[_/](per_)?(l|kg|m3))(?![a-z])"
 )
 """What is surely a unit, of whichever kind and wherever in a heading it stands."""
-_PER_VOLUME = re.compile(r"[\w#]+\s*(/|per)[\d.\s]*([cd]?m\^?3|[dm]?l|c[cf]|ft3)")
+_PER_VOLUME = re.compile(r"[\w#]*\s*(/|per)[\d.\s]*([cd]?m\^?3|[dm]?l|c[cf]|ft3)")
 _BRACKET = re.compile(r"[(\[]((?:[^()\[\]]|\([^()]*\))+)[)\]]")
 _ENDING = re.compile(r"[_/]([^_(\[]+)$|(?:^t|te?mp(?:erature)?_?(?:in|out)?)[\d.]*([cfk])\.?$", re.IGNORECASE)
 _LETTERED = re.compile(r"(sensor|channel|ch|device|node|site|station)_[a-z]", re.IGNORECASE)
@@ -72,7 +81,7 @@ _REMARK_WORD = re.compile(
     r"mean|avg|average|median|min|max|raw|corrected|calibrated|adjusted|validated|ratified|provisional|final"
     r"|hourly|daily|\d+|\d*(h|hrs?|hours?|mins?|minutes?|m)|[ab]|channel|sensor|indoor|outdoor|ambient|air|dry"
     r"|bulb|relative|atm|cf|lc|stp|fem|frm|bam|teom|measured|in|at|of|elevation|[a-z]{2,}\d{2,}[a-z]?"
-    r"|pm|opc|[nr][1-3]"
+    r"|pm|opc|[nr][1-3]|by|vol(ume)?"
 )
 """What a bracket may hold that leaves the unit as it is."""
 
@@ -134,6 +143,10 @@ def is_other_quantity(kind: str, name: str) -> bool:
     return any(others) or any(stands_for(each, name) for each in KIND_NAMES)
 
 
+def is_key_heading(name: str) -> bool:
+    return bool(_KEY_HEADING.search(name))
+
+
 def is_quantity(name: str) -> bool:
     return any(is_other_quantity(kind, name) for kind in KIND_NAMES)
 
@@ -154,6 +167,31 @@ def is_any_unit(text: str) -> bool:
     stem = _BRACKET.sub("", text).strip() or text
     named = _IN_HEADING.fullmatch("_".join(words_of(text)))
     return bool((len(stem) > 1 and is_unit(stem)) or named or _PER_VOLUME.fullmatch(text))
+
+
+def unit_in_label(kind: KindSpec, text: str) -> str:
+    """The unit in a text that may also be a flag or a title, as in `°F avg` or `O3 (ppm)`, or else nothing.
+
+    Among words that are not plainly remarks, one that would matter gives the whole text, which fits no kind.
+    """
+    if is_any_unit(text) or (is_unit(text) and fits(kind, text)):
+        return text
+    words = re.findall(r"[^\s()\[\]_]+", text)
+    unit = rest = " ".join(word for word in words if not _is_remark(kind, word))
+    if len(rest) == 1:  # In `Sensor F` and `K 2` it is a name.
+        others = set(words_of(text)) - {rest.lower(), "temp", "temperature", "in"}
+        return rest if fits(kind, rest) and others <= _STATISTICS else ""
+    if not is_any_unit(rest):
+        if not (sure := _IN_HEADING.search(folded("_".join(words)))) or is_other_quantity(kind.name, text):
+            return ""
+        unit = sure[0]
+    if not fits(kind, unit):
+        return text if (is_by_volume(unit) and fits(kind, "µg/m³")) or not is_unit(unit) else ""
+    if unit == rest:
+        return unit
+    return (
+        text if conversion_of(kind, unit) != SAME or may_change_unit(folded(rest).replace(unit, "")) else ""
+    )
 
 
 def unit_in_name(kind: KindSpec, name: str) -> str:
@@ -233,7 +271,7 @@ def _by_place(names: Sequence[str], start: int, units: list[int]) -> list[int]:
     first_group = leading[max(0, len(leading) - stride + 1) :]
     if not before or units[-1] == len(names) - 1 or any(map(is_quantity, first_group)):
         return after
-    is_ahead = not leading or (_KEY_HEADING.search(leading[-1]) and not any(map(is_quantity, leading)))
+    is_ahead = not leading or (is_key_heading(leading[-1]) and not any(map(is_quantity, leading)))
     return before if is_ahead else before + after
 
 

@@ -72,6 +72,7 @@ _CHANGE = re.compile(
 
 
 def folded(text: str) -> str:
+    text = re.sub("[Ââ](?=[°ºµ²³])", "", text)  # UTF-8 that was once read as Latin-1.
     return unicodedata.normalize("NFKC", text.replace("º", "°")).casefold().replace("−", "-")
 
 

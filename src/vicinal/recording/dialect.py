@@ -99,10 +99,17 @@ class SourceFile:
             *self.values.values(),
             *self._quantity_columns,
         ]
-        self._zone = zone_in(
-            header.written[header.position(path, dialect.time)] if header.written else dialect.time
-        )
-        self._unit_rows = UnitRows(path, header)
+        self._unit_rows = rows = UnitRows(path, header)
+        self._usual = {
+            code: unit_in_name(DEFAULT_KINDS[code], column_name(name))
+            or rows.in_row(DEFAULT_KINDS[code], column_name(name))
+            or ("" if code in self._unit_columns else rows.in_title(DEFAULT_KINDS[code]))
+            for code, name in self.values.items()
+        }
+        """By kind, the unit that the file states for the whole column."""
+        time = header.written[header.position(path, dialect.time)] if header.written else dialect.time
+        self._time_heading = f"{time} {rows.cells.get(column_name(dialect.time), '')}".strip()
+        self._zone = zone_in(self._time_heading)
 
     def _batches(self) -> Iterator[TableBatch]:
         units = {f"unit of {kind}": each.position for kind, each in self._unit_columns.items()}
@@ -122,8 +129,7 @@ class SourceFile:
     def _converted(self, batch: TableBatch, code: int) -> Floats:
         """A kind's readings in its own unit, from that in the row, the column's name or the options."""
         kind, name, column = DEFAULT_KINDS[code], self.values[code], self._unit_columns.get(code)
-        value, usual = self._own_numbers(batch, code), unit_in_name(kind, column_name(name))
-        units = [usual := usual or self._unit_rows.units.get(column_name(name), "")]
+        value, units = self._own_numbers(batch, code), [usual := self._usual[code]]
         which: Ints = np.zeros(len(value), np.intp)
         if column:
             texts, which = batch.distinct(f"unit of {code}")
@@ -240,7 +246,7 @@ class SourceFile:
         if self._zone and dialect.zone:
             refuse_unless_same(dialect.zone, f"its heading says {self._zone}; drop --timezone, or rename it")
         elif not (self._zone or dialect.zone) and (
-            hint := hint_of_zone(self._names, column_name(dialect.time))
+            hint := hint_of_zone(self._names, column_name(self._time_heading))
         ):
             refuse_unless_same(timezone.max, f"by the column {hint!r} it may be local; give --timezone")
         return time_us

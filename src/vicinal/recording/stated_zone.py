@@ -18,18 +18,33 @@ _NO_ZONE = re.compile(
     r"|sec(ond)?s?|min(ute)?s?|hour(ly|s)?|(start|begin+|end)(ing)?|middle|of|interval|period|date|time"
 )
 """The words that a bracket may hold which only describes the times. Any other may name their zone."""
+_NO_SUMMER_TIME = re.compile(
+    r"(^|(?<=[\d(\[]))[\W_]*((local.)?standard.time|lst|(no|without).(dst|daylight.savings?(.time)?))(?![a-z])"
+)
+"""Next to an offset, it says that the offset holds all year. After a region's name it does not."""
 _ZONE_COLUMN = re.compile(r"(time_?zone|tz)(_?(name|offset))?|(utc|gmt)_?offset(_\w+)?")
 
 
 def zone_in(heading: str) -> tzinfo | None:
     """As in `time_utc`, or `Date Time, GMT-05:00`."""
     text = re.sub(r"(?<=[(\[])(?=[-+−]\d\d:?\d\d[)\]])", "utc", heading.lower())
-    if not (found := _OFFSET.search(text)) or _LOCAL.search(text):
+    if not (found := _OFFSET.search(text)):
         return None
-    if re.match(r"[^a-z]*\d", text[found.end() :]):  # R has made dots of its sign, say.
+    after = text[found.end() :]
+    if re.match(r"[^a-z]*\d", after):  # R has made dots of its sign, say.
+        return None
+    if found[2]:  # Any other word after it may name a place, whose clocks may change.
+        text, after = _NO_SUMMER_TIME.sub(" ", text), _NO_SUMMER_TIME.sub(" ", after)
+    if _LOCAL.search(text) or (found[2] and not all(map(_NO_ZONE.fullmatch, words_of(after)))):
         return None
     offset = timedelta(hours=int(found[2] or 0), minutes=int(found[3] or 0))
     return timezone(offset if found[1] == "+" else -offset)
+
+
+def describes_times(text: str) -> bool:
+    """Whether it says no more than a form or a zone, as `yyyy-mm-dd` and `local time` do."""
+    words = words_of(_OFFSET.sub("", text.lower()))
+    return all(word == "ts" or _NO_ZONE.fullmatch(word) or _LOCAL.match(word) for word in words)
 
 
 def hint_of_zone(names: Sequence[str], time: str) -> str | None:

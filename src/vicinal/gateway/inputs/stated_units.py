@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Sequence
-from enum import IntEnum
+from enum import Enum, IntEnum, auto
 from functools import lru_cache
 from itertools import pairwise
 from typing import NamedTuple
@@ -17,14 +17,19 @@ from vicinal.gateway.inputs.readings import number_in
 STATEMENTS_MAX = 256
 _DESCRIPTION = re.compile(r"meta|attr|propert|param|pollutant|info|header|sensor$|config|setting|datastream")
 """The name of an object that describes the message's values, and is no measurement of its own."""
+_SENDER = re.compile(r"(weather)?station|device(?!s$)|flags|request|options")
+"""That of one which describes them too, but may have numbers with units of their own, such as a height."""
 _NO_UNIT = re.compile(r"|-|none|null|n/a|si|[^/%°^*×]*(?<![\d.,x])(?<!m)(?<!m-)\d+|[0-9a-f:-]{8,}", re.I)
 """Says nothing, or names a device, which is called a unit too."""
 _VAGUE = frozenset({"name", "code", "label", "type", "sensor", "engineering", "eng"})
 """Words that may stand beside "unit" without saying whose it is. The text may then be no unit at all."""
 _DURATION = re.compile(r"m?s|h|(sec|second|min|minute|hour|day)s?", re.I)
 _NOT_MEASURED = re.compile(r"display|convert|cpu|chip|board")
-_US_CUSTOMARY = re.compile(r"(?i:=(imperial|english|(us[ _-]?)?customary))$|(?i:units|system)=(us|US)$")
+_OF_NO_KIND = re.compile(r"gps|gnss|anemo|visib|distance|speed|altitude|elevation|length|depth|precip|snow")
+_US_CUSTOMARY = re.compile(r"(?i:=(imperial|english|(us[ _-]?)?customary))$|(?i:units|system)=(us|U\.?S\.?)$")
 """In `key=text`. As one value's unit, `us` is a time."""
+_NAMES_A_SYSTEM = re.compile(r"(measur\w*system|systemofmeasur\w*)=.*|(system|measure\w*)=imperial", re.I)
+"""In `key=text`, where the key does not say "unit"."""
 _COMMON_CODES = {"GQ": "µg/m³", "GP": "mg/m³", "59": "ppm", "61": "ppb", "P1": "%", "2N": "dB"}
 """Of UN/CEFACT, which NGSI uses."""
 
@@ -38,6 +43,15 @@ class _Claim(IntEnum):
     SYSTEM = 2
     NEARBY = 3
     """It may be another measurement's."""
+
+
+class _Whose(Enum):
+    """What a statement is about, by the names on the way to it."""
+
+    OWN = auto()
+    ALL = auto()
+    UNKNOWN = auto()
+    OTHERS = auto()
 
 
 class _Statement(NamedTuple):
@@ -87,6 +101,10 @@ class StatedUnits:
             [keys for keys, each in leaves.items() if number_in(each) is not None] if self._units else []
         )
         self._fields = {_squashed(key) for keys in numbers for key in keys}
+        self._several = {
+            k[:at] for k in (leaves if self._units else ()) for at in range(len(k)) if k[at] == 1
+        }
+        """The arrays that have more than one entry."""
         self._measurements = {keys[:-1] for keys in numbers}
         self._valued = {keys[:-1] for keys in numbers if headings.is_value_name(str(keys[-1]))}
         """The objects that are one measurement, whose unit is its own."""
@@ -129,52 +147,71 @@ class StatedUnits:
     def _paired_with(self, keys: Keys, kind: KindSpec) -> str:
         """The unit beside a value, where the two begin an array. A letter may also be a flag."""
         text = self._texts.get((*keys[:-1], int(not keys[-1])), "") if keys[-1] in (0, 1) else ""
-        return text if headings.is_any_unit(text) or (is_unit(text) and fits(kind, text)) else ""
+        return headings.unit_in_label(kind, text[:KEY_CHARACTERS_MAX])
 
     def _claim(
         self, unit: _Statement, keys: Keys, kind: KindSpec, beside: Sequence[KindSpec]
     ) -> tuple[_Claim, int] | None:
         """With how far above the value it is stated. None if it is not about this value."""
         shared = max(at for at in range(unit.depth + 1) if unit.keys[:at] == keys[:-1][:at])
-        own, within = [_squashed(key) for key in keys[shared:]], unit.keys[shared : unit.depth]
-        distance, fitting = len(keys) - shared, fits(kind, unit.text)
+        distance, apart, fitting = len(keys) - shared, unit.depth > shared, fits(kind, unit.text)
         if not (unit.sure or fitting or is_unit(unit.text)):
             return None
-        if unit.is_system and (not unit.subject or self._is_about(unit.subject, own, kind)):
+        changes = fitting and conversion_of(kind, unit.text) != SAME
+        is_metric = "metric" in map(_squashed, keys[shared:]) or (changes and unit.text == "°C")  # As K is.
+        if unit.is_system and (is_metric or not fitting):
+            return None
+        whose = self._whose(unit, keys, shared, kind)
+        if whose is _Whose.UNKNOWN and changes:
+            return _Claim.NEARBY, 0
+        if whose in (_Whose.UNKNOWN, _Whose.OTHERS):
+            return None
+        if unit.is_system and self._outer and not apart:
+            return _Claim.NAMED, distance + 2
+        if unit.is_system:
             # Any unit that is spelled out goes before it, and one beside the value before one in a setting.
-            claim = _Claim.SYSTEM, 4 * distance + 2 * bool(within) - bool(unit.subject)
-            ranked = (_Claim.NAMED, distance + 2) if self._outer and not within else claim
-            return ranked if fitting and self._is_system_of(unit, within, own, kind) else None
-        doubt = (_Claim.NEARBY, 0) if fitting and conversion_of(kind, unit.text) != SAME else None
-        if unit.subject:
-            if self._is_about(unit.subject, own, kind):
-                return _Claim.NAMED, distance
-            is_others = unit.subject in self._fields or _NOT_MEASURED.search(unit.subject)
-            return None if is_others or headings.is_other_quantity(kind.name, unit.subject) else doubt
-        holder = unit.keys[: unit.depth]
-        if within and not _DESCRIPTION.match(name := _squashed(within[-1])):
-            if isinstance(within[-1], str) and self._is_about(name, own, kind):
-                return _Claim.NAMED, distance
-            if headings.is_other_quantity(kind.name, name) or not all(isinstance(k, str) for k in within):
-                return None
-            if name in self._fields or holder in self._measurements:
-                return None if holder in self._valued else doubt
-            if not is_unit(unit.text):
-                return None
-        if not fitting and self._is_anothers(unit, bool(within), beside):
+            return _Claim.SYSTEM, 4 * distance + 2 * apart - bool(unit.subject)
+        if whose is _Whose.OWN:
+            return _Claim.NAMED, distance
+        if not fitting and self._is_anothers(unit, apart, beside):
             return None
         # That of a stored reading's own entry goes before any that the rest of the message names.
         return (_Claim.NAMED if self._outer else _Claim.SHARED), distance + bool(self._outer)
 
-    def _is_system_of(self, unit: _Statement, within: Keys, own: list[str], kind: KindSpec) -> bool:
-        if "metric" in own or (unit.text == "°C" and conversion_of(kind, "°C") != SAME):  # Kelvin is metric.
-            return False
-        apart = within and (
-            unit.keys[: unit.depth] in self._valued
-            or _NOT_MEASURED.search(path_of(within))
-            or headings.is_other_quantity(kind.name, str(within[-1]))
-        )
-        return not apart
+    def _whose(self, unit: _Statement, keys: Keys, shared: int, kind: KindSpec) -> _Whose:
+        """The last name on the way to it decides, of those that do not just say "settings" or the like.
+
+        The ways to it and to the value at `keys` part after `shared` keys.
+        """
+        holder, own = unit.keys[: unit.depth], [_squashed(key) for key in keys[shared:]]
+        names = [_squashed(holder[at]) for at in range(shared, len(holder)) if self._tells(unit, at)]
+        *outer, name = [*names, unit.subject] if unit.subject else names or [""]
+        if any(_NOT_MEASURED.search(each) and each not in own for each in (*outer, name)):
+            return _Whose.OTHERS
+        if (unit.subject or not name.isdecimal()) and name and self._is_about(name, own, kind):
+            has_rival = holder in self._valued or any(
+                (*holder[: at + 1], keys[-1]) in self._leaves for at in range(shared, len(holder))
+            )
+            return _Whose.UNKNOWN if has_rival and not set(outer) <= set(own) else _Whose.OWN
+        if not name:
+            is_measurement = unit.is_system and len(holder) > shared and holder in self._valued
+            return _Whose.OTHERS if is_measurement else _Whose.ALL
+        if unit.subject:
+            is_others = unit.subject in self._fields
+        else:
+            is_others = holder in self._valued or (name.isdecimal() and not unit.is_system)
+        if is_others or _OF_NO_KIND.search(name) or headings.is_other_quantity(kind.name, name):
+            return _Whose.OTHERS
+        return _Whose.UNKNOWN
+
+    def _tells(self, unit: _Statement, at: int) -> bool:
+        """Whether this key on the way to it narrows down what it is about."""
+        holder, key = unit.keys[: unit.depth], unit.keys[at]
+        if isinstance(key, int):
+            return holder[:at] in self._several or not unit.is_system
+        if _SENDER.match(name := _squashed(key)):
+            return not (unit.is_system or (is_unit(unit.text) and holder not in self._measurements))
+        return not _DESCRIPTION.match(name)
 
     def _is_anothers(self, unit: _Statement, apart: bool, beside: Sequence[KindSpec]) -> bool:
         """For a unit that does not fit the value: whether another quantity, or a setting, accounts for it."""
@@ -208,6 +245,8 @@ def _statement(keys: Keys, text: str) -> _Statement | None:
     for depth, key in enumerate(keys):
         is_other_word = (key == "u" or str(key).endswith("cale")) and is_unit(text)
         name = re.sub("(?i)scale$|^u$", "_unit", str(key)) if is_other_word else key
+        if key is keys[-1] and _NAMES_A_SYSTEM.fullmatch(f"{_squashed(key)}={text[:KEY_CHARACTERS_MAX]}"):
+            name = "unit_system"
         if isinstance(name, str) and (subject := _subject_of(name)) is not None:
             words = [*subject, *headings.words_of(path_of(keys[depth + 1 :]))]
             about = "".join(word for word in words if word not in headings.LABELS | _VAGUE)

@@ -138,15 +138,15 @@ def read_header(
     return best
 
 
-def rows_beside(path: Path, header: TableHeader) -> dict[int, list[str]]:
-    """The rows just above and below a text file's headings, by number."""
+def rows_around(path: Path, header: TableHeader) -> dict[int, list[str]]:
+    """The rows above a text file's headings, and the one below them, by number."""
     if not header.separator:
         return {}
     with text_lines(path, header.encoding) as lines:
         return {
             row: next(csv.reader([line], delimiter=header.separator, skipinitialspace=True), [])
             for row, line in enumerate(islice(lines, header.lines + 1), 1)
-            if abs(row - header.lines) == 1
+            if row != header.lines
         }
 
 
