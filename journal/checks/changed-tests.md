@@ -189,3 +189,12 @@ A model that wrote none of these read their diffs.
 | `test_disk.py`, a killed replica | `connect` fails, in place of a limit on files' size | Looser, as SQLite's own failure is now imitated. The limit would also stop the copy in memory |
 | Two tests of metrics | They wait for no worker | Stricter. That undoes E4 |
 | `test_edits.py`, a blackout (e757fde8) | The second node keeps its vote. It followed a failure | The old set-up put back two disks, which no blackout does, and nodes must then stop (D19). The checks are the same |
+
+## `test_blackbox.py`, since 4dece0a
+
+A model that did not write them read the 19 lines of f0d0e14a, with the change to the check that they test. They add four cases, and change no old one.
+
+- **Verdict:** Right, and as strict as before about versions. The mark `unconfirmed` is now allowed in an `incomplete` district, as [the manual](../../docs/alerts.md) says,
+  but excuses a lower version only in an `unavailable` one. That is stricter than the manual.
+- **With the check weakened:** A case fails if the mark excuses a lower version anywhere, and another if the mark is allowed anywhere.
+  None failed if `unavailable` excused an alert with no mark. The reader added a test for that, which fails then.

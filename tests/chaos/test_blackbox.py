@@ -108,6 +108,16 @@ def test_an_unconfirmed_alert_may_go_back_only_in_an_unavailable_district(named,
     assert set(judge.broken) == broken
 
 
+def test_an_alert_with_no_mark_may_not_go_back_in_an_unavailable_district():
+    judge = Judge(CITY)
+    asked = {"type": "read", "purpose": "poll", "node": "n1", "path": "/v1/alerts", "status": 200}
+    for at_s, version in enumerate([2, 1]):
+        alert = {"id": "a", "district": "d0", "version": version}
+        body = json.dumps({"open": [alert], "past": [], "unavailable": ["d0"]})
+        judge.take(asked | {"asked": at_s, "time": at_s + 0.5, "body": body})
+    assert set(judge.broken) == {"No confirmed alert's version goes back"}
+
+
 @pytest.mark.parametrize(
     ("changes", "of", "promise"),
     [
