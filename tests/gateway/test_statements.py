@@ -491,7 +491,7 @@ def test_a_system_of_units_that_may_be_the_values_is_not_passed_over(receiver, k
 @pytest.mark.parametrize(
     ("name", "counts"),
     [
-        *((name, True) for name in ("anemometer", "gps", "visibility", "display", "cpu", "rain")),
+        *((name, True) for name in ("anemometer", "gps", "visibility", "display", "cpu", "station_pressure")),
         *((name, False) for name in ("probe", "ui", "devices")),
     ],
 )
@@ -513,6 +513,9 @@ def test_the_unit_of_another_part_changes_no_temperature(receiver, stated, numbe
         ("t", {"t": 50, "station": {"name": "Quay", "unit": "F"}}, [10]),
         ("t", {"t": 10, "params": [{"name": "t"}, {"name": "gust", "units": "imperial"}]}, []),
         ("t", {"t": 10, "units": {"distance": "imperial"}}, [10]),
+        ("t", {"t": 50, "temperature_sensor": {"unit": "F"}}, [10]),
+        ("t", {"t": 10, "temperature_probe": {"value": 70, "unit": "F"}}, [10]),
+        ("t", {"t": 10, "data": {"meta": {"unit": "0.1 °C"}}}, []),
         ("t", {"t": 10, "airpress": 1000, "unit": "hPa"}, [10]),
         ("t", {"t": 10, "county": "Imperial", "aqi": {"system": "US"}, "measurement_system": "BAM"}, [10]),
         *(

@@ -174,6 +174,7 @@ def test_no_values_take_the_unit_of_others(names, values, wanted):
             for name in names.split()
         ),
         ("time,t\nUTC+02:00,°C\n2025-01-01 10:00,4", "", (8, 4)),
+        ("t(UTC+2),t\nUnits,°C\n2025-01-01 10:00,4", "--time t(UTC+2)", (8, 4)),
         ("local,°C\ntime,t\n2025-01-01 10:00,4", "", "may be local"),
         *(
             (f"{name},t\n2025-07-01 10:00,4", f"--time {name} {option}", wanted)
@@ -197,6 +198,10 @@ def test_no_values_take_the_unit_of_others(names, values, wanted):
             (f"{title}\ntime,t\n2025-01-01 10:00,41", "", (10, 41))
             for title in (
                 "Sensor,F",
+                "Unit: F",
+                "State,PA",
+                "Site,Kelvin Way",
+                "Site,Temple Street AQI",
                 "At,53.1°N",
                 "Capteur,n°3",
                 ",gases in ug/m3",
@@ -257,13 +262,32 @@ def test_a_row_of_units_may_have_further_words(tmp_path, form, first, kind, cell
 @pytest.mark.parametrize(
     ("title", "wanted"),
     [
-        *((title, [19, 20, 10]) for title in ("Units,ppb", "Units: ppb", "Unit,ppb,,\nStation,Quay,,")),
+        *(
+            (title, [19, 20, 10])
+            for title in ("Units,ppb", "Units: ppb", "Unit of measure,ppb", "Unit,ppb,,\nStation,Quay,,")
+        ),
         *((title, [10, 20, 10]) for title in ("O3 units,ppb", "Ozone (ppb)\n", "Units,,ppb")),
         *(
             (title, [10, 10, 10])
-            for title in ("CO units,ppm", "Units,µg/m³", "Ozone limit,50 ppb", "Report,Daily AQI summary")
+            for title in (
+                "CO units,ppm",
+                "H2S in ppm",
+                "Particle fraction,PM2.5",
+                "Units,µg/m³",
+                "Ozone limit,50 ppb",
+                "Report,Daily AQI summary",
+            )
         ),
-        *((title, None) for title in ("Units,ppb,,", "Note,All gases in ppb", "Units,ppb\nUnits,ppm\n")),
+        *(
+            (title, None)
+            for title in (
+                "Units,ppb,,",
+                "Note,All gases in ppb",
+                "Benzene,ppb",
+                "PM2.5,AQI",
+                "Units,ppb\nUnits,ppm\n",
+            )
+        ),
     ],
 )
 def test_a_titles_unit_applies_to_the_kinds_that_it_fits_or_names(tmp_path, title, wanted):

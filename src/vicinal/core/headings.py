@@ -73,7 +73,7 @@ _IN_HEADING = re.compile(
     r"|(?<![a-z])(aqi|fraction|db_?[cz]|[μumn]?(g|mol)[_/](per_)?(l|kg|m3))(?![a-z])"
 )
 """What is surely a unit, of whichever kind and wherever in a heading it stands."""
-_PER_VOLUME = re.compile(r"[\w#]*\s*(/|per)[\d.\s]*([cd]?m\^?3|[dm]?l|c[cf]|ft3)")
+_PER_VOLUME = re.compile(r"([\w#]+\s*(/|per)|/)[\d.\s]*([cd]?m\^?3|[dm]?l|c[cf]|ft3)")
 _BRACKET = re.compile(r"[(\[]((?:[^()\[\]]|\([^()]*\))+)[)\]]")
 _ENDING = re.compile(r"[_/]([^_(\[]+)$|(?:^t|te?mp(?:erature)?_?(?:in|out)?)[\d.]*([cfk])\.?$", re.IGNORECASE)
 _LETTERED = re.compile(r"(sensor|channel|ch|device|node|site|station)_[a-z]", re.IGNORECASE)
@@ -141,6 +141,11 @@ def is_other_quantity(kind: str, name: str) -> bool:
         _LOOK_ALIKE.search(plain),
     )
     return any(others) or any(stands_for(each, name) for each in KIND_NAMES)
+
+
+def is_name_of(kind: str, text: str) -> bool:
+    """Unlike `stands_for`, it takes no "Temple" for temperature."""
+    return stands_for(kind, text) and bool(_QUANTITY.fullmatch("".join(words_of(text))))
 
 
 def is_key_heading(name: str) -> bool:

@@ -103,13 +103,13 @@ class SourceFile:
         self._usual = {
             code: unit_in_name(DEFAULT_KINDS[code], column_name(name))
             or rows.in_row(DEFAULT_KINDS[code], column_name(name))
-            or ("" if code in self._unit_columns else rows.in_title(DEFAULT_KINDS[code]))
+            or ("" if code in self._unit_columns else rows.in_title(DEFAULT_KINDS[code], column_name(name)))
             for code, name in self.values.items()
         }
         """By kind, the unit that the file states for the whole column."""
         time = header.written[header.position(path, dialect.time)] if header.written else dialect.time
         self._time_heading = f"{time} {rows.cells.get(column_name(dialect.time), '')}".strip()
-        self._zone = zone_in(self._time_heading)
+        self._zone = zone_in(time) or zone_in(self._time_heading)
 
     def _batches(self) -> Iterator[TableBatch]:
         units = {f"unit of {kind}": each.position for kind, each in self._unit_columns.items()}

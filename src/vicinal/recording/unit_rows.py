@@ -12,6 +12,7 @@ from vicinal.recording.stated_zone import describes_times
 from vicinal.recording.tables.table import TableHeader, rows_around
 
 _FIGURE = re.compile(r"\s*[-+]?\d|(?!\W*(utc|gmt)).*\d:\d\d", re.IGNORECASE)
+_ANY_KIND = frozenset({"values", "readings", "gases", "concentrations"})
 
 
 class UnitRows:
@@ -24,9 +25,12 @@ class UnitRows:
         self._titles: dict[int, list[str]] = {}
         for number, row in rows_around(path, header).items():
             has_figures = any(_FIGURE.match(cell) and not headings.is_any_unit(cell) for cell in row)
-            if row and number < header.lines and not (has_figures or "".join(row[2:]).strip()):
+            is_title = number < header.lines and not (has_figures or "".join(row[2:]).strip())
+            if row and is_title:
                 self._titles[number] = row
             if not row or abs(number - header.lines) > 1 or headings.is_quantity(row[0]):
+                continue
+            if is_title and _is_label(row[0]):
                 continue
             cells = {name: cell for name, cell in zip(header.names, row, strict=False) if cell.strip()}
             if not has_figures and _is_of_units(row):
@@ -36,11 +40,13 @@ class UnitRows:
                 self.cells |= {name: cell for name, cell in cells.items() if len(cell) > 1 and is_unit(cell)}
 
     def in_row(self, kind: KindSpec, column: str) -> str:
-        return headings.unit_in_label(kind, self.cells.get(column, ""))
+        cell = self.cells.get(column, "")
+        return cell if is_unit(cell) else headings.unit_in_label(kind, cell)
 
-    def in_title(self, kind: KindSpec) -> str:
+    def in_title(self, kind: KindSpec, column: str) -> str:
         """As in `Units, ppb` or `Ozone: ppm`. Raises `InputError` if it may or may not be this kind's."""
-        found = {n: unit for n, row in self._titles.items() if (unit := _in_title(kind, " ".join(row)))}
+        above = self._header.lines - 1 if self._header.names[1:2] == [column] else None
+        found = {n: unit for n, row in self._titles.items() if (unit := _in_title(kind, row, n == above))}
         ways = {conversion_of(kind, unit) if fits(kind, unit) else None for unit in found.values()}
         for number, unit in found.items():
             # With a cell for each column, it may speak only of the one below it.
@@ -59,16 +65,28 @@ def _is_of_units(row: list[str]) -> bool:
     units = {headings.unit_in_label(kind, cell) for kind in DEFAULT_KINDS for cell in row}
     if any(len(unit) > 1 and headings.is_any_unit(unit) and not _FIGURE.match(unit) for unit in units):
         return True
-    has_label = headings.unit_subject(row[0]) != [] and not describes_times(row[0])
-    return not has_label and any(units)
+    return not _is_label(row[0]) and any(units)
 
 
-def _in_title(kind: KindSpec, title: str) -> str:
-    words = re.split(r"[\s:=]+", title.strip("# "))
+def _is_label(cell: str) -> bool:
+    return headings.unit_subject(cell) != [] and not describes_times(cell)
+
+
+def _in_title(kind: KindSpec, row: list[str], is_above: bool) -> str:
+    """It must speak of units, of this kind or of any, or have a unit just above the kind's column."""
+    label = "units" if len(row[0].split()) > 1 and headings.unit_subject(row[0]) == [] else row[0]
+    words = re.split(r"[\s:=]+", " ".join([label, *row[1:]]).strip("# "))
     text = " ".join(word for word in words if headings.unit_subject(word) != [])
     phrases = [*words, *map(" ".join, pairwise(words))]
     has_amount = any(_FIGURE.match(each) and headings.is_any_unit(each) for each in phrases)  # "50 ppb"
-    if has_amount or len(title.strip()) == 1 or headings.is_other_quantity(kind.name, text):
+    if has_amount or headings.is_other_quantity(kind.name, text):
         return ""
-    is_meant = headings.stands_for(kind.name, text) or any(fits(kind, each) for each in (text, *phrases))
+    is_named = any(headings.is_name_of(kind.name, each) for each in phrases)
+    is_general = not _ANY_KIND.isdisjoint(headings.words_of(text)) or (
+        headings.unit_subject(words[0]) == [] and (len(text) > 1 or words[0].lower() != "unit")  # "Unit F"
+    )
+    if any(fits(kind, each) for each in (text, *phrases)):
+        is_meant = is_named or is_general or (is_above and any(fits(kind, cell) for cell in row[1:]))
+    else:
+        is_meant = is_named and headings.is_any_unit(words[-1])
     return headings.unit_in_label(kind, text) if is_meant else ""

@@ -17,8 +17,10 @@ from vicinal.gateway.inputs.readings import number_in
 STATEMENTS_MAX = 256
 _DESCRIPTION = re.compile(r"meta|attr|propert|param|pollutant|info|header|sensor$|config|setting|datastream")
 """The name of an object that describes the message's values, and is no measurement of its own."""
-_SENDER = re.compile(r"(weather)?station|device(?!s$)|flags|request|options")
+_SENDER = re.compile(r"(weather)?stations?|device|flags|request|options")
 """That of one which describes them too, but may have numbers with units of their own, such as a height."""
+_DESCRIBES = re.compile(r"(sensor|probe|info|meta(data)?|config|settings)$")
+"""Ends the name of one that describes what the rest of its name says."""
 _NO_UNIT = re.compile(r"|-|none|null|n/a|si|[^/%°^*×]*(?<![\d.,x])(?<!m)(?<!m-)\d+|[0-9a-f:-]{8,}", re.I)
 """Says nothing, or names a device, which is called a unit too."""
 _VAGUE = frozenset({"name", "code", "label", "type", "sensor", "engineering", "eng"})
@@ -162,9 +164,11 @@ class StatedUnits:
         if unit.is_system and (is_metric or not fitting):
             return None
         whose = self._whose(unit, keys, shared, kind)
-        if whose is _Whose.UNKNOWN and changes:
-            return _Claim.NEARBY, 0
-        if whose in (_Whose.UNKNOWN, _Whose.OTHERS):
+        if whose is _Whose.UNKNOWN:
+            is_foreign = not fitting and self._has_no_value(unit, shared)
+            is_foreign = is_foreign and not self._is_anothers(unit, apart, beside)
+            return (_Claim.NEARBY, 0) if changes or is_foreign else None
+        if whose is _Whose.OTHERS:
             return None
         if unit.is_system and self._outer and not apart:
             return _Claim.NAMED, distance + 2
@@ -188,7 +192,8 @@ class StatedUnits:
         *outer, name = [*names, unit.subject] if unit.subject else names or [""]
         if any(_NOT_MEASURED.search(each) and each not in own for each in (*outer, name)):
             return _Whose.OTHERS
-        if (unit.subject or not name.isdecimal()) and name and self._is_about(name, own, kind):
+        stem = name if unit.subject or name in self._fields else _DESCRIBES.sub("", name)
+        if stem and (unit.subject or not stem.isdecimal()) and self._is_about(stem, own, kind):
             has_rival = holder in self._valued or any(
                 (*holder[: at + 1], keys[-1]) in self._leaves for at in range(shared, len(holder))
             )
@@ -209,9 +214,14 @@ class StatedUnits:
         holder, key = unit.keys[: unit.depth], unit.keys[at]
         if isinstance(key, int):
             return holder[:at] in self._several or not unit.is_system
-        if _SENDER.match(name := _squashed(key)):
+        if _SENDER.fullmatch(_DESCRIBES.sub("", name := _squashed(key))):
             return not (unit.is_system or (is_unit(unit.text) and holder not in self._measurements))
         return not _DESCRIPTION.match(name)
+
+    def _has_no_value(self, unit: _Statement, shared: int) -> bool:
+        """Whether it is surely a unit, and its own object has no number that it could be about."""
+        is_empty = not unit.subject and _squashed(unit.keys[shared]) not in self._fields
+        return is_empty and headings.is_any_unit(unit.text)
 
     def _is_anothers(self, unit: _Statement, apart: bool, beside: Sequence[KindSpec]) -> bool:
         """For a unit that does not fit the value: whether another quantity, or a setting, accounts for it."""
