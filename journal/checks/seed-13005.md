@@ -8,13 +8,14 @@ It lost nothing, and gave no wrong result.
 | Four reads of windows took up to 27.8 s, around a jump of all clocks | One node had each window within 15 s. The others' reads timed out at 8 s, or were refused as overload |
 | Two nodes' status did not tell of the jump | The check waits 2 s for a status, and counts no answer as silence. The median read on those two nodes then took 3.9 and 8 s. The status is not recorded, so a timeout is an inference |
 | 245 reports took over 60 s | They are from the fault before, which had cut off all gateways for a minute. In the 39 s between the faults, cells took backlog only at their rationed rate. Then no gateway had a proved clock for 22 s, which the check counts as time in reach |
-| Three alerts for missed windows were up to 14.5 s late | Their windows were filled in 28 and 30 s after `lose-two` and `restore-all`, later than newer windows. The corrections rode on the next live block. Why those windows came last is not known |
+| Three alerts for missed windows were up to 14.5 s late | Their windows were filled in 28 and 30 s after `lose-two` and `restore-all`, later than newer windows. The corrections rode on the next live block |
 
 ## The load
 
 Reads were slow from the first second, with no fault. The median of all reads in each 40 s was mostly 0.1 to 1 s, where two runs without `--mixed` had 0.01 to 0.1 s.
 
-A rerun at 6b1589bf had six cores, and the cores were sampled. They were 2 to 15% idle in most of its first 10 minutes, and it failed in the same jump.
+A rerun at 6b1589bf had six cores, and the cores were sampled. They were 2 to 15% idle in most of its first 10 minutes, and it **failed** too, with 39 faults.
+In the same jump, two reads took up to 22.7 s and two statuses were missing. Three alerts for missed windows were 2 s late. No report was late.
 
 | Cores used | Gateways | Nodes' main processes | Publishing workers | Read processes |
 |---|---|---|---|---|
@@ -30,5 +31,6 @@ The three nodes then had under 2.5 cores in all, where [the sizing](../../docs/p
 
 - [Daily rules read their hours with no time limit](../bugs/hours-are-read-again-with-no-time-limit.md).
 - [A node that stood aside would not judge a gateway's clock](../bugs/no-node-judges-a-clock-while-all-stand-aside.md).
+- [Revisions took turns with the windows that had just been missed](../bugs/revisions-take-turns-with-missed-windows.md).
 
-Neither takes much work off the cores.
+None takes much work off the cores.

@@ -32,7 +32,7 @@ PRESSED_S_A_CELL, PRESSED_PAUSE_S_MAX = 2.0, 10.0
 FRESH_S = 60
 """Readings that are only this late still count in the alerts' verdicts, so they go before any backlog."""
 RECENT_WINDOWS = 6
-"""Missed windows among so many are filled in without that pause."""
+"""Missed windows among so many are filled in without that pause, and before any other late work."""
 WAITING_REPORTS_MAX = 600_000
 """Room for a day of 60 gateways, so that each window is revised once and not for each few of them."""
 PRESSED_REPORTS_MIN = 256
@@ -148,10 +148,9 @@ class Backfill:
             await self._find_gaps(open_, end)
         first = max(self._held_before(end), self._proposer.held_before())
         windows = [] if self.idle else self._due(open_.between(first, end), end)
-        if paused := monotonic_s() - self._shifted_s < self._pause_s():
-            windows = [
-                window for window in windows if window in self._gaps and window >= end - RECENT_WINDOWS
-            ]
+        recent = [window for window in windows if window in self._gaps and window >= end - RECENT_WINDOWS]
+        if paused := bool(recent) or monotonic_s() - self._shifted_s < self._pause_s():
+            windows = recent
         if not (windows := await self._left_to_us(windows)):
             return False
         end_s = monotonic_s() + SHIFT_S
