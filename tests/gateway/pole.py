@@ -81,6 +81,7 @@ class Pole:
             *self.folder.rglob("*.log"),
             *self.folder.rglob("*.spool"),
             *self.folder.rglob("*.sheets"),
+            *self.folder.glob("frames"),
         ]:
             os.truncate(path, self._durable.get(str(path), 0))
         self.true_s += for_s

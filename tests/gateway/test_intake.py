@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import json
 import os
 import time
 
@@ -13,6 +14,9 @@ from tests.gateway.pole import KINDS, ROSTER, START, Pole
 from vicinal.core.timing import Timing
 from vicinal.gateway import intake
 from vicinal.gateway.inputs.frames import Frame
+from vicinal.gateway.inputs.readings import Message
+from vicinal.gateway.inputs.receiver import Receiver
+from vicinal.gateway.inputs.settings import PayloadSettings
 from vicinal.gateway.spool.message_log import Readings
 from vicinal.gateway.windowing import fair_queue
 from vicinal.site.files import wrap
@@ -269,6 +273,23 @@ def test_a_frame_is_known_again_after_a_power_cut(make_pole):
     pole.post([("s000", START, 21)])
     pole.cut_power()
     assert pole.intake.frames.date(frame, START + 100, START + 100, 1)[0] == START
+
+
+@pytest.mark.parametrize("fault", [Pole.start, Pole.cut_power])
+def test_a_published_frame_that_nobody_confirmed_is_known_again(make_pole, fault):
+    def hear():
+        frame = {"deviceInfo": {"deviceName": "s000"}, "fCnt": 17, "fPort": 1, "data": "AQI="}
+        payload = json.dumps(frame | {"time": time.time(), "object": {KINDS["s000"]: 21}}).encode()
+        receiver = Receiver(pole.intake, PayloadSettings(format="chirpstack"))
+        receiver.take(receiver.parse(Message(payload, time.time())), time.time(), kept=False)
+        pole.run(20)
+
+    pole = make_pole(5, 5)
+    hear()
+    fault(pole)
+    pole.prove()
+    hear()
+    assert [each for each in pole.published.values() if each[0]] == [(1, 21)]
 
 
 @pytest.mark.parametrize("period_s", [60, 30])

@@ -229,10 +229,14 @@ class Intake:
     def _write(self, messages: Sequence[Taken]) -> None:
         for basis in dict.fromkeys(each.basis for each in messages):
             self._append(basis, [each for each in messages if each.basis == basis])
+        self.save_frames()
+        self._written += 1
+
+    def save_frames(self) -> None:
+        """Call it before their readings are filed. A report must not outlast the memory of its frames."""
         if self.frames.unsaved:
             with contextlib.suppress(OSError):  # They are saved later, and the readings matter more.
-                self.core.spool.making_room(self.frames.save)
-        self._written += 1
+                self.core.spool.sync_too(self.core.spool.making_room(self.frames.save))
 
     def _append(self, basis: TimeBase, messages: list[Taken]) -> None:
         spool, logged = self.core.spool, [each.message for each in messages]

@@ -99,14 +99,14 @@ class Frames:
         if len(self._first_s) >= self._sweep_at:
             self._sweep(min(time_s, now_s) - MEMORY_S)
 
-    def save(self) -> None:
-        """Appends the new ones, or raises `OSError`. To make them durable, sync `take_unsynced()`."""
-        if not self._path.exists():
-            self._unsynced.add(self._path.parent)
+    def save(self) -> set[Path]:
+        """Appends the new ones, or raises `OSError`. Returns what it has added to `take_unsynced()`."""
+        changed = {self._path} if self._path.exists() else {self._path, self._path.parent}
         with self._path.open("ab") as file:
+            self._unsynced |= changed
             file.write(_FRAMING.pack(self.unsaved))
-        self._unsynced.add(self._path)
         self.unsaved = {}
+        return changed
 
     def take_unsynced(self) -> set[Path]:
         paths, self._unsynced = self._unsynced, set()

@@ -73,6 +73,7 @@ class Receiver:
             self._parsers[id(settings)] = settings, self._parser_of(settings)
         parsed = self._parsers[id(settings)][1](message, sensors)
         parsed.settings = settings
+        self.intake.save_frames()
         return parsed
 
     def own(self, name: str) -> str:

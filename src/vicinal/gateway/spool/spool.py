@@ -219,6 +219,10 @@ class Spool:
                 self.forgotten.tidy()
         return True
 
+    def sync_too(self, paths: set[Path]) -> None:
+        """Has the next `sync` cover these as well."""
+        self._unsynced.add(paths)
+
     def take_unsynced(self) -> set[Path]:
         """For a caller that syncs them itself."""
         return self._unsynced.take()
