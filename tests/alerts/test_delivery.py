@@ -207,6 +207,20 @@ async def test_an_all_clear_is_held_while_it_is_out_of_date_and_failures_are_log
 
 
 @with_webhook
+async def test_what_waited_for_the_present_follows_it_with_no_further_block(hook, nodes):
+    nodes.intervals = replace(INTERVALS, resend_s=3600)
+    nodes.cell.run(3, mean=36)
+    nodes.cell.run(7)
+    nodes.cell.run(3, mean=36)
+    nodes.start(0)
+    await until(lambda: hook.events() == ["warned", "opened"] * 2)
+    nodes.cell.run(7)
+    await until(lambda: hook.events().count("cleared") == 2)
+    present, _, past, *_ = ids = [message["alert"]["id"] for message in hook.accepted]
+    assert ids == [present, present, past, past, present, past]
+
+
+@with_webhook
 async def test_a_withdrawal_releases_no_all_clear_that_was_held_back(hook, nodes):
     for mean, windows in ((36, 3), (20, 6), (36, 3)):
         nodes.cell.run(windows, mean=mean)

@@ -227,13 +227,15 @@ class WebhookSender:
         if due:
             self._begin(self._without_early_lists(await self._left_to_us(due, snapshot), owed))
         failed = await self._await_answers()
-        if (changes := self._changes) != self._saved_changes:
+        if progressed := (changes := self._changes) != self._saved_changes:
             await asyncio.to_thread(remember, self._path, msgspec.json.encode(self._receipts))
             self._saved_changes = changes
         waiting = [at_s for key, at_s in self._ours_s.items() if key not in self._receipts.keys]
         self.receiver.pending = len(waiting)
         if not any(key not in self._receipts.keys for key in self._failures):
             self.receiver.error = None
+        if progressed:  # A receipt can release messages that were held back for it.
+            waiting.append(now_s)
         return None if failed else min(waiting, default=now_s + context.intervals.resend_s) - monotonic_s()
 
     def _owed(self, snapshot: Snapshot) -> list[_Item]:
