@@ -249,14 +249,14 @@ def widest_district(layout, estimates):
     ("kind", "gateways", "of_sensors", "of_districts"),
     [
         (Kind.TEMPERATURE, 1, 8.1, 0.31),
-        (Kind.TEMPERATURE, 12, 5.5, 1.1),
-        (Kind.TEMPERATURE, 60, 4.6, 0.73),
+        (Kind.TEMPERATURE, 12, 5.5, 1.8),
+        (Kind.TEMPERATURE, 60, 4.6, 1.0),
         (Kind.PM25, 1, 330, 9.0),
-        (Kind.PM25, 12, 115, 20),
-        (Kind.PM25, 60, 64, 5.9),
+        (Kind.PM25, 12, 115, 34),
+        (Kind.PM25, 60, 64, 9.4),
         (Kind.NOISE, 1, 22, 1.1),
         (Kind.NOISE, 12, 15, 2.0),
-        (Kind.NOISE, 60, 4.8, 0.79),
+        (Kind.NOISE, 60, 4.8, 1.1),
     ],
 )
 def test_widths_with_the_room_do_not_run_away(kind, gateways, of_sensors, of_districts):
@@ -264,8 +264,15 @@ def test_widths_with_the_room_do_not_run_away(kind, gateways, of_sensors, of_dis
     assert (np.array(widths(kind, gateways)) < 1.25 * np.array([of_sensors, of_districts])).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the room is sized for all estimates together")
-def test_a_districts_own_bound_holds_the_whole_stated_source():
-    layout, values, dark = with_source(Kind.PM25, 300, 40, each=16)
+@pytest.mark.parametrize("confidence", [0.5, 0.8, 0.95])
+@pytest.mark.parametrize(("kind", "peak"), [(Kind.PM25, 300), (Kind.NOISE, 20)])
+@pytest.mark.parametrize("centre_m", [(0, 0), (1200, 1200)])
+def test_a_districts_own_bound_holds_the_whole_stated_source(centre_m, kind, peak, confidence):
+    layout = town(8, 16, kind=kind)
+    dark = hole(layout, 40, centre_m)
+    shape = source_at(layout, layout.city.xy_m[dark].mean(axis=0))
+    values = 20 + weather(layout, 80) + peak * shape * ((WINDOWS - 46) / 12).clip(0, 1)
     estimator = taught(layout, values[:79], dark_from(values, dark, 40), learn_every=10)
-    assert judge(layout, estimator.estimate(79, seen(values[79], dark)), values[79], 0.8).district_held.all()
+    estimates = estimator.estimate(79, seen(values[79], dark))
+    averages = layout.total_channel[[each.total for each in estimates.holes]] != LEQ
+    assert judge(layout, estimates, values[79], confidence).district_held[averages].all()

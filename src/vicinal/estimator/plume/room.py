@@ -4,7 +4,8 @@ It is sized so that a run keeps its coverage through one such event, at the wors
 
 A *source* adds S·exp(−r²/2σ²) at a distance r. With n sensors in 2πσ², it adds over L to n·ln(S/L) of them.
 A share α of the N silent ones may miss, so a sensor needs L = S·exp(−αN/n): less in a larger outage. It also
-needs less near a live sensor, which would see a source beside it. A district has room for most of the source.
+needs less near a live sensor, which would see a source beside it. A district has room for the whole source,
+since its all-clear rests on that one bound.
 In a hole of middling size, `plume.footprint` finds L from the sensors' real places instead.
 
 Where n is only a few, such averages mislead. A source may stand on one sensor, which may be most of the run,
@@ -48,8 +49,6 @@ TRACED_MIN, TRACED_MAX, TRACED_KNOTS = 60, 4000, 4
 to be near enough to the worst place, or so many that there is next to no room."""
 TRACED_SLACK, TRACED_ALARM = 1.1, 0.2
 """Its alarm grows as the square of the rim, which in calm weather often points to a little."""
-DISTRICT_SHARE = 0.7
-"""Of the source. `plume.margin` has the rest, except for sound."""
 RISE_S = 120
 FRONT_M_S, FRONT_WIDTH_M = 2.0, 150
 """Its speed, and the distance over which it takes its step."""
@@ -57,16 +56,13 @@ GREATER, SPREAD = 5, 1.2
 """Times a rise on the rim of over the stated strength: the source's peak, and what may be just inside."""
 
 
-def room(members: Members, exposure: Exposure, district: Ints, dark: float) -> tuple[Floats, Floats]:
-    """(2, KNOTS, targets) and (2, KNOTS, districts), in real units.
-
-    `district` numbers them from zero, and `dark` is how many they count for.
-    """
+def room(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, Floats]:
+    """(2, KNOTS, targets) and (2, KNOTS, districts), in real units. `district` numbers them from zero."""
     spec = members.spec
     of_sensors, of_districts = (np.zeros((2, len(MISSES), n)) for n in (len(district), district.max() + 1))
     if exposure.may_hide:
-        of_sensors[1], of_districts[1] = _source(members, exposure, district, dark)
-    if strength(spec) and (narrower := _narrow(members, exposure, district, dark)):
+        of_sensors[1], of_districts[1] = _source(members, exposure, district)
+    if strength(spec) and (narrower := _narrow(members, exposure, district)):
         for own, wider in zip((of_sensors[1], of_districts[1]), narrower, strict=True):
             np.maximum(own, wider, out=own)
     # A plume thins on its way out, so it may be the thicker the deeper it lies.
@@ -87,7 +83,7 @@ def room(members: Members, exposure: Exposure, district: Ints, dark: float) -> t
     return of_sensors, of_districts
 
 
-def _source(members: Members, exposure: Exposure, district: Ints, dark: float) -> tuple[Floats, Floats]:
+def _source(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, Floats]:
     """(KNOTS, targets) and (KNOTS, districts), on the upper side. That of a district's Leq is in energy."""
     spec, sizes = members.spec, np.bincount(district)
     width_m, peak = spec.source_width_m, np.maximum(strength(spec), GREATER * exposure.shown)
@@ -123,15 +119,11 @@ def _source(members: Members, exposure: Exposure, district: Ints, dark: float) -
     usual = top / (1 + 0.6 * NEPERS_PER_DB * most) if members.is_leq else most
     gain, whole = np.where(few & exposure.spaced, top, usual), np.zeros(len(sizes))
     np.maximum.at(whole, district, np.maximum(usual * touched, gain))
-    share = np.where(
-        np.bincount(district, few & exposure.spaced) > 0, LONE_SLACK, _district_share(spec, dark)
-    )
+    share = np.where(np.bincount(district, few & exposure.spaced) > 0, LONE_SLACK, 1)
     return of_sensors, share * np.minimum(whole, np.bincount(district, gain))
 
 
-def _narrow(
-    members: Members, exposure: Exposure, district: Ints, dark: float
-) -> tuple[Floats, Floats] | None:
+def _narrow(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, Floats] | None:
     """As `_source`, for the narrower ones. None if every target is only between its readings."""
     spec, grown = members.spec, _grown(np.maximum(exposure.dark_s, exposure.own_s))
     if not len(some := np.flatnonzero(grown)):
@@ -154,17 +146,13 @@ def _narrow(
         # In a larger outage, `_source` alone serves where the stated width can hide.
         depth_m = exposure.depth_m[some]
         traces, whole = tried(depth_m * (depth_m < hides * spec.source_width_m))
-        of_districts = np.maximum(of_districts, _district_share(spec, dark) * whole)
+        of_districts = np.maximum(of_districts, whole)
     of_sensors[:, some] = narrow.shares(traces, published)
     return LONE_SLACK * strength(spec) * grown * of_sensors, of_districts
 
 
 def _are_few(exposure: Exposure) -> bool:
     return bool(exposure.sight.published.sum() < DISTRICTS_WHOLE)
-
-
-def _district_share(spec: KindSpec, dark: float) -> Floats:
-    return np.asarray(np.exp(-MISSES * dark) * (DISTRICT_SHARE if spec.source else 1))
 
 
 def _grown(dark_s: Floats) -> Floats:
