@@ -4,16 +4,18 @@
 - **How it showed:** Noise that stepped by 14 dB held 11%. In the new story `stay`, 9 of 40 runs missed, and the worst held 5% at 0.95.
 - **Cause:** A step had to be eight times the range of the clusters' usual changes. Bounds then reached the last level, with next to nothing for the sensor's own noise.
 - **Fix:** `intervals.steps` goes by the median move of the clusters around, which shows a step of about twice a typical move. A bound reaches back by the step and by its usual error.
-- **Cost:** [Little](../bounds-where-little-is-known.md#what-each-fix-costs), and nothing in the likely range.
+  A smaller step is still part of a move that the clusters made. So sensors' bounds reach back over the greatest since they fell silent, up to three typical ones. Districts' do so only where they are enough of the estimates to spoil a run.
+- **Cost:** [Little](../bounds-where-little-is-known.md#what-each-fix-costs), except that thermometers' bounds are a fifth wider while a heat wave builds. Nothing in the likely range.
 - **Test:** The story `stay` in `tests/estimator/test_stories.py`.
-- **Left:** A step as small as the weather cannot be told from it, and 1% to 2% of these stories miss. One of 0.4 °C (18053) holds 87% at 0.95, and is an expected failure.
+- **Left:** Weather that goes the other way can hide a small step, so that the live sensors show nothing. One of 0.4 °C (18053) holds 89% at 0.95, and is an expected failure.
   4dece0a's fault model already left out steps of up to eight times the usual range. Windows of over two minutes keep that rule.
-- **Attempt:** These trials are on 86 stories: 69 with small steps, and 17 that had missed before. The last column is of three runs of `synth`'s heat wave, of 253 minutes truly over.
+- **Attempt:** These trials are on the 18 stories that still missed, of some 700. Scores are over those with neither room.
 
-  | Room | Stories that hold | Minutes with no alert open |
+  | Room for a step that is not found | Stories that hold | Thermometers' score: heat wave, scattered gateways |
   |---|---|---|
-  | Only for a step that stands out, with a little less slack than today | 70 | 107, with today's slack |
-  | Also for any move that the clusters made together, up to four typical ones | 81 | Not run |
-  | And 2.5 typical moves more, since weather that goes the other way hides a step | The other five too | 133 |
+  | The clusters' move, for sensors only | 12 | As below |
+  | **That, and for districts that are 3% of the estimates** | 15 | 1.22, 1.05 |
+  | And one typical move more, for weather that hides a step | 17 | Not run |
+  | And two | 18 | 2.12, 1.99 |
 
-  The last two widen bounds on any day when the town moves together, and so hold back real alerts. They were not kept.
+  The last two widen every bound on every calm day, for a case outside the fault model, and were not kept. Given to all districts, such room raised a heat wave's minutes with no alert open from 107 to 133, of 253.

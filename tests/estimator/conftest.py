@@ -1,12 +1,14 @@
+import numpy as np
 import pytest
 
-from vicinal.estimator.intervals import inflation
+from vicinal.estimator.intervals import inflation, lasting
 
 
 @pytest.fixture
 def _no_room(monkeypatch):
     """Leaves out the least room for an unseen event, which would hide what the other terms do."""
-    monkeypatch.setattr(inflation, "room", lambda *_: (0, 0))
+    monkeypatch.setattr(inflation, "room", lambda *_: np.zeros((2, 2, 1, 1)))
+    monkeypatch.setattr(lasting, "strength", lambda _: 0)
 
 
 @pytest.fixture

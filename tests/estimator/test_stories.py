@@ -7,6 +7,7 @@ from benchmarks.accuracy.stories.judge import judge
 from benchmarks.accuracy.stories.plots import QUICK, STORIES
 from benchmarks.accuracy.stories.town import Town
 
+SMALL_STEPS = 5_300_019, 6_100_007, 8_400_004, 8_400_031
 SEEDS = {
     "station": (18_002, 18_004),
     "village": (18_002,),
@@ -16,7 +17,7 @@ SEEDS = {
     "stranger": (18_001, 18_002, 6_100_006),
     "narrow": (18_001, 18_003, 18_005),
     "blaze": (18_011, 5_200_021),
-    "stay": (18_003, 18_034, 18_036, 5_300_038, 6_100_003, 6_100_021, 7_000_123),
+    "stay": (18_003, 18_034, 18_036, 5_300_038, 6_100_003, 6_100_021, 7_000_123, *SMALL_STEPS),
 }
 
 

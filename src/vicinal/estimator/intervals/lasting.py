@@ -6,6 +6,7 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.estimates import Observations
+from vicinal.core.events import strength
 from vicinal.core.spread import KNOT_Z
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import History
@@ -18,6 +19,8 @@ from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
 
 SIDES = np.array([-1.0, 1.0])[:, None, None]
+DISTRICTS_MATTER = 0.015, 0.03
+"""Districts for each silent sensor. Fewer cannot spoil a run, so their alerts wait for no mere move."""
 
 
 class LastingErrors:
@@ -53,13 +56,19 @@ class LastingErrors:
         least = np.maximum(
             likely, BY_KNOT * real(self.habits.reach(window, values, field, silent_s)[:, :, None])
         )
-        step, beyond = steps.reach(self._geometry, self._history, window, values, field, members.window_s)
+        step, beyond, moved, own = steps.reach(
+            self._geometry, self._history, window, values, field, members.window_s
+        )
         if step.any():
             stayed = np.array([step + beyond] * 2)
             if members.spec.transform == "root":
                 # Smoke rises unevenly, which swells the errors. Summed, they would hold back its alert.
                 stayed[DISTRICT, 0] = step[0]
             least = np.maximum(least, real(stayed * sound))
+        if moved.any() and strength(members.spec):
+            districts = len(np.unique(members.district[field.targets])) / max(published, 1)
+            heeded = np.interp(districts, DISTRICTS_MATTER, (0, 1))
+            least = np.maximum(least, real(np.array([moved + own, heeded * moved]) * sound))
         if (unheard & sound).any():
             error = np.nan_to_num(real(np.array([KNOT_Z[:, None] * np.sqrt(field.variance)] * 2)))
             room = strangers.reach(members, unheard & sound, estimate, error, read, published)

@@ -3,6 +3,9 @@
 Its estimate follows them, but it may have stayed. The median of their moves is far steadier than any one of
 them, so this finds steps that `edges` cannot tell from the weather. A sensor that stayed has its usual error
 too, so a bound reaches back by the step and by that error.
+
+A step that is as small as the weather cannot be found. It is still part of a move that the clusters made, so
+their greatest is given too, up to the size at which a step would have been found.
 """
 
 import numpy as np
@@ -20,6 +23,8 @@ UNUSUAL = 1.5, 2.2
 """Times a cluster's typical move in as long a time before the outage: a step counts from one to the other."""
 TOGETHER = 1.5
 """It must also be this many times as large as the clusters typically differ in it. A front is not."""
+UNFOUND = 3
+"""Times the typical move: a greater step is found."""
 BEFORE_S = 600
 """The typical move is the greatest in so long before the outage, or in as long as that has lasted."""
 
@@ -27,11 +32,12 @@ BEFORE_S = 600
 def reach(
     geometry: Geometry, history: History, window: int, values: Floats, field: PosteriorField, window_s: int
 ) -> Floats:
-    """How far below and above its mean each target may have stayed, and then its error on top of that.
+    """How far below and above its mean each target may have stayed.
 
-    Each of the two is (2, KNOTS, targets), on the model's scale.
+    That is a step, the error on top of it, a move that may be a step, and the error on top of that.
+    Each of the four is (2, KNOTS, targets), on the model's scale.
     """
-    found, present = np.zeros((2, 2, KNOTS, len(field.targets))), history.columns(values)[geometry.sensors :]
+    found, present = np.zeros((4, 2, KNOTS, len(field.targets))), history.columns(values)[geometry.sensors :]
     lit = np.flatnonzero(~np.isnan(present))
     dark = np.flatnonzero((field.home < len(field.covariance) - 1) & np.isfinite(field.age))
     # In longer windows, a step cannot be told from the course of the day.
@@ -65,4 +71,9 @@ def reach(
     step, share = np.fmax.reduce(share * size, axis=1, initial=0), share.max(axis=1)
     error = KNOT_Z[:, None] * np.sqrt(field.variance[dark])
     found[0][..., dark], found[1][..., dark] = step[:, None, case], share[:, None, case] * error
+    level = nanmedian((means - means[0])[:, around])[:, own]
+    back = np.take_along_axis(level, np.minimum(older[:, None], start), axis=0) - level
+    moved = np.fmax.reduce(SIDES[..., None] * back * since, axis=1, initial=0)
+    moved = np.nan_to_num(np.minimum(moved, UNFOUND * usual / covered.clip(0.3)))[:, None, case]
+    found[2][..., dark], found[3][..., dark] = moved, (moved > 0) * error
     return SLACK * found
