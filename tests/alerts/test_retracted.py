@@ -12,7 +12,7 @@ from tests.alerts.test_delivery import Nodes
 from tests.alerts.test_returns import inbox, play, publish  # noqa: F401
 from tests.alerts.town import HEAT
 from vicinal.admin.clocks import header_of
-from vicinal.alerts.views import Views
+from vicinal.alerts.views import CorrectionView, Views
 from vicinal.core.configuration import TimeEntry
 from vicinal.node.alerting.disk import LocalHistory
 from vicinal.node.timekeeper import Timekeeper
@@ -190,3 +190,20 @@ def test_the_calm_before_the_retracted_windows_is_no_all_clear(tmp_path):
         town.run(*levels)
         ask((town.site, town.cells, None), story, now_s=lambda: just_after(town.cell))
     assert answers == [False, False, True]
+
+
+@pytest.mark.parametrize(
+    ("told", "again", "corrected"), [(36, 36, []), (20, 36, ["over"]), (36, 20, ["under"])]
+)
+def test_windows_that_are_published_again_are_corrected_only_if_they_differ(tmp_path, told, again, corrected):
+    town = Town(tmp_path)
+    cell, first = town.cell, town.cell.window
+    cell.rules = (edit(HEAT, duration_s=0, clear_s=30),)
+    cell.evaluator = cell.replica()
+    town.run(told, 20, 20)
+    town.retract(first, end := cell.window, end)
+    town.run(20)
+    for window in range(first, end):
+        cell.commit(cell.build(window, mean=again if window - first < 4 else 20))
+    town.run(20, 20, 20)
+    assert [each.now for each in town.listed().values() if isinstance(each, CorrectionView)] == corrected

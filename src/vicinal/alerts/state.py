@@ -392,6 +392,8 @@ class Retracted(msgspec.Struct, frozen=True):
     """The windows [present, until) carry it over. The first is that of the retraction."""
     links: tuple[Link, ...]
     """Each record as it last stood, and then the open alerts. Any `previous` is before `first`."""
+    verdicts: tuple[tuple[Key, Gap, Verdict], ...] = ()
+    """Each run of live windows in which a series had one verdict."""
     outages: tuple[bytes, ...] = ()
     """For each cell that had any, a page of its record of silent gateways."""
     format: Literal[1] = 1

@@ -27,6 +27,7 @@ from vicinal.alerts.state import (
     Alert,
     Correction,
     Event,
+    Gap,
     Key,
     Known,
     Level,
@@ -111,6 +112,9 @@ class Reviewer:
     ) -> None:
         """Reviews the rules with these averages. The evaluator keeps `recent` and `tracks` up to date."""
         self._history, self._averages_s = history, averages_s
+        self._retracted: dict[Key, list[tuple[Gap, Verdict]]] = {}
+        for key, windows, verdict in (run for each in history.retracted() for run in each.verdicts):
+            self._retracted.setdefault(key, []).append((windows, verdict))
         self.follow(recent, tracks)
         self._settle, self._wait_max = (windows_in(recent.judge.layout, s) for s in (SETTLE_S, WAIT_S_MAX))
         self._runs: list[_Run] = []
@@ -290,7 +294,7 @@ class Reviewer:
             terms, district = judge.keys[series]
             track = self._tracks.get((terms.name, district)) or Track(terms.name, district)
             try:
-                told = _told(table, series, terms, track, records)
+                told = _told(table, series, terms, track, records, self._retracted.get(track.key, ()))
             except Unavailable:
                 self._add(_Run(run.first, run.last, run.since, newest, run.urgent, tried=newest), newest)
                 continue
@@ -360,7 +364,7 @@ class Reviewer:
             if not self._reviews(terms):
                 chosen[series] = over[series] = False
             elif track := self._tracks.get((terms.name, district)):
-                raised = table.filled.any() and (track.alert or (track.closed_at or -1) >= table.first)
+                raised = table.filled.any() and (track.alert or track.last_ending >= table.first)
                 chosen[series] |= bool(raised) or (track.last_correction or -1) >= table.first
                 over[series] &= not (
                     track.alert and track.alert.opening and track.alert.raised_at <= table.first
@@ -384,7 +388,14 @@ class Reviewer:
         return track.news if track else frozenset()
 
 
-def _told(table: _Table, series: int, terms: Terms, track: Track, records: Records) -> _Told:
+def _told(
+    table: _Table,
+    series: int,
+    terms: Terms,
+    track: Track,
+    records: Records,
+    retracted: Iterable[tuple[Gap, Verdict]],
+) -> _Told:
     """Works out what has been told, from the first verdicts and the track's alerts and corrections."""
     first, verdict = table.first, table.verdicts[:, series].copy()
     level, (corrected, sent) = np.zeros(len(verdict), int), np.zeros((2, len(verdict)), bool)
@@ -400,6 +411,9 @@ def _told(table: _Table, series: int, terms: Terms, track: Track, records: Recor
         (table.final["verdict"][:, series] == Verdict.UNDER.value) & (level == 0),
     )
     verdict[filled] = np.where(calm, Verdict.UNDER.value, Verdict.UNDECIDED.value)[filled]
+    for (start, stop), told in retracted:  # Unless it takes the place of a live block.
+        windows = slice(max(start - first, 0), max(stop - first, 0))
+        verdict[windows][filled[windows]] = told
     for earlier in reversed(list(linked(track.key, track.correction_heads, Correction, first, records))):
         if earlier.terms.question == terms.question:
             windows = slice(max(earlier.first - first, 0), max(earlier.last + 1 - first, 0))

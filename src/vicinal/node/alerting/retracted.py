@@ -5,9 +5,10 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
-from vicinal.alerts.state import Alert, Link, Retracted, State, decode
+from vicinal.alerts.state import Alert, Gap, Key, Link, Retracted, State, Verdict, decode
 from vicinal.core.errors import VicinalError
 from vicinal.core.timing import DAY_S, SPAN, Timing
 from vicinal.node.alerting.disk import RETRACTED, readable
@@ -38,8 +39,11 @@ def keep_told(data_dir: Path, cells: Mapping[str, int], retraction: Retraction, 
 
 def told_in(states: Iterable[State], retraction: Retraction, timing: Timing) -> Retracted:
     """What began and ended in the future is left out, as it was of no real time."""
-    links: dict[str, Link] = {}
+    links, runs = dict[str, Link](), _VerdictRuns()
+    present = timing.window_at(retraction.at_s)
     for state in states:
+        if state.live and state.window < present:
+            runs.add(state)
         for alert in (track.alert for track in state.tracks if track.alert):
             if state.is_checkpoint or alert.id not in links or _is_open(links[alert.id]):
                 links[alert.id] = Link(state.window, None, alert)
@@ -47,12 +51,42 @@ def told_in(states: Iterable[State], retraction: Retraction, timing: Timing) -> 
             links[link.record.id] = (
                 link if (link.previous or 0) < retraction.first else replace(link, previous=None)
             )
-    present = timing.window_at(retraction.at_s)
     kept = sorted(
         (each for each in links.values() if _is_open(each) or _began(each) <= present), key=_is_open
     )
     until = timing.window_at(max(retraction.at_s, timing.start_s(retraction.first)) + DAY_S)
-    return Retracted(retraction.first, retraction.end, present, until, tuple(kept))
+    return Retracted(retraction.first, retraction.end, present, until, tuple(kept), runs.ended())
+
+
+class _VerdictRuns:
+    """Collects `Retracted.verdicts`."""
+
+    def __init__(self) -> None:
+        self._found: list[tuple[Key, Gap, Verdict]] = []
+        self._keys: list[Key] = []
+        self._since = np.zeros(0, int)
+        self._last: State | None = None
+
+    def add(self, state: State) -> None:
+        last = self._last
+        if last and (last.window + 1, last.rules, last.index) == (state.window, state.rules, state.index):
+            self._end(changed := np.flatnonzero(last.judged["verdict"] != state.judged["verdict"]))
+            self._since[changed], self._last = state.window, state
+        elif state.index:
+            self.ended()
+            self._keys = [(terms.name, district) for terms, district in state.index.keys(state.rules)]
+            self._since, self._last = np.full(len(self._keys), state.window), state
+
+    def ended(self) -> tuple[tuple[Key, Gap, Verdict], ...]:
+        self._end(range(len(self._keys)))
+        return tuple(self._found)
+
+    def _end(self, series: Iterable[int]) -> None:
+        if last := self._last:
+            verdicts, end = last.judged["verdict"], last.window + 1
+            self._found += (
+                (self._keys[at], (int(self._since[at]), end), Verdict(verdicts[at])) for at in series
+            )
 
 
 def _summaries(data_dir: Path, cell: str, first: int, end: int) -> Iterator[Summary]:
