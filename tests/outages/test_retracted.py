@@ -96,3 +96,12 @@ def test_below_level_3_a_carried_record_is_in_the_format_of_the_release_before(t
     town.restart()
     town.publish(1, windows=1, level=2)
     assert town.outages() and town.cell.summaries[first + 5].outages[0] == 1
+
+
+def test_the_list_is_not_whole_while_the_newest_block_is_one_that_was_published_again(tmp_path):
+    town = Town(tmp_path)
+    first = town.cell.window
+    town.publish(1)
+    town.retract(first, town.cell.window, town.cell.window)
+    town.cell.commit(town.cell.build(first))
+    assert not town.outages() and "north" in town.found.unread

@@ -98,7 +98,7 @@ class PageReader:
                 following = record.first
             if first <= in_force and (walk.failed or (first == in_force and not walk.records)):
                 found.unread |= dict.fromkeys(site.cell(cell).districts, walk.end if walk.failed else FOREVER)
-            if first == in_force and walk.is_cut_short:
+            if walk.is_cut_short and in_force in (first, FOREVER):
                 found.unread |= dict.fromkeys(site.cell(cell).districts, FOREVER)
             if first == in_force and walk.records and walk.end <= walk.records[0].window:
                 found.newest[cell] = walk.records[0].window
@@ -140,6 +140,10 @@ class PageReader:
                 walk.is_cut_short = any(record.window < first for first, _ in retracted_in(self._site()))
                 return record
             if end == FOREVER:
+                walk.is_cut_short = any(
+                    entry.window < until if entry else self._site().span(cell)[0] <= first
+                    for first, until in retracted_in(self._site())
+                )
                 return None
         if not walk.records:
             return await self._last_before(walk, end, -1)
