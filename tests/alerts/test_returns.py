@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from dataclasses import replace
 from pathlib import Path
 from unittest import mock
 
@@ -19,6 +20,7 @@ from vicinal.alerts.notify.dispatcher import Dispatcher, Host
 from vicinal.alerts.notify.progress import SILENCE
 from vicinal.alerts.notify.receiver import Receiver
 from vicinal.alerts.state import decode
+from vicinal.core.timing import FOREVER
 from vicinal.site.paths import EARLIER_RECEIPTS
 from vicinal.site.plan import Contents, Step, read_configurations, write_configuration
 from vicinal.site.pool import Rebuild
@@ -407,13 +409,13 @@ class Lonely:
 
     def __init__(self, path, inbox):
         self.nodes, self.inbox = Nodes(path, alertmanagers=("http://am",)), inbox
-        self.cell, self.answer, self.paused_s = self.nodes.cell, None, 0
+        self.cell, self.answer, self.paused_s, self.silent = self.nodes.cell, None, 0, ()
         self.cell.run(5, mean=36)
-        self.closed_s = self.cell.window * 10
+        self.closed_s, self.trusted_from = self.cell.window * 10, None
 
     async def ask(self, peer, receiver, keys):
         await asyncio.sleep(0.01 if self.answer else 1)
-        return self.answer or SILENCE
+        return self.answer if self.answer and peer not in self.silent else SILENCE
 
     def now_s(self):
         return self.closed_s + self.paused_s + monotonic_s()
@@ -426,7 +428,7 @@ class Lonely:
         host = Host(
             nodes.site, nodes.names[0], nodes.path, Reads(nodes.cells), self.now_s, self.ask, nodes.newest
         )
-        node = Dispatcher(host, nodes.settings, Intervals())
+        node = Dispatcher(replace(host, trusted_from=lambda: self.trusted_from), nodes.settings, Intervals())
         self.cell.on_commit = node.wake
         task = asyncio.create_task(node.run())
         await story
@@ -455,6 +457,31 @@ def test_after_a_pause_an_old_block_fires_an_alert_again_only_on_a_peers_word(tm
         assert node.fired() == 1 + (peers == "level")
 
     play(node.run(story()))
+
+
+@pytest.mark.parametrize(
+    ("ours", "theirs", "answering", "posted"),
+    [
+        (FOREVER, -9, 1, False),
+        (-9, FOREVER, 1, False),
+        (1, 1, 1, False),
+        (FOREVER, FOREVER, 2, False),
+        (FOREVER, -9, 2, True),
+        (0, -9, 1, True),
+        (-9, 0, 1, True),
+    ],
+)
+def test_an_old_block_is_posted_only_on_the_word_of_two_that_cannot_have_forgotten_a_later_one(
+    tmp_path, inbox, ours, theirs, answering, posted
+):
+    """Each is trusted from so many windows after the next one."""
+    node = Lonely(tmp_path, inbox)
+    cell, following = node.nodes.name, node.cell.window
+    node.paused_s, node.silent = 30, node.nodes.names[1 + answering :]
+    node.trusted_from = {cell: following + ours}
+    node.answer = SILENCE._replace(newest={cell: following - 1}, trusted_from={cell: following + theirs})
+    play(node.run(asyncio.sleep(100)))
+    assert node.fired() == posted
 
 
 @pytest.mark.parametrize("after_s", [0, 0.5])

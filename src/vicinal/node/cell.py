@@ -11,7 +11,7 @@ from random import SystemRandom
 
 from vicinal.aio import Signal, monotonic_s, outcome, together, until_tick_s
 from vicinal.core.errors import Damaged, Unavailable
-from vicinal.core.timing import DAY_S
+from vicinal.core.timing import DAY_S, FOREVER
 from vicinal.node.archiving.service import Archiving
 from vicinal.node.bad_sectors import give_up_unreadables
 from vicinal.node.cluster.context import NodeContext
@@ -112,6 +112,9 @@ class HeldCell:
 
     def has_caught_up(self) -> bool:
         return self._boot is not None and self._boot[1].voting.caught_up
+
+    def trusted_from(self) -> int:
+        return self._boot[1].voting.trusted.unbroken_from if self._boot else FOREVER
 
     def is_intact(self) -> bool:
         """Whether its disk is known to have all that the replica ever stored."""

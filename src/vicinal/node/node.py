@@ -165,6 +165,7 @@ class Node:
             call=mesh.call,
             read_outages=self._reads.outages,
             background=background,
+            trusted_from=lambda: {key: cell.trusted_from() for key, cell in self._cells.items()},
         )
         self.clean_stop = CleanStop(self._context, self._cells, self._reads, self._ingest, self._notifier)
 

@@ -12,7 +12,7 @@ import aiohttp
 import msgspec
 
 from vicinal.aio import monotonic_s
-from vicinal.alerts.notify.progress import Progress
+from vicinal.alerts.notify.progress import SILENCE, Progress
 from vicinal.alerts.notify.receiver import DeliveryLog
 from vicinal.alerts.notify.snapshot import Snapshot, is_behind
 from vicinal.site.alerts_file import AlertSettings
@@ -72,6 +72,8 @@ class SenderContext:
     """The outages that are open, or ended in the last day. It takes the ids that need an order of repair."""
     started_s: float = -math.inf
     """When this node started, by the monotonic clock."""
+    trusted_from: Callable[[], dict[str, int] | None] = lambda: None
+    """This node's own `Progress.trusted_from`."""
 
     def newcomer_turns(self) -> float:
         """How many more turns to leave a new message to the others.
@@ -85,14 +87,23 @@ class SenderContext:
         return await asyncio.gather(*(self.ask(peer, receiver, keys) for peer in peers))
 
     def is_confirmed(self, district: str, snapshot: Snapshot, answers: Sequence[Progress]) -> bool:
-        """Whether the district's block must be the newest, or a peer has said that it has no later one.
+        """Whether the district's block must be the newest, or two replicas say that they have no later one.
 
-        Silent peers may know better. The block's age is taken afresh, since the node may have been paused.
+        Silent peers may know better, and one that may be on an old disk has no say, even if it is this node.
+        The block's age is taken afresh, since the node may have been paused.
         """
         head, alone = snapshot.status.heads.get(district), set(self.replicas(district)) <= {self.node}
         if head is None or alone or replace(snapshot, now_s=self.now_s()).is_newest(district):
             return True
-        return any(
-            head.cell in each.checkpoints or 0 <= each.newest.get(head.cell, -1) <= head.summary.window
-            for each in answers
-        ) and not is_behind(head, answers)
+        cell, window = head.cell, head.summary.window
+        level = [
+            SILENCE._replace(trusted_from=self.trusted_from()),
+            *(
+                each
+                for each in answers
+                if cell in each.checkpoints or 0 <= each.newest.get(cell, -1) <= window
+            ),
+        ]
+        return sum(each.is_trusted_after(cell, window) for each in level) >= 2 and not is_behind(
+            head, answers
+        )

@@ -48,6 +48,8 @@ class Host:
     """As `SenderContext.outages`."""
     started_s: float = -math.inf
     """As `SenderContext.started_s`."""
+    trusted_from: Callable[[], dict[str, int] | None] = lambda: None
+    """As `SenderContext.trusted_from`."""
 
 
 class Dispatcher:
@@ -109,6 +111,7 @@ class Dispatcher:
                 host.lost_s,
                 host.outages,
                 host.started_s,
+                host.trusted_from,
             )
             for receiver, waker in zip(self.receivers, self._wakers, strict=True):
                 sender: WebhookSender | AlertmanagerSender | OutageWebhookSender | OutageAlertmanagerSender

@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+from vicinal.core.timing import FOREVER
+
 
 class Progress(NamedTuple):
     keys: list[str]
@@ -12,6 +14,11 @@ class Progress(NamedTuple):
     """How far back it owes the webhook its messages."""
     newest: dict[str, int]
     """The newest window of each cell on its disk."""
+    trusted_from: dict[str, int] | None = None
+    """For each cell, the window from which it has forgotten no vote. Earlier releases do not say."""
+
+    def is_trusted_after(self, cell: str, window: int) -> bool:
+        return self.trusted_from is None or self.trusted_from.get(cell, FOREVER) <= window + 1
 
 
 SILENCE = Progress([], {}, None, {})

@@ -60,13 +60,14 @@ class Notifier:
         call: Callable[[str, str, AlertRequest | AskInheritance, float], Awaitable[Any]],
         read_outages: Callable[[bytes], Awaitable[bytes]],
         background: Background,
+        trusted_from: Callable[[], dict[str, int]] = dict,
     ) -> None:
         """`newest` gives the newest window of each cell on this disk. `read_outages` asks the read process.
 
         A mistake in the file stops only a node that has no sound copy of it.
         """
         self._site, self._name, self._data_dir, self._now_s, self._call = site, name, data_dir, now_s, call
-        self._read_outages = read_outages
+        self._read_outages, self._trusted_from = read_outages, trusted_from
         self._stamp, self._mistake = self._file_stamp(), ""
         try:
             self._settings = alerts_file.keep(site.path, data_dir)
@@ -79,6 +80,8 @@ class Notifier:
         self._own: dict[str, int] = {}
         self._theirs: dict[str, int] = {}
         """Each cell's newest window, here and on other nodes. The thread reads them: replace them whole."""
+        self._trusted: dict[str, int] = {}
+        """What `trusted_from` gave as a peer was last asked. The thread reads this too."""
         self._silent_until_s: dict[str, float] = {}
         self._differing: dict[str, list[str]] = {}
         self._running: tuple[asyncio.AbstractEventLoop, Dispatcher] | None = None
@@ -104,7 +107,7 @@ class Notifier:
                     running[0].call_soon_threadsafe(running[1].take_receipts, request.keys)
             return Done()
         found = running[1].progress(request.receiver, request.keys) if running else SILENCE
-        return Delivered(found.keys, found.checkpoints, found.since_s, self._own)
+        return Delivered(found.keys, found.checkpoints, found.since_s, self._own, self._trusted_from())
 
     async def hand_over(self) -> None:
         """Stops sending to webhooks, and gives its receipts to the nodes that will send in its place."""
@@ -196,7 +199,8 @@ class Notifier:
                 host = Host(
                     self._site, self._name, folder, reads, self._now_s, ask, self._heard, lost_s, outages
                 )
-                self._running = loop, Dispatcher(replace(host, started_s=monotonic_s()), self._settings)
+                host = replace(host, started_s=monotonic_s(), trusted_from=lambda: self._trusted)
+                self._running = loop, Dispatcher(host, self._settings)
                 await self._running[1].run()
 
         task, thread = loop.create_task(dispatch()), ThreadPoolExecutor(1, "alerts")
@@ -218,10 +222,11 @@ class Notifier:
         return msgspec.msgpack.encode([])
 
     async def _ask(self, peer: str, receiver: str, keys: list[str]) -> Progress:
+        self._trusted = self._trusted_from()
         with suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(ASK_S):
                 answer: Delivered = await self._call(peer, SITE, AskDelivered(receiver, keys), ASK_S)
-                return Progress(answer.keys, answer.checkpoints, answer.since_s, answer.newest)
+                return Progress(*msgspec.structs.astuple(answer))
         return SILENCE
 
     async def fetch(self, cell: str, window: int) -> list[bytes]:

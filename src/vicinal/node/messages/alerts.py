@@ -12,7 +12,7 @@ class AskDelivered(Message, frozen=True, tag="AskDelivered"):
 
 
 class Delivered(Message, frozen=True, tag="Delivered"):
-    """A node with no receivers has only `newest`."""
+    """A node with no receivers has only `newest` and `trusted_from`."""
 
     keys: list[str]
     checkpoints: dict[str, int]
@@ -21,6 +21,8 @@ class Delivered(Message, frozen=True, tag="Delivered"):
     """How far back the node owes that webhook its messages."""
     newest: dict[str, int]
     """The newest window of each cell on the node's disk."""
+    trusted_from: dict[str, int] | None = None
+    """For each cell, the window from which the node has forgotten no vote. Earlier releases lack it."""
 
 
 class AskAlertStatus(Message, frozen=True, tag="AskAlertStatus"):
