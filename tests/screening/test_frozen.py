@@ -28,7 +28,7 @@ def in_hazard(kind, calm, peak, floor=None, skirt=0.0):
         ("noise", 58, 74, 66),
         ("temperature", 32, 36.5, 34),
         ("pm25", 10, 70, 45),
-        *(("co2", 450, 2000, level) for level in (450, 800)),
+        *(("co2", 450, 2000, level) for level in (100, 450, 800)),
     ],
 )
 def test_sensors_that_fall_and_stand_still_are_suspect_from_their_first_repeat(kind, calm, peak, frozen):
@@ -76,6 +76,7 @@ def test_a_concert_that_ends_stage_by_stage_beside_a_road_leaves_no_suspect(floo
         ("co2", 420, 2000, 400, 400),
         ("co2", 20, 2000, None, 0),
         ("co2", 420, 2500, None, 400),
+        ("co2", 450, 2500, None, 400),
     ],
 )
 def test_other_kinds_that_rest_after_a_hazard_leave_no_suspect(kind, calm, peak, floor, end, stages):
@@ -93,8 +94,9 @@ def test_a_few_thermometers_of_whole_degrees_may_step_down_with_the_town(fall):
         assert not causes(town.publish(np.where(town.gateway < 3, air.round(), air)))
 
 
-def test_a_sites_own_kind_may_leap_to_a_floor_far_below_the_town_as_visibility_does_in_fog():
+@pytest.mark.parametrize("clearer", [0, 600])
+def test_a_sites_own_kind_may_leap_to_a_floor_far_below_the_town_as_visibility_does_in_fog(clearer):
     town = Town("co2", each=6, kinds=KINDS)
     for _ in range(2):
-        town.run(8, lambda: town.air(900, 10))
+        town.run(8, lambda: town.air(900, 10) + clearer * (town.gateway < 18))
         assert not causes(town.run(5, lambda: np.where(town.gateway < 18, 50, town.air(900, 10))))

@@ -155,6 +155,7 @@ class BuddyCheck:
         leapt = (np.abs(values[far] - last[far]) > self._leap / GROSS) | suspect[far]
         unreal = dead[far] | leapt & (np.abs(x[far] - usual) > self._leap)
         patch, believed, street = self._patches(x, far, unreal, voting, usual, margin)
+        believed |= self._matched(far, patch, excess, suspect)
         touched = np.bincount(patch, wanted[far] | wanted[self.neighbours.of(far)].any(axis=1))[patch] > 0
         reviewed, doubted = np.zeros(len(x), bool), np.flatnonzero(suspect & (x == x))
         reviewed[far[touched]] = reviewed[doubted[wanted[self.neighbours.of(doubted)].any(axis=1)]] = True
@@ -284,6 +285,15 @@ class BuddyCheck:
         peak = (size >= QUORUM) & (2 * count(rising) > count(foreign))
         believed = (solid & wide | whole | peak | (votes >= TIE * heard)) & (2 * count(unreal) < size)
         return label, believed[label], street
+
+    def _matched(self, far: Ints, patch: Ints, excess: Floats, suspect: Bools) -> Bools:
+        """Those that are far only for being suspect, in a patch that sound sensors beside it read like."""
+        if not (near := np.abs(excess[far]) <= 1).any():
+            return near
+        links = self.neighbours.of(far[near])
+        alike = ~suspect[links] & (np.abs(excess[links] - excess[far[near], None]) < 1 - RELEASE)
+        pairs = np.unique((patch[near, None] * np.int64(len(excess)) + links)[alike])
+        return np.asarray(near & (np.bincount(pairs // len(excess), minlength=len(far)) >= QUORUM)[patch])
 
     def _border(self, x: Floats, members: Ints, label: Ints) -> tuple[Ints, Ints]:
         """Pairs of a group and a witness."""

@@ -24,6 +24,8 @@ FLOOR_MAX_DB = 45.0
 """Few microphones' ranges begin higher, and those show their floor on any quiet night."""
 UNDER_FLOOR = 0.25
 """For a site's own kind, a value is no floor if this share of the other sensors read lower."""
+OVERSHOOT = 0.1
+"""The share of a fall by which such a kind may end below those, as it comes out of a hazard."""
 STILL_LOUD = 2 / 3
 """A microphone this share of a fall above its end is still in that noise. A lower one may hear a road."""
 
@@ -103,16 +105,19 @@ class Dropouts:
         """
         check, sensors, x = self._check, self.sensors, self._in_margins(values)
         known = leapt & (values == memory.floor[sensors])
+        others = np.flatnonzero((x == x) & ~leapt)
         if self._stops_dead:  # Nothing is known of its range, and its floor may be the hazard, as in fog.
-            rest = values[(values == values) & ~leapt]
-            return np.asarray(
-                known | (values <= (np.quantile(rest, UNDER_FLOOR) if len(rest) >= QUORUM else np.inf))
-            )
+            if len(others) < QUORUM:
+                return leapt
+            under = np.quantile(x[others], UNDER_FLOOR) - x
+            # But the end of a hazard above the town does not carry a sensor far past the town.
+            overshot = (under > np.fmax(FALL, OVERSHOOT * fall)) & (2 * under < fall)
+            return np.asarray((known | (under >= 0)) & ~overshot)
         first = leapt & check.is_sound & (values <= FLOOR_MAX_DB)
         believed = (known | first) & (~failed | (memory.eased[sensors] == memory.window[sensors]))
         at = np.flatnonzero(first)
         first[at] = believed[at] | believed[check.neighbours.of(at)].any(axis=1)
-        resting, others = known | first, np.flatnonzero((x == x) & ~leapt)
+        resting = known | first
         if len(others) >= QUORUM and len(at := np.flatnonzero(resting)):
             town = np.median(x[others]) - x[at]
             nearby = x[check.neighbours.among(at, others)].max(axis=1) - x[at]
