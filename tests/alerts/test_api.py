@@ -94,6 +94,20 @@ def test_past_verdicts_are_refused_only_while_a_window_that_they_rest_on_cannot_
     ask(city, story, trusted_from=corrected - back)
 
 
+def test_no_answer_is_clear_while_it_names_a_district_whose_past_cannot_be_read(tmp_path):
+    site, cells = make_site(tmp_path)
+    [cell] = cells.values()
+    cell.run(5, mean=36)
+    cell.run(60)
+
+    async def story(get):
+        for asked, unavailable in ({}, ["north"]), ({"state": "open"}, []), ({"district": "south"}, []):
+            answer = await get("/v1/alerts", **asked)
+            assert (answer["clear"], answer["unavailable"]) == (not unavailable, unavailable)
+
+    ask((site, cells, None), story, now_s=lambda: just_after(cell), trusted_from=cell.window - 40)
+
+
 def test_open_and_past_alerts_are_listed_and_filtered(city):
     async def story(get):
         answer = await get("/v1/alerts")

@@ -255,6 +255,25 @@ def test_a_fleet_whose_readings_all_come_late_alerts_and_clears(average_s, repor
     assert not any(DARK in each for each in seen)
 
 
+def verdicts_amid_a_backlog():
+    """Gateways have delivered a hazard's windows late, and have yet to deliver the next ones."""
+    cell = Cell([edit(HEAT, average_s=30)])
+    cell.run(5)
+    last = cell.run(3, **UNKNOWN).window
+    for window in range(last - 2, last + 1):
+        cell.revise(window, mean=60)
+    return [Verdict(cell.judged(cell.run(1, **UNKNOWN))["verdict"]).label for _ in range(4)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="readings that are always late look the same")
+def test_no_verdict_is_over_if_the_hazard_ended_with_the_last_window_that_has_arrived():
+    assert "over" not in verdicts_amid_a_backlog()
+
+
+def test_a_hazard_that_goes_on_in_those_very_windows_is_over_for_30_s():
+    assert verdicts_amid_a_backlog() == ["over"] * 3 + ["undecided"]
+
+
 def test_an_estimate_of_a_hazard_does_not_wait_for_readings_that_come_late():
     cell = Cell([WARY])
     cell.run(5, **UNKNOWN)

@@ -13,6 +13,7 @@ from vicinal.alerts.notify.cap import Writer
 from vicinal.alerts.state import Alert, Verdict, decode
 from vicinal.alerts.views import Views
 from vicinal.core.timing import Timing
+from vicinal.results.codec import encode_summary
 
 AT_ONCE = edit(HEAT, duration_s=0, clear_s=10)
 PASTS = {"ended": [36, 20], "open": [36], "ended, open": [36, 20, 36], "two ended": [36, 20, 36, 20]}
@@ -101,6 +102,18 @@ def test_an_alert_is_listed_as_told_while_every_copy_of_its_step_is_out_of_reach
     [(name, told)] = fork.told.items()
     fork.run([20], 1)
     assert {key: each.is_open for key, each in fork.listed().items()}.get(name) == told.is_open
+
+
+@pytest.mark.parametrize(("before", "then"), [(20, 36), (36, 20)], ids=["opening", "ending"])
+def test_the_nodes_that_run_hold_the_same_bytes_if_no_such_step_was_taken(tmp_path, before, then):
+    stepped = Fork(tmp_path / "a", [then], before=before)
+    plain = Fork(tmp_path / "b", [before], before=before)
+    held = [{at: encode_summary(its) for at, its in each.cell.summaries.items()} for each in (stepped, plain)]
+    assert held[0] == held[1] and stepped.cell.window == plain.cell.window
+    assert [each.is_open for each in stepped.told.values()] == [then == 36]
+    plain.run([20], 1)
+    for alerts in plain.told, plain.listed():
+        assert [each.is_open for each in alerts.values()] == [True] * (before == 36)
 
 
 def test_an_ending_whose_every_copy_is_out_of_reach_is_undone_until_one_returns(tmp_path):

@@ -497,10 +497,8 @@ def test_a_node_that_restarts_cut_off_or_is_paused_while_it_asks_posts_no_old_bl
     play(node.run(story()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its peers may only be cut off from it")
-def test_a_node_whose_peers_are_dead_posts_an_open_alert_again_for_an_alertmanager_that_restarts(
-    tmp_path, inbox
-):
+def fired_after_a_restart(tmp_path, inbox):
+    """The peers fall silent with an alert open, and then Alertmanager forgets all that it was sent."""
     node = Lonely(tmp_path, inbox)
 
     async def story():
@@ -511,7 +509,20 @@ def test_a_node_whose_peers_are_dead_posts_an_open_alert_again_for_an_alertmanag
         await asyncio.sleep(300)
 
     play(node.run(story()))
-    assert node.fired()
+    return node.fired()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its peers may only be cut off from it")
+def test_a_node_whose_peers_are_dead_posts_an_open_alert_again_for_an_alertmanager_that_restarts(
+    tmp_path, inbox
+):
+    assert fired_after_a_restart(tmp_path, inbox)
+
+
+def test_it_posts_nothing_on_those_very_inputs_if_its_peers_resolved_the_alert_out_of_its_sight(
+    tmp_path, inbox
+):
+    assert not fired_after_a_restart(tmp_path, inbox)
 
 
 @pytest.mark.parametrize("running", [(1, 2), (2,)])

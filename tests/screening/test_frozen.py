@@ -86,6 +86,26 @@ def test_other_kinds_that_rest_after_a_hazard_leave_no_suspect(kind, calm, peak,
     assert not causes(block)
 
 
+def suspects_at_a_floor(kind, calm, peak, floor):
+    """The hazard's own sensors all leap to a floor that is about as low as the town."""
+    town, park, air = in_hazard(kind, calm, peak)
+    return causes(town.run(12, lambda: np.where(park, floor, air())))
+
+
+AT_A_FLOOR = pytest.mark.parametrize("levels", [("noise", 42, 85, 35), ("co2", 420, 2500, 400)], ids=str)
+
+
+@AT_A_FLOOR
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hazard's end gives the same readings")
+def test_sensors_that_freeze_at_what_may_be_their_floor_are_suspect(levels):
+    assert suspects_at_a_floor(*levels)
+
+
+@AT_A_FLOOR
+def test_a_hazard_whose_end_gives_those_very_readings_leaves_no_suspect(levels):
+    assert not suspects_at_a_floor(*levels)
+
+
 @pytest.mark.parametrize("fall", [1, 2])
 def test_a_few_thermometers_of_whole_degrees_may_step_down_with_the_town(fall):
     town = Town("temperature", each=6)

@@ -127,7 +127,7 @@ def _alerts(
     present = [(track, alert) for track, alert in status.listed if chosen.has(*track.key)]
     listed = [reader.view(views, status, *each) for each in present] if with_open else []
     listed += map(views.alert, dark if with_open else ())
-    unsure = status.stale | status.unavailable | status.doubtful | status.retracted
+    unsure = status.stale | status.unavailable | status.doubtful | status.retracted | page.unread
     doubts = (chosen.has(None, name) for name in unsure)
     return Alerts(
         *_freshness(reader, status, status.doubtful | page.unread),
