@@ -137,17 +137,21 @@ def test_an_ending_that_a_step_back_has_dated_anew_is_not_sent_again(tmp_path, i
     assert inbox.events == told and told.count("cleared") == 2
 
 
-def test_an_alert_is_unconfirmed_until_its_version_is_back_if_no_checkpoint_was_left(tmp_path):
+@pytest.mark.parametrize("left", ["no block", "no checkpoint", "an old checkpoint"])
+def test_an_alerts_version_only_rises_whatever_a_retraction_has_left(tmp_path, left):
     town = Town(tmp_path)
-    town.run(36)
-    told, unsure = town.listed(), []
-    town.retract(min(town.cell.summaries), town.cell.window, town.cell.window)
+    first = min(town.cell.summaries) + (left == "no checkpoint")
+    if left == "an old checkpoint":
+        first = town.cell.window = town.cell.window + 20
+    town.run(36, 36)
+    [(name, told)] = (each for each in town.listed().items() if not each[1].closed)
+    town.retract(first, town.cell.window, town.cell.window)
+    versions = [told.version]
     for _ in range(5):
         town.cell.run(1, mean=36)
-        listed, [(_, alert)] = town.listed(), town.status.open
-        unsure.append(town.status.is_unconfirmed(alert))
-        assert unsure[-1] or listed[alert.id].version > told[alert.id].version
-    assert not unsure[-1]
+        versions.append(town.listed()[name].version)
+    assert versions == sorted(set(versions))
+    assert left != "no block" or not town.status.is_unconfirmed(town.status.open[0][1])
 
 
 def test_windows_that_are_published_again_before_any_new_one_raise_their_hazard_no_second_time(tmp_path):

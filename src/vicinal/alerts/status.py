@@ -76,11 +76,6 @@ class Head:
     def is_checkpoint(self) -> bool:
         return self.checkpoint == self.summary.window
 
-    @property
-    def is_founding(self) -> bool:
-        """Whether its builders knew of no block before its chain, and have yet to make a checkpoint."""
-        return self.checkpoint < 0 and any((0, state.window) in state.gaps for state in self.chain)
-
     def is_provisional(self, alert: Alert) -> bool:
         """Whether no checkpoint has its opening, which a block that is still being decided may move."""
         if alert.is_open and alert.raised_at == self.checkpoint:  # It may come from a rival of that block.
@@ -308,8 +303,6 @@ class StatusReader:
             if 0 <= at < retracted:  # No block has carried over what the retracted ones told.
                 status.incomplete |= dict.fromkeys(names, retracted)
                 status.retracted |= names
-            elif retracted and any(status.heads[name].is_founding for name in names & status.heads.keys()):
-                status.incomplete |= dict.fromkeys(names, at + 1)  # No checkpoint is left to give versions.
             # A clock that is behind a published window cannot tell how old that is.
             behind = now_s + STALE_AFTER_S < timing.close_s(at) and names <= status.heads.keys()
             if behind or timing.close_s(at + 1) + STALE_AFTER_S < now_s:

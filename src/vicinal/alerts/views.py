@@ -228,9 +228,12 @@ class Views:
         self._retracted = [each.retracted for each in entries if each and each.retracted]
 
     def lift(self, alert: Alert) -> int:
-        """What is added to its version, so that this does not fall when the newest blocks are retracted."""
+        """What is added to its version, so that this does not fall when the newest blocks are retracted.
+
+        That is as much as any retracted block gave, since no checkpoint may be left to count from.
+        """
         last = FOREVER if alert.is_open else alert.steps[-1].window
-        return sum(version_at(end + 1 - first) for first, end in self._retracted if first <= last)
+        return sum(version_at(end + 1) for first, end in self._retracted if first <= last)
 
     def is_simulated(self, alert: Alert) -> bool:
         return alert.simulated or self._was_simulated(alert.steps[0].window)
