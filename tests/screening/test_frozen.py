@@ -5,6 +5,8 @@ import pytest
 
 from tests.screening.test_faults import KINDS
 from tests.screening.town import Town, causes
+from vicinal.core.rules import Rule
+from vicinal.publisher.publisher import Publisher
 
 
 def in_hazard(kind, calm, peak, floor=None, skirt=0.0):
@@ -44,11 +46,26 @@ def test_sensors_that_fall_and_stand_still_are_suspect_from_their_first_repeat(k
         ("noise", 39, 85, 35, 0.8),
         ("pm25", 5, 200, 3, 0.5),
         ("ozone", 60, 260, 5, 0),
+        ("co2", 420, 2500, 400, 0.5),
     ],
 )
 def test_a_floor_is_no_excuse_far_below_the_town_or_beside_the_hazard(kind, calm, peak, floor, skirt):
     town, park, air = in_hazard(kind, calm, peak, floor, skirt)
     assert set(np.flatnonzero(park)) <= set(causes(town.run(12, lambda: np.where(park, floor, air()))))
+
+
+def test_an_own_kind_that_freezes_at_a_new_floor_beside_the_hazard_is_suspect():
+    town, park, air = in_hazard("co2", 450, 2500, skirt=1)
+    assert set(np.flatnonzero(park)) <= set(causes(town.run(12, lambda: np.where(park, 400, air()))))
+
+
+@pytest.mark.parametrize("sides", [[False], [True], [False, True]], ids=["above", "below", "both"])
+def test_an_own_kind_may_leap_far_below_the_whole_town_unless_its_only_hazard_is_above(sides):
+    town = Town("co2", each=6, kinds=KINDS)
+    town.publisher = Publisher(town.layout, [Rule(f"r{side:d}", "co2", 1500, below=side) for side in sides])
+    town.run(8, lambda: town.air(2500, 10))
+    block = town.run(12, lambda: np.where(town.gateway < 6, 400, town.air(2500, 10)))
+    assert len(causes(block)) == (0 if any(sides) else 36)
 
 
 def test_a_quiet_night_frees_no_frozen_microphone_but_a_sign_of_life_does():

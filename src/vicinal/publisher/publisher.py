@@ -94,7 +94,7 @@ class Publisher:
         """Set it to any that has this layout. A revision needs the one that its block names."""
         self.site_level = 0
         """It may have risen since that configuration."""
-        self.screen = Screen(layout)
+        self.screen = Screen(layout, rules)
         self.absorbed: dict[int, int] = {}
         """The serial of each recent block that the models have taken in."""
         self._overruled: dict[str, int] = {}

@@ -152,10 +152,17 @@ class BuddyCheck:
         far = np.flatnonzero((np.abs(excess) > 1) | near_raised & suspect)
         near_raised[self.neighbours.of(np.flatnonzero(excess > RELEASE))] = True
         dead = (frozen | self.reads_dead(values)) & (excess < 0)
-        leapt = (np.abs(values[far] - last[far]) > self._leap / GROSS) | suspect[far]
-        unreal = dead[far] | leapt & (np.abs(x[far] - usual) > self._leap)
-        patch, believed, street = self._patches(x, far, unreal, voting, usual, margin)
-        believed |= self._matched(far, patch, excess, suspect)
+
+        def patches(of: Ints) -> tuple[Ints, Bools, Bools]:
+            leapt = (np.abs(values[of] - last[of]) > self._leap / GROSS) | suspect[of]
+            unreal = dead[of] | leapt & (np.abs(x[of] - usual) > self._leap)
+            return self._patches(x, of, unreal, voting, usual, margin)
+
+        patch, believed, street = patches(far)
+        if (held := (np.abs(excess[far]) <= 1) & ~believed).any():
+            # These are far only for being suspect. Their patch is real if it is so with its sound sensors.
+            wider = np.flatnonzero(np.abs(excess) > RELEASE)
+            believed[held] = patches(wider)[1][wider.searchsorted(far[held])]
         touched = np.bincount(patch, wanted[far] | wanted[self.neighbours.of(far)].any(axis=1))[patch] > 0
         reviewed, doubted = np.zeros(len(x), bool), np.flatnonzero(suspect & (x == x))
         reviewed[far[touched]] = reviewed[doubted[wanted[self.neighbours.of(doubted)].any(axis=1)]] = True
@@ -285,15 +292,6 @@ class BuddyCheck:
         peak = (size >= QUORUM) & (2 * count(rising) > count(foreign))
         believed = (solid & wide | whole | peak | (votes >= TIE * heard)) & (2 * count(unreal) < size)
         return label, believed[label], street
-
-    def _matched(self, far: Ints, patch: Ints, excess: Floats, suspect: Bools) -> Bools:
-        """Those that are far only for being suspect, in a patch that sound sensors beside it read like."""
-        if not (near := np.abs(excess[far]) <= 1).any():
-            return near
-        links = self.neighbours.of(far[near])
-        alike = ~suspect[links] & (np.abs(excess[links] - excess[far[near], None]) < 1 - RELEASE)
-        pairs = np.unique((patch[near, None] * np.int64(len(excess)) + links)[alike])
-        return np.asarray(near & (np.bincount(pairs // len(excess), minlength=len(far)) >= QUORUM)[patch])
 
     def _border(self, x: Floats, members: Ints, label: Ints) -> tuple[Ints, Ints]:
         """Pairs of a group and a witness."""

@@ -25,7 +25,7 @@ FLOOR_MAX_DB = 45.0
 UNDER_FLOOR = 0.25
 """For a site's own kind, a value is no floor if this share of the other sensors read lower."""
 OVERSHOOT = 0.1
-"""The share of a fall by which such a kind may end below those, as it comes out of a hazard."""
+"""As such a kind comes out of a hazard, it and its witnesses may be this share of the fall from those."""
 STILL_LOUD = 2 / 3
 """A microphone this share of a fall above its end is still in that noise. A lower one may hear a road."""
 
@@ -44,8 +44,14 @@ def before_leap(memory: Memory, sensors: Ints, values: Floats, window: int) -> F
 class Dropouts:
     """For these `sensors` of a layout. Other arrays have an entry for each of them."""
 
-    def __init__(self, sensors: Ints, gateway: Ints, check: BuddyCheck, stops_dead: bool) -> None:
-        """A kind that `stops_dead`, as rain does, may leap to its floor or to what a dead sensor reads."""
+    def __init__(
+        self, sensors: Ints, gateway: Ints, check: BuddyCheck, stops_dead: bool, only_rises: bool
+    ) -> None:
+        """A kind that `stops_dead`, as rain does, may leap to its floor or to what a dead sensor reads.
+
+        It `only_rises` if it has rules, and none of them is about the low side.
+        """
+        self._only_rises = only_rises
         self.sensors, self._gateway, self._check, self._stops_dead = sensors, gateway, check, stops_dead
 
     def find(self, memory: Memory, window: int, values: Floats, old: Bools) -> Bools:
@@ -106,13 +112,8 @@ class Dropouts:
         check, sensors, x = self._check, self.sensors, self._in_margins(values)
         known = leapt & (values == memory.floor[sensors])
         others = np.flatnonzero((x == x) & ~leapt)
-        if self._stops_dead:  # Nothing is known of its range, and its floor may be the hazard, as in fog.
-            if len(others) < QUORUM:
-                return leapt
-            under = np.quantile(x[others], UNDER_FLOOR) - x
-            # But the end of a hazard above the town does not carry a sensor far past the town.
-            overshot = (under > np.fmax(FALL, OVERSHOOT * fall)) & (2 * under < fall)
-            return np.asarray((known | (under >= 0)) & ~overshot)
+        if self._stops_dead:
+            return self._resting_unseen(x, leapt, known, fall, others) if len(others) >= QUORUM else leapt
         first = leapt & check.is_sound & (values <= FLOOR_MAX_DB)
         believed = (known | first) & (~failed | (memory.eased[sensors] == memory.window[sensors]))
         at = np.flatnonzero(first)
@@ -125,6 +126,18 @@ class Dropouts:
             resting[at] &= known[at] | (town >= -SLIP)
             resting[at] &= nearby <= np.fmax(FALL, check.is_sound * STILL_LOUD * fall[at])
         return np.asarray(resting)
+
+    def _resting_unseen(self, x: Floats, leapt: Bools, known: Bools, fall: Floats, others: Ints) -> Bools:
+        """The same for a site's own kind, whose floor may be anywhere, and may be the hazard as in fog.
+
+        So a leap is believed if it is more one away from the town than one back to it.
+        """
+        at, resting = np.flatnonzero(leapt), leapt.copy()
+        low, slack = np.quantile(x[others], UNDER_FLOOR), np.fmax(FALL, OVERSHOOT * fall[at])
+        under, nearby = low - x[at], x[self._check.neighbours.among(at, others)].max(axis=1) - low
+        sank = (2 * under >= fall[at]) & (not self._only_rises)
+        resting[at] = (known[at] | (under >= 0)) & (sank | (np.maximum(under, nearby) <= slack))
+        return resting
 
     def _has_stirred(self, memory: Memory) -> Bools:
         """Whether its own value has changed since it turned suspect, and its last reading was sound."""

@@ -1,6 +1,7 @@
 """Turns each window's checks into suspicion that lasts."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import replace
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -10,6 +11,7 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.layout import Layout
+from vicinal.core.rules import Rule
 from vicinal.core.sentinels import sentinels
 from vicinal.results.block import Cause, Doubt, Standing
 from vicinal.screening.buddy import GROSS, RELEASE, BuddyCheck, Scores
@@ -55,8 +57,9 @@ class _Checks(NamedTuple):
 class Screen:
     """`judge` leaves no trace, since its block may lose the vote. `memory` observes each committed one."""
 
-    def __init__(self, layout: Layout) -> None:
+    def __init__(self, layout: Layout, rules: Sequence[Rule] = ()) -> None:
         self._layout = layout
+        self._only_rising = {rule.kind for rule in rules} - {rule.kind for rule in rules if rule.below}
         self.strikes_max = max(STRIKES_MIN, math.ceil(PATIENCE_S / layout.timing.window_s))
         self._pardon = math.ceil(self.strikes_max * layout.timing.window_s / PATIENCE_S)
         self.memory = Memory.blank(layout)
@@ -71,7 +74,8 @@ class Screen:
                 check, inner = BuddyCheck(xy_m, gateway, kind, is_member), None
                 if 3 <= len(members) < len(sensors):
                     inner = BuddyCheck(xy_m[members], gateway[members], kind, is_member[members])
-                dropouts = Dropouts(sensors, gateway, check, kind.name not in DEFAULT_KINDS.by_name)
+                is_own = kind.name not in DEFAULT_KINDS.by_name
+                dropouts = Dropouts(sensors, gateway, check, is_own, kind.name in self._only_rising)
                 checks.append(_Checks(sensors, check, Doubts(xy_m, gateway, check), members, inner, dropouts))
         return checks
 
