@@ -11,7 +11,8 @@
 
 ## What stays open
 
-In each row, both cases send the same readings, so one of them must get the wrong answer. The tests are in `tests/alerts/test_updates.py`.
+In each row, both cases send the same readings, so one of them must get the wrong answer. In `tests/alerts/test_updates.py`, each expected failure has a passing twin that calls the same
+function and asserts the opposite. The manual's promises side with the twins.
 
 | Wrong today, with its expected failure | Its twin, which is right |
 |---|---|

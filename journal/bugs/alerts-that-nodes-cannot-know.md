@@ -9,11 +9,19 @@
 | A cell with no majority lists an ended alert as open, or an old version | They mark it `unconfirmed`, and the district `unavailable` | A refusal would hide every open hazard of that cell, and it can never give `clear: true` |
 | One holder of an ending is down, and the other loses its disk. The alert is open again, and a new spell is not sent until the first returns | `unconfirmed` and `incomplete` until the gap is searched | Restating or renaming alerts after each gap would page again in every outage |
 | The same for a warning, whose successor then [comes late](warning-split-by-a-filled-gap-is-late.md) | The receiver holds the first warning meanwhile | The same |
-| An old cell is cut off at a recut, so an alert is replaced or ends twice | `unconfirmed` and `incomplete` until its blocks come | Waiting for a cell that may be dead would stop every all-clear |
+| An old cell is cut off at a recut, so an alert is replaced or, [after 30 windows](new-cell-ends-an-alert-again.md), ends twice | `unconfirmed` and `incomplete` until its blocks come | Waiting for a cell that may be dead would stop every all-clear |
 | Two builders that lack each other's blocks raise one hazard under two ids, or in two windows | `provisional`, and then `replaced_by` or a higher version | To agree first, a live window would have to wait for an undecided one |
 | With two nodes dead, an Alertmanager that restarts has no open alerts | The watchdog stops | Posting the last block [fired resolved alerts again](returning-node-fires-a-resolved-alert-again.md), and a lone node cannot tell dead peers from a cut |
 
 - **Tests:** In `tests/alerts/test_gaps.py`, `test_an_ending_whose_every_copy_is_out_of_reach_is_undone_until_one_returns`,
   `test_an_alert_is_unconfirmed_while_a_new_cell_lacks_the_old_ones_last_blocks` and `test_twins_from_a_sites_first_builders_are_merged_and_neither_is_withdrawn`.
-- **Expected failures:** `test_an_alert_is_listed_as_told_while_every_copy_of_its_step_is_out_of_reach` there, and
-  `tests/alerts/test_returns.py::test_a_node_whose_peers_are_dead_posts_an_open_alert_again_for_an_alertmanager_that_restarts`.
+
+Each expected failure has a passing twin with the same inputs and the opposite right answer:
+
+| Expected failure | Its twin |
+|---|---|
+| `test_gaps.py::test_an_alert_is_listed_as_told_while_every_copy_of_its_step_is_out_of_reach` | The next test, in which no step was taken. It compares the two histories' blocks byte for byte |
+| `test_recut_gaps.py::test_it_does_not_end_an_alert_again_while_it_lacks_the_block_that_may_have`, after 35 windows | The next, in which the old cell died before those blocks |
+| `test_returns.py::test_a_node_whose_peers_are_dead_posts_an_open_alert_again_for_an_alertmanager_that_restarts` | The next, in which the peers resolved the alert out of the node's sight |
+
+Asking Alertmanager does not help the last. It has forgotten the resolution too, and peers that died after sending it post no watchdog.

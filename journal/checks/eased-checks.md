@@ -12,7 +12,7 @@ by hand. Live runs shared three busy cores with other work.
 | E4. Two tests of metrics waited for a worker (fd7bf819) | Both pass with no wait, and the first also if no worker ever answers | The metrics use no worker, so the waits hid nothing. `test_metrics_do_not_wait_for_a_worker` guards that |
 | E6. Up to twelve microphones atop a cliff excused a missing alert (b68f66f8) | The screen alone, on the noise of 12 chaos cities of 800 gateways. In 30,000 district windows it left more room than the check allows once with the excuse, and three times without. After the fix, in none of those three, nor in 12 fresh cities | [A bug](../bugs/short-loud-street-only-warns.md). The excuse is gone |
 | E8. Alert schedules 3129 and 3191 got disks | With disks that stay empty until the faults end, 3191 failed, and now passes | [A bug](../bugs/recut-forgets-a-gap.md) |
-| E9. On long windows, builders had all that their cell could confirm | The twelve pinned seeds run both ways. Without that help, 2 of the fresh seeds 62000 to 62099 failed | 62081 was [a bug](../bugs/twin-of-an-ended-alert-is-withdrawn.md). 62051 still fails: a new cell is cut off from the old one for four windows, and [ends an alert again](../bugs/alerts-that-nodes-cannot-know.md). With that help, 360 fresh schedules on 10, 30 and 120 s windows showed [two](../bugs/ended-alert-is-listed-as-open-too.md) [bugs](../bugs/recut-forgets-a-gap.md). After the fixes, 510 more passed |
+| E9. On long windows, builders had all that their cell could confirm | The twelve pinned seeds run both ways. Without that help, 2 of the fresh seeds 62000 to 62099 failed | 62081 was [a bug](../bugs/twin-of-an-ended-alert-is-withdrawn.md). So was [62051](../bugs/new-cell-ends-an-alert-again.md). With that help, 360 fresh schedules on 10, 30 and 120 s windows showed [two](../bugs/ended-alert-is-listed-as-open-too.md) [bugs](../bugs/recut-forgets-a-gap.md). After the fixes, 510 more passed |
 | E14. A restore excused every later `restored`; openings were not compared with open alerts across pages; the last listing had a second try | Seeds 9101 to 9106, with restores and long outages. Four pass. 9104 stopped in its fault, which cannot run on the oldest release | All three are undone, each with a forged history. 9106 showed [a bug](../bugs/restore-forgets-stopped-cells-alerts.md) by an older check, and now passes |
 | An `incomplete` answer could lack an alert for good (0c14323e) | The same runs | The alert must come back, and no final listing may be `incomplete` |
 | A test no longer had a hand-over during an heir's start (24038b5e) | It passes, once the former replica refuses as a real one does | Both cases run |

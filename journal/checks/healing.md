@@ -146,7 +146,7 @@ a blackout of all nine nodes had ended, and was not traced. No run from 42 on br
 **Runs 47 to 51** traced that window to [a review of corrections in its build](../bugs/live-window-waits-for-corrections.md). In the last three, a busy program took
 a quarter of each core, and the nodes logged each step.
 
-**Run 52** had no window later than 7.9 s, but [two stale nodes fired a resolved alert again](../bugs/two-stale-nodes-fire-a-resolved-alert-again.md). That is open.
+**Run 52** had no window later than 7.9 s, but [two stale nodes fired a resolved alert again](../bugs/two-stale-nodes-fire-a-resolved-alert-again.md). That is fixed.
 
 ## Dropping a dead registrar
 
