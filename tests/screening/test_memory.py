@@ -132,6 +132,30 @@ def test_a_mild_fault_is_found_when_every_reading_comes_late():
     assert causes(block) == {7: Cause.APART}
 
 
+@pytest.mark.parametrize("broken", ["throughout", "until then", "from then"])
+@pytest.mark.parametrize(("liars", "heard"), [(1, 1), (9, 12), (12, 12)])
+def test_a_late_report_with_no_sound_majority_frees_no_suspect(broken, liars, heard):
+    town = Town()
+    liar, late = (np.arange(len(town.x)) < count for count in (liars, heard))
+    town.run(30, town.air, learn=True)
+    town.run(3, lambda: town.air() + 8000 * liar * (broken != "from then"), learn=True)
+    silent = town.publish(town.x * np.nan, learn=True)
+    town.run(8, lambda: town.air() + 8000 * liar * (broken != "until then"), learn=True)
+    revised = town.revise(silent, np.where(late, town.air() + 8000 * liar, np.nan))
+    assert causes(revised).keys() == {*range(liars)}
+    assert not (revised.summary.view(View.SCREENED).mean > 20).any()
+
+
+def test_late_witnesses_free_a_sound_reading_that_had_none():
+    town = Town()
+    liar = town.x == town.x[7]
+    silent = town.publish(town.x * np.nan)
+    town.run(3, lambda: town.air() + 8000 * liar)
+    alone = town.revise(silent, np.where(liar, town.air(), np.nan))
+    assert causes(alone) == {7: Cause.APART}
+    assert not causes(town.revise(alone, np.where(town.gateway == 0, np.nan, town.air())))
+
+
 def test_a_muted_sensor_is_published_as_read_and_estimated_in_the_screened_view_until_the_mute_ends():
     town = Town()
     mute = Mute("sensor", "s0007", "a grill", 0, town.layout.timing.start_s(START + 3))

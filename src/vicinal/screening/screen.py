@@ -14,7 +14,7 @@ from vicinal.core.layout import Layout
 from vicinal.core.rules import Rule
 from vicinal.core.sentinels import sentinels
 from vicinal.results.block import Cause, Doubt, Standing
-from vicinal.screening.buddy import GROSS, RELEASE, BuddyCheck, Scores
+from vicinal.screening.buddy import GROSS, RELEASE, TIE, BuddyCheck, Scores
 from vicinal.screening.doubts import Doubts
 from vicinal.screening.dropouts import Dropouts, before_leap
 from vicinal.screening.memory import Memory
@@ -106,8 +106,11 @@ class Screen:
             cause[judged & (cause == Cause.MUTED)] = Cause.NONE
         current = np.where(muted, np.nan, values)
         scores, overruled = self._check(window, current, judged, (cause | memory.cause) > 0, leq)
+        unwitnessed = np.isnan(scores.score) & (cause > 0) & ~flagged
         at = np.flatnonzero(
-            judged & ((scores.score > RELEASE) | flagged | (memory.strikes > 0) | (strikes > 0))
+            judged
+            & ~unwitnessed
+            & ((scores.score > RELEASE) | flagged | (memory.strikes > 0) | (strikes > 0))
         )
         was = cause[at] > 0
         strikes[at], cause[at] = self._step(window, at, scores, flagged[at], was)
@@ -240,6 +243,10 @@ class Screen:
             if leq is not None and ((loud := leq.take(sensors)) - own > check.margin).any():
                 # Rules go by the Leq, which a few loud readings can lift far above the mean.
                 found = found.or_worse(checks.scores(np.where(loud > own, loud, own), wanted, *known))
+            late = (memory.window.take(sensors) > window) & (own == own)
+            # Until more reports come, suspects would judge the rest.
+            if late.any() and known[0][own == own].mean() >= TIE:
+                found.score[late] = np.nan
             if len(repeating := np.flatnonzero(same.take(sensors) & wanted)):
                 at = sensors[repeating]
                 peers = np.count_nonzero(memory.repeats.take(sensors) > 0) / np.count_nonzero(own == own)
@@ -275,7 +282,7 @@ class Screen:
         Strikes take `PATIENCE_S` of sound readings to wear off, so a sensor that lies on and off is caught.
         """
         memory, full, score = self.memory, self.strikes_max, scores.score[at]
-        late = memory.window[at] > window
+        late = (memory.window[at] > window) & (score == score)  # With no verdict, it stands as it does now.
         was = np.where(late | (memory.cause[at] == Cause.MUTED), Cause.NONE, memory.cause[at])
         odd = score > np.where((was > 0) | listed, RELEASE, 1)
         at_once = score > np.where(late, np.where(memory.strikes[at] > 0, 0, HINDSIGHT), GROSS)
