@@ -762,3 +762,38 @@ def test_a_folder_that_lacks_that_mute_too_does_not_release_them(play, disk):
         assert not site.acting()
 
     play(story)
+
+
+@pytest.mark.parametrize("disk", ["empty", "copied"])
+@pytest.mark.parametrize("cure", ["n1", "empty n1", "--lost"])
+def test_nor_does_an_accept_loss_that_fails(play, disk, cure):
+    async def story(site):
+        await site.start()
+        site.report()
+        site.copy_disks()
+        old = shutil.copytree(site.site.path, site.root / "old")
+        await site.stop("n3")
+        await mute(site)
+        await (site.lose("empty", "n1") if cure == "empty n1" else site.stop("n1"))
+        await site.lose(disk, "n2")
+        await site.start("n2", "n3")
+        site.report(knows=2)
+        await asyncio.sleep(1)
+        site.site = Site.open(old)
+        with pytest.raises(Unavailable, match="--lost n1"):
+            await site.apply(accept_loss=True)
+        assert not site.acting()
+        with pytest.raises(InputError, match="--add-node"):
+            await site.apply(accept_loss=True, lost=("n1",))
+        assert not site.acting() and site.site.newest.number == 1
+        if cure == "--lost":
+            with patch.object(apply.moves, "follow"):
+                await site.apply(accept_loss=True, lost=("n1",), add_nodes=("host3.invalid:8400",))
+        else:
+            await site.start("n1")
+            await site.apply(accept_loss=True)
+        await asyncio.sleep(5)
+        assert site.acting() == dict.fromkeys(site.nodes, site.site.newest.number)
+        assert bool(site.site.shared.mutes) == (cure == "n1")
+
+    play(story)

@@ -3,7 +3,7 @@
 import asyncio
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
 
@@ -28,7 +28,7 @@ from vicinal.admin.exchange import (
 from vicinal.admin.imposing import propose_or_impose
 from vicinal.admin.request import Request
 from vicinal.admin.stragglers import advice_on
-from vicinal.admin.write_off import describe_loss, last_lost, write_off
+from vicinal.admin.write_off import describe_loss, last_lost, require_voters, write_off
 from vicinal.core import levels
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Unavailable
@@ -45,6 +45,7 @@ from vicinal.site.plan import (
     pack_configuration,
 )
 from vicinal.site.provisioning import enrolment
+from vicinal.site.rebuilding import beyond_healing
 from vicinal.site.shared import wanted_settings
 from vicinal.site.site import Site
 
@@ -73,8 +74,8 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
         await fetch(client, acceptors, Path(scratch))
         if acceptors and all(each.attempt[0] < site.newest.number for each in acceptors.values()):
             say(f"The nodes have lost {title(site.newest).lower()}, and would be sent it from this folder.")
-        if not (request.mute or request.accept_loss):
-            refuse_lost_change(site, news)
+        if not request.mute:
+            refuse_lost_change(site, news, _accepting_loss(site, request))
         if not request.mute and (last := last_lost(site, request, news)):
             say(describe_loss(site, last))
         change = _describe(site, request, news, say)
@@ -107,7 +108,7 @@ async def _apply_in_turn(client: AdminClient, request: Request, say: Say) -> Non
 async def _apply(client: AdminClient, request: Request, say: Say) -> None:
     site = client.site
     known = site.newest.number
-    acceptors = await catch_up(client, say, accept_loss=request.accept_loss, urgent=bool(request.mute))
+    acceptors = await catch_up(client, say, None, _accepting_loss(site, request), bool(request.mute))
     if site.newest.number > known:
         say(f"Fetched {title(site.newest).lower()} from the nodes, which this folder lacked.")
     if not request.mute:
@@ -123,6 +124,19 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
         say(_start_of_edit(site, site.configurations[number - 1], await ask_news(client, list(acceptors))))
     if site.level >= 2 and (request.leaving() or request.add_nodes or request.zones):
         await moves.follow(client, request, say)
+
+
+def _accepting_loss(site: Site, request: Request) -> Callable[[dict[str, News]], None] | None:
+    """What must hold before nodes go on without a lost change, so that a refusal leaves them as they were."""
+
+    def check(news: dict[str, News]) -> None:
+        if beyond_healing(site.membership, set(site.membership.nodes).difference(news)):
+            return  # `rebuild` comes next, and refuses nodes that wait for a change.
+        require_voters(site, request, news)
+        if request.lost:
+            _describe(site, replace(request, dry_run=True), news, lambda _: None)
+
+    return check if request.accept_loss else None
 
 
 async def _make(

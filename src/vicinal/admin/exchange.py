@@ -45,12 +45,13 @@ async def catch_up(
     client: AdminClient,
     say: Say,
     names: list[str] | None = None,
-    accept_loss: bool = False,
+    accept_loss: Callable[[dict[str, News]], None] | None = None,
     urgent: bool = True,
 ) -> dict[str, AcceptorState]:
     """Brings the folder and the nodes up to each other. Returns the states of those that answer.
 
     If it is `urgent`, gateways' word of a lost change holds it up only where nodes wait too.
+    It lets them go on without that change only if there is an `accept_loss`, which may refuse too.
     """
     site = client.site
     answered = await client.fetch_credentials(names)
@@ -64,8 +65,8 @@ async def catch_up(
     note_if_current(site)
     await fetch(client, acceptors, site.path)
     waiting = any(each.outdated or each.disk in (Disk.EMPTIED, Disk.LOST) for each in news.values())
-    if (waiting or not urgent) and not accept_loss:
-        refuse_lost_change(site, news)
+    if waiting or not urgent:
+        refuse_lost_change(site, news, accept_loss)
     newest = max((site.newest.number, 0), *(each.attempt for each in acceptors.values()))
     await asyncio.gather(*(_pass_on(client, name, each.attempt, newest) for name, each in acceptors.items()))
     if all(each.attempt[0] < newest[0] for each in acceptors.values()):
@@ -88,7 +89,9 @@ async def _news_after_gateways(client: AdminClient, names: list[str]) -> dict[st
     return news
 
 
-def refuse_lost_change(site: Site, news: dict[str, News]) -> None:
+def refuse_lost_change(
+    site: Site, news: dict[str, News], accept_loss: Callable[[dict[str, News]], None] | None
+) -> None:
     """Raises if only gateways know of a change, since another must not be given its number.
 
     An absent registrar may have it, and the others then have votes on it, unless one has lost its disk.
@@ -99,11 +102,13 @@ def refuse_lost_change(site: Site, news: dict[str, News]) -> None:
     number, source = max((claim for claim, doubted in claims if seconded or not doubted), default=(0, ""))
     blank = any(each.disk is not Disk.SOUND or each.outdated for each in news.values())
     if number > known and (blank or news.keys() >= set(site.registrars)):
-        raise InputError(
-            f"{source} knows of change {number}, which neither {site.path} nor any node that answers has; "
-            "use the newest copy of the folder, or if that is gone run `vicinal apply --accept-loss`. "
-            "If there was no such change, revoke that gateway"
-        )
+        if not accept_loss:
+            raise InputError(
+                f"{source} knows of change {number}, which neither {site.path} nor any node that answers "
+                "has; use the newest copy of the folder, or if that is gone run "
+                "`vicinal apply --accept-loss`. If there was no such change, revoke that gateway"
+            )
+        accept_loss(news)
 
 
 def check_one_chain(site: Site, news: dict[str, News]) -> None:

@@ -10,12 +10,14 @@ import msgspec
 from vicinal.admin.client import AdminClient
 from vicinal.admin.dating import empty_edit
 from vicinal.admin.exchange import Say, agreed_now_s, ask_news
-from vicinal.admin.imposing import propose_or_impose
+from vicinal.admin.imposing import lacks_quorum, propose_or_impose, require_all_others
 from vicinal.admin.request import Request
-from vicinal.core.errors import InputError
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.quorums import majority
 from vicinal.node.messages.cluster import News
 from vicinal.replication.reconfiguration.messages import AcceptorState, AskAcceptor
 from vicinal.site.plan import Contents, pack_configuration
+from vicinal.site.rebuilding import command_to_give_up
 from vicinal.site.site import Site
 
 LEVEL = 3
@@ -38,6 +40,21 @@ def describe_loss(site: Site, last: int) -> str:
     if last > site.newest.number:
         return f"The lost changes up to {last} are written off, in edits up to {last + 1}."
     return f"Any lost change that a gateway may yet name is written off, in edit {last + 1}."
+
+
+def require_voters(site: Site, request: Request, news: dict[str, News]) -> None:
+    """Raises if the write-off could be neither voted on nor imposed."""
+    absent = set(site.registrars).difference(news)
+    voters = sum(news[name].may_vote for name in site.registrars if name in news)
+    if voters >= majority(len(site.registrars)) or not lacks_quorum(site, absent):
+        return
+    if not lacks_quorum(site, request.lost):
+        raise Unavailable(
+            f"nothing is written off without {' and '.join(sorted(absent))}, which may have the change; "
+            "start that node, on an empty disk if need be, or add --accept-loss to "
+            f"{command_to_give_up(site.membership, absent)}"
+        )
+    require_all_others(site, request.lost, news)
 
 
 async def write_off(

@@ -180,6 +180,7 @@ class Member:
             outdated=self._start_read.is_outdated(),
             configuration=site.newest.number,
             doubted=self._start_read.doubts(),
+            may_vote=not self.chain.protocol.unheard(),
             archive=site.settings.archive if for_operator and not site.first_to_sign_archive else None,
         )
 

@@ -58,6 +58,8 @@ class News(Message, frozen=True, tag="News"):
     """`Retention.expired_before`"""
     doubted: bool = False
     """Whether `lacking` is only one gateway's bare word."""
+    may_vote: bool = True
+    """Whether it has heard enough registrars since its start to vote on a change."""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):
