@@ -2,6 +2,10 @@
 
 import random
 import signal
+import threading
+import time
+from datetime import datetime
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
@@ -203,3 +207,31 @@ def test_on_s3_a_stopped_server_refuses_evicted_reads_and_holds_up_no_other(tmp_
         minio.start()
         until(lambda: all(past.raw(history(step))[0] == 200 for step in rows))
         assert {step: past.rows(history(step)) for step in rows} == rows
+
+
+class HoursAhead(BaseHTTPRequestHandler):
+    """An S3 server whose clock is two hours ahead, and whose every object is the byte `a`."""
+
+    def date_time_string(self, timestamp=None):
+        return super().date_time_string(time.time() + 7200)
+
+    def do_HEAD(self):
+        dated_s = datetime.fromisoformat(self.headers["X-Amz-Date"]).timestamp()
+        self.send_response(200 if abs(dated_s - time.time() - 7200) < 900 else 403)
+        self.send_header("Content-Length", "1")
+        self.end_headers()
+
+    def do_GET(self):
+        self.do_HEAD()
+        self.wfile.write(b"a")
+
+
+def test_a_nodes_first_read_succeeds_though_its_clock_is_hours_from_the_stores(tmp_path):
+    (keys := tmp_path / "keys").write_text("[default]\naws_access_key_id = k\naws_secret_access_key = s")
+    with ThreadingHTTPServer(("127.0.0.1", 0), HoursAhead) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        endpoint, once = f"http://127.0.0.1:{server.server_port}", store.HASTY._replace(silence_s=60)
+        try:
+            assert store.Bucket("s3://history", endpoint, "", keys, "default", once).get("a") == b"a"
+        finally:
+            server.shutdown()

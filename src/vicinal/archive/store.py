@@ -5,9 +5,9 @@ import os
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import psutil
 import pyarrow.fs
@@ -17,6 +17,7 @@ from vicinal.core.errors import Damaged, Refused, Unavailable
 from vicinal.site.files import make_folder, write_atomic
 from vicinal.site.paths import ARCHIVE_KEYS
 
+T = TypeVar("T")
 REST_S = 1.0
 """After a failure, calls fail at once for this long, so that those in a queue do not each wait in turn."""
 
@@ -60,10 +61,15 @@ class ObjectStore:
 
     def get(self, name: str, start: int = 0, size: int | None = None) -> bytes:
         """Up to `size` bytes from `start`, by default all."""
-        with self._explained(name) as path, self._files.open_input_file(path) as file:
-            start = min(start, file.size())
-            data: bytes = file.read_at(min(file.size() - start, file.size() if size is None else size), start)
-            return data
+
+        def read(path: str) -> bytes:
+            with self._files.open_input_file(path) as file:
+                rest = file.size() - (first := min(start, file.size()))
+                data: bytes = file.read_at(rest if size is None else min(rest, size), first)
+                return data
+
+        with self._explained(name) as path:
+            return self._tried(partial(read, path))
 
     def list(self, folder: str) -> dict[str, float]:
         """The objects and folders directly in a folder, each with the time of its last change."""
@@ -86,7 +92,11 @@ class ObjectStore:
 
     def _entries(self, folder: str) -> Sequence[pyarrow.fs.FileInfo]:
         with self._explained(folder) as path:
-            return [*self._files.get_file_info(pyarrow.fs.FileSelector(path, allow_not_found=True))]
+            selector = pyarrow.fs.FileSelector(path, allow_not_found=True)
+            return self._tried(lambda: [*self._files.get_file_info(selector)])
+
+    def _tried(self, read: Callable[[], T]) -> T:
+        return read()
 
     def _remove(self, remove: Callable[[str], None], path: str) -> None:
         """The S3 client goes on to write a marker for the parent folder, which a full store refuses."""
@@ -154,6 +164,20 @@ class Bucket(ObjectStore):
         except FileNotFoundError:
             keys = None
         return self._client_for(keys)
+
+    def _tried(self, read: Callable[[], T]) -> T:
+        """The client learns how far its clock is from the store's only by being refused for that.
+
+        So even a hasty read gets a second try if the first has cost next to nothing.
+        """
+        began_s = time.monotonic()
+        try:
+            return read()
+        except OSError as error:
+            is_prompt = time.monotonic() - began_s < self._retries.silence_s / 2
+            if isinstance(error, FileNotFoundError) or self._retries.attempts > 1 or not is_prompt:
+                raise
+        return read()
 
     def _client(self, keys: bytes | None) -> pyarrow.fs.FileSystem:
         """The client is told everything, since it would ask a metadata service for what it lacks."""
