@@ -52,11 +52,13 @@ def test_its_windows_and_its_hour_are_the_same_evicted_and_in_sql(tmp_path):
 
 def test_reads_go_on_once_an_ended_cells_newest_window_has_expired(tmp_path):
     rig = Rig(tmp_path / "site")
-    decide(rig.site, W + SPAN, recut=True)
+    decide(rig.site, W + SPAN, WITHOUT_S9, recut=True)
     rig.site = configure(rig.site, url=str(tmp_path / "store"), hot_days=0)
     paths = (
         f"/v1/outages?from={START_S}",
         f"/v1/sensors/s8/history?from={START_S}&to={START_S + 3600}&step=hour",
+        f"/v1/sensors/s9/history?from={START_S}&to={START_S + 3600}&step=hour",
+        "/v1/sensors/s9/history?step=day",
     )
     with rig:
         rig.stop("n2", "n3")
@@ -71,4 +73,4 @@ def test_reads_go_on_once_an_ended_cells_newest_window_has_expired(tmp_path):
         rig.run(store.evict(jobs.stub(W // SPAN, pointer, False, True)))
         rig.stop("n1")
         rig.start("n1")
-        assert list(map(rig.get, paths)) == before
+        assert list(map(rig.get, paths)) == before and all(each["results"] for each in before[1:])

@@ -255,7 +255,9 @@ def test_the_last_span_before_a_recut_expires_like_any_other(keeper, retires, co
     with keeper(window_days=2) as site:
         rows = rows_of(city := replayed()[0])
         renamed = {name: (row[0], f"new-{row[1]}", *row[2:]) for name, row in rows.items()}
-        site.apply(site.first, recut=True, sensors=lambda _: Contents(city_of(renamed) if retires else city))
+        site.apply(site.first, sensors=lambda _: Contents(city_of(renamed) if retires else city))
+        site.wait(1.1)  # Until then, a recut keeps the old districts for their late data.
+        site.apply(site.first, recut=True)
         if concludes:
             last = site.settle(1).replica.config.end_window - 1
             site.commit([block(last, shift=20 - last)])  # That block is a checkpoint.

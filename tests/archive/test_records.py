@@ -1,22 +1,26 @@
 """Past alerts and outages outlive their windows."""
 
+from dataclasses import replace
 from unittest.mock import patch
 
 import pytest
+from msgspec import structs
 
 from tests.admin.editing import decide
 from tests.api.rig import START_S, Rig, W
-from tests.archive.past import configure, jobs_of
+from tests.archive.past import Past, configure, jobs_of, value_at
 from tests.node.changing import city_of, rows_of
 from tests.node.tier import until
 from tests.outages import grid
 from tests.report.test_command import report
 from tests.web.town import Clock
+from vicinal.alerts import state
 from vicinal.archive.tables import records
 from vicinal.core.rules import Rule
 from vicinal.core.timing import SPAN
 from vicinal.outages import tracker
 from vicinal.replication.store import Claim
+from vicinal.results.codec import decode_summary, encode_summary
 
 
 def test_they_are_listed_and_reported_as_before(tmp_path, monkeypatch):
@@ -79,10 +83,15 @@ def test_so_are_those_of_a_district_that_has_left_with_its_cell(tmp_path, monkey
         before = rig.get("/v1/alerts?state=past")["past"]
         assert {"cleared", "withdrawn"} <= {each["state"] for each in before}
 
-        jobs, write = jobs_of(rig.site, rig.cell), records.write
+        def without_last_state(summaries, write=records.write):
+            last = replace(decode_summary(summaries[-1]), alerts=b"")
+            assert last.outages
+            return write([*summaries[:-1], encode_summary(last)])
+
+        jobs = jobs_of(rig.site, rig.cell)
         assert jobs.is_concluded()
         with patch.object(
-            records, "write", write if archived_by == "this release" else lambda s: write(s[:-1])
+            records, "write", records.write if archived_by == "this release" else without_last_state
         ):
             pointer = jobs.upload(Claim(rig.cell, W, W + SPAN, rig.stores["n1", rig.cell].digest(W, end)))
         stub = jobs.stub(W // SPAN, pointer, summaries=False, expired=True)
@@ -99,3 +108,14 @@ def test_so_are_those_of_a_district_that_has_left_with_its_cell(tmp_path, monkey
         rig.stop(*rig.names)
         rig.start(*rig.names)
         assert rig.raw("/v1/alerts?state=past")[0] == 503
+
+
+def test_the_time_before_a_site_began_is_no_gap_that_keeps_a_cells_last_span(tmp_path):
+    with Past(tmp_path, 1) as past:
+        last = past.windows.stop
+        jobs = replace(past.jobs(), cells={past.cell: (0, last + 1)})
+        for serial, (gap, concluded) in enumerate([((0, last - 9), True), ((last - 9, last - 5), False)], 1):
+            value, alerts = value_at(last), state.encode(state.State(last, True, (), b"", gaps=(gap,)), 3)
+            summary = encode_summary(replace(decode_summary(value.summary), alerts=alerts))
+            past.run(past.commit(past.cell, [structs.replace(value, serial=serial, summary=summary)], ["n1"]))
+            assert jobs.is_concluded() == concluded

@@ -186,11 +186,14 @@ class CellJobs:
             store.put(progress.name_of(self.cell), progress.encode(document, self.level))
 
     def is_concluded(self) -> bool:
-        """Whether the cell's last window alone says how its alerts stood in the end."""
+        """Whether the cell's last window alone says how its alerts stood in the end.
+
+        A gap from window 0 is the time before the site began, which told nothing.
+        """
         end = self.cells[self.cell][1]
         states = (decode(decode_summary(each).alerts) for _, _, each in self.blocks.summaries(end - 1, end))
         return bool(self.blocks.expired(end - 1, end)) or any(
-            each and each.is_checkpoint and not each.gaps for each in states
+            each and each.is_checkpoint and not any(first for first, _ in each.gaps) for each in states
         )
 
     def is_copy(self) -> bool:
@@ -235,11 +238,13 @@ class CellJobs:
         archive, zone, listed = self.archive, self.settings.time_zone, span.manifest
         cuts, last = encoding.cuts_of(listed.span, archive.timing, zone), self.cells[self.cell][1] - 1
 
+        def has_state(found: ArchivedSpan) -> bool:
+            kept = records.read(found.fetch(manifest.RECORDS)).get(last)
+            return bool(kept and kept.alerts)
+
         def is_fit(found: ArchivedSpan) -> bool:
             needs_state = last in listed.serials and self.level >= LAST_STATE_LEVEL
-            return found.is_cut_at(cuts) and (
-                not needs_state or last in records.read(found.fetch(manifest.RECORDS))
-            )
+            return found.is_cut_at(cuts) and (not needs_state or has_state(found))
 
         if is_fit(span):
             return span

@@ -75,11 +75,20 @@ async def published_until(node: ReadNode, subject: Subject) -> int:
         try:
             if windows := [entry.window for entry in (await node.reads.newest_of(cells)).values() if entry]:
                 return timing.close_s(max(windows))
+            if end < FOREVER and (newest := max(await gather(map(partial(_last_held, node), cells)))) >= 0:
+                return timing.close_s(newest)
         except Unavailable:
             if end == FOREVER or max(await gather(map(node.reads.floor, cells))) < end:
                 raise
             return timing.start_s(end)  # They ended before the windows that can be confirmed.
     return 0
+
+
+async def _last_held(node: ReadNode, cell: str) -> int:
+    """A cell's newest window, or -1. One that has expired counts, since its hour is still there."""
+    if not (spans := await node.reads.spans(cell)):
+        return -1
+    return max(await node.reads.serials(cell, max(spans) * SPAN, (max(spans) + 1) * SPAN), default=-1)
 
 
 def periods_from(node: ReadNode, step: str, zone: ZoneInfo, start_s: float) -> Iterator[Period]:
