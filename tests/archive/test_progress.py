@@ -173,10 +173,12 @@ def test_no_sum_is_confirmed_while_a_retraction_ends_with_a_plan_that_lacks_that
 
 
 @pytest.mark.live
-def test_sql_on_a_mirror_heeds_a_retraction_that_only_the_nodes_know_and_needs_no_node(tmp_path):
+@pytest.mark.parametrize("read", ["first store", "mirror"])
+def test_sql_heeds_a_retraction_that_only_the_nodes_know_and_needs_no_node(tmp_path, read):
     with Past(tmp_path, 1, Timing(1, 1), mirror_url=str(tmp_path / "mirror")) as past:
         Lone(past, "n1", NOW).commit(map(block, (W + SPAN + 5, NOW - 1))).archive()
-        shutil.rmtree(past.store)
+        if read == "mirror":
+            shutil.rmtree(past.store)
         past.stop("n1")
         old = Site.open(
             shutil.copytree(past.site.path, tmp_path / "old", ignore=shutil.ignore_patterns("cells"))
@@ -209,6 +211,8 @@ def test_sql_keeps_a_lost_recuts_span_until_the_operator_moves_its_folder(past, 
     for folder in forks.values():
         shutil.rmtree(past.store / folder)
     assert not Lone(past, "n1", NOW).archive().take_up.forks and windows(past) == own
+    revised = Lone(past, "n1", NOW).commit([block(W + SPAN + 7)]).archive()
+    assert not revised.take_up.forks and W + SPAN + 7 in windows(past)
 
 
 def test_a_lost_recuts_span_that_only_the_mirror_has_is_copied_to_the_first_store(tmp_path):

@@ -15,14 +15,11 @@ class Copies:
         """The `others`, such as those that the archive has moved from, are only ever read."""
         self.stores, self._others = stores, others
         self._answered_last = stores[0]
-        self.fell_back = False
-        """Whether the mirror has been asked in the first store's place."""
 
     def read(self, checked: Callable[[ObjectStore], T]) -> T:
         """Tries each store, and once more after damage. Raises `Damaged` only if every copy is."""
         failures: list[Damaged | Unavailable] = []
         for store in sorted(self.stores, key=lambda each: each is not self._answered_last):
-            self.fell_back |= store is not self.stores[0]
             try:
                 with suppress(Damaged):
                     found, self._answered_last = checked(store), store

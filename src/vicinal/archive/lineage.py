@@ -5,7 +5,7 @@ block *covers* another if it has absorbed every report that the other has, and o
 other's place, on a disk or in the archive. A generation that has a retracted block is *void*.
 """
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -112,13 +112,25 @@ class Lineage:
             raise Forked(manifest.span_folder(lost[0][0], span, self.archive.timing))
 
     def _of_lost_plans(self, span: int) -> Iterator[tuple[str, ArchivedSpan]]:
-        """Those with any of its windows. A lost recut's cells are unknown, or have a later one's ids."""
+        """Those with any of its windows. A lost recut's cells are unknown, or have a later one's ids.
+
+        One that an earlier release has already replaced is left out, as SQL leaves it out.
+        """
         later = [cell for cell, (first, _) in self.cells.items() if first >= self.cells[self.cell][1]]
         for cell in (*self.archive.cells_but(self.cells, anywhere=True), *later):
             for found in self.archive.in_any_store(cell, span) if cell != self.cell else ():
                 with suppress(Damaged):
-                    if self.standing(found).keys() & self._serials(span):
+                    windows = self.standing(found).keys()
+                    if windows & self._serials(span) and not self._has_archived(span, windows):
                         yield cell, found
+
+    def _has_archived(self, span: int, windows: Iterable[int]) -> bool:
+        """Whether the cell has any of these windows in the archive."""
+        for found in self.archive.in_any_store(self.cell, span):
+            with suppress(Damaged):
+                if self.standing(found).keys() & windows:
+                    return True
+        return False
 
     def _serials(self, span: int) -> dict[int, int]:
         return self.blocks.serials(span * SPAN, (span + 1) * SPAN)

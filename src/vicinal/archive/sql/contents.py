@@ -1,6 +1,6 @@
 """Which spans an archive has, as of one query."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import takewhile
@@ -53,14 +53,13 @@ class Contents:
         self._unfinished: dict[str, list[Interval]] = {}
 
     @classmethod
-    def of(cls, site: Site, ask_nodes: Callable[[], Iterable[Retraction]] = tuple) -> "Contents":
+    def of(cls, site: Site, on_nodes: Iterable[Retraction] = ()) -> "Contents":
         """After a move it is the former store's, until the nodes have brought the copy up to that.
 
-        The first store may have withdrawn what the mirror still has, so reading that it must `ask_nodes`.
+        Both the folder and the store may have missed one of the retractions that are `on_nodes`.
         """
-        contents = cls(archive := Archive.of(site), cells_of(site), retractions := retractions_of(site))
-        if archive.copies.fell_back and (missed := set(ask_nodes()).difference(retractions)):
-            contents = cls(archive, cells_of(site), retractions := [*retractions, *missed])
+        retractions = list(dict.fromkeys([*retractions_of(site), *on_nodes]))
+        contents = cls(Archive.of(site), cells_of(site), retractions)
         homes = homes_of(site)
         present = [latest_home(site, each) for each in (site.archive.stores if site.archive else ())]
         former = list(takewhile(lambda home: home != present[0], homes))

@@ -4,7 +4,6 @@ import gc
 import shutil
 import sys
 import tempfile
-from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -44,7 +43,7 @@ def command(
     gc.freeze()
     gc.enable()
     opened = Site.open(site)
-    contents = Contents.of(opened, partial(_retractions_on_nodes, site))
+    contents = Contents.of(opened, _retractions_on_nodes(site))
     # A query that meets damage midway must print no rows.
     with tempfile.TemporaryFile() as spool:
         with connected(contents, opened) as database:
@@ -60,6 +59,10 @@ def command(
 
 def _retractions_on_nodes(site: Path) -> list["Retraction"]:
     """Those of the nodes that answer. A query needs no node, nor a folder that has the means to ask one."""
+    from http.client import HTTPException
+
+    from msgspec import DecodeError
+
     from vicinal.client import Client
     from vicinal.client.survey import survey
     from vicinal.replication.timeline import Retraction
@@ -67,6 +70,6 @@ def _retractions_on_nodes(site: Path) -> list["Retraction"]:
     try:
         with Client.for_site(site) as client:
             nodes = survey(client.transport, list(client.transport.names.values())).nodes
-    except (VicinalError, OSError):
+    except (VicinalError, OSError, HTTPException, DecodeError):
         return []
     return [Retraction(*each) for node in nodes if node.status for each in node.status.retracted]
