@@ -198,3 +198,16 @@ A model that did not write them read the 19 lines of f0d0e14a, with the change t
   but excuses a lower version only in an `unavailable` one. That is stricter than the manual.
 - **With the check weakened:** A case fails if the mark excuses a lower version anywhere, and another if the mark is allowed anywhere.
   None failed if `unavailable` excused an alert with no mark. The reader added a test for that, which fails then.
+
+## With the fixes up to c211ee89
+
+Read by a model that wrote none of these changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `screening/test_frozen.py` | The CO2 cases at 450 and at 100, which had been eased after failing, are back | Stricter. Freezing at a plausible floor is a new expected failure, beside a case that passes on the same readings |
+| `alerts/test_retracted.py` | An alert's version must rise with each block, where `unconfirmed` had excused a fall | Stricter about versions. That the mark goes again is checked in one of its three cases, which is the old one |
+| `test_returns.py`, `test_recut_gaps.py` | Shared set-up and more cases | The old checks are the same |
+| `gateway/pole.py` | A power cut also loses unsynced LoRaWAN frames | Stricter |
+| `estimator/test_room.py` | Five limits on districts' widths rose by 37 to 70% | **Looser.** They pin the cost of a fix, room for the whole stated source, and the old widths did not hold it. The test of that now has twelve cases, but leaves out the Leq |
+| `estimator/conftest.py` | The fixture that takes out room also takes out the new room | As strict: it shows that the room is what holds the truth |
