@@ -177,15 +177,16 @@ class Times:
     def _check_resumption(self, fault: Fault, findings: Findings) -> None:
         """If the majority is lost again while it still has time, the time counts from its next return."""
         took_s = self._first_new(fault)[0] - fault.end_s
-        early = [f for f in self._faults if 0 < _began_s(f) - fault.end_s < min(took_s, RESUME_S)]
-        findings.evidence["faults before publishing resumed"] += len(early)
-        if not all(each.majority for each in early):
-            return
-        self.kinds[fault.kind].resume_max_s = _worse(self.kinds[fault.kind].resume_max_s, took_s)
         next_close_s = self.close_s(self._story.timing.window_at(fault.end_s))  # It matters for long windows.
-        if took_s > max(RESUME_S, next_close_s + DEADLINE_S - fault.end_s):
+        allowed_s = max(RESUME_S, next_close_s + DEADLINE_S - fault.end_s)
+        early = [f for f in self._faults if 0 < _began_s(f) - fault.end_s < min(took_s, allowed_s)]
+        findings.evidence["faults before publishing resumed"] += len(early)
+        kept_s = min((_began_s(f) - fault.end_s for f in early if not f.majority), default=math.inf)
+        if math.isinf(kept_s):
+            self.kinds[fault.kind].resume_max_s = _worse(self.kinds[fault.kind].resume_max_s, took_s)
+        if min(took_s, kept_s) > allowed_s:
             findings.broke(Promise.RESUMES, f"it took {took_s:.1f} s after {fault}")
-        elif took_s > RESUME_S:
+        elif took_s > RESUME_S and kept_s >= RESUME_S:
             self._check_last_missed(fault, findings)
 
     def _check_last_missed(self, fault: Fault, findings: Findings) -> None:
