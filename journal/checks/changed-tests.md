@@ -211,7 +211,3 @@ Read by a model that wrote none of these changes.
 | `gateway/pole.py` | A power cut also loses unsynced LoRaWAN frames | Stricter |
 | `estimator/test_room.py` | Five limits on districts' widths rose by 37 to 70% | **Looser.** They pin the cost of a fix, room for the whole stated source, and the old widths did not hold it. The test of that now has twelve cases, but leaves out the Leq |
 | `estimator/conftest.py` | The fixture that takes out room also takes out the new room | As strict: it shows that the room is what holds the truth |
-
-## `tests/gateway/pole.py` (8d68328d)
-
-A power cut now also drops what was not synced of the file of LoRaWAN frames. A model that did not write that read it. It is stricter, and changes no check.

@@ -15,6 +15,8 @@ from vicinal.testing.readers.log import Read
 DEADLINE_S = 15.0
 DELIVERY_S = 60.0
 """For a report to be acknowledged, counting only the time for which its gateway can reach a majority."""
+RESTART_S = 5.0
+"""With a replica down, a restarted one takes part only in windows that close over this long afterwards."""
 NO_FAULT = "no fault"
 
 
@@ -164,10 +166,18 @@ class Times:
                 what = f"{node} took {time_s - close_s:.1f} s for the window that closed at {close_s}"
                 findings.broke(Promise.DEADLINE, f"{what}: {nearby}")
 
+    def _first_owed(self, fault: Fault) -> int:
+        """The first window to close after the fault, but for those that rightly waited for its last node."""
+        window = self.timing.window_at(fault.end_s)
+        while self.close_s(window) <= fault.end_s + RESTART_S and fault.undone_s:
+            if min(self._served_s[window].values()) < fault.undone_s:
+                break
+            window += 1
+        return window
+
     def _first_new(self, fault: Fault) -> tuple[float, int]:
         """Of the windows that closed after the fault ended: when one was first read, and which."""
-        timing = self._story.timing
-        later = range(timing.window_at(fault.end_s), timing.window_at(fault.end_s + 10 * RESUME_S))
+        later = range(self._first_owed(fault), self.timing.window_at(fault.end_s + 10 * RESUME_S))
         return min((min(self._served_s[window].values()), window) for window in later)
 
     def _resumed_s(self, fault: Fault) -> float:
@@ -177,7 +187,7 @@ class Times:
     def _check_resumption(self, fault: Fault, findings: Findings) -> None:
         """If the majority is lost again while it still has time, the time counts from its next return."""
         took_s = self._first_new(fault)[0] - fault.end_s
-        next_close_s = self.close_s(self._story.timing.window_at(fault.end_s))  # It matters for long windows.
+        next_close_s = self.close_s(self._first_owed(fault))  # It matters for long windows.
         allowed_s = max(RESUME_S, next_close_s + DEADLINE_S - fault.end_s)
         early = [f for f in self._faults if 0 < _began_s(f) - fault.end_s < min(took_s, allowed_s)]
         findings.evidence["faults before publishing resumed"] += len(early)
@@ -191,7 +201,7 @@ class Times:
 
     def _check_last_missed(self, fault: Fault, findings: Findings) -> None:
         """No long window need close in time, so the last that was missed stands in, once all are back."""
-        window, back_s = self.timing.window_at(fault.end_s) - 1, fault.undone_s or fault.end_s
+        window, back_s = self._first_owed(fault) - 1, fault.undone_s or fault.end_s
         took_s = min(self._served_s[window].values()) - back_s
         struck = any(0 < _began_s(each) - back_s < RESUME_S for each in self._faults)
         if window in self.measured and took_s > RESUME_S and not struck:
