@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 
 from verification.simulation.changes import deaths
-from verification.simulation.changes.healing import CELL, play, until
+from verification.simulation.changes.healing import CELL, play, replicas, until
 from vicinal.admin.request import Request
 
 VICTIMS = [(name, f"n{at + 1}") for name, shape in deaths.SHAPES.items() for at in range(shape.nodes)]
@@ -72,3 +72,13 @@ def test_each_rule_of_a_handover_is_needed(name):
     assert play(0, story, deaths.SHAPES[shape]).violations == ()
     with without_it():
         assert re.search("two values|went back", str(play(0, story, deaths.SHAPES[shape]).violations))
+
+
+def test_a_replica_that_lacks_an_old_window_does_not_pass_for_whole(monkeypatch):
+    async def heal(world, dead, commands, usual=deaths.heal):
+        await usual(world, dead, commands)
+        values = replicas(world)[0].platters[CELL].values
+        asyncio.get_running_loop().call_later(deaths.LATE_S - 0.001, values.pop, min(values))
+
+    monkeypatch.setattr(deaths, "heal", heal)
+    assert "never filled in" in str(deaths.run(0, "zones", "copying", "n2")[0].violations)

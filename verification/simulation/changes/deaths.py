@@ -22,8 +22,11 @@ SHAPES = {
     "five registrars": Shape(5, spares=1, replace_after_s=DELAY_S),
     "zones": Shape(6, tuple("abcabc"), spares=3, replace_after_s=DELAY_S),
     "four registrars": Shape(4, spares=1, replace_after_s=DELAY_S),
+    "six with no spare": Shape(6),
 }
 DEADLINE_S = 15
+LATE_S = 25
+"""By then, gateways have delivered the reports that they held back."""
 ROUNDS_MAX = 4
 """Of waiting, and asking `status`."""
 
@@ -43,7 +46,10 @@ STEPS = {
 
 
 def run(seed, shape, step, victim):
-    """Returns the verdict, and how many commands the operator had to give."""
+    """Returns the verdict, and how many commands the operator had to give.
+
+    All three replicas must have the whole history before `play` starts the dead node again.
+    """
     commands = []
 
     async def story(world):
@@ -51,6 +57,8 @@ def run(seed, shape, step, victim):
         await (dead := world.hosts[victim]).crash()
         first = TIMING.window_at(true_s())
         await heal(world, dead, commands)
+        await asyncio.sleep(LATE_S)
+        world.judges[CELL].settled([host.platters[CELL] for host in replicas(world)], first)
         published_s = world.judges[CELL].first_commit_s
         for window in range(first, TIMING.window_at(true_s())):
             if published_s.get(window, true_s()) > TIMING.close_s(window) + DEADLINE_S:
@@ -84,7 +92,7 @@ async def heal(world, dead, commands):
                 return
         advice = str([host.member.problems() + host.member.warnings() for host in world.running()])
         options = re.findall(rf"`vicinal apply (--lost|--retire-node) {dead.name}`", advice)
-        if options or not world.operator.newest.pool.moving():
+        if options:
             commands.append(options)
             await _give_up(world, dead, "--lost" in options)
     world.fail("the cell never had three replicas again")
