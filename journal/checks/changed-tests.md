@@ -211,3 +211,5 @@ Read by a model that wrote none of these changes.
 | `gateway/pole.py` | A power cut also loses unsynced LoRaWAN frames | Stricter |
 | `estimator/test_room.py` | Five limits on districts' widths rose by 37 to 70% | **Looser.** They pin the cost of a fix, room for the whole stated source, and the old widths did not hold it. The test of that now has twelve cases, but leaves out the Leq |
 | `estimator/conftest.py` | The fixture that takes out room also takes out the new room | As strict: it shows that the room is what holds the truth |
+| `checkers/times.py` (4ca455a1, c533f258) | On long windows, a second loss of the majority ends the wait for a new window, and a close within 5 s of a restart with a replica down counts as missed. Both followed failed schedules | The old check was wrong: in the first no window closed, and the second is the guarantees' rule. The last missed window is still timed. On windows of 10 s the limit stays 30 s |
+| `checkers/deliveries.py`, proposed after seed 13003 | The allowance for a late successor would also apply where no ending was told | Refused, as a wider excuse |
