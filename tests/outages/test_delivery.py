@@ -1,6 +1,7 @@
 """Three nodes' senders, a round at a time, against a real webhook."""
 
 import asyncio
+import json
 import math
 from datetime import UTC, datetime
 from email.utils import formatdate
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 
 from tests.alerts.site import NOW_S
 from tests.alerts.test_delivery import Hook
-from vicinal.alerts.notify.context import Intervals, OutageNews, SenderContext
+from vicinal.alerts.notify.context import Intervals, OutageList, OutageNews, SenderContext
 from vicinal.alerts.notify.outages import OutageAlertmanagerSender, OutageWebhookSender
 from vicinal.alerts.notify.progress import SILENCE, Progress
 from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, receivers_of
@@ -27,20 +28,21 @@ def with_nodes(story):
     def test(tmp_path):
         async def run():
             site = SimpleNamespace(news=[OPEN], senders={}, hook=Hook(), ranked=[], recut_s=math.inf)
+            site.is_whole, site.rebuilt_s = True, 0
             site.hook.headers["Date"] = formatdate(NOW_S, usegmt=True)
 
             async def ask(peer, receiver, keys):
                 sender = site.senders.get(peer)
-                return Progress(sender.delivered(keys), {}, None, {}) if sender else SILENCE
+                return Progress(sender.delivered(keys), {}, sender.since_s, {}) if sender else SILENCE
 
             async def outages(ranked):
                 site.ranked += ranked
-                return site.news
+                return OutageList(site.news, site.is_whole)
 
             def speakers(_, time_s):
                 return NODES if time_s < site.recut_s else ("n4",)
 
-            def start(name, kind=OutageWebhookSender, rank_s=0):
+            def start(name, kind=OutageWebhookSender, rank_s=0, resend_s=15, lost_s=(0, 0), now_s=NOW_S):
                 (folder := tmp_path / name).mkdir(exist_ok=True)
                 own = (
                     name,
@@ -48,10 +50,12 @@ def with_nodes(story):
                     folder,
                     DeliveryLog(folder),
                     session,
-                    Intervals(rank_s=rank_s),
-                    lambda: NOW_S,
+                    Intervals(resend_s, rank_s),
+                    lambda: now_s,
                 )
-                context = SenderContext(*own, None, None, speakers, None, ask, (0, 0), outages)
+                context = SenderContext(
+                    *own, None, None, speakers, None, ask, lost_s, outages, rebuilt_s=lambda: site.rebuilt_s
+                )
                 site.senders[name] = kind(Receiver("webhook", site.hook.url, for_outages=True), context)
                 return site.senders[name]
 
@@ -132,6 +136,57 @@ async def test_alertmanager_gets_one_alert_which_is_ranked_once_and_resolved_at_
     [first], _, [last] = site.hook.accepted
     assert first["labels"] == last["labels"]
     assert datetime.fromisoformat(last["endsAt"]) == ENDED.end < datetime.fromisoformat(first["endsAt"])
+
+
+@with_nodes
+async def test_a_forgotten_outage_is_ended_once_it_is_surely_gone(site, start):
+    for kind in OutageWebhookSender, OutageAlertmanagerSender:
+        site.news, site.is_whole, site.hook.accepted[:] = [OPEN], True, []
+        await start("n1", kind).send()
+        site.news = []
+        await start("n1", kind).send()  # It has only just gone.
+        site.is_whole, sender = False, start("n1", kind, resend_s=0)
+        await sender.send()
+        [first] = site.hook.accepted
+        site.is_whole = True
+        await sender.send()
+        await sender.send()
+        _, last = site.hook.accepted
+        if kind is OutageWebhookSender:
+            assert (last["key"], last["outage"]["state"]) == ("7-a.outage_ended", "withdrawn")
+        else:
+            assert last[0]["labels"] == first[0]["labels"]
+            assert datetime.fromisoformat(last[0]["endsAt"]).timestamp() == NOW_S
+
+
+@with_nodes
+async def test_after_a_restore_or_a_rebuild_a_webhook_is_told_once_which_outages_are_open(site, start):
+    site.is_whole = False
+    senders = [start(name, lost_s=(NOW_S - 90, NOW_S - 9), now_s=NOW_S + at) for at, name in enumerate(NODES)]
+    for site.is_whole, site.rebuilt_s in (False, 0), (True, 0), (True, NOW_S + 5), (True, NOW_S + 5):
+        for sender in senders:
+            await sender.send()
+    assert keys(site) == ["7-a.outage_started", *(f"outages_restored.{NOW_S + at:.0f}" for at in (0, 5))]
+    assert site.hook.accepted[-1]["open"] == ["7-a"]
+
+
+@with_nodes
+async def test_a_restored_node_tells_no_list_if_a_peer_has_kept_its_receipts(site, start):
+    await start("n2", now_s=NOW_S - 100).send()
+    await start("n1", lost_s=(NOW_S - 90, NOW_S - 9)).send()
+    assert keys(site) == ["7-a.outage_started"]
+
+
+@with_nodes
+async def test_a_restored_node_resolves_its_sites_outages_that_only_alertmanager_has(site, start):
+    await start("n2", OutageAlertmanagerSender).send()
+    [[ours]], site.news = site.hook.accepted, []
+    theirs = ours | {"labels": ours["labels"] | {"sender": "another", "id": "8-b"}}
+    sender = start("n1", OutageAlertmanagerSender, resend_s=0, lost_s=(NOW_S - 90, NOW_S - 9))
+    sender.receiver.get = lambda _: asyncio.sleep(0, json.dumps([ours, theirs]).encode())
+    await sender.send()
+    _, [last] = site.hook.accepted
+    assert (last["labels"], last["annotations"]["state"]) == (ours["labels"], "withdrawn")
 
 
 def test_only_the_receivers_that_ask_are_told_of_outages():

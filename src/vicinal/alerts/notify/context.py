@@ -44,8 +44,16 @@ class OutageNews(msgspec.Struct):
     """As `/v1/outages` gives it."""
 
 
-async def no_outages(ranked: list[str]) -> list[OutageNews]:
-    return []
+class OutageList(msgspec.Struct):
+    news: list[OutageNews] = []
+    """Those that are open, or ended in the last day."""
+    is_whole: bool = False
+    """Whether every cell was read, so that the nodes know of no other."""
+    simulated: bool = False
+
+
+async def no_outages(ranked: list[str]) -> OutageList:
+    return OutageList()
 
 
 @dataclass(frozen=True)
@@ -68,12 +76,14 @@ class SenderContext:
     """Takes a node, a receiver and keys. It gives `SILENCE` if the node does not answer."""
     lost_s: tuple[float, float]
     """The times of the backup and of the restore, if this disk was restored. Otherwise zeros."""
-    outages: Callable[[list[str]], Awaitable[list[OutageNews]]] = no_outages
-    """The outages that are open, or ended in the last day. It takes the ids that need an order of repair."""
+    outages: Callable[[list[str]], Awaitable[OutageList]] = no_outages
+    """It takes the ids that need an order of repair."""
     started_s: float = -math.inf
     """When this node started, by the monotonic clock."""
     trusted_from: Callable[[], dict[str, int] | None] = lambda: None
     """This node's own `Progress.trusted_from`."""
+    rebuilt_s: Callable[[], float] = lambda: 0.0
+    """The time of the site's last rebuild, if it has had one."""
 
     def newcomer_turns(self) -> float:
         """How many more turns to leave a new message to the others.

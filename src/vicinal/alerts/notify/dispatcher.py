@@ -11,7 +11,7 @@ from pathlib import Path
 import aiohttp
 
 from vicinal.alerts.notify.alertmanager import AlertmanagerSender
-from vicinal.alerts.notify.context import Intervals, OutageNews, SenderContext, no_outages
+from vicinal.alerts.notify.context import Intervals, OutageList, SenderContext, no_outages
 from vicinal.alerts.notify.outages import OutageAlertmanagerSender, OutageWebhookSender
 from vicinal.alerts.notify.progress import Progress
 from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, receivers_of
@@ -44,7 +44,7 @@ class Host:
     """The newest window of each cell, as far as this node has heard."""
     lost_s: tuple[float, float] = (0.0, 0.0)
     """As `SenderContext.lost_s`."""
-    outages: Callable[[list[str]], Awaitable[list[OutageNews]]] = no_outages
+    outages: Callable[[list[str]], Awaitable[OutageList]] = no_outages
     """As `SenderContext.outages`."""
     started_s: float = -math.inf
     """As `SenderContext.started_s`."""
@@ -112,6 +112,7 @@ class Dispatcher:
                 host.outages,
                 host.started_s,
                 host.trusted_from,
+                lambda: max((each.until_s for each in host.site.newest.pool.rebuilds), default=0.0),
             )
             for receiver, waker in zip(self.receivers, self._wakers, strict=True):
                 sender: WebhookSender | AlertmanagerSender | OutageWebhookSender | OutageAlertmanagerSender
@@ -124,8 +125,7 @@ class Dispatcher:
                     tasks.create_task(sender.survey(waker.set))
                 else:
                     sender = AlertmanagerSender(receiver, context)
-                    rebuilt_s = (each.until_s for each in host.site.newest.pool.rebuilds)
-                    tasks.create_task(sender.adopt(max([host.lost_s[1], *rebuilt_s])))
+                    tasks.create_task(sender.adopt(max(host.lost_s[1], context.rebuilt_s())))
                 senders.callback(sender.close)
                 tasks.create_task(self._repeat(sender.send, receiver, waker))
 

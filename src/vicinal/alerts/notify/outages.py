@@ -2,12 +2,15 @@
 
 An outage may span cells, so the replicas of the first cell speak for the whole site. Each works the outages
 out from confirmed blocks, and so under the same ids. They then take turns exactly as they do for an alert.
+
+Nodes can forget an outage that was told, by a restore, a rebuild or retention. It is then withdrawn by id,
+if a node or Alertmanager still has that. After a restore or rebuild, webhooks also get a list of open ones.
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Any
 
 import msgspec
@@ -22,7 +25,7 @@ from vicinal.alerts.notify.alertmanager import (
     post_to,
     under_former_senders,
 )
-from vicinal.alerts.notify.context import OutageNews, SenderContext
+from vicinal.alerts.notify.context import OutageList, OutageNews, SenderContext
 from vicinal.alerts.notify.receiver import About, Receiver, recall, remember
 from vicinal.alerts.notify.snapshot import RECENT_S
 from vicinal.alerts.notify.webhook import BACKLOG_S, FINISH_S, OLD_CONNECTIONS_MAX, Message, Receipts
@@ -31,6 +34,7 @@ from vicinal.site.alerts_file import former_senders
 
 OUTAGE = "outage"
 STARTED, ENDED = "outage_started", "outage_ended"
+RESTORED = "outages_restored"
 TOLD_BY_S = 120
 """How long after its time an event has usually been told."""
 ASK_S = 1.0
@@ -46,8 +50,34 @@ def _speakers(context: SenderContext) -> Sequence[str]:
     return context.replicas_at(None, context.now_s())
 
 
-async def _news(context: SenderContext, ranked: list[str]) -> list[OutageNews]:
-    return await context.outages(ranked) if context.node in _speakers(context) else []
+class _Source:
+    """The site's outages, and an end for each that was told and that the nodes have forgotten."""
+
+    def __init__(self, context: SenderContext) -> None:
+        self._context = context
+        self._missed_s: dict[str, float] = {}
+        """Since when each has been missing, by the monotonic clock. A retraction can briefly hide one."""
+
+    async def read(self, ranked: list[str], unended: Mapping[str, Post | None]) -> OutageList:
+        """`unended` has the ids that the receiver takes to be open, with what is known of each."""
+        context = self._context
+        found = await context.outages(ranked) if context.node in _speakers(context) else OutageList()
+        missing = unended.keys() - {each.id for each in found.news} if found.is_whole else ()
+        self._missed_s = {name: self._missed_s.get(name, monotonic_s()) for name in missing}
+        sure_s = monotonic_s() - 2 * context.intervals.resend_s
+        gone = [
+            self._withdrawn(name, unended[name], found.simulated)
+            for name, at_s in self._missed_s.items()
+            if at_s <= sure_s
+        ]
+        return msgspec.structs.replace(found, news=[*found.news, *gone])
+
+    def _withdrawn(self, name: str, post: Post | None, simulated: bool) -> OutageNews:
+        now = datetime.fromtimestamp(self._context.now_s(), UTC)
+        start, simulated = (post.starts_at, "simulated" in post.labels) if post else (now, simulated)
+        text = "The nodes no longer have this outage. If a gateway is still silent, it is in another."
+        outage = {"id": name, "state": "withdrawn", "districts": [], "gateways": []}
+        return OutageNews(name, start, now, simulated, text, "", outage)
 
 
 class OutageWebhookSender:
@@ -61,7 +91,9 @@ class OutageWebhookSender:
         self._may_have_sent: dict[str, set[str]] = {}
         """For each, the nodes that spoke for the site when it fell due. A recut may have changed them."""
         self._failed: set[str] = set()
-        self._posting = asyncio.Lock()
+        self._posting, self._source = asyncio.Lock(), _Source(context)
+        self._began_s = self._receipts.began_s
+        """What was accepted before this is known to no node that has answered."""
 
     @property
     def since_s(self) -> float:
@@ -89,15 +121,18 @@ class OutageWebhookSender:
 
     async def send(self) -> float | None:
         """One round. Returns how soon it wants the next, if it has not failed."""
-        context, owed = self._context, self._owed(await _news(self._context, []))
+        context, found = self._context, await self._read([])
+        owed = self._owed(found.news, lost_s := await self._lost_s() if found.is_whole else {})
         self._ours_s = {key: self._ours_s.get(key) or self._turn_s() for key in owed}
         await self._take_peers_receipts([key for key in owed if self._ours_s[key] > monotonic_s()])
         if due := await self._left_to_us([key for key in owed if self._ours_s[key] <= monotonic_s()]):
             due.sort(key=self._failed.__contains__)
             ids = list(dict.fromkeys(owed[key] for key in due))[:OLD_CONNECTIONS_MAX]
-            ranked = [each for each in await _news(context, ids) if each.id in ids]
+            found = await self._read(ids)
             async with self._posting:
-                await asyncio.gather(*(self._tell(each, due) for each in ranked))
+                for key in lost_s.keys() & due if found.is_whole else ():
+                    await self._tell_open(key, lost_s[key], found)
+                await asyncio.gather(*(self._tell(each, due) for each in found.news if each.id in ids))
         self._save()
         waiting = {key: at_s for key, at_s in self._ours_s.items() if key not in self._receipts.keys}
         self.receiver.pending, self._failed = len(waiting), self._failed & waiting.keys()
@@ -106,14 +141,32 @@ class OutageWebhookSender:
         self.receiver.error = None
         return min(min(waiting.values()) - monotonic_s(), ASK_S) if waiting else context.intervals.resend_s
 
-    def _owed(self, outages: list[OutageNews]) -> dict[str, str]:
+    async def _read(self, ranked: list[str]) -> OutageList:
+        keys = self._receipts.keys
+        started = (key.removesuffix(f".{STARTED}") for key in keys if key.endswith(STARTED))
+        return await self._source.read(
+            ranked, {name: None for name in started if f"{name}.{ENDED}" not in keys}
+        )
+
+    async def _lost_s(self) -> dict[str, float]:
+        """By message, the time of a recent rebuild, and of a restore that no node's receipts outlasted."""
+        context, (backup_s, restore_s) = self._context, self._context.lost_s
+        if backup_s < self._began_s < restore_s + RECENT_S and context.now_s() < self._began_s + RECENT_S:
+            answers = await context.ask_all(_speakers(context), self.receiver.id, [])
+            self._began_s = min(
+                [self._began_s, *(each.since_s + BACKLOG_S for each in answers if each.since_s)]
+            )
+        times_s = context.rebuilt_s(), self._began_s * (backup_s < self._began_s < restore_s + RECENT_S)
+        return {f"{RESTORED}.{each:.0f}": each for each in times_s if context.now_s() < each + RECENT_S}
+
+    def _owed(self, outages: list[OutageNews], lost_s: dict[str, float]) -> dict[str, str]:
         """The outage of each message that the webhook lacks."""
         wanted = {
             _about(each, event)[0]: (each.id, time.timestamp())
             for each in outages
             if each.end is None or each.end.timestamp() >= self.since_s
             for event, time in _events(each).items()
-        }
+        } | {key: ("", at_s) for key, at_s in lost_s.items()}
         self._receipts.renew(set(wanted), self._context.now_s())
         owed = {key: each for key, each in wanted.items() if key not in self._receipts.keys}
         self._may_have_sent = {
@@ -154,14 +207,30 @@ class OutageWebhookSender:
             text = "Delayed, and since ended: " * (event == STARTED and bool(news.end)) + news.summary
             head = key, event, context.settings.sender, news.simulated, time
             message = Message(*head, f"{text} {news.link}", news.link, outage=news.outage)
-            error = await self.receiver.post(context.session, message, key)
-            if not (error and key in self._failed):
-                context.log.add(self.receiver, _about(news, event), message.text, error)
-            if error:
-                self._failed.add(key)
-                self.receiver.fail(error)
+            if not await self._post(message):
                 return
+
+    async def _tell_open(self, key: str, lost_s: float, found: OutageList) -> None:
+        """An outage stays among them until the webhook has its end."""
+        ids = sorted(each.id for each in found.news if _about(each, ENDED)[0] not in self._receipts.keys)
+        text = (
+            f"The nodes were restored or rebuilt. Open outages: {', '.join(ids) or 'none'}. "
+            "Any other from before is withdrawn. If a gateway is still silent, it will be in a new one."
+        )
+        head = key, RESTORED, self._context.settings.sender, found.simulated
+        await self._post(Message(*head, datetime.fromtimestamp(lost_s, UTC), text, "", open=ids))
+
+    async def _post(self, message: Message) -> bool:
+        context, key = self._context, message.key
+        error = await self.receiver.post(context.session, message, key)
+        if not (error and key in self._failed):
+            context.log.add(self.receiver, (key, message.event, OUTAGE, ""), message.text, error)
+        if error:
+            self._failed.add(key)
+            self.receiver.fail(error)
+        else:
             self._receipts.keys[key] = context.now_s()
+        return not error
 
 
 def _events(news: OutageNews) -> dict[str, datetime]:
@@ -177,20 +246,46 @@ class OutageAlertmanagerSender:
         self._ranked: dict[tuple[str, str], OutageNews] = {}
         """By id and unranked summary. So the order of repair is made again only when gateways come or go."""
         self._logged: LRUCache[str, str | None] = LRUCache(LOGGED_MAX)
+        self._source, self._path = _Source(context), context.data_dir / f"alertmanager-{receiver.id}.json"
+        self._firing = recall(self._path, dict[str, Post]) or {}
+        """By id, those that it may not have had resolved."""
+        self._kept, self._adopted_s = set(self._firing), 0.0
 
     def close(self) -> None:
-        """Does nothing, since an ended outage is on record."""
+        self._keep()
+
+    def _keep(self) -> None:
+        if self._firing.keys() != self._kept:
+            remember(self._path, msgspec.json.encode(self._firing))
+            self._kept = set(self._firing)
+
+    async def _adopt(self) -> None:
+        """After a restore or rebuild, takes over what is firing, as no node may know of it."""
+        context, senders = self._context, (self._context.settings.sender, *self._former)
+        lost_s = max(context.lost_s[1], context.rebuilt_s())
+        if lost_s == self._adopted_s or context.now_s() > lost_s + RECENT_S:
+            return
+        if (body := await self.receiver.get(context.session)) is not None:
+            self._adopted_s = lost_s
+            with suppress(msgspec.DecodeError, KeyError):
+                for post in msgspec.json.decode(body, type=list[Post]):
+                    if post.labels.get("alertname") == OUTAGE and post.labels.get("sender") in senders:
+                        self._firing.setdefault(post.labels["id"], post)
 
     async def send(self) -> float | None:
         """One round. Returns how soon it wants the next, if it has not failed."""
         context = self._context
-        keys = [(each.id, each.summary) for each in await _news(context, []) if self._is_due(each)]
+        await self._adopt()
+        found = await self._source.read([], self._firing)
+        keys = [(each.id, each.summary) for each in found.news if self._is_due(each)]
         if changed := [name for name, summary in keys if (name, summary) not in self._ranked]:
-            fresh = {each.id: each for each in await _news(context, changed)}
+            fresh = {each.id: each for each in (await self._source.read(changed, self._firing)).news}
             self._ranked |= {key: fresh[key[0]] for key in keys if key[0] in changed and key[0] in fresh}
         self._ranked = {key: self._ranked[key] for key in keys if key in self._ranked}
         outages = list(self._ranked.values())
         posts = list(map(self._post, outages))
+        self._firing |= {each.id: post for each, post in zip(outages, posts, strict=True) if not each.end}
+        self._keep()
         posts += list(under_former_senders(posts, self._former))
         error = await post_to(self.receiver, context.session, posts) if posts else None
         for each in outages:
@@ -203,10 +298,16 @@ class OutageAlertmanagerSender:
             self.receiver.fail(error)
             return None
         self.receiver.error = None
+        for each in (each for each in outages if each.end):
+            self._firing.pop(each.id, None)
         return context.intervals.resend_s
 
     def _is_due(self, news: OutageNews) -> bool:
-        if news.end is None or self._logged.get(_about(news, ENDED)[0], "") is not None:
+        if (
+            news.end is None
+            or news.id in self._firing
+            or self._logged.get(_about(news, ENDED)[0], "") is not None
+        ):
             return True
         return self._context.now_s() < news.end.timestamp() + RESOLVED_RESEND_S
 

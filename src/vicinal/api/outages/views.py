@@ -6,7 +6,7 @@ from weakref import WeakKeyDictionary
 
 import msgspec
 
-from vicinal.alerts.notify.context import OutageNews
+from vicinal.alerts.notify.context import OutageList, OutageNews
 from vicinal.alerts.notify.snapshot import RECENT_S
 from vicinal.alerts.views import Views
 from vicinal.api.node import ReadNode
@@ -107,18 +107,19 @@ async def ranked(
     return outages
 
 
-async def news(node: ReadNode, ids: Sequence[str]) -> list[OutageNews]:
+async def news(node: ReadNode, ids: Sequence[str]) -> OutageList:
     """What receivers should know. Only the outages with these ids get their order of repair."""
     if node.site.level < 2:
-        return []
+        return OutageList()
     found = await find(node, node.site.settings.timing.window_at(node.access.now_s() - RECENT_S))
     chosen = await ranked(node, found, [each for each in found.incidents if each.id in ids])
     outages = {each.id: each for each in described(node, found, found.incidents) + chosen if each.complete}
     due = node.site.due(node.site.timing.window_at(node.access.now_s()))
     simulated = node.site.shared_settings(due).simulated
-    return [
+    told = [
         OutageNews(
             each.id, each.start, each.end, simulated, each.summary, each.link, msgspec.to_builtins(each)
         )
         for each in outages.values()
     ]
+    return OutageList(told, bool(found.newest) and not found.unread, simulated)

@@ -185,13 +185,13 @@ class Notifier:
 
         async def dispatch() -> None:
             # A node with no receivers never pays for these.
-            from vicinal.alerts.notify.context import OutageNews
+            from vicinal.alerts.notify.context import OutageList
             from vicinal.alerts.notify.dispatcher import Dispatcher, Host
             from vicinal.node.alerting.disk import LocalReads
 
-            async def outages(ranked: list[str]) -> list[OutageNews]:
+            async def outages(ranked: list[str]) -> OutageList:
                 asked = asyncio.run_coroutine_threadsafe(self._outages(ranked), home)
-                return msgspec.msgpack.decode(await asyncio.wrap_future(asked), type=list[OutageNews])
+                return msgspec.msgpack.decode(await asyncio.wrap_future(asked), type=OutageList)
 
             with closing(LocalReads(self._data_dir, lambda: self._own, fetch)) as reads:
                 folder = self._data_dir
@@ -219,7 +219,7 @@ class Notifier:
         """While the read process is starting there is nothing to tell, and the next round asks again."""
         with suppress(Unavailable):
             return await self._read_outages(msgspec.msgpack.encode(ranked))
-        return msgspec.msgpack.encode([])
+        return msgspec.msgpack.encode({})
 
     async def _ask(self, peer: str, receiver: str, keys: list[str]) -> Progress:
         self._trusted = self._trusted_from()
