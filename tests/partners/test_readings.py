@@ -1,5 +1,8 @@
 """Means and humidity terms, from a gateway's input to the published block."""
 
+import asyncio
+import time
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -9,6 +12,8 @@ from tests.partners.pipeline import LIST, Pipeline, epa
 from tests.publisher.town import seen_by_reader
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.readings import Sensors
+from vicinal.gateway.spool.message_log import Readings
+from vicinal.gateway.stamper import Stamper
 from vicinal.results.raw import hygrometer_rows, raw_values
 from vicinal.results.table import sensor_values
 
@@ -56,6 +61,48 @@ def test_a_mean_must_be_of_a_whole_period_that_has_ended(line):
     assert line.give(("meter", "noise", START, 50)) == ["unfinished"]
     assert line.give(("ref", "pm25", START, 1e6)) == ["impossible"]
     assert all(line.block_before(10 * window + 10).means is None for window in line.blocks)
+
+
+def test_a_running_mean_is_refused_though_the_sites_period_is_as_long(tmp_path, monkeypatch):
+    line = Pipeline(tmp_path, monkeypatch, Timing(300, 300), LIST.replace("3600", "300"))
+    line.run(280)
+    assert line.give(("ref", "pm25", START + 300, 10)) == ["unfinished"]
+    assert line.give(("ref", "pm25", START + 300, 40)) == []
+    found = result(line, START + 300, "sensor", "ref")
+    assert (found["status"], found["mean"]) == ("exact", 40)
+    line.run(START + 1196 - line.true_s)
+    assert line.give(("ref", "pm25", START + 1200, 50)) == [], "its sender's clock may be a little fast"
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_mean_that_an_unproved_clock_finds_running_waits_for_the_verdict_on_it(line, restart):
+    def post(value):
+        message = Readings.of(time.time(), [("meter", "noise", START, value)], stampers=[Stamper.SENSOR])
+        asyncio.run(line.intake.confirm([line.intake.take(message, time.time(), kept=True)]))
+
+    line.cut_power()
+    post(50)
+    line.run(900, online=False)
+    post(60)
+    if restart:
+        line.tidy()
+        line.start()
+    line.run(30)
+    means = line.block_before(START + 900).means
+    assert (means.mean[0], means.sd[0], line.core.counters["unfinished"]) == (60, 0, 1)
+
+
+@pytest.mark.parametrize("judged", [False, True])
+def test_a_mean_that_only_a_slow_clock_finds_running_counts(line, judged):
+    line.cut_power(for_s=920, error_s=-300)
+    message = Readings.of(time.time(), [("meter", "noise", START, 60)], stampers=[Stamper.SENSOR])
+    line.intake.take(message, time.time(), kept=True)
+    line.run(10, online=judged)
+    line.error_s = 0
+    line.run(10)
+    line.place_withheld()
+    line.run(30)
+    assert line.block_before(START + 900).means.mean[0] == 60
 
 
 def test_a_datagram_may_hold_a_run_of_means(line):

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from vicinal.core.traits import STAMP_SLACK
 from vicinal.gateway.clock import Clock, TimeBase
 from vicinal.gateway.clock_history import ClockHistory
 from vicinal.gateway.datagram import Datagram
@@ -165,11 +166,16 @@ class Filing:
     def _places(self, name: str, stamp_s: float, came_s: float) -> tuple[list[Place], str]:
         """Where a reading with this stamp may belong, and any reason to think that it belongs nowhere."""
         whole, cut, at_edge = self.dating.meanings(name, stamp_s)
-        ended = [each for each in whole + cut if each.filed_s <= came_s + SLACK_S or not each.period_s]
+        ended = [each for each in whole + cut if self._has_ended(each, came_s)]
         possible = ended or [each for each in whole + cut if self._may_yet_be(each.filed_s)]
         if not possible:
             return [], "unfinished" if whole or cut else "across" if at_edge else "off_edge"
         return [each for each in possible if each in whole], "across" * any(each in cut for each in possible)
+
+    def _has_ended(self, place: Place, came_s: float) -> bool:
+        """A mean is filed a period of the site before its end. Its sender may be as early as its stamp."""
+        early_s = min(self.timing.period_s, place.period_s * STAMP_SLACK) + SLACK_S
+        return not place.period_s or place.filed_s + self.timing.period_s <= came_s + early_s
 
     def _full_name(self, name: str, qualified: bool, time_s: float) -> str:
         """As `ID/KIND`, by the list of that time or else by the newest that has it. Empty if none has."""
@@ -408,15 +414,18 @@ class Filing:
     def _file_mean(self, piece: Datagram, job: Job) -> int:
         """Files one reading of a sensor that has given means."""
         name, stamp_s = self._full_name(piece.sensors[0], piece.qualified, piece.time_s), piece.time_s
-        place, cause = self._place_of(
-            name, stamp_s, piece.values.item(), math.inf if job.basis else job.came_s
-        )
+        came_s = math.inf if job.basis else job.came_s
+        place, cause = self._place_of(name, stamp_s, piece.values.item(), came_s)
         if not place:
             if cause == "across":
                 self.spool.keep_uncounted(name, stamp_s, piece.values.item())
             self.tally.add(cause, piece.sensors[0])
             job.drops.setdefault((piece.sensors[0], cause), stamp_s)
             return PIECE_WORK
+        has_begun = place.filed_s + self.timing.period_s - place.period_s <= came_s + SLACK_S
+        if has_begun and not (self._has_ended(place, came_s) or self.clock.error_s):
+            # If this unproved clock is right, it is still running. The queue tries again until that is known.
+            raise BlockingIOError
         mean = (stamp_s, place.period_s) if place.period_s else None
         return self._file_readings(replace(piece, time_s=place.filed_s, mean=mean), job, stamp_s)
 

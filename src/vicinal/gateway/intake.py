@@ -332,6 +332,8 @@ class Intake:
 
     def _resume(self, job: Job, basis: TimeBase, now_s: float) -> bool:
         """Two proved clocks share their windows. An unproved one has its own, whose reports are withheld."""
+        if self.core.clock_check.watch(now_s):  # Or the clock that timed it could end as it is taken.
+            self._nudge()
         core, present = self.core, self.core.clock.basis
         if basis.boot != present.boot or abs(basis.name - present.name) > 1:
             proved = self._is_proved(basis)

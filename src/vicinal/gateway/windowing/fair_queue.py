@@ -48,7 +48,7 @@ class Job:
     drops: dict[tuple[str, str], float] = field(default_factory=dict)
     """By sensor and cause: the time of the first of its readings that did not count."""
     stuck: list[Datagram] = field(default_factory=list)
-    """The pieces that could not be filed for want of the disk."""
+    """The pieces that could not be filed for want of the disk, or of a verdict on the clock."""
     again: list[Datagram] = field(default_factory=list)
     """Those that are to be tried again, last first."""
     timed_by: TimeBase | None = None
