@@ -399,6 +399,19 @@ def test_an_acknowledged_window_is_lost_only_with_two_disks_and_its_gateway_show
     play(story)
 
 
+def test_a_step_forward_does_not_put_a_boot_after_its_own_acknowledgements(monkeypatch):
+    async def story(world, *hosts):
+        assert not any(host.replica.losses.take() for host in hosts)
+        await asyncio.sleep(20)
+        acknowledged = hosts[0].replica.state.newest_window, true_s()
+        with monkeypatch.context() as stepped:
+            for host in hosts:
+                stepped.setattr(host.clock, "witnessed_s", lambda _: true_s() + HOUR_S)
+            assert not losses_after(world, acknowledged)
+
+    play(story)
+
+
 def test_disks_that_are_lost_in_turn_are_no_loss_even_to_a_gateway_that_was_away():
     async def story(world, *hosts):
         world.on_commit, acknowledged = lambda _: None, (hosts[0].replica.state.newest_window, true_s())

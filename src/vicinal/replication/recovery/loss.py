@@ -113,14 +113,18 @@ class LossFinder:
 
     def may_lack(self, window: int, acknowledged_s: float) -> bool:
         """Whether an acknowledgement is older than this boot, and of a later window than its disk had."""
-        if (now_s := self._clock.witnessed_s(monotonic_s())) is not None:
-            self._offset_s = min(self._offset_s, now_s - monotonic_s())
+        self._note_time()
         started_s = self._started_s + self._offset_s
         return (
             window > max(self._acknowledged, self._held[self._config.node])
             and max(acknowledged_s, self._config.timing.close_s(window)) < started_s < math.inf
             and not self._is_retracted(window)
         )
+
+    def _note_time(self) -> None:
+        """It must see the time before any step forward, which would move this boot after its own windows."""
+        if (now_s := self._clock.witnessed_s(monotonic_s())) is not None:
+            self._offset_s = min(self._offset_s, now_s - monotonic_s())
 
     def hear_acknowledged(self, window: int) -> None:
         """Call it if `may_lack`, and the report was this cell's."""
@@ -139,6 +143,7 @@ class LossFinder:
 
     def take(self) -> list[str]:
         """Once for each loss, the replicas of which a majority have lost what they held."""
+        self._note_time()
         replicas = self._config.replicas
         published_s = self._config.timing.close_s(self._oldest)
         blank = sorted(
