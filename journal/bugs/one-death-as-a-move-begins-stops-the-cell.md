@@ -11,4 +11,6 @@
 - **Cost:** One more entry in the chain, and two or three seconds, for each planned move. Plans of level 3 have format 7.
   Level 2 keeps the fault. A move from an heir that is itself still copying is not announced.
 - **Test:** `tests/replication/test_death_in_a_move.py`, and rules 241 and 242 of `moves.pml`
+- **The simulation, read again:** It kills each node at each of six steps, on three to six nodes. But it took the nodes' word that they had caught up, and looked at their disks only after the
+  dead one was back. Now all three replicas must hold every window and acknowledged report before that, and the operator gives only a command that `status` names. Six nodes without a spare were added.
 - **Script:** `one-death-as-a-move-begins-stops-the-cell.py`

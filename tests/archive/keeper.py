@@ -17,6 +17,7 @@ from vicinal.aio import Background, together
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.rollups.hourly import HourSource
 from vicinal.archive import store as stores
+from vicinal.core import levels
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, SPAN
 from vicinal.node.archiving import service
 from vicinal.node.archiving.main import Work
@@ -101,10 +102,12 @@ class _Child:
 
 
 class Keeper(Operator):
-    def __init__(self, root, monkeypatch, ages_days, **settings):
+    def __init__(self, root, monkeypatch, ages_days, level=levels.NEWEST, **settings):
         """It has two windows of each age, and has applied the settings."""
         city, self.root, self.shares = replayed()[0], root, Shares(monkeypatch)
-        made = create_site(root / "first", Contents(city, places=places_in(city)), ["n1.invalid:8400"])
+        made = create_site(
+            root / "first", Contents(city, places=places_in(city)), ["n1.invalid:8400"], level=level
+        )
         usual = {"url": str(root / "a"), "durable": True, "quiet_s": 8, "hot_days": 1, "lateness_days": 1}
         super().__init__(root, made, **usual | settings)
         self.now_s, self.loop = NOW_S, VirtualLoop()

@@ -3,21 +3,26 @@
 import shutil
 from collections import Counter
 from functools import partial
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tests.admin.copies import edit
-from tests.archive.keeper import Keeper, size_of, window_at
+from tests.archive.keeper import CELL, Keeper, size_of, window_at
 from tests.archive.lone import block, queried
 from tests.archive.past import replayed
 from tests.node.changing import city_of, rows_of
-from vicinal.archive import archiver
+from vicinal.admin.dating import empty_edit
+from vicinal.archive import archiver, documents, progress
 from vicinal.archive.jobs import CellJobs
 from vicinal.core.timing import DAY_S, HOUR_S, SPAN
 from vicinal.node.archiving import main
 from vicinal.replication.store import StoredReport, Vote
 from vicinal.replication.timeline import Retraction
-from vicinal.site.plan import Contents
+from vicinal.site.auth.ca import Authority
+from vicinal.site.plan import Contents, pack_configuration, write_packed
+from vicinal.site.site import Site
 
 OLD, OLDER = window_at(3), window_at(6)
 WINDOWS = "SELECT count(DISTINCT window_start) FROM windows"
@@ -102,6 +107,36 @@ def test_nor_if_the_span_is_no_longer_quiet_and_status_waits_for_it(keeper, tmp_
         assert not site.settle().status()
         site.shares.down.add(tmp_path / "a")
         assert queried(site.site, WINDOWS) == [(5,)]
+
+
+def test_nor_if_the_copy_is_from_before_the_upgrade(keeper, tmp_path):
+    with keeper(hot_days=None, level=2) as site:
+        path = shutil.copytree(tmp_path / "a", tmp_path / "b") / progress.name_of(CELL)
+        written = documents.decode(path.read_bytes(), progress.CellProgress, path.name)
+        path.write_bytes(documents.encode(replace(written, home=0)))
+        site.commit([block(OLD + 2)])
+        site.settle().change(quiet_s=HOUR_S)
+        raised = replace(empty_edit(folder := Site.open(site.first), site.now_s), level=3)
+        write_packed(site.first, pack_configuration(raised, Contents(), Authority.load(folder.path).sign))
+        site.change().back_up("backup")
+        assert "keep any former one" in site.change(0.001, url=str(tmp_path / "b")).status()
+        assert queried(site.site, WINDOWS) == [(5,)]
+        assert not site.settle().status()
+        site.shares.down.add(tmp_path / "a")
+        assert queried(site.site, WINDOWS) == [(5,)]
+
+
+@pytest.mark.parametrize("missed", ["layouts/*", "spans/*/*/*.sensors.parquet"])
+def test_a_move_is_not_over_while_the_copy_lacks_an_object_of_a_span_that_is_on_disk(
+    keeper, tmp_path, missed
+):
+    with keeper(hot_days=None) as site:
+        site.change(quiet_s=HOUR_S)
+        for path in (lacking := list(shutil.copytree(tmp_path / "a", tmp_path / "b").glob(missed))):
+            path.unlink()
+        assert not site.change(url=str(tmp_path / "b")).status()
+        shutil.rmtree(tmp_path / "a")
+        assert lacking and all(map(Path.exists, lacking)) and queried(site.site, WINDOWS) == [(4,)]
 
 
 def test_sql_stays_with_the_former_store_while_the_copy_takes_only_the_progress(

@@ -1,18 +1,22 @@
 """A *home* is one stay of the archive in a first store. A move back to that store begins another."""
 
 import zlib
+from collections.abc import Iterable
 from itertools import groupby
 
+from vicinal.archive.progress import LEVEL
 from vicinal.core.archive_settings import Address
 from vicinal.site.site import Site
 
 
 def homes_of(site: Site) -> dict[int, Address]:
     """By the number that the progress knows it by, oldest first."""
+    tables = site.archive_tables(unsigned=not site.first_to_sign_archive)
+    return _homes(table.stores[0] for table in reversed(tables))
+
+
+def _homes(firsts: Iterable[Address]) -> dict[int, Address]:
     homes, names = {}, list[str]()
-    firsts = (
-        table.stores[0] for table in reversed(site.archive_tables(unsigned=not site.first_to_sign_archive))
-    )
     for name, (*_, store) in groupby(firsts, _name_of):
         homes[zlib.crc32(name.encode(), names.count(name))] = store
         names.append(name)
@@ -23,6 +27,13 @@ def latest_home(site: Site, store: Address) -> int:
     """Zero if it has never been the first store."""
     homes = reversed(homes_of(site).items())
     return next((home for home, each in homes if _name_of(each) == _name_of(store)), 0)
+
+
+def old_home(site: Site) -> int:
+    """The last that began while nodes could write a progress with no home, or zero."""
+    signed = (each.signed_settings for each in site.configurations if each.level < LEVEL)
+    tables = [each.archive for each in signed if each and each.archive]
+    return next(reversed(_homes(table.stores[0] for table in tables)), 0)
 
 
 def _name_of(store: Address) -> str:

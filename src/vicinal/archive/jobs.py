@@ -59,6 +59,7 @@ class CellJobs:
     retractions: Sequence[Retraction] = ()
     level: int = levels.NEWEST
     home: int = 0
+    old_home: int = 0
 
     @property
     def _lineage(self) -> Lineage:
@@ -78,7 +79,12 @@ class CellJobs:
         self.archive.claim()
         with ThreadPoolExecutor(SURVEY_THREADS) as pool:
             looks = zip(claims, pool.map(look, claims), strict=True)
-            return {claim.first // SPAN: uploaded for claim, uploaded in looks if uploaded}
+            spans = {claim.first // SPAN: uploaded for claim, uploaded in looks if uploaded}
+        if not self.is_copy():
+            return spans
+        # Nodes write a manifest last, but whoever copied the store may not have.
+        audited = self.audit({span: each.pointer for span, each in spans.items()})
+        return {span: each for span, each in spans.items() if not audited[span].lacking}
 
     def upload(self, claim: Claim) -> Pointer | None:
         self.archive.claim()
@@ -202,7 +208,7 @@ class CellJobs:
     def _stored_home(self) -> int:
         with suppress(Damaged):
             if found := self.archive.progress(self.cell):
-                return found.home
+                return found.home_or(self.old_home)
         return 0
 
     def _stored_progress(self) -> Progress:

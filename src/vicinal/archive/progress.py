@@ -79,6 +79,10 @@ class CellProgress(msgspec.Struct, frozen=True, omit_defaults=True):
     home: int = 0
     """The last of `homes_of` that a replica found to lack nothing. A copy keeps its source's."""
 
+    def home_or(self, old_home: int) -> int:
+        """An earlier release wrote none."""
+        return self.home or (old_home if self.edition < EDITION else 0)
+
 
 def name_of(cell: str) -> str:
     return f"{FOLDER}/{cell}.json"

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from vicinal.archive import manifest
 from vicinal.archive.archive import Archive, cells_of, retractions_of
-from vicinal.archive.homes import homes_of, latest_home
+from vicinal.archive.homes import homes_of, latest_home, old_home
 from vicinal.archive.progress import EDITION, CellProgress, Progress
 from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.store import ObjectStore
@@ -38,13 +38,13 @@ class Contents:
         """
         self.archive, self.cells, self._retractions = archive, dict(cells), retractions
         self._found: dict[str, Progress | None] = {}
-        self._homes: set[int] = set()
+        self._written: list[CellProgress] = []
         self._generations: dict[CellSpan, tuple[manifest.Generation, bool] | None] = {}
         while unread := sorted(self.cells.keys() - self._found.keys()):
             reads = (partial(self._progress, cell) for cell in unread)
             for cell, found in zip(unread, ahead(reads), strict=True):
                 self._found[cell] = found.progress if found else None
-                self._homes |= {found.home} if found and found.progress.spans else set()
+                self._written += [found] if found and found.progress.spans else []
                 for other, (first, end) in found.cells.items() if found else ():
                     self.cells[other] = first, min(end, self.cells.get(other, (0, FOREVER))[1])
         self._site_cells = dict(self.cells)
@@ -63,17 +63,21 @@ class Contents:
         homes = homes_of(site)
         present = [latest_home(site, each) for each in (site.archive.stores if site.archive else ())]
         former = list(takewhile(lambda home: home != present[0], homes))
-        if contents._homes.difference(present).isdisjoint(former):
+        if contents._homes(site).difference(present).isdisjoint(former):
             return contents
         with suppress(VicinalError):
             for home in reversed(former):
                 earlier = cls(Archive.of(site, addresses=[homes[home]]), contents._site_cells, retractions)
-                if home in earlier._homes:
+                if home in earlier._homes(site):
                     return earlier
         raise Unavailable(
             "the nodes have yet to check the archive's new store, and the former one cannot be read; "
             "try again once `vicinal status` is healthy"
         )
+
+    def _homes(self, site: Site) -> set[int]:
+        old = old_home(site)
+        return {each.home_or(old) for each in self._written}
 
     def _progress(self, cell: str) -> CellProgress | None:
         """Put right by the spans themselves, since a write that was held up can replace a later one."""

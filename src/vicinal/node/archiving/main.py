@@ -8,7 +8,7 @@ from pathlib import Path
 
 from vicinal.api.query.catalog import Catalog
 from vicinal.archive.archive import cells_of, retractions_of
-from vicinal.archive.homes import latest_home
+from vicinal.archive.homes import latest_home, old_home
 from vicinal.archive.jobs import CellJobs
 from vicinal.archive.probe import Seen, probe
 from vicinal.archive.store import PATIENT, RetryPolicy, open_store
@@ -50,7 +50,8 @@ class Work:
         archive = catalog.archive_on(used)
         blocks, index_of = catalog.blocks(cell), partial(catalog.index, cell)
         about = cell, blocks, index_of, cells_of(site), retractions_of(site), site.level
-        jobs = CellJobs(archive, table, self._data_dir, *about, latest_home(site, table.stores[0]))
+        homes = latest_home(site, table.stores[0]), old_home(site)
+        jobs = CellJobs(archive, table, self._data_dir, *about, *homes)
         with closing(blocks):  # An open file would keep its space once it is evicted.
             return getattr(jobs, job)(*arguments)
 
