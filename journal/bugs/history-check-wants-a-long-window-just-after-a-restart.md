@@ -1,6 +1,6 @@
 # The history check wanted a long window that closed just after a restart
 
-- **Found by:** Seed 400200 of the whole simulation, with 60 s windows.
+- **Found by:** Seeds 400200 and 401121 of the whole simulation, with 60 s windows. Both records pass the mended check.
 - **How it showed:** "It took 46.5 s" to resume after an outage of all nodes, and that window's alerts were late. Two nodes had started about 4 s before its close. It came 1.3 s after the third had started.
 - **Cause:** The check was wrong. With a replica down, a restarted one takes part only in windows that close over 5 s after its start, as [the guarantees](../../docs/guarantees.md) say.
   On short windows the next one comes within the 30 s, so the check had not needed that rule.

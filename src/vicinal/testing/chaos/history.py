@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.core.report import Outcome, without_parts
+from vicinal.core.report import Outcome, decode_report, without_parts
 from vicinal.gateway.spool.spool import read_spool
 from vicinal.site import paths
 
@@ -18,7 +18,7 @@ SENT = "sent"
 JOINED = "joined.json"
 RECEIVED = "received.jsonl"
 POSTED, ACKNOWLEDGED = "posted.txt", "acknowledged.txt"
-"""In a gateway's folder: a report's digest and a time on each line."""
+"""In a gateway's folder: a report's digest and a time on each line. The second has the report too."""
 RESUME_S = 30.0
 
 
@@ -156,12 +156,14 @@ def load_alert_file(site_path: Path) -> AlertFile:
 def note_reports(data_dir: Path, name: str, reports: Sequence[bytes], time_s: float) -> None:
     if reports:
         with (data_dir / name).open("a") as file:
-            file.write("".join(f"{_digest(report)} {time_s}\n" for report in reports))
+            kept = name == ACKNOWLEDGED
+            file.write("".join(f"{_digest(each)} {time_s} {each.hex() * kept}\n" for each in reports))
 
 
-def _first_noted_s(path: Path) -> dict[str, float]:
-    lines = path.read_text().splitlines() if path.exists() else []
-    return {digest: float(time_s) for digest, time_s in map(str.split, reversed(lines))}
+def _first_noted(path: Path) -> tuple[dict[str, float], dict[str, str]]:
+    """By digest, the times and any reports. A line that is still being written is left out."""
+    lines = [line.split() for line in reversed(path.read_text().split("\n")[:-1])] if path.exists() else []
+    return {each[0]: float(each[1]) for each in lines}, {each[0]: each[2] for each in lines if each[2:]}
 
 
 def _digest(report: bytes) -> str:
@@ -169,19 +171,28 @@ def _digest(report: bytes) -> str:
 
 
 def sent_by(gateway: str, data_dir: Path) -> list[Sent]:
-    """A report's first acknowledgement stands, even if the gateway was later told to send it again."""
+    """A report's first acknowledgement stands, even if the gateway was later told to send it again.
+
+    So it does if a power cut has taken the report from the spool.
+    """
+    stored_s, unspooled = _first_noted(data_dir / ACKNOWLEDGED)
+    posted_s, _ = _first_noted(data_dir / POSTED)
     entries = read_spool(data_dir)
     accepted = {entry.origin for entry in entries if entry.outcome is Outcome.STORED}
     vouched = {origin + rounding for origin in accepted for rounding in (-1, 0, 1)}
-    posted_s, stored_s = (_first_noted_s(data_dir / name) for name in (POSTED, ACKNOWLEDGED))
     sent = []
     for entry in entries:
-        digest = _digest(entry.report)
+        unspooled.pop(digest := _digest(entry.report), None)
         settled = (
             (Outcome.STORED, stored_s[digest]) if digest in stored_s else (entry.outcome, entry.settled_s)
         )
         sent.append(
             Sent(gateway, entry.window, entry.report, *settled, entry.origin in vouched, posted_s.get(digest))
+        )
+    for digest, text in unspooled.items():
+        window = decode_report(report := bytes.fromhex(text)).window
+        sent.append(
+            Sent(gateway, window, report, Outcome.STORED, stored_s[digest], True, posted_s.get(digest))
         )
     return sent
 
