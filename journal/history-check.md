@@ -604,3 +604,18 @@ They were then run in the same way again:
 | 14001 | `dda43131` with `b58f8ec2` | 54 | 6.5 s | Passed, with that fix |
 
 That is 158 faults, on no fresh seed. Seed 13005 was not run again. Its correction had come 8.6 s late, so it is the first to try.
+
+## Mixed fleets again, and fresh seeds
+
+Each ran for 20 minutes at 800 gateways, on six cores of a busy machine. Tests and profiles ran on the same cores at the lowest priority.
+
+| Seed | Commit | Options | Faults | Worst wait | Verdict |
+|---|---|---|---|---|---|
+| 13005 | `e757fde8` | `--cells 3 --mixed`, on five cores | 38 | 12.4 s | **Failed.** [The trace](checks/seed-13005.md) |
+| 13005 | `6b1589bf` | `--cells 3 --mixed` | 39 | 12.9 s | **Failed,** in the same jump of the clocks |
+| 13003 | `8f1306f0` | `--cells 3 --mixed` | 35 | 9.0 s | **Failed:** K, L |
+
+| | What happened | State |
+|---|---|---|
+| K | A warning came after 32 s, while its receiver held an alert of the same rule | [Traced](bugs/warning-is-late-behind-an-ending-in-a-missed-window.md). Nothing changed |
+| L | One all-clear came 1.5 s late, at both receivers. An ending is told once the next window is published, and the check leaves that window 5 s. It took 6.2 s, as the third node had just returned and the cores were 1% idle | Open. Nothing changed |
