@@ -19,7 +19,7 @@ Each set of seeds was fresh when it was run. The code was then changed for its m
 | [`blaze`](bugs/strong-fire-on-the-rim-leaves-bounds-narrow.md) | 10 | 60 | 39 | 40 |
 | [`stay`](bugs/silent-area-stays-while-the-town-steps.md) | 3 | | 40 | 38 |
 
-`blaze` seldom breaks 4dece0a, but the two seeds in the tests do. Five of these runs still miss:
+`blaze` seldom breaks 4dece0a, but the two seeds in the tests do. At that time, five of these runs still missed:
 
 - Three of `hotspots` have hot places and no hot sensor.
 - `hotspots` 5300021 has 4 hot sensors and 8 hot places. It holds at 0.95 and 0.99, and is 0.3 points short at 0.98.
@@ -34,6 +34,21 @@ Another 40 of each, from seed 6100000 at `bcb80127`, had six misses. At 0.95 and
 | `hotspots` 6100012 | 94%, 95% | Two hot sensors are taken to be broken. Heeding so few would let one fault hold up every place's all-clear |
 | `stay` 6100003 and 6100021 | 57%, 58%; 94%, 95% | A pollutant rises all around. The demo's smoke has the same inputs, and with room below it opened no alert |
 | `stay` 6100007 | 73%, 89% | A step of 0.85 °C is too like the weather |
+
+Later runs, each on seeds that were fresh. The last column has the share held at the confidence that was furthest short.
+
+| Code | Seeds from | Stories | Hold | Misses |
+|---|---|---|---|---|
+| Before `ae20e215` | 7000000 | 200 each of `hotspots` and `stay` | 194, 189 | They led to `ae20e215` and `430c2370`. The worst held 8% at 0.95 |
+| `430c2370` | 8200000 | 40 of each | 360 | |
+| `430c2370` | 8300000 | 10 of `hotspots` | 9 | 8300000: 96.9% at 0.99. Three places are hotter than any sensor |
+| `430c2370` | 8400000 | 40 of each | 358 | `stay` 8400004: 17% at 0.8, and 8400031: 86% at 0.95. Both steps are small, and hold since `5d3ec1bb` |
+| `430c2370` | 9000000 | 150 of `station` and `village`, 70 of `habit` | 370 | Stopped there, as the estimator was changed |
+| `5d3ec1bb` | 9500000 | 60 of each | 539 | `stay` 9500043: 67.3% at 0.7. It holds at 0.5, 0.95 and 0.99. Its step of 2 dB is as small as the weather, and so outside the fault model |
+
+Three more batches were stopped before `ae20e215`, with no report. `hotspots` 8300000 still misses by as much, at `5d3ec1bb`.
+
+At `430c2370`, all 330 runs of the campaign from seed 3500000 held over all estimates, and 329 for each kind and scope. Real data held too, and so did the testers' six scripts and their controls.
 
 ## Beside 4dece0a
 
@@ -60,7 +75,7 @@ On real data, from seed 3530000, the errors, the shares unknown and the likely r
 
 ## What each fix costs
 
-The first three were switched off in turn, on up to seven runs of `synth` and on `intel-lab` in 5-minute windows. Factors are on the score, for sensors and then districts.
+These were switched off in turn, on up to seven runs of `synth` and on `intel-lab` in 5-minute windows. Factors are on the score, for sensors and then districts.
 
 | Fix | Synthetic cities | `intel-lab` |
 |---|---|---|
@@ -68,7 +83,22 @@ The first three were switched off in turn, on up to seven runs of `synth` and on
 | A stronger source on the rim | 1.0 without a fire or faults. With broken sensors on the rim, 3.1 and 6.7 | About 1.05 |
 | Habits | Nothing in a site's first two hours | 1.6 to 2.7, and 1.4 to 2.4 |
 | Steps | With narrow sources off, the calm runs and the front score as on 4dece0a | Not run alone |
-| Stations, sensors never heard, shared gaps | Only where they occur, and not measured alone | |
+| [A move that may hide a step](bugs/silent-area-stays-while-the-town-steps.md) | Sensors: 1.00 in the substation outage, up to 1.05 with scattered gateways dead, and 1.22 for heat in a heat wave | 1.00 |
+| [The whole source in a district](bugs/district-lacks-room-for-the-whole-source.md) | Districts: 1.1 to 1.6, by kind and scenario | 1.00 to 1.08 |
+
+The others cost only where their case occurs. Each was switched off on ten runs of its own story, from seed 8300000, at `430c2370`.
+
+| Fix | Story | Runs that hold: with, without | Width at 0.95, over that without: mean, most |
+|---|---|---|---|
+| Stations | `station` | 10, 5 | 1.06, 1.32 |
+| Sensors never heard | `stranger` | 10, 6 | 1.21, 1.32 |
+| Shared gaps | `interference` | 10, 6 | 1.09, 1.26 |
+| Room in a period's gaps | `village` | 10, 1 | 2.45, 3.95 |
+| Steps | `stay` | 10, 7 | 1.02, 1.15 |
+| A habit that comes at once | `habit` | 10, 10 | 1.00, 1.00 |
+| Hot spots | `hotspots` | 9, 7 | 1.61, 4.96 |
+
+The last two fixes of the first table changed no figure of `benchmarks.alerts.levels --seeds 7100-7105`.
 
 ## Knowing less
 
