@@ -7,6 +7,7 @@ import pytest
 from tests.admin.editing import decide
 from tests.alerts.site import Reader, heir, just_after, make_site, replan
 from tests.alerts.town import Cell, Disk, events, town
+from vicinal.core import levels
 from vicinal.node.alerting import departed, disk
 from vicinal.node.alerting.departed import Departed
 
@@ -53,31 +54,60 @@ def recut(site, cells, districts):
     """As `apply` makes one. Returns the new cell."""
     earlier = list(cells.values())
     old = earlier[-1]
-    decide(site, old.window, town(districts).city, recut=True, now_s=just_after(old))
+    decide(site, old.window, town(districts).city, recut=True, retire_most=True, now_s=just_after(old))
     [cell] = site.plans[-1].cells
     cells[cell.id] = new = Cell(old.rules, site.layout(cell.id, None), old.window, cell.id)
     new.districts, new.evaluator = cell.districts, heir(site, cells, cell.id, earlier)
     return new
 
 
-@pytest.mark.parametrize("names", [["upper"], ["upper", "top"], ["upper", "north"]], ids=str)
-def test_after_recuts_a_renamed_district_is_corrected_and_keeps_its_past_alerts(tmp_path, names):
-    site, cells = make_site(tmp_path, start=180_000_000)
+def late_spell_after(tmp_path, recuts, level=levels.NEWEST):
+    """The records of the north, where an alert is open at the first recut and a hazard then comes late."""
+    site, cells = make_site(tmp_path, start=180_000_000, level=level)
     [old] = cells.values()
     old.run(5)
     window = old.run(1, **VAGUE).window
     old.run(5)
     old.run(5, mean=36)
-    for name in names:
-        new = recut(site, cells, (name, "south"))
+    for districts in recuts:
+        new = recut(site, cells, districts)
         assert new.run(1).is_checkpoint
         new.run(40)
     old.revise(window, mean=100)
     new.run(10)
     seen = Reader(site, cells).read(just_after(new))
-    correction, alert = (link.record for link in seen.recent)
+    assert not seen.open
+    return window, [link.record for link in seen.recent]
+
+
+@pytest.mark.parametrize("others", [["south"], []], ids=["beside one that stays", "with all its cell's"])
+@pytest.mark.parametrize("names", [["upper"], ["upper", "top"], ["upper", "north"]], ids=str)
+def test_after_recuts_a_renamed_district_is_corrected_and_keeps_its_past_alerts(tmp_path, names, others):
+    window, (correction, alert) = late_spell_after(tmp_path, [(name, *others) for name in names])
     assert (correction.district, correction.first, correction.now.label) == ("north", window, "over")
-    assert events(alert) == ["opened", "withdrawn"] and not seen.open
+    assert events(alert) == ["opened", "withdrawn"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier release would lose its past alerts")
+def test_below_level_3_it_is_corrected_too(tmp_path):
+    assert len(late_spell_after(tmp_path, [("upper", "south")], level=2)[1]) == 2
+
+
+@pytest.mark.parametrize("lacked", [2, 4, 100])
+def test_a_cell_that_has_only_gone_districts_of_another_waits_for_its_last_blocks(tmp_path, lacked):
+    site, cells = make_site(tmp_path, start=180_000_000)
+    [old] = cells.values()
+    old.run(10, mean=36)
+    while not old.run(1).records:
+        pass
+    old.run(1)
+    late = {window: old.summaries.pop(window) for window in sorted(old.summaries)[-lacked:]}
+    new = recut(site, cells, ("upper", "lower"))
+    new.run(12)
+    old.summaries |= late
+    assert new.run(3).is_checkpoint and not new.records()
+    [link] = Reader(site, cells).read(just_after(new)).recent
+    assert events(link.record) == ["opened", "cleared"]
 
 
 @pytest.mark.parametrize(("margin", "kept"), [(-1, True), (1, False)])

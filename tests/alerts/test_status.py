@@ -2,14 +2,12 @@
 
 import asyncio
 from dataclasses import replace
-from unittest import mock
 
 import pytest
 
 from tests.admin.editing import decide
 from tests.alerts.site import Reader, Reads, heir, just_after, make_site, replan
 from tests.alerts.town import NORTH, START, Cell, events, open_alerts, town
-from vicinal.admin import changes
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS, SETTLE_S
 from vicinal.alerts.state import Correction
 from vicinal.alerts.status import StatusReader
@@ -342,21 +340,28 @@ def test_the_old_plan_is_not_served_while_the_next_cannot_be_confirmed(tmp_path)
         reader.read(just_after(old) - 180)
 
 
-def test_an_alert_stays_withdrawn_when_an_edit_brings_back_the_district_that_a_recut_removed(tmp_path):
-    site, cells = make_site(tmp_path)
+@pytest.mark.parametrize("level", [2, 3])
+def test_an_alert_stays_withdrawn_when_an_edit_brings_back_the_district_that_a_recut_removed(tmp_path, level):
+    """From level 3 the recut leaves the district in the cell, so it does not start afresh."""
+    site, cells = make_site(tmp_path, level=level)
     [old] = cells.values()
     old.run(5, mean=36)
-    with mock.patch.object(changes, "_may_be_corrected", return_value=False):  # As below level 3.
-        decide(site, old.window, town(("south",)).city, recut=True)
+    decide(site, old.window, town(("south",)).city, recut=True)
     [cell] = site.plans[-1].cells
     cells[cell.id] = new = Cell(old.rules, site.layout(cell.id, None), old.window)
     new.evaluator = heir(site, cells, cell.id, [old])
     new.run(5)
     [withdrawn] = Reader(site, cells).read(just_after(new)).recent
     decide(site, new.window, old.layout.city)
-    assert since_by_district(tenures_by_cell(site)[cell.id]) == {"north": old.window, "south": 0}
+    assert since_by_district(tenures_by_cell(site)[cell.id]) == {
+        "north": old.window * (level < 3),
+        "south": 0,
+    }
     seen = Reader(site, cells).read(just_after(new))
-    assert (seen.open, seen.recent) == ([], [withdrawn])
+    assert (seen.open, seen.recent) == ([], [withdrawn]) and events(withdrawn.record) == [
+        "opened",
+        "withdrawn",
+    ]
 
 
 def test_a_lost_cells_alert_is_not_open_on_a_node_that_holds_its_ending(tmp_path):

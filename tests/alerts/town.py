@@ -130,7 +130,8 @@ class Disk:
         return next((each.layout.city.district_ids for each in self.cells if each.name == cell), ())
 
     def cellmates(self, district, window):
-        then = (getattr(each, "districts", ()) for each in self.cells if window in each.summaries)
+        held = (each for each in self.cells if window in each.summaries)
+        then = (getattr(each, "districts", each.layout.city.district_ids) for each in held)
         return next((names for names in then if district in names), ())
 
     def editions(self):

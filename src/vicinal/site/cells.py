@@ -52,13 +52,18 @@ def cut_cells(
 def with_departed(cut: Sequence[Cell], old: Sequence[Cell], is_owed: Callable[[str], bool]) -> list[Cell]:
     """Adds the `old` cells' districts that have no sensors now, but may yet be owed a correction.
 
-    Only a cell that has a district can tell of it. Each goes to the main heir of its cell, if that has one,
-    since an heir ends nothing before it has that cell's alerts.
+    Only a cell that has a district can tell of it. Each goes to the cell that has most of its old cell's
+    other districts, or else of its gateways.
     """
     cells, present = list(cut), {name for cell in cut for name in cell.districts}
-    for former in (set(cell.districts) for cell in old):
-        if former & present and (owed := list(filter(is_owed, former - present))):
-            at = int(np.argmax([len(former.intersection(cell.districts)) for cell in cut]))
+    for former in old:
+        districts, gateways = set(former.districts), set(former.gateways)
+        if owed := list(filter(is_owed, districts - present)):
+            shared = [
+                (len(districts.intersection(cell.districts)), len(gateways.intersection(cell.gateways)))
+                for cell in cut
+            ]
+            at = shared.index(max(shared))
             cells[at] = msgspec.structs.replace(
                 cells[at], districts=tuple(sorted((*cells[at].districts, *owed)))
             )

@@ -99,7 +99,9 @@ class Recent:
         place = {name: i for i, name in enumerate(names)}
         self._row_district = np.array([place[row.district] for row in judge.rows], int)
         self.series_district = self._row_district[judge.series_row]
-        self._since = np.array([since.get(name, 0) for name in names])
+        self._names = [*names, *sorted(since.keys() - place.keys())]
+        """The judge's districts, and then those of the cell that have no sensors."""
+        self._since = np.array([since.get(name, 0) for name in self._names])
         self._history = history
         self.oldest = FOREVER
         """Of all the windows that were noted. The site may have begun then."""
@@ -110,7 +112,7 @@ class Recent:
         self._changed = np.zeros(length, bool)
         self._others: list[frozenset[tuple[Terms, str]]] = [frozenset()] * length
         self._rows = np.zeros((length, len(judge.rows)), np.uint8)
-        self._held = np.zeros((length, len(names)), bool)
+        self._held = np.zeros((length, len(self._names)), bool)
         self._districts = np.zeros((length, len(names)), np.uint8)
 
     def note(
@@ -131,7 +133,7 @@ class Recent:
         if self._history and window < self._first_window and not self._held[slot].all():
             # The block also speaks for its cell's districts that had no sensors then.
             mates = self._history.cellmates(layout.city.district_ids[layout.city.district[0]], window)
-            self._held[slot] |= [name in mates for name in judge.sampler.districts]
+            self._held[slot] |= [name in mates for name in self._names]
         ours, theirs = judge.match(state, layout)
         if state.index is not None and len(theirs) < len(state.judged):
             others = _unmatched(state.rules, state.index, tuple(theirs.tolist()))
@@ -183,9 +185,8 @@ class Recent:
 
     def lacks_among(self, end: int, count: int, wanted: Mapping[str, range]) -> bool:
         """As `lacks`, but only of the windows that are `wanted` for a district."""
-        names = self.judge.sampler.districts
         lacking = np.argwhere(self._lacking(end, count)).tolist()
-        return any(end - 1 - back in wanted.get(names[district], ()) for back, district in lacking)
+        return any(end - 1 - back in wanted.get(self._names[district], ()) for back, district in lacking)
 
     def _lacking(self, end: int, count: int) -> Bools:
         """(windows, districts), newest first."""
