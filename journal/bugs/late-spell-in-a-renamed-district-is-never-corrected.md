@@ -11,7 +11,13 @@
   that had it. Nodes would also have to agree on one adopting cell through every later recut, and hand it the old blocks.
   That changes what a block's tracks mean to every reader, so it was not kept.
 - **After an edit:** The review also judges by the sensor list of the late data's time, so the district is corrected under its old name (08bc92b2).
-- **After a recut:** There is still no correction. Each node that holds the old windows judges them again, and its status names the
-  district and the period for a day.
+- **After a recut:** An edit leaves such a district in its cell, with no sensors. From level 3 a recut does too, for as long as late data can reach it. It goes to the
+  cell that has most of its old cell's other districts, or else of its gateways. So the plan records the adopting cell, and no reader changes.
+  That cell waits for the old one's last blocks, as for any district. Without that wait it ended an alert a second time.
+  On three real nodes the correction then came, also with an alert open, and with every district renamed.
+- **Cost:** `/v1/cells` lists the district for that long. If the old cell has stopped, the new one's endings wait for up to 30 windows.
+- **Open:** Below level 3 there is still no correction, since an earlier release's builder inherits nothing of a district with no sensors, and would drop its past alerts.
+  Each node that holds the old windows judges them again, and its status names the district and the period for a day. `test_below_level_3_it_is_corrected_too` is the expected failure.
+- **Scripts:** `late-hazard-of-a-departed-district.py`, `late-hazard-when-all-districts-go.py`.
 - **Test:** `tests/alerts/test_departed.py`, and
   `tests/alerts/test_corrections.py::test_a_hazard_in_late_data_is_told_though_an_edit_has_since_renamed_its_district`
