@@ -63,14 +63,14 @@ These are the campaign's first 33 runs from seed 3500000, of up to 200 gateways,
 
 All 330 runs hold over all estimates, as before. The later changes only widen bounds. One of them about doubles the score of `faulty`, which adds some 2% to the first row.
 
-On real data, from seed 3530000, the errors, the shares unknown and the likely ranges' scores are the same as 4dece0a's.
+On real data, from seed 3530000 at `5d3ec1bb`, the errors, the shares unknown and the likely ranges' scores are the same as 4dece0a's.
 
 | Recording | Sensors' mean error | Sensors' score: 4dece0a, now | Districts' |
 |---|---|---|---|
-| `aqi36` | 14.8 | 395, 414 | 64.7, 81.8 |
-| `dublin-noise` | 1.45 | 31.9, 35.0 | 13.7, 15.2 |
-| `intel-lab` | 0.174 | 1.71, 4.53 | 0.61, 1.70 |
-| The same, in 5-minute windows | 0.458 | 4.61, 8.45 | 1.81, 2.85 |
+| `aqi36` | 14.8 | 395, 414 | 64.7, 90.4 |
+| `dublin-noise` | 1.45 | 31.9, 35.0 | 13.7, 17.5 |
+| `intel-lab` | 0.174 | 1.71, 4.53 | 0.61, 1.84 |
+| The same, in 5-minute windows | 0.458 | 4.61, 8.45 | 1.81, 3.03 |
 | That, on seed 3530001 | 0.214 | 2.28, 7.14 | 0.60, 1.68 |
 
 ## What each fix costs
