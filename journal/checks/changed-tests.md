@@ -213,3 +213,6 @@ Read by a model that wrote none of these changes.
 | `estimator/conftest.py` | The fixture that takes out room also takes out the new room | As strict: it shows that the room is what holds the truth |
 | `checkers/times.py` (4ca455a1, c533f258) | On long windows, a second loss of the majority ends the wait for a new window, and a close within 5 s of a restart with a replica down counts as missed. Both followed failed schedules | The old check was wrong: in the first no window closed, and the second is the guarantees' rule. The last missed window is still timed. On windows of 10 s the limit stays 30 s |
 | `checkers/deliveries.py`, proposed after seed 13003 | The allowance for a late successor would also apply where no ending was told | Refused, as a wider excuse |
+| `chaos/history.py` (ff27b130) | The record keeps acknowledged reports that a power cut took from the spool. It followed a failed schedule | The old record was wrong. Stricter, as those reports must now count |
+| `changes/deaths.py` (4e8e16f3) | History must be whole on three replicas before the dead node returns, on six nodes with no spare too. Only commands that `status` names are run | Stricter |
+| `archive/test_records.py`, `test_keeping.py` | The first imitates 4dece0a more closely. The second retires its districts before the recut, since a recut now keeps them for late data | No check changed |
