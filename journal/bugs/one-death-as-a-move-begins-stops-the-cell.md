@@ -13,4 +13,5 @@
 - **Test:** `tests/replication/test_death_in_a_move.py`, and rules 241 and 242 of `moves.pml`
 - **The simulation, read again:** It kills each node at each of six steps, on three to six nodes. But it took the nodes' word that they had caught up, and looked at their disks only after the
   dead one was back. Now all three replicas must hold every window and acknowledged report before that, and the operator gives only a command that `status` names. Six nodes without a spare were added.
+  Besides the tests' seed, seeds 1 to 5 passed all 750 cases of four to six nodes.
 - **Script:** `one-death-as-a-move-begins-stops-the-cell.py`

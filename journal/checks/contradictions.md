@@ -50,7 +50,7 @@ this journal. Only those marked "run", and the tests at the end, were run.
 
 ## The bugs that this found
 
-No fix was tried for any. Each test is an expected failure, and was seen to fail on its last assertion.
+Each test was seen to fail on its last assertion. The README lists those that are still open.
 
 | Bug | Cause | Test |
 |---|---|---|
