@@ -614,8 +614,11 @@ Each ran for 20 minutes at 800 gateways, on six cores of a busy machine. Tests a
 | 13005 | `e757fde8` | `--cells 3 --mixed`, on five cores | 38 | 12.4 s | **Failed.** [The trace](checks/seed-13005.md) |
 | 13005 | `6b1589bf` | `--cells 3 --mixed` | 39 | 12.9 s | **Failed,** in the same jump of the clocks |
 | 13003 | `8f1306f0` | `--cells 3 --mixed` | 35 | 9.0 s | **Failed:** K, L |
+| 15001 | `4e8e16f3` | | 55 | 5.9 s | **Failed:** M, N |
 
 | | What happened | State |
 |---|---|---|
 | K | A warning came after 32 s, while its receiver held an alert of the same rule | [Traced](bugs/warning-is-late-behind-an-ending-in-a-missed-window.md). Nothing changed |
 | L | One all-clear came 1.5 s late, at both receivers. An ending is told once the next window is published, and the check leaves that window 5 s. It took 6.2 s, as the third node had just returned and the cores were 1% idle | Open. Nothing changed |
+| M | Four alerts for one missed window came 9.3 s late. A stall had missed it, and its backlog kept coming, so it waited the full 12 s. A blackout began 0.8 s after that. It could then be filled in only once the third node was back, and was the last of five. Its corrections came 20.5 s after that node's return, but the check counts from the return of the first two, as the blackout had not missed that window | Open. Nothing changed |
+| N | In two districts, a rule with a hold of three windows got a warning but no alert. The first two windows were missed, and the third closed 1.8 s after the gateways were back. Gateways keep their backlog around a close, so most reports of the first window came only as the third was published. By the next close the districts were no longer over. A correction told both spells 25 s after the return, but the check wants an alert for a live window | Open. The live window would have to wait for the backlog. Nothing changed |
