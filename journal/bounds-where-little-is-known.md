@@ -50,7 +50,23 @@ Three more batches were stopped before `ae20e215`, with no report. `hotspots` 83
 
 At `430c2370`, all 330 runs of the campaign from seed 3500000 held over all estimates, and 329 for each kind and scope. Real data held too, and so did the testers' six scripts and their controls.
 
+At `131982c9`, the six scripts and their controls passed again.
+
 ## Beside 4dece0a
+
+These are ten of each story, from seed 9500000. Each cell has 4dece0a's figure, and then that of `5d3ec1bb`. The shares unknown are the same.
+
+| Story | Runs that hold | Interval score | Likely range's |
+|---|---|---|---|
+| `station` | 1, 10 | 111, 33.5 | 105, 12.3 |
+| `village` | 2, 10 | 20.2, 13.5 | 31.1, 31.1 |
+| `habit` | 3, 10 | 62.2, 68.0 | 65.5, 65.5 |
+| `interference` | 6, 10 | 3.05, 3.09 | 3.05, 3.09 |
+| `hotspots` | 6, 10 | 30.4, 34.3 | 30.4, 34.0 |
+| `stranger` | 1, 10 | 24.4, 41.6 | 28.0, 28.1 |
+| `narrow` | 7, 10 | 28.5, 38.5 | 37.0, 37.0 |
+| `blaze` | 7, 10 | 779, 1,460 | 878, 879 |
+| `stay` | 1, 10 | 69.4, 41.0 | 102, 102 |
 
 These are the campaign's first 33 runs from seed 3500000, of up to 200 gateways, at `75ca4745`. Scores are geometric means over runs and kinds, at 0.95.
 
