@@ -12,6 +12,7 @@ from tests.alerts.test_delivery import Nodes
 from tests.alerts.test_returns import inbox, play, publish  # noqa: F401
 from tests.alerts.town import HEAT
 from vicinal.admin.clocks import header_of
+from vicinal.alerts.notify.snapshot import Snapshot
 from vicinal.alerts.views import CorrectionView, Views
 from vicinal.core.configuration import TimeEntry
 from vicinal.node.alerting.disk import LocalHistory
@@ -26,8 +27,8 @@ from vicinal.storage.store import SqliteStore
 
 
 class Town:
-    def __init__(self, path):
-        self.site, self.cells = make_site(path, rules=(edit(HEAT, duration_s=0, clear_s=10),))
+    def __init__(self, path, **options):
+        self.site, self.cells = make_site(path, rules=(edit(HEAT, duration_s=0, clear_s=10),), **options)
         [(self.name, self.cell)], self.data = self.cells.items(), path / "data"
         self.run(20, 36, 20)
 
@@ -152,6 +153,23 @@ def test_an_alerts_version_only_rises_whatever_a_retraction_has_left(tmp_path, l
         versions.append(town.listed()[name].version)
     assert versions == sorted(set(versions))
     assert left != "no block" or not town.status.is_unconfirmed(town.status.open[0][1])
+
+
+def test_below_level_3_an_alert_is_unconfirmed_until_its_version_is_back_if_no_checkpoint_was_left(tmp_path):
+    town = Town(tmp_path, level=2)
+    town.run(36)
+    told, unsure = town.listed(), []
+    town.retract(min(town.cell.summaries), town.cell.window, town.cell.window)
+    for _ in range(5):
+        town.cell.run(1, mean=36)
+        listed, [(_, alert)] = town.listed(), town.status.open
+        unsure.append(town.status.is_unconfirmed(alert))
+        assert unsure[-1] or listed[alert.id].version > told[alert.id].version
+        sent = Snapshot(
+            just_after(town.cell), town.status, [], Views(town.site.timing, "", town.site), 0
+        ).view(alert)
+        assert sent.unconfirmed or sent.version > told[alert.id].version
+    assert unsure[0] and not unsure[-1] and not sent.unconfirmed
 
 
 def test_windows_that_are_published_again_before_any_new_one_raise_their_hazard_no_second_time(tmp_path):

@@ -76,6 +76,11 @@ class Head:
     def is_checkpoint(self) -> bool:
         return self.checkpoint == self.summary.window
 
+    @property
+    def is_founding(self) -> bool:
+        """Whether its builders knew of no block before its chain, and have yet to make a checkpoint."""
+        return self.checkpoint < 0 and any((0, state.window) in state.gaps for state in self.chain)
+
     def is_provisional(self, alert: Alert) -> bool:
         """Whether no checkpoint has its opening, which a block that is still being decided may move."""
         if alert.is_open and alert.raised_at == self.checkpoint:  # It may come from a rival of that block.
@@ -113,6 +118,8 @@ class Status:
     """Districts whose builders went on without windows that may have told something, and the end of those."""
     retracted: set[str] = field(default_factory=set)
     """Those of them whose newest verdicts were retracted. The ones before give no all-clear."""
+    unversioned: set[str] = field(default_factory=set)
+    """Those to which a retraction has left no checkpoint, below the level at which versions are lifted."""
     tracks: dict[Key, Track] = field(default_factory=dict)
     unsettled: set[str] = field(default_factory=set)
     successors: list[Alert] = field(default_factory=list)
@@ -303,6 +310,10 @@ class StatusReader:
             if 0 <= at < retracted:  # No block has carried over what the retracted ones told.
                 status.incomplete |= dict.fromkeys(names, retracted)
                 status.retracted |= names
+            elif retracted and site.level < 3:
+                low = {name for name in names & status.heads.keys() if status.heads[name].is_founding}
+                status.incomplete |= dict.fromkeys(low, at + 1)
+                status.unversioned |= low
             # A clock that is behind a published window cannot tell how old that is.
             behind = now_s + STALE_AFTER_S < timing.close_s(at) and names <= status.heads.keys()
             if behind or timing.close_s(at + 1) + STALE_AFTER_S < now_s:

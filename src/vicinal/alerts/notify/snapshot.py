@@ -122,6 +122,8 @@ class Snapshot:
         view = self.views.present(alert, track, verdicts, stale=False)
         head = self.status.heads.get(alert.district)
         view.provisional = head is not None and head.is_provisional(alert)
+        if alert.is_open and alert.district in self.status.unversioned:
+            view.unconfirmed = True
         if (
             head
             and alert.is_open
