@@ -6,6 +6,7 @@ import pytest
 from tests.screening.test_faults import KINDS
 from tests.screening.town import Town, causes
 from vicinal.core.rules import Rule
+from vicinal.node.workers.publishers import Publishers
 from vicinal.publisher.publisher import Publisher
 
 
@@ -59,13 +60,33 @@ def test_an_own_kind_that_freezes_at_a_new_floor_beside_the_hazard_is_suspect():
     assert set(np.flatnonzero(park)) <= set(causes(town.run(12, lambda: np.where(park, 400, air()))))
 
 
-@pytest.mark.parametrize("sides", [[False], [True], [False, True]], ids=["above", "below", "both"])
-def test_an_own_kind_may_leap_far_below_the_whole_town_unless_its_only_hazard_is_above(sides):
+HIGH, LOW, LOWER = (
+    Rule("high", "co2", 1500),
+    Rule("low", "co2", 400, below=True),
+    Rule("lower", "co2", 300, below=True),
+)
+
+
+def take_up(town, rules):
+    """As a node does after an edit of the rules alone."""
+    Publishers._carry(town.publisher, successor := Publisher(town.layout, rules))
+    town.publisher = successor
+
+
+@pytest.mark.parametrize("earlier", [[], [HIGH], [LOW]], ids=["none", "high", "low"])
+@pytest.mark.parametrize("rest", [2500, 1000])
+@pytest.mark.parametrize(
+    ("rules", "believed"), [([HIGH], False), ([LOW], True), ([HIGH, LOW], True), ([HIGH, LOWER], False)]
+)
+def test_an_own_kind_may_leap_far_below_the_town_if_a_rule_in_force_is_about_that(
+    rules, believed, rest, earlier
+):
     town = Town("co2", each=6, kinds=KINDS)
-    town.publisher = Publisher(town.layout, [Rule(f"r{side:d}", "co2", 1500, below=side) for side in sides])
+    town.publisher = Publisher(town.layout, earlier)
     town.run(8, lambda: town.air(2500, 10))
-    block = town.run(12, lambda: np.where(town.gateway < 6, 400, town.air(2500, 10)))
-    assert len(causes(block)) == (0 if any(sides) else 36)
+    take_up(town, rules)
+    block = town.run(12, lambda: np.where(town.gateway < 6, 400, town.air(rest, 10)))
+    assert len(causes(block)) == (0 if believed else 36)
 
 
 def test_a_quiet_night_frees_no_frozen_microphone_but_a_sign_of_life_does():

@@ -94,7 +94,7 @@ class Publisher:
         """Set it to any that has this layout. A revision needs the one that its block names."""
         self.site_level = 0
         """It may have risen since that configuration."""
-        self.screen = Screen(layout, rules)
+        self.screen = Screen(layout)
         self.absorbed: dict[int, int] = {}
         """The serial of each recent block that the models have taken in."""
         self._overruled: dict[str, int] = {}
@@ -396,7 +396,7 @@ class Publisher:
         with self._guard("screen", window):
             muted = self.configuration.muted(window)
             standing = self.screen.judge(
-                window, received.mean, received.suspect, muted, fresh, before, received.leq
+                window, received.mean, received.suspect, muted, fresh, before, received.leq, self._rules
             )
             received.suspect[standing.sensor] = False  # Late witnesses may have cleared one.
             _mark(received, standing)

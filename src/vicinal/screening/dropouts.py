@@ -5,9 +5,12 @@ So such a leap is not believed for what the rest of the town reads, which was ne
 live witness that came down too, or to be what those very sensors are likely to read in clean air.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.rules import Rule
 from vicinal.results.block import Cause
 from vicinal.screening.buddy import DEAD, GROSS, QUORUM, BuddyCheck
 from vicinal.screening.doubts import WHOLE_MIN
@@ -44,18 +47,12 @@ def before_leap(memory: Memory, sensors: Ints, values: Floats, window: int) -> F
 class Dropouts:
     """For these `sensors` of a layout. Other arrays have an entry for each of them."""
 
-    def __init__(
-        self, sensors: Ints, gateway: Ints, check: BuddyCheck, stops_dead: bool, only_rises: bool
-    ) -> None:
-        """A kind that `stops_dead`, as rain does, may leap to its floor or to what a dead sensor reads.
-
-        It `only_rises` if it has rules, and none of them is about the low side.
-        """
-        self._only_rises = only_rises
+    def __init__(self, sensors: Ints, gateway: Ints, check: BuddyCheck, stops_dead: bool) -> None:
+        """A kind that `stops_dead`, as rain does, may leap to its floor or to what a dead sensor reads."""
         self.sensors, self._gateway, self._check, self._stops_dead = sensors, gateway, check, stops_dead
 
-    def find(self, memory: Memory, window: int, values: Floats, old: Bools) -> Bools:
-        """The `old` values are those of slow sensors between two readings."""
+    def find(self, memory: Memory, window: int, values: Floats, old: Bools, rules: Sequence[Rule]) -> Bools:
+        """The `old` values are those of slow sensors between two readings. The `rules` are this kind's."""
         check, sensors = self._check, self.sensors
         dead, same = check.reads_dead(values), values == memory.value.take(sensors)
         if not (dead | same).any():
@@ -74,7 +71,9 @@ class Dropouts:
         still = same & (failed | (memory.repeats[sensors] > 0) | ~old & (memory.window[sensors] < window))
         sudden = (before - values > SLIP_STEPS * memory.step[sensors]) & (abs(values) > memory.clean[sensors])
         frozen = self._leapt(still & ~exact & ~stopped, fall, failed, np.where(sudden, SLIP, 1))
-        if frozen.any():
+        if frozen.any() and self._stops_dead:
+            frozen &= ~self._resting_unseen(memory, values, frozen, fall, rules)
+        elif frozen.any():
             frozen &= ~self._resting(memory, values, frozen, fall, failed)
         if not (zeroed | blocked | frozen).any():
             return zeroed
@@ -111,14 +110,11 @@ class Dropouts:
         """
         check, sensors, x = self._check, self.sensors, self._in_margins(values)
         known = leapt & (values == memory.floor[sensors])
-        others = np.flatnonzero((x == x) & ~leapt)
-        if self._stops_dead:
-            return self._resting_unseen(x, leapt, known, fall, others) if len(others) >= QUORUM else leapt
         first = leapt & check.is_sound & (values <= FLOOR_MAX_DB)
         believed = (known | first) & (~failed | (memory.eased[sensors] == memory.window[sensors]))
         at = np.flatnonzero(first)
         first[at] = believed[at] | believed[check.neighbours.of(at)].any(axis=1)
-        resting = known | first
+        resting, others = known | first, np.flatnonzero((x == x) & ~leapt)
         if len(others) >= QUORUM and len(at := np.flatnonzero(resting)):
             town = np.median(x[others]) - x[at]
             nearby = x[check.neighbours.among(at, others)].max(axis=1) - x[at]
@@ -127,17 +123,23 @@ class Dropouts:
             resting[at] &= nearby <= np.fmax(FALL, check.is_sound * STILL_LOUD * fall[at])
         return np.asarray(resting)
 
-    def _resting_unseen(self, x: Floats, leapt: Bools, known: Bools, fall: Floats, others: Ints) -> Bools:
+    def _resting_unseen(
+        self, memory: Memory, values: Floats, leapt: Bools, fall: Floats, rules: Sequence[Rule]
+    ) -> Bools:
         """The same for a site's own kind, whose floor may be anywhere, and may be the hazard as in fog.
 
-        So a leap is believed if it is more one away from the town than one back to it.
+        Its `rules` say whether it is. With none, a leap away from the town is believed.
         """
-        at, resting = np.flatnonzero(leapt), leapt.copy()
+        x, at, resting = self._in_margins(values), np.flatnonzero(leapt), leapt.copy()
+        others = np.flatnonzero((x == x) & ~leapt)
+        if len(others) < QUORUM or (rules and all(rule.below for rule in rules)):
+            return resting
         low, slack = np.quantile(x[others], UNDER_FLOOR), np.fmax(FALL, OVERSHOOT * fall[at])
         under, nearby = low - x[at], x[self._check.neighbours.among(at, others)].max(axis=1) - low
-        sank = (2 * under >= fall[at]) & (not self._only_rises)
-        resting[at] = (known[at] | (under >= 0)) & (sank | (np.maximum(under, nearby) <= slack))
-        return resting
+        possible = (values == memory.floor[self.sensors])[at] | (under >= 0)
+        sank = (2 * under >= fall[at]) & (not rules)
+        resting[at] = possible & (sank | (np.maximum(under, nearby) <= slack))
+        return resting | (values <= max((rule.threshold for rule in rules if rule.below), default=-np.inf))
 
     def _has_stirred(self, memory: Memory) -> Bools:
         """Whether its own value has changed since it turned suspect, and its last reading was sound."""

@@ -57,9 +57,8 @@ class _Checks(NamedTuple):
 class Screen:
     """`judge` leaves no trace, since its block may lose the vote. `memory` observes each committed one."""
 
-    def __init__(self, layout: Layout, rules: Sequence[Rule] = ()) -> None:
+    def __init__(self, layout: Layout) -> None:
         self._layout = layout
-        self._only_rising = {rule.kind for rule in rules} - {rule.kind for rule in rules if rule.below}
         self.strikes_max = max(STRIKES_MIN, math.ceil(PATIENCE_S / layout.timing.window_s))
         self._pardon = math.ceil(self.strikes_max * layout.timing.window_s / PATIENCE_S)
         self.memory = Memory.blank(layout)
@@ -74,8 +73,7 @@ class Screen:
                 check, inner = BuddyCheck(xy_m, gateway, kind, is_member), None
                 if 3 <= len(members) < len(sensors):
                     inner = BuddyCheck(xy_m[members], gateway[members], kind, is_member[members])
-                is_own = kind.name not in DEFAULT_KINDS.by_name
-                dropouts = Dropouts(sensors, gateway, check, is_own, kind.name in self._only_rising)
+                dropouts = Dropouts(sensors, gateway, check, kind.name not in DEFAULT_KINDS.by_name)
                 checks.append(_Checks(sensors, check, Doubts(xy_m, gateway, check), members, inner, dropouts))
         return checks
 
@@ -88,6 +86,7 @@ class Screen:
         fresh: Bools,
         before: Standing | None = None,
         leq: Floats | None = None,
+        rules: Sequence[Rule] = (),
     ) -> Standing:
         """Arrays have an entry for each sensor. `values` is NaN where silent. Gateways give `flagged`.
 
@@ -105,7 +104,7 @@ class Screen:
             strikes, cause, since = before.spread(size)
             cause[judged & (cause == Cause.MUTED)] = Cause.NONE
         current = np.where(muted, np.nan, values)
-        scores, overruled = self._check(window, current, judged, (cause | memory.cause) > 0, leq)
+        scores, overruled = self._check(window, current, judged, (cause | memory.cause) > 0, leq, rules)
         unwitnessed = np.isnan(scores.score) & (cause > 0) & ~flagged
         at = np.flatnonzero(
             judged
@@ -201,7 +200,13 @@ class Screen:
         return doubt, instead
 
     def _check(
-        self, window: int, values: Floats, judged: Bools, suspect: Bools, leq: Floats | None
+        self,
+        window: int,
+        values: Floats,
+        judged: Bools,
+        suspect: Bools,
+        leq: Floats | None,
+        rules: Sequence[Rule],
     ) -> tuple[Scores, Floats]:
         """The scores, and `Doubts.overruling`. The score of a stuck sensor, and of a sentinel, is gross.
 
@@ -221,7 +226,11 @@ class Screen:
         coded = sentinels(values)
         for dropouts in (each.dropouts for each in self._checks):
             at = dropouts.sensors
-            coded = np.union1d(coded, at[dropouts.find(memory, window, values.take(at), current.take(at))])
+            kind = self._layout.kinds[self._layout.city.kind[at[0]]].name
+            its = [rule for rule in rules if rule.kind == kind]
+            coded = np.union1d(
+                coded, at[dropouts.find(memory, window, values.take(at), current.take(at), its)]
+            )
         values[coded] = np.nan
         for checks in self._checks:
             sensors, check, doubts, *_ = checks
