@@ -8,3 +8,4 @@
 - **Cost:** Outage webhooks get a new event, and an end with few fields. Each node has one more small file for each Alertmanager.
 - **Test:** `tests/outages/test_delivery.py`: `test_a_forgotten_outage_is_ended_once_it_is_surely_gone`, and the three after it.
 - **Script:** `outage-never-ends-at-receivers.py`. It demands an `outage_ended` for an id that no restored node has, so it was rerun with `outages_restored` counted as an end.
+- **Then:** A second tester restored backups from an outage's first seconds. The list lacked it, and its start then came under a key that the webhook had seen. An outage from before the loss now gets new keys, and keeps them by the receipts. One that ended in the hour before is thus told again. `test_an_outage_from_before_a_restore_is_told_under_new_keys_however_long_it_lasts` shows it, as does `open-outage-is-ended-at-the-webhook.py`.

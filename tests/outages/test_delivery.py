@@ -166,8 +166,20 @@ async def test_after_a_restore_or_a_rebuild_a_webhook_is_told_once_which_outages
     for site.is_whole, site.rebuilt_s in (False, 0), (True, 0), (True, NOW_S + 5), (True, NOW_S + 5):
         for sender in senders:
             await sender.send()
-    assert keys(site) == ["7-a.outage_started", *(f"outages_restored.{NOW_S + at:.0f}" for at in (0, 5))]
-    assert site.hook.accepted[-1]["open"] == ["7-a"]
+    lists = [(each["key"], each["open"]) for each in site.hook.accepted if "open" in each]
+    assert lists == [(f"outages_restored.{NOW_S + at:.0f}", ["7-a"]) for at in (0, 5)]
+
+
+@with_nodes
+async def test_an_outage_from_before_a_restore_is_told_under_new_keys_however_long_it_lasts(site, start):
+    """The webhook may have had its end, or a list that lacked it."""
+    site.news, sender = [], start("n1", lost_s=(NOW_S - 90, NOW_S - 9))
+    await sender.send()
+    site.news = [OPEN]
+    await sender.send()
+    site.news = [replace(ENDED, end=datetime.fromtimestamp(NOW_S + 200_000, UTC))]
+    await start("n1", now_s=NOW_S + 200_000).send()
+    assert keys(site)[1:] == [f"7-a.outage_{each}.restored.{NOW_S:.0f}" for each in ("started", "ended")]
 
 
 @with_nodes

@@ -92,6 +92,8 @@ class OutageWebhookSender:
         """For each, the nodes that spoke for the site when it fell due. A recut may have changed them."""
         self._failed: set[str] = set()
         self._posting, self._source = asyncio.Lock(), _Source(context)
+        self._marks: dict[str, str] = {}
+        """By id, what is added to the keys of an outage that is told anew."""
         self._began_s = self._receipts.began_s
         """What was accepted before this is known to no node that has answered."""
 
@@ -122,7 +124,8 @@ class OutageWebhookSender:
     async def send(self) -> float | None:
         """One round. Returns how soon it wants the next, if it has not failed."""
         context, found = self._context, await self._read([])
-        owed = self._owed(found.news, lost_s := await self._lost_s() if found.is_whole else {})
+        self._mark(found.news, max((lost_s := await self._lost_s()).values(), default=0.0))
+        owed = self._owed(found.news, lost_s if found.is_whole else {})
         self._ours_s = {key: self._ours_s.get(key) or self._turn_s() for key in owed}
         await self._take_peers_receipts([key for key in owed if self._ours_s[key] > monotonic_s()])
         if due := await self._left_to_us([key for key in owed if self._ours_s[key] <= monotonic_s()]):
@@ -143,10 +146,25 @@ class OutageWebhookSender:
 
     async def _read(self, ranked: list[str]) -> OutageList:
         keys = self._receipts.keys
-        started = (key.removesuffix(f".{STARTED}") for key in keys if key.endswith(STARTED))
-        return await self._source.read(
-            ranked, {name: None for name in started if f"{name}.{ENDED}" not in keys}
-        )
+        unended = (name for name, mark in self._told().items() if f"{name}.{ENDED}{mark}" not in keys)
+        return await self._source.read(ranked, dict.fromkeys(unended))
+
+    def _told(self) -> dict[str, str]:
+        """The outages whose start the webhook has, each with its latest mark."""
+        parts = (key.partition(f".{STARTED}") for key in sorted(self._receipts.keys))
+        return {name: mark for name, event, mark in parts if event}
+
+    def _mark(self, outages: list[OutageNews], lost_s: float) -> None:
+        """One from before the nodes' loss may have been ended at the webhook, which drops its old keys."""
+        self._marks = self._told() | {
+            each.id: f".restored.{lost_s:.0f}"
+            for each in outages
+            if each.start.timestamp() <= lost_s
+            and (each.end is None or each.end.timestamp() >= lost_s - BACKLOG_S)
+        }
+
+    def _key(self, news: OutageNews, event: str) -> str:
+        return f"{news.id}.{event}{self._marks.get(news.id, '')}"
 
     async def _lost_s(self) -> dict[str, float]:
         """By message, the time of a recent rebuild, and of a restore that no node's receipts outlasted."""
@@ -162,7 +180,7 @@ class OutageWebhookSender:
     def _owed(self, outages: list[OutageNews], lost_s: dict[str, float]) -> dict[str, str]:
         """The outage of each message that the webhook lacks."""
         wanted = {
-            _about(each, event)[0]: (each.id, time.timestamp())
+            self._key(each, event): (each.id, time.timestamp())
             for each in outages
             if each.end is None or each.end.timestamp() >= self.since_s
             for event, time in _events(each).items()
@@ -200,7 +218,7 @@ class OutageWebhookSender:
         """Its start always comes before its end."""
         context = self._context
         for event, time in _events(news).items():
-            if (key := _about(news, event)[0]) in self._receipts.keys:
+            if (key := self._key(news, event)) in self._receipts.keys:
                 continue
             if key not in due or not await self._left_to_us([key]):
                 return
@@ -212,7 +230,7 @@ class OutageWebhookSender:
 
     async def _tell_open(self, key: str, lost_s: float, found: OutageList) -> None:
         """An outage stays among them until the webhook has its end."""
-        ids = sorted(each.id for each in found.news if _about(each, ENDED)[0] not in self._receipts.keys)
+        ids = sorted(each.id for each in found.news if self._key(each, ENDED) not in self._receipts.keys)
         text = (
             f"The nodes were restored or rebuilt. Open outages: {', '.join(ids) or 'none'}. "
             "Any other from before is withdrawn. If a gateway is still silent, it will be in a new one."
