@@ -9,3 +9,5 @@
 - **Cost:** On a site with a long period, a sender that is early by over a sixtieth of its period and 3 s is now refused, as on other sites. A mean that waits gets 202 after 2 s, and is named if it is refused later. If that clock is never judged, as after a second reboot, the mean counts.
 - **Test:** `tests/partners/test_readings.py`: `test_a_running_mean_is_refused_though_the_sites_period_is_as_long`, and the two after it.
 - **Scripts:** `running-mean-is-taken-for-the-final-one.py` and `unproved-clock-takes-an-unended-mean.py`.
+- **Then:** A second tester polled for hours with no uplink. The waiting means filled the queue, and the broker dropped other sensors' readings. Now only a period's latest value waits, and none once 2,000 do or the queue is half full (`test_means_that_wait_for_a_clocks_verdict_never_fill_the_queue`, `waiting-means-block-other-sensors.py`).
+- **Still open:** A running mean counts if its clock ends before any node has judged it, or if it has no room to wait. That clock may have been slow, and the mean final, so refusing it could lose it. It has an expected failure.

@@ -14,6 +14,7 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.readings import Sensors
 from vicinal.gateway.spool.message_log import Readings
 from vicinal.gateway.stamper import Stamper
+from vicinal.gateway.windowing import fair_queue
 from vicinal.results.raw import hygrometer_rows, raw_values
 from vicinal.results.table import sensor_values
 
@@ -90,6 +91,30 @@ def test_a_mean_that_an_unproved_clock_finds_running_waits_for_the_verdict_on_it
     line.run(30)
     means = line.block_before(START + 900).means
     assert (means.mean[0], means.sd[0], line.core.counters["unfinished"]) == (60, 0, 1)
+
+
+@pytest.mark.parametrize("room", [True, False])
+def test_means_that_wait_for_a_clocks_verdict_never_fill_the_queue(line, monkeypatch, room):
+    monkeypatch.setattr(fair_queue, "KEPT_BYTES_MAX", 10_000 if room else 1000)
+    line.cut_power()
+    for value in range(40, 80):
+        message = Readings.of(time.time(), [("meter", "noise", START, value)], stampers=[Stamper.SENSOR])
+        line.intake.take(message, time.time(), kept=True)
+        line.run(5, online=False)
+        assert line.core.filing.has_room("meter")
+    assert bool(line.core.counters["readings"]) != room
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing can show that this clock was right")
+def test_a_running_mean_does_not_count_though_its_clock_is_never_judged(line):
+    line.cut_power()
+    message = Readings.of(time.time(), [("meter", "noise", START, 50)], stampers=[Stamper.SENSOR])
+    asyncio.run(line.intake.confirm([line.intake.take(message, time.time(), kept=True)]))
+    line.cut_power(for_s=1000)
+    line.run(10)
+    line.place_withheld()
+    line.run(30)
+    assert line.file.timing.window_at(START + 899) not in line.blocks
 
 
 @pytest.mark.parametrize("judged", [False, True])

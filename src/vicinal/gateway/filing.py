@@ -48,6 +48,14 @@ class _Spot(NamedTuple):
     mean: tuple[int, int] | None
 
 
+class _Arrival(NamedTuple):
+    """Of a mean. One that was confirmed to its sender gives way to no other kind."""
+
+    kept: bool
+    came_s: float
+    value: float
+
+
 def _list_at(lists: list[OpenWindows], window: int) -> OpenWindows:
     return next((each for each in lists if window < each.buffer.windows.stop), lists[-1])
 
@@ -65,6 +73,8 @@ class Filing:
         self._made: list[Entry] = []
         self._unmerged: dict[int, list[Entry]] = {}
         """The `shared_windows` that could not be read."""
+        self._running: dict[tuple[str, Place], _Arrival] = {}
+        """The latest for each period of which a mean waits."""
         self._losses = spool.losses
         self._next = self.timing.window_at(now_s)
         self._allowed_s = -math.inf
@@ -129,7 +139,9 @@ class Filing:
         for each in self.lists:
             each.reconsider_unread(now_s)
             each.buffer.forget(self._next - 2, now_s)  # With short windows, a `step` may never get to that.
-        return self._queue.take_stalled()
+        if not (stalled := self._queue.take_stalled()):
+            self._running = {}
+        return stalled
 
     def _forget_reported(self) -> None:
         """A sheet whose report may be lost would take the log's copies of its readings for repeats."""
@@ -422,12 +434,29 @@ class Filing:
             self.tally.add(cause, piece.sensors[0])
             job.drops.setdefault((piece.sensors[0], cause), stamp_s)
             return PIECE_WORK
-        has_begun = place.filed_s + self.timing.period_s - place.period_s <= came_s + SLACK_S
-        if has_begun and not (self._has_ended(place, came_s) or self.clock.error_s):
-            # If this unproved clock is right, it is still running. The queue tries again until that is known.
-            raise BlockingIOError
+        if place.period_s and self._is_superseded(name, place, piece.values.item(), job):
+            return PIECE_WORK
         mean = (stamp_s, place.period_s) if place.period_s else None
         return self._file_readings(replace(piece, time_s=place.filed_s, mean=mean), job, stamp_s)
+
+    def _is_superseded(self, name: str, place: Place, value: float, job: Job) -> bool:
+        """A mean that is still running, if an unproved clock is right, waits until that is known.
+
+        For that it raises `BlockingIOError`, and the queue tries again. Only a period's latest value waits.
+        """
+        own, latest = _Arrival(job.kept, job.came_s, value), self._running.get(key := (name, place))
+        has_begun = place.filed_s + self.timing.period_s - place.period_s <= job.came_s + SLACK_S
+        in_doubt = has_begun and not (job.basis or self._has_ended(place, job.came_s))
+        if in_doubt and latest and latest[:2] > own[:2]:
+            if latest.value != value:
+                self.tally.add("unfinished", name)
+            return True
+        if in_doubt and not self.clock.error_s and self._queue.may_wait():
+            self._running[key] = own
+            raise BlockingIOError
+        if latest:
+            self._running[key] = max(own, latest)
+        return False
 
     def _place_of(self, name: str, stamp_s: float, value: float, came_s: float) -> tuple[Place | None, str]:
         """Its one place, or else why it has none. A stamp that may stand for two is refused."""

@@ -86,6 +86,11 @@ class FairQueue:
         idle = sender not in self._waiting and sender not in self._stalled
         return self._kept < KEPT_BYTES_MAX + KEPT_BYTES_SPARE * idle
 
+    def may_wait(self) -> bool:
+        """Whether one more piece can stall by choice, and hold up no other."""
+        size = self._kept + self._sheddable.total()
+        return self._stuck < STUCK_PIECES_MAX // 2 and size < KEPT_BYTES_MAX // 2
+
     def add(self, job: Job, at_once: bool) -> str | None:
         """Files what the sender's allowance covers, and keeps the rest. Names a sender who lost a message."""
         if int(job.came_s) != self._second:
