@@ -8,3 +8,4 @@
 - **Cost:** One more small file, written when the settings change. A retained QoS 0 message that is published during that very stop is lost like any other at QoS 0, where it used to be read. A sender or a bridge that publishes an old message anew still gives a second value, since nothing marks it as retained.
 - **Test:** `tests/gateway/test_retained.py`: `test_a_retained_message_counts_one_way_whatever_becomes_of_the_settings`, and the two after it.
 - **Script:** `retained-message-is-read-again-by-new-settings.py`, also with `--twice` and `--time`.
+- **Then:** A second tester had an unknown sensor's message held under the old settings, and its retained copy under the new. Both counted. A held retained message is now checked when it is taken (`test_a_held_message_and_its_retained_copy_count_one_way`).

@@ -18,9 +18,10 @@ from vicinal.gateway.inputs.mqtt import Subscriber, _Connection
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.retained import RetainedCopies
-from vicinal.gateway.inputs.settings import Field, MqttSettings
+from vicinal.gateway.inputs.settings import Field, MqttSettings, PayloadSettings
 from vicinal.gateway.inputs.strangers import Strangers
 from vicinal.gateway.inputs.subscription import Subscriptions
+from vicinal.gateway.intake import Intake
 
 
 def counted(messages, retains=True, stated_s=0):
@@ -494,6 +495,32 @@ def test_a_retained_message_counts_one_way_whatever_becomes_of_the_settings(tmp_
         for each in starts:
             uvloop.run(story(*each))
     assert {at - time_s: set(each) for at, each in values.items()} == wanted
+
+
+@needs_mosquitto
+def test_a_held_message_and_its_retained_copy_count_one_way(tmp_path, monkeypatch):
+    centre, time_s, late = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600, []
+    take_late, payload = Intake.take_late, b'{"id": "s000", "time": %d, "ts": %d, "x": 20}'
+
+    def noting(self, message, *rest):
+        late.extend(each.time_s - time_s for each in message.pieces(None))
+        take_late(self, message, *rest)
+
+    async def story():
+        async with gateway_of(centre, SOURCE.format("a", broker.port, "a", 1)) as core:
+            strangers = Strangers(core, "mqtt@a")
+        for path in None, "ts":
+            settings = PayloadSettings(format="json", time=path, fields={"x": Field("temperature")})
+            message = Message(payload % (time_s, time_s - 3), time_s, "city/a", retained=bool(path))
+            strangers.hold(message._replace(settings=settings), None)
+        await strangers.save(stopping=True)
+        async with gateway_of(centre, SOURCE.format("a", broker.port, "a", 1) + 'time = "ts"') as core:
+            await until(lambda: len(late) == 2 or "retained@a" in core.notices.current())
+
+    monkeypatch.setattr(Intake, "take_late", noting)
+    with Mosquitto(tmp_path) as broker:
+        uvloop.run(story())
+    assert late == [0]
 
 
 @needs_mosquitto

@@ -129,6 +129,8 @@ class Subscriber:
         self._probes = may_lack_time or bool(subscriptions.beside[session])
         readers = settings, *map(subscriptions.settings_of, (session, *(each._own for each in later)))
         self._checks = self._probes and any(each.undated == "check" for each in readers)
+        if not self._former:
+            receiver.leaves_out = self._leaves_out
         self._bridges, self._asking, self._hangups = Bridges(), False, 0
         """Whether its request for their states awaits an answer, and how often a connection ended so."""
         self._copies = RetainedCopies(core.timing.period_s)
@@ -341,9 +343,7 @@ class Subscriber:
         parsed = self._receiver.parse(content, bool(settings.shared))
         if core.clock_check.verified and not core.clock.look():
             self._subscriptions.note_time(now_s)
-        if message.retain and self._was_read_otherwise(connection, content, parsed):
-            text = "is left out, as it is from the time of other settings, which may have counted it"
-            self._receiver.tell("retained", f"the retained message on {topic[:80]!r} {text}")
+        if message.retain and self._leaves_out(content, parsed):
             return None
         if parsed.lacks_time and not copy and "check" in (self._settings.undated, settings.undated):
             self._copies.note(topic, payload, retained, came_s, self._receiver.period_s(parsed))
@@ -361,15 +361,18 @@ class Subscriber:
             own = self._subscriptions.latest_for(own, message.topic)
         return self._subscriptions.settings_of(own)
 
-    def _was_read_otherwise(self, connection: _Connection, message: Message, parsed: Parsed) -> bool:
+    def _leaves_out(self, message: Message, parsed: Parsed) -> bool:
         """For a retained one. Unless it came at QoS 0 during a stop, a session has brought it or will."""
-        stamp_s = max((each.time_s for each in parsed.readings), default=None)
-        return stamp_s is not None and any(
+        stamp_s, topic = max((each.time_s for each in parsed.readings), default=None), message.topic
+        if was_read := stamp_s is not None and any(
             self._receiver.counts_otherwise(message, parsed, settings)
             if settings
-            else connection.resumed and self._settings.format != "senml"  # Which has one meaning.
-            for settings in self._subscriptions.earlier_settings(self._own, message.topic, stamp_s)
-        )
+            else self._connection.resumed and self._settings.format != "senml"  # Which has one meaning.
+            for settings in self._subscriptions.earlier_settings(self._own, topic, stamp_s)
+        ):
+            text = "is left out, as it is from the time of other settings, which may have counted it"
+            self._receiver.tell("retained", f"the retained message on {topic[:80]!r} {text}")
+        return was_read
 
     def _may_be_forwarded(self, came_s: float, settings: PayloadSettings | None = None) -> bool:
         """Whether a message may have waited before it reached this broker, by its settings or the present."""

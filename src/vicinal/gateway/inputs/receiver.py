@@ -59,6 +59,8 @@ class Receiver:
         """Messages with unknown sensors or unlisted kinds, whose senders are not told of those."""
         self._unread: Strangers[Sensors] = Strangers(self.core, self.own(f"{protocol}-fields"))
         """Messages with other fields. Most only have a battery's voltage, and must not crowd out the rest."""
+        self.leaves_out: Callable[[Message, Parsed], bool] = lambda *_: False
+        """Whether a retained message, which has been held, may have counted under other settings."""
         intake.held += [self.strangers, self._unread]
         self.core.tally.losses.retract(UNLISTED, lambda name: bool(self._sensors.owner(name)))
 
@@ -219,6 +221,8 @@ class Receiver:
     ) -> set[str]:
         """Leaves out the kinds that are `done`, and returns those that it has found."""
         parsed, known = self._parse(message, self._sensors), held.known
+        if message.retained and self.leaves_out(message, parsed):
+            return set()
         pairs = [
             (r, stamper)
             for r, stamper in (self._stamped if message.retained else self._all_stamped)(parsed)
