@@ -8,3 +8,4 @@
 - **Not changed:** `"unit": "lux"` beside a temperature and an unlisted field is refused by name. Passing over units that the table lacks would let `AQI` through.
 - **Test:** `tests/gateway/test_statements.py`: `test_the_unit_of_another_part_changes_no_temperature`, and the one after it.
 - **Script:** `other-instruments-imperial-is-taken.py`.
+- **Then:** A second tester had `lamp`, `thresholds`, `location` and the like refused, which 4dece0a read rightly. Only an object whose name may describe the sensor, such as `probe` or `status`, now casts doubt. `user` is passed over again. `station_units` is still refused, as it may be a screen's or the values'.

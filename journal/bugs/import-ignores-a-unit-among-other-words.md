@@ -8,3 +8,4 @@
 - **Cost:** A title such as `All gases in ppb` is refused until the heading has the unit, and so is the pair `[12, "AQI good"]`.
 - **Test:** `tests/recording/test_quantities.py`: `test_a_row_of_units_may_have_further_words`, and the one after it.
 - **Script:** `import-ignores-units-after-a-date-format.py`.
+- **Then:** A third tester had titles with three cells or a figure ignored. Any row above the headings is now a title, unless its units line up with the columns (`test_a_title_of_any_shape_is_honoured_or_refused`).

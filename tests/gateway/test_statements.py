@@ -14,7 +14,9 @@ from vicinal.core.headings import unit_in_name
 from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
 from vicinal.core.timing import Timing
 from vicinal.core.units import conversion_of
+from vicinal.gateway.inputs.documents import leaves_of
 from vicinal.gateway.inputs.readings import Message
+from vicinal.gateway.inputs.stated_units import StatedUnits
 
 __all__ = ["receiver"]
 FORMATS = pytest.mark.parametrize("format_", ["json", "chirpstack", "tts"])
@@ -492,7 +494,8 @@ def test_a_system_of_units_that_may_be_the_values_is_not_passed_over(receiver, k
     ("name", "counts"),
     [
         *((name, True) for name in ("anemometer", "gps", "visibility", "display", "cpu", "station_pressure")),
-        *((name, False) for name in ("probe", "ui", "devices")),
+        *((name, True) for name in ("ui", "lamp", "thresholds", "location", "address")),
+        *((name, False) for name in ("probe", "preferences", "devices")),
     ],
 )
 def test_the_unit_of_another_part_changes_no_temperature(receiver, stated, numbers, name, counts):
@@ -531,3 +534,22 @@ def test_the_unit_of_another_part_changes_no_temperature(receiver, stated, numbe
 def test_a_unit_counts_only_where_it_is_known_to_be_the_values(receiver, path, values, wanted):
     found, problems = read(receiver(format="json", fields={path: "temperature"}), {"id": "pier:air"} | values)
     assert [each[3] for each in found] == wanted and (wanted or "which it states" in problems)
+
+
+@pytest.mark.parametrize(
+    ("kind", "others"),
+    [
+        *((kind, {"no": {"value": None, "unit": "ppb"}}) for kind in ("no2", "noise")),
+        ("no2", {"no_unit": "ppb"}),
+        ("no2", {"no": None, "units": {"no": "ppb", "no2": "ug/m3"}}),
+        ("pm25", {"hcho": None, "hcho_unit": "mg/m3"}),
+        ("pm25", {"hcho": {"value": None, "unit": "mg/m3"}}),
+        *(
+            ("temperature", {"linkquality": 80, f"temperature_{word}": "fahrenheit"})
+            for word in ("unit", "units", "scale")
+        ),
+    ],
+)
+def test_the_unit_of_a_missing_value_or_of_a_screen_is_no_other_values(kind, others):
+    units = StatedUnits(leaves_of({kind: 20} | others), "pier")
+    assert units.conversion((kind,), DEFAULT_KINDS.named(kind), []) == (1, 0)

@@ -1,5 +1,7 @@
 """Files with a row for each quantity, and `--where`."""
 
+from contextlib import suppress
+
 import pyarrow.parquet as pq
 import pytest
 
@@ -201,6 +203,9 @@ def test_no_values_take_the_unit_of_others(names, values, wanted):
                 "Unit: F",
                 "State,PA",
                 "Site,Kelvin Way",
+                "Readings at Kelvin Way",
+                "Temperature (°C) and humidity (%)",
+                "Temperature (°C),Humidity (%)",
                 "Site,Temple Street AQI",
                 "At,53.1°N",
                 "Capteur,n°3",
@@ -272,6 +277,8 @@ def test_a_row_of_units_may_have_further_words(tmp_path, form, first, kind, cell
             for title in (
                 "CO units,ppm",
                 "H2S in ppm",
+                "PM2.5 and AQI",
+                "PM2.5 fine fraction",
                 "Particle fraction,PM2.5",
                 "Units,µg/m³",
                 "Ozone limit,50 ppb",
@@ -299,3 +306,28 @@ def test_a_titles_unit_applies_to_the_kinds_that_it_fits_or_names(tmp_path, titl
     else:
         run(*given)
         assert [round(dict(values(tmp_path))[kind]) for kind in ("no2", "ozone", "pm25")] == wanted
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Site,Quay Street,Units,ppb",
+        "Parameter,NO2,ppb",
+        "Units,ppb,hourly mean",
+        "1-hour NO2 in ppb",
+        "NO2 in ppb exported 2025-06-17 09:30",
+        "Units: ppb (limit 100 ppb)",
+        "All data in ppb",
+        "NO2 concentration in parts per billion",
+        "Units,Imperial",
+    ],
+)
+def test_a_title_of_any_shape_is_honoured_or_refused(tmp_path, title):
+    files = {"a.csv": f"{title}\ntime,sensor_id,lat,lon,x\n2025-01-01 10:00,a,50,5,41\n"}
+    kind, wanted = ("temperature", 5) if "Imperial" in title else ("no2", 78)
+    with suppress(InputError):
+        run(tmp_path, files, f"--{kind} x")
+        assert round(values(tmp_path)[0][1]) == wanted
+        return
+    with pytest.raises(InputError, match="may or may not"):
+        run(tmp_path, files, f"--{kind} x")

@@ -12,7 +12,7 @@ from vicinal.recording.stated_zone import describes_times
 from vicinal.recording.tables.table import TableHeader, rows_around
 
 _FIGURE = re.compile(r"\s*[-+]?\d|(?!\W*(utc|gmt)).*\d:\d\d", re.IGNORECASE)
-_ANY_KIND = frozenset({"values", "readings", "gases", "concentrations"})
+_ANY_KIND = frozenset({"data", "values", "readings", "gases", "concentrations"})
 
 
 class UnitRows:
@@ -25,12 +25,11 @@ class UnitRows:
         self._titles: dict[int, list[str]] = {}
         for number, row in rows_around(path, header).items():
             has_figures = any(_FIGURE.match(cell) and not headings.is_any_unit(cell) for cell in row)
-            is_title = number < header.lines and not (has_figures or "".join(row[2:]).strip())
-            if row and is_title:
+            is_short = number < header.lines and not (has_figures or "".join(row[2:]).strip())
+            is_placed = row and abs(number - header.lines) == 1 and not headings.is_quantity(row[0])
+            if row and number < header.lines and (is_short or not (is_placed and self._lines_up(row))):
                 self._titles[number] = row
-            if not row or abs(number - header.lines) > 1 or headings.is_quantity(row[0]):
-                continue
-            if is_title and _is_label(row[0]):
+            if not is_placed or (is_short and _is_label(row[0])):
                 continue
             cells = {name: cell for name, cell in zip(header.names, row, strict=False) if cell.strip()}
             if not has_figures and _is_of_units(row):
@@ -38,6 +37,11 @@ class UnitRows:
                 self.numbers.append(number)
             elif len(row) == len(header.names):  # Elsewhere a letter may be a flag, and "50 ppb" a limit.
                 self.cells |= {name: cell for name, cell in cells.items() if len(cell) > 1 and is_unit(cell)}
+
+    def _lines_up(self, row: list[str]) -> bool:
+        """Whether it has units, and none above a column such as `lat`."""
+        cells = zip(self._header.names, row, strict=False)
+        return _is_of_units(row) and not any(headings.is_key_heading(n) and is_unit(c) for n, c in cells)
 
     def in_row(self, kind: KindSpec, column: str) -> str:
         cell = self.cells.get(column, "")
@@ -72,21 +76,35 @@ def _is_label(cell: str) -> bool:
     return headings.unit_subject(cell) != [] and not describes_times(cell)
 
 
+def _is_amount(*texts: str) -> bool:
+    """As "50 ppb" is, which says nothing of the readings."""
+    return any(_FIGURE.match(each) and headings.is_any_unit(each) for each in texts)
+
+
 def _in_title(kind: KindSpec, row: list[str], is_above: bool) -> str:
     """It must speak of units, of this kind or of any, or have a unit just above the kind's column."""
     label = "units" if len(row[0].split()) > 1 and headings.unit_subject(row[0]) == [] else row[0]
     words = re.split(r"[\s:=]+", " ".join([label, *row[1:]]).strip("# "))
+    pairs = map(" ".join, pairwise(["", *words]))
+    words = [word for word, pair in zip(words, pairs, strict=True) if not _is_amount(pair.strip(), word)] or [
+        ""
+    ]
     text = " ".join(word for word in words if headings.unit_subject(word) != [])
-    phrases = [*words, *map(" ".join, pairwise(words))]
-    has_amount = any(_FIGURE.match(each) and headings.is_any_unit(each) for each in phrases)  # "50 ppb"
-    if has_amount or headings.is_other_quantity(kind.name, text):
+    text = "°F" if text.lower() == "imperial" else text
+    phrases = [" ".join(words[at : at + count]) for at in range(len(words)) for count in (1, 2, 3)]
+    if headings.is_other_quantity(kind.name, text):
         return ""
     is_named = any(headings.is_name_of(kind.name, each) for each in phrases)
     is_general = not _ANY_KIND.isdisjoint(headings.words_of(text)) or (
-        headings.unit_subject(words[0]) == [] and (len(text) > 1 or words[0].lower() != "unit")  # "Unit F"
+        any(headings.unit_subject(each) == [] for each in (words[0], *row))
+        and (len(text) > 1 or words[0].lower() != "unit")  # "Unit F"
     )
-    if any(fits(kind, each) for each in (text, *phrases)):
-        is_meant = is_named or is_general or (is_above and any(fits(kind, cell) for cell in row[1:]))
-    else:
-        is_meant = is_named and headings.is_any_unit(words[-1])
-    return headings.unit_in_label(kind, text) if is_meant else ""
+    units = [each for each in (text, *phrases) if fits(kind, each)]
+    units = [each for each in units if each.lower() != "kelvin" or text.endswith(each)]  # "Kelvin Way"
+    if not units:
+        name, _, last = text.rpartition(" ")
+        return text if headings.is_name_of(kind.name, name) and headings.is_any_unit(last) else ""
+    if not (is_named or is_general or (is_above and any(fits(kind, cell) for cell in row[1:]))):
+        return ""
+    is_own = all(conversion_of(kind, each) == SAME for each in units)
+    return units[0] if is_own else headings.unit_in_label(kind, text)

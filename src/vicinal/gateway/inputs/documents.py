@@ -37,9 +37,9 @@ def value_at(document: Any, path: str) -> Any:
 
 
 def leaves_of(document: Any, start: Keys = (), without: Collection[Keys] = ()) -> Leaves:
-    """Its numbers and texts, at any depth. `start` is the way to the document itself."""
+    """Its numbers, texts and nulls, at any depth. `start` is the way to the document itself."""
     if not isinstance(document, dict | list):
-        return {} if document is None else {start: document}
+        return {start: document}
     if len(start) > DEPTH_MAX:
         raise InputError(f"the message has over {DEPTH_MAX} levels")
     found: Leaves = {}

@@ -21,6 +21,11 @@ _SENDER = re.compile(r"(weather)?stations?|device|flags|request|options")
 """That of one which describes them too, but may have numbers with units of their own, such as a height."""
 _DESCRIBES = re.compile(r"(sensor|probe|info|meta(data)?|config|settings)$")
 """Ends the name of one that describes what the rest of its name says."""
+_MAY_DESCRIBE = re.compile(
+    r"sensor|probe|meter|device|station|info|meta|config|setting|option|pref|system|stat(us|e)$|data|payload"
+    r"|body|tags|air|ambient|env|weather|^\d+$"
+)
+"""In the name of one that may or may not describe the values. Any other is about something else."""
 _NO_UNIT = re.compile(r"|-|none|null|n/a|si|[^/%°^*×]*(?<![\d.,x])(?<!m)(?<!m-)\d+|[0-9a-f:-]{8,}", re.I)
 """Says nothing, or names a device, which is called a unit too."""
 _VAGUE = frozenset({"name", "code", "label", "type", "sensor", "engineering", "eng"})
@@ -96,12 +101,13 @@ class StatedUnits:
     def __init__(self, leaves: Leaves, device: str, outer: "StatedUnits | None" = None) -> None:
         self._leaves, self._outer = leaves, outer
         texts = {keys: text for keys, text in leaves.items() if isinstance(text, str) and text != device}
-        self._texts, self._units = texts, list(filter(None, map(_statement, texts, texts.values())))
+        stated = (_statement(keys, text) for keys, text in texts.items() if not self._is_of_screen(keys))
+        self._texts, self._units = texts, list(filter(None, stated))
         if len(self._units) > STATEMENTS_MAX:
             raise InputError(f"{device!r} states over {STATEMENTS_MAX} units; name its array as `history`")
-        numbers = (
-            [keys for keys, each in leaves.items() if number_in(each) is not None] if self._units else []
-        )
+        # A failed probe's null keeps its unit to itself, as its number would.
+        values = leaves.items() if self._units else ()
+        numbers = [keys for keys, each in values if each is None or number_in(each) is not None]
         self._fields = {_squashed(key) for keys in numbers for key in keys}
         self._several = {
             k[:at] for k in (leaves if self._units else ()) for at in range(len(k)) if k[at] == 1
@@ -115,6 +121,10 @@ class StatedUnits:
         self._shipped = [
             kind for kind in DEFAULT_KINDS if any(headings.stands_for(kind.name, f) for f in self._fields)
         ]
+
+    def _is_of_screen(self, keys: Keys) -> bool:
+        """Zigbee2MQTT, which adds `linkquality`, gives °C whatever a device is set to show."""
+        return self._leaves[keys] == "fahrenheit" and (*keys[:-1], "linkquality") in self._leaves
 
     def conversion(self, keys: Keys, kind: KindSpec, beside: Sequence[KindSpec]) -> Conversion:
         """That of the value at `keys`, which came `beside` values of those kinds. Raises `InputError`."""
@@ -205,6 +215,7 @@ class StatedUnits:
             is_others = unit.subject in self._fields
         else:
             is_others = holder in self._valued or (name.isdecimal() and not unit.is_system)
+            is_others |= not (_MAY_DESCRIBE.search(name) or headings.stands_for(kind.name, name))
         if is_others or _OF_NO_KIND.search(name) or headings.is_other_quantity(kind.name, name):
             return _Whose.OTHERS
         return _Whose.UNKNOWN
@@ -233,11 +244,12 @@ class StatedUnits:
         return apart and holder in self._measurements and bool(_DURATION.fullmatch(unit.text))
 
     def _is_about(self, subject: str, own: list[str], kind: KindSpec) -> bool:
-        """A short name, such as `temp` or `pm`, stands for a field unless another field has just that."""
+        """A short name, such as `temp` or `pm`, stands for a field unless it is another's whole name."""
         if subject in own or ("".join(own).endswith(subject) and subject.endswith(own[-1])):
             return True
         begins = re.compile(re.escape(subject) + r"(?!\d)" * subject[-1].isdigit()).match
-        return subject not in self._fields and (bool(begins(kind.name) or begins(own[-1])))
+        is_whole = headings.is_quantity(subject) and not headings.stands_for(kind.name, subject)
+        return not (is_whole or subject in self._fields) and (bool(begins(kind.name) or begins(own[-1])))
 
     def _check_quantity(self, keys: Keys, kind: KindSpec) -> None:
         """A field such as `value` may hold another quantity in each message."""

@@ -109,7 +109,7 @@ class Counters:
     def without(self, device: str, leaves: Leaves) -> Leaves:
         """Call it with each of a device's messages."""
         others = {}
-        for keys, value in leaves.items():
+        for keys, value in (each for each in leaves.items() if each[1] is not None):
             number, name = number_in(value) or 0, path_of((device, *keys))
             size = self.sizes.get(name, math.inf)
             if not (MODERN_S[0] / 2 <= number < MODERN_S[0] or size <= number <= size * (1 + GROWTH_MAX)):
