@@ -1,6 +1,7 @@
 """Late data for a district that has gone. A recut keeps that in a cell, or else the status names it."""
 
 import asyncio
+from dataclasses import replace
 
 import pytest
 
@@ -50,18 +51,21 @@ def test_a_late_spell_in_a_district_that_has_been_renamed_is_named_for_a_day(
     assert not restarted.problems()
 
 
-def recut(site, cells, districts):
+def recut(site, cells, districts, keeps_gateways=True):
     """As `apply` makes one. Returns the new cell."""
     earlier = list(cells.values())
     old = earlier[-1]
-    decide(site, old.window, town(districts).city, recut=True, retire_most=True, now_s=just_after(old))
+    city = town(districts).city
+    if keeps_gateways and "south" not in districts:
+        city = replace(city, gateway_ids=town().city.gateway_ids[: len(city.gateway_ids)])
+    decide(site, old.window, city, recut=True, retire_most=True, now_s=just_after(old))
     [cell] = site.plans[-1].cells
     cells[cell.id] = new = Cell(old.rules, site.layout(cell.id, None), old.window, cell.id)
     new.districts, new.evaluator = cell.districts, heir(site, cells, cell.id, earlier)
     return new
 
 
-def late_spell_after(tmp_path, recuts, level=levels.NEWEST):
+def late_spell_after(tmp_path, recuts, level=levels.NEWEST, **options):
     """The records of the north, where an alert is open at the first recut and a hazard then comes late."""
     site, cells = make_site(tmp_path, start=180_000_000, level=level)
     [old] = cells.values()
@@ -70,7 +74,7 @@ def late_spell_after(tmp_path, recuts, level=levels.NEWEST):
     old.run(5)
     old.run(5, mean=36)
     for districts in recuts:
-        new = recut(site, cells, districts)
+        new = recut(site, cells, districts, **options)
         assert new.run(1).is_checkpoint
         new.run(40)
     old.revise(window, mean=100)
@@ -91,6 +95,19 @@ def test_after_recuts_a_renamed_district_is_corrected_and_keeps_its_past_alerts(
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier release would lose its past alerts")
 def test_below_level_3_it_is_corrected_too(tmp_path):
     assert len(late_spell_after(tmp_path, [("upper", "south")], level=2)[1]) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cell that took it would wait for a stranger")
+def test_it_is_corrected_too_if_its_cell_has_gone_with_all_its_gateways(tmp_path):
+    assert len(late_spell_after(tmp_path, [("upper",)], keeps_gateways=False)[1]) == 2
+
+
+def test_no_cell_waits_for_one_that_has_gone_with_all_its_gateways(tmp_path):
+    site, cells = make_site(tmp_path, start=180_000_000)
+    [old] = cells.values()
+    old.run(10, mean=36)
+    old.window += 8
+    assert recut(site, cells, ("upper", "lower"), keeps_gateways=False).run(5).is_checkpoint
 
 
 @pytest.mark.parametrize("lacked", [2, 4, 100])

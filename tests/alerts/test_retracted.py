@@ -199,6 +199,14 @@ def test_a_period_that_has_passed_takes_no_record_with_it_nor_any_that_those_led
     assert len(told) == 4 and told.keys() == town.listed().keys()
 
 
+def test_a_retraction_of_windows_that_are_yet_to_come_holds_back_no_all_clear(tmp_path):
+    town = Town(tmp_path)
+    town.retract(town.cell.window + 500, town.cell.window + 520, town.cell.window)
+    town.run(20)
+    town.listed()
+    assert not town.status.retracted and not town.status.incomplete
+
+
 def test_the_calm_before_the_retracted_windows_is_no_all_clear(tmp_path):
     town, answers = Town(tmp_path), []
     first = town.cell.window

@@ -374,3 +374,16 @@ def test_a_lost_cells_alert_is_not_open_on_a_node_that_holds_its_ending(tmp_path
     reader.reads.down = set(cells)
     head, error = asyncio.run(reader.statuses._try(*cells, 0, FOREVER))
     assert error and not any(track.alert for track in head.shown.tracks.values())
+
+
+@pytest.mark.parametrize("away", range(LOOK_BACK_WINDOWS - 4, LOOK_BACK_WINDOWS + 2))
+def test_no_version_falls_when_a_new_cell_with_no_checkpoint_is_first_read_by_itself(tmp_path, away):
+    site, cells, old = burning(tmp_path)
+    old.run(5, mean=36)
+    versions = [read(site, cells, old).status.tracks[NORTH].version]
+    site, new = replan(site, cells, BOTH, old)
+    new.window += away
+    for _ in range(8):
+        new.run(1, mean=36)
+        versions.append(read(site, cells, new).status.tracks[NORTH].version)
+    assert versions == sorted(set(versions))

@@ -26,9 +26,9 @@ class Shown:
 
 
 def shown(
-    states: Iterable[State], tracks: Mapping[Key, Track] | None = None, doubtful: bool = False
+    states: Iterable[State], tracks: Mapping[Key, Track] | None = None, doubtful: bool = False, floor: int = 0
 ) -> Shown:
-    """Takes states as `merged` does, and its `tracks` if those are at hand.
+    """Takes states as `merged` does, and its `tracks` if those are at hand. `floor` is for `version_of`.
 
     They are `doubtful` if others exist that could not be read, and from which other ids may follow.
     """
@@ -52,7 +52,7 @@ def shown(
         found.tracks[track.key] = replace(
             track, alert=alert, phase=phase if alert.opening else track.phase, version=0
         )
-    version = version_of(chain)
+    version = version_of(chain, floor)
     for key, track in found.tracks.items():
         if track.alert and not (track.version and checkpoint == chain[-1].window):
             found.tracks[key] = replace(track, version=version)
@@ -74,10 +74,11 @@ def is_named(chain: list[State], alert: Alert) -> bool:
     return any(track.alert and track.alert.id == alert.id for state in chain for track in state.tracks)
 
 
-def version_of(chain: list[State]) -> int:
+def version_of(chain: list[State], floor: int = 0) -> int:
     """An alert's version. It rises with each block that joins the chain, and with each later checkpoint.
 
     A chain has fewer blocks than a window has versions, so a checkpoint adds more than it takes away.
+    With no checkpoint it counts from the `floor`, a window before the chain.
     """
-    checkpoint = max(checkpoint_of(chain), 0)
+    checkpoint = max(checkpoint_of(chain), floor)
     return version_at(checkpoint) + sum(state.window - checkpoint for state in chain)

@@ -66,6 +66,8 @@ class Head:
     """Whether the search for that checkpoint failed."""
     end: int = FOREVER
     """The window from which the cell's districts belong to a later plan."""
+    floor: int = 0
+    """The window before the cell's first, once the earlier cells' blocks are no longer read with its own."""
     number: int = field(default_factory=itertools.count().__next__)
 
     @property
@@ -93,7 +95,7 @@ class Head:
 
     @cached_property
     def shown(self) -> Shown:
-        return shown(self.chain, self.tracks, self.doubtful)
+        return shown(self.chain, self.tracks, self.doubtful, self.floor)
 
 
 @dataclass
@@ -208,12 +210,13 @@ class _Found:
         """Adds the alerts of districts that are still in the site."""
         names, doubtful = tenure.districts, self.doubtful or self.error is not None
         alone = len(self.heads) == 1 and self.heads[0].doubtful == doubtful
-        seen = self.heads[0].shown if alone else shown(self.states(tenure), doubtful=doubtful)
+        floor = self.head.floor if self.head else 0
+        seen = self.heads[0].shown if alone else shown(self.states(tenure), None, doubtful, floor)
         if not self.is_whole:
             chain = since_checkpoint(self.states(tenure))
             alerts = (track.alert for key, track in seen.tracks.items() if track.alert and key[1] in names)
             if unsure := {alert.district for alert in alerts if _may_be_renamed(alert, chain)}:
-                seen = shown(chain, doubtful=True)
+                seen = shown(chain, doubtful=True, floor=floor)
                 status.doubtful |= unsure
         tracks = {key: track for key, track in seen.tracks.items() if key[1] in names}
         status.tracks |= tracks
@@ -231,7 +234,7 @@ class _Found:
                 track = tracks.get(key := (alert.rule, alert.district))
                 heir = heirs.setdefault(key, (track and track.alert) or alert)
                 merging = structs.replace(alert, replaced_by=None if heir is alert else heir.id)
-                version = version_of(since_checkpoint(self.states(tenure)))
+                version = version_of(since_checkpoint(self.states(tenure)), floor)
                 status.twins.append(Track(*key, Phase.OPEN, merging, version=version))
 
     def tracks(self, tenure: Tenure) -> dict[Key, Track]:
@@ -302,10 +305,7 @@ class StatusReader:
             errors = [each.error for each in found.values() if each.error]
             raise errors[0] if errors else Unavailable("the districts' alerts are being handed over")
         timing = site.settings.timing
-        retracted = max(
-            (each.time.retracted[0] for each in site.configurations if each.time and each.time.retracted),
-            default=0,
-        )
+        retracted = _last_retracted(site)
         for names, at in windows:
             if 0 <= at < retracted:  # No block has carried over what the retracted ones told.
                 status.incomplete |= dict.fromkeys(names, retracted)
@@ -416,6 +416,8 @@ class StatusReader:
             return last
         state = decode(newest.summary.alerts)
         head = Head(cell, newest.summary, state, since_checkpoint([state] if state else []), end=end)
+        if 0 < first <= newest.window - LOOK_BACK_WINDOWS:
+            head.floor = first - 1
         if not head.is_checkpoint:
             _extend(head, (each for each in (last.chain if last else ()) if each.window < newest.window))
             head.doubtful = True
@@ -430,6 +432,16 @@ class StatusReader:
             if head.is_checkpoint and newest.window == end - 1 and reads is self._reads:
                 self._final.add(cell)
         return head
+
+
+def _last_retracted(site: Site) -> int:
+    """The latest window at which a retraction begins. One of a time that had yet to come took no block."""
+    firsts = [
+        entry.retracted[0]
+        for entry in (each.time for each in site.configurations)
+        if entry and entry.retracted and site.timing.start_s(entry.retracted[0]) <= entry.at_s - entry.step_s
+    ]
+    return max(firsts, default=0)
 
 
 async def _look_back(reads: Reads, head: Head, begins: int, far: bool) -> None:

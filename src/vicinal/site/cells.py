@@ -53,16 +53,18 @@ def with_departed(cut: Sequence[Cell], old: Sequence[Cell], is_owed: Callable[[s
     """Adds the `old` cells' districts that have no sensors now, but may yet be owed a correction.
 
     Only a cell that has a district can tell of it. Each goes to the cell that has most of its old cell's
-    other districts, or else of its gateways.
+    other districts, or else of its gateways. If none has any, they are left out, since the cell that took
+    them would end no alert before it had heard from a stranger.
     """
     cells, present = list(cut), {name for cell in cut for name in cell.districts}
     for former in old:
         districts, gateways = set(former.districts), set(former.gateways)
-        if owed := list(filter(is_owed, districts - present)):
-            shared = [
-                (len(districts.intersection(cell.districts)), len(gateways.intersection(cell.gateways)))
-                for cell in cut
-            ]
+        owed = list(filter(is_owed, districts - present))
+        shared = [
+            (len(districts.intersection(cell.districts)), len(gateways.intersection(cell.gateways)))
+            for cell in (cut if owed else ())
+        ]
+        if any(map(any, shared)):
             at = shared.index(max(shared))
             cells[at] = msgspec.structs.replace(
                 cells[at], districts=tuple(sorted((*cells[at].districts, *owed)))

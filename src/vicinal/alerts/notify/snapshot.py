@@ -131,7 +131,7 @@ class Snapshot:
             and (at := alert.steps[-1].window) > head.checkpoint
         ):
             # No checkpoint has that step. It must not outrank a later one, which no checkpoint has either.
-            version = version_of([state for state in head.chain if state.window <= at]) or at
+            version = version_of([state for state in head.chain if state.window <= at], head.floor) or at
             view.version = self.views.lift(alert) + version
         return view
 
