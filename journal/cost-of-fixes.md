@@ -91,3 +91,11 @@ The benchmark has no broken or slow sensors and only large outages, so it shows 
 | Heat | 366 | 3 / 15 | 0 / 8 | 0 / 7 |
 | Smoke from outside | 309 | 72 / 3 | 29 / 10 | 29 / 10 |
 | Fires inside | 67 | 35 / 0 | 31 / 0 | 31 / 0 |
+
+Again on the fresh seeds 7400-7405, with no false all-clear. The fixes cost no missed minute there, and four false ones.
+
+| Case | Minutes over | Live sensors only | 4dece0a | 3429bdae |
+|---|---|---|---|---|
+| Heat | 330 | 4 / 4 | 3 / 6 | 3 / 9 |
+| Smoke from outside | 324 | 60 / 5 | 16 / 17 | 16 / 18 |
+| Fires inside | 56 | 46 / 0 | 34 / 1 | 34 / 1 |

@@ -16,8 +16,10 @@
   That cell waits for the old one's last blocks, as for any district. Without that wait it ended an alert a second time.
   On three real nodes the correction then came, also with an alert open, and with every district renamed.
 - **Cost:** `/v1/cells` lists the district for that long. If the old cell has stopped, the new one's endings wait for up to 30 windows.
+- **What failed:** Adopting the districts of a cell that goes with all its gateways too. A model tester killed that cell's nodes, and an unrelated district's all-clear waited for them.
+  So those are left out, and `test_it_is_corrected_too_if_its_cell_has_gone_with_all_its_gateways` is expected to fail.
 - **Open:** Below level 3 there is still no correction, since an earlier release's builder inherits nothing of a district with no sensors, and would drop its past alerts.
   Each node that holds the old windows judges them again, and its status names the district and the period for a day. `test_below_level_3_it_is_corrected_too` is the expected failure.
-- **Scripts:** `late-hazard-of-a-departed-district.py`, `late-hazard-when-all-districts-go.py`.
+- **Scripts:** `late-hazard-of-a-departed-district.py`, `late-hazard-when-all-districts-go.py`, `gone-cell-holds-anothers-all-clear.py`.
 - **Test:** `tests/alerts/test_departed.py`, and
   `tests/alerts/test_corrections.py::test_a_hazard_in_late_data_is_told_though_an_edit_has_since_renamed_its_district`
