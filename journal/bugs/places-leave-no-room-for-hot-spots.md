@@ -10,3 +10,5 @@
   The inputs are then those of a town that needs no more room: see [sources at places](bounds-exclude-some-unseen-events.md).
 - **Test:** The story `hotspots` in `tests/estimator/test_stories.py`, and `tests/places/test_interpolator.py`. What is left is an expected failure.
 - **Script:** `places-leave-no-room-for-hot-spots.py`
+- **What it holds back:** A model tester showed that one sensor of 160 that reads 70 µg/m³ too high keeps a place 1 km off from its all-clear (`one-drifted-sensor-keeps-far-places-from-clearing.py`). Such a sensor has the inputs of a hot spot.
+  In [the trials](../places.md#hot-spots), cutting a lone suspect's room made 11 of 1,200 stories miss where 2 do, and heeding only three made 20. So the delay is kept, as an expected failure in `tests/estimator/test_steps.py`.

@@ -195,7 +195,8 @@ def test_an_overloaded_window_is_estimated_long_afterwards_though_its_gateway_is
     built = node.worker.handle(jobs.Estimate((node.blocks[hasty].summary, node.blocks[hasty].detail)))
     node.blocks[hasty] = Value(hasty, 2, b"", built.summary, built.detail)
     row = node.row(hasty, sensor)
-    assert row["lo"] < 23.4 < row["likely_hi"] < row["lo"] + 2 < row["hi"]
+    assert 22.9 < row["mean"] < 23.9 and 23.4 < row["likely_hi"] < 24.4 < row["hi"]
+    assert 21 < row["lo"] < 23.4  # It reaches back over the town's rise.
 
 
 def test_a_restored_model_names_the_blocks_that_it_holds_but_for_the_newest(node):

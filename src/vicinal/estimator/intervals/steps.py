@@ -69,11 +69,15 @@ def reach(
     whole = nanmedian((means[(blocks - 1).clip(0)] - means[(older + 1).clip(0, blocks[-1])])[:, around])
     size = np.fmax(np.abs(middle), np.sign(middle) * whole[:, own])
     step, share = np.fmax.reduce(share * size, axis=1, initial=0), share.max(axis=1)
+    level = nanmedian((means - means[0])[:, around])[:, own]
+    unfound = UNFOUND * usual / covered.clip(0.3)
+    # A sensor that stayed through a step and its reversal is back with the town.
+    net = SIDES * np.take_along_axis(level, start[None], axis=0)
+    step = np.fmin(step, np.maximum(step - step[::-1], net).clip(0) + unfound)
     error = KNOT_Z[:, None] * np.sqrt(field.variance[dark])
     found[0][..., dark], found[1][..., dark] = step[:, None, case], share[:, None, case] * error
-    level = nanmedian((means - means[0])[:, around])[:, own]
     back = np.take_along_axis(level, np.minimum(older[:, None], start), axis=0) - level
     moved = np.fmax.reduce(SIDES[..., None] * back * since, axis=1, initial=0)
-    moved = np.nan_to_num(np.minimum(moved, UNFOUND * usual / covered.clip(0.3)))[:, None, case]
+    moved = np.nan_to_num(np.minimum(moved, unfound))[:, None, case]
     found[2][..., dark], found[3][..., dark] = moved, (moved > 0) * error
     return SLACK * found
