@@ -68,16 +68,16 @@ These are ten of each story, from seed 9500000. Each cell has 4dece0a's figure, 
 | `blaze` | 7, 10 | 779, 1,460 | 878, 879 |
 | `stay` | 1, 10 | 69.4, 41.0 | 102, 102 |
 
-These are the campaign's first 33 runs from seed 3500000, of up to 200 gateways, at `75ca4745`. Scores are geometric means over runs and kinds, at 0.95.
+These are the campaign's first 33 runs from seed 3500000, of up to 200 gateways, at `5d3ec1bb`. Scores are geometric means over runs and kinds, at 0.95.
 
 | | Sensors | Districts |
 |---|---|---|
-| Interval score, over 4dece0a's | 1.37 | 1.30 |
-| The same, in `synth`'s substation outage | 1.05 | 1.08 |
+| Interval score, over 4dece0a's | 1.42 | 1.84 |
+| The same, in `synth`'s substation outage | 1.05 | 1.51 |
 | The likely range's score, and the mean error, over 4dece0a's | 1.00 | 1.00 |
 | Unknown, in both | 0.07% | 0.49% |
 
-All 330 runs hold over all estimates, as before. The later changes only widen bounds. One of them about doubles the score of `faulty`, which adds some 2% to the first row.
+All 330 runs hold over all estimates, as before.
 
 On real data, from seed 3530000 at `5d3ec1bb`, the errors, the shares unknown and the likely ranges' scores are the same as 4dece0a's.
 
