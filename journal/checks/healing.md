@@ -58,6 +58,7 @@ fault, which is counted too.
 | 50 | f0d0e14a | The same | 4 | 3 | | **Fail:** three windows took up to 19.6 s, and 33.9 s to resume |
 | 51 | With that fix | The same | 5 | 4 | | Pass |
 | 52 | 1bf76c30, with that fix | All, 39 | 22 | 72 | 4 | **Fail:** a resolved alert fired again for 1.2 s |
+| 53 | 9b6d1cf6 | All, 39 | 22 | 68 | 4 | Pass, with that fixed. The worst wait was 7.6 s |
 
 On six nodes and three spares, runs 7, 11, 16, 20 and 23 passed with 325 faults and 34 replacements, against a target of 200 with 20. But they are of five commits, and
 most long runs failed, nearly all on slow reads of history. None up to 28 has the fix for run 25, which is 8a68f408. No judged run lost an acknowledged report, or gave

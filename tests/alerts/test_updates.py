@@ -261,3 +261,27 @@ def test_no_doubt_begins_while_the_one_gateway_that_a_small_source_may_reach_is_
     nearest = fleet.gateway[~own][np.argsort(KDTree(xy_m[own]).query(xy_m[~own])[0], kind="stable")[:12]]
     fleet.run(1, np.select([own, fleet.gateway == np.bincount(nearest).argmax()], [400, np.nan], 12))
     assert Doubt.REWIRED not in fleet.publisher.screen.memory.doubt
+
+
+@pytest.mark.parametrize(("around", "doubted"), [(400, False), (12, True), (150, True)])
+def test_a_gateway_that_returns_to_what_its_neighbours_now_read_is_not_in_doubt(around, doubted):
+    """Smoke built up while it was away, so they do not move with its leap. Or else it was updated."""
+    fleet = Fleet(SMOKE, gateways=16, each=6)
+    fleet.run(5, 12)
+    near = np.isin(fleet.gateway, [1, 2, 3, 4, 5, 7, 8, 9, 10, 11])
+    for level in np.geomspace(12, around, 8):
+        fleet.run(1, np.select([fleet.gateway == 6, near], [np.nan, level], 12))
+    assert not fleet.publisher.screen.memory.doubt.any()
+    fleet.run(1, np.select([fleet.gateway == 6, near], [400 if around != 150 else 9000, around], 12))
+    assert (Doubt.REWIRED in fleet.publisher.screen.memory.doubt) == doubted
+
+
+def test_gateways_that_each_fall_silent_for_their_update_open_nothing():
+    fleet, level = Fleet(SMOKE, gateways=16, each=6), np.full(96, 12.0)
+    fleet.run(5, 12)
+    for gateway in range(8):
+        for value in np.nan, 400:
+            level[fleet.gateway == gateway] = value
+            fleet.run(3, level)
+    fleet.run(12, level)
+    assert "opened" not in fleet.story() + fleet.story("d1")

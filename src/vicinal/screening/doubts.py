@@ -78,6 +78,7 @@ class Doubts:
         before: Floats,
         remote: Bools,
         current: Floats | None = None,
+        away: Bools | None = None,
     ) -> tuple[Floats, Bools]:
         """Gateways whose sensors all leapt in one window, while other gateways' sensors among them stayed.
 
@@ -90,7 +91,7 @@ class Doubts:
         The leap of a gateway with no others near is only kept in mind, as `remote`, and counts once another
         gateway is seen to leap the same way. Also returns the sensors that are still so.
         Where gateways send in turn, `current` adds the others' last readings, and every such leap is kept in
-        mind until `after_round` judges it.
+        mind until `after_round` judges it. Sensors that were `away` may only have joined the others.
         """
         check, gateway, heard = self._check, self._gateway, values == values
         x, instead, in_turn = check.compared(values), before.copy(), current is not None
@@ -118,6 +119,10 @@ class Doubts:
                 skirt, theirs = self._skirt(members, leap, whole), np.nanmedian(leap[members])
                 if self._fades(skirt, theirs):
                     continue
+                if away is not None and away[members].all():
+                    sound = np.where(odd | doubted[gateway], np.nan, x)
+                    if self._has_joined(members, x, sound, theirs, whole):
+                        continue
                 if len(skirt) >= 2 or (under_way and not in_turn):
                     instead[members] = last[members]
                     sides.append(np.sign(theirs))
@@ -165,6 +170,11 @@ class Doubts:
         moved = skirt * np.sign(leap) > STILL * abs(leap)
         votes = moved * np.where(np.abs(skirt) > self._check.margin, QUORUM / 2, 1)
         return bool(moved.sum() > len(moved) // 10 or votes[:WITNESSES].sum() >= QUORUM)
+
+    def _has_joined(self, members: Ints, x: Floats, sound: Floats, leap: float, whole: Bools) -> bool:
+        """Whether most of the nearest `sound` readings have come `CLOSE` to where a gateway has leapt."""
+        behind = self._skirt(members, np.median(x[members]) - sound, whole)[:WITNESSES] / leap
+        return len(behind) == WITNESSES and bool(np.median(behind) < 1 - CLOSE)
 
     @cached_property
     def _tree(self) -> KDTree:

@@ -178,6 +178,7 @@ class Screen:
                 earlier,
                 was == Doubt.REMOTE,
                 own if in_turn else None,
+                window - memory.window[sensors] > np.maximum(memory.pace[sensors], 1),
             )
             if in_turn and remote.any():
                 age = window - memory.window[sensors]
