@@ -8,7 +8,6 @@ by hand. Live runs shared three busy cores with other work.
 
 | What had been eased | Runs | Verdict |
 |---|---|---|
-| E3. CI ran the tests with deadlines first, with six cores each (14f31965) | One run of CI at 1bf76c30, on cores that other work used too. One such test failed: `test_edits.py::test_two_nodes_publish_after_a_blackout_although_only_the_third_has_the_edit` | Undone in d8a7d32b. That failure is taken up in e757fde8, and the others passed. One run does not show that they are dependable |
 | E4. Two tests of metrics waited for a worker (fd7bf819) | Both pass with no wait, and the first also if no worker ever answers | The metrics use no worker, so the waits hid nothing. `test_metrics_do_not_wait_for_a_worker` guards that |
 | E6. Up to twelve microphones atop a cliff excused a missing alert (b68f66f8) | The screen alone, on the noise of 12 chaos cities of 800 gateways. In 30,000 district windows it left more room than the check allows once with the excuse, and three times without. After the fix, in none of those three, nor in 12 fresh cities | [A bug](../bugs/short-loud-street-only-warns.md). The excuse is gone |
 | E8. Alert schedules 3129 and 3191 got disks | With disks that stay empty until the faults end, 3191 failed, and now passes | [A bug](../bugs/recut-forgets-a-gap.md) |
@@ -43,6 +42,7 @@ The old forms measure the machine, or race, and so would fail CI by chance.
 
 | What had been eased | In its old form | What guards it now |
 |---|---|---|
+| E3. CI runs the tests with deadlines first, with six cores each (14f31965) | [Two runs on shared cores](races.md#deadlines-beside-all-other-tests). The first showed a bug, and in the second a read timed out | The same tests and limits. Reads on saturated cores are a known issue |
 | E19. Healing accepts a node that says it is overloaded | The 11 tests of healing, rebuilds and lone nodes pass once with `healthy` | Chaos keeps its deadlines through `replace` |
 | E20. Two tests of edits wait for exact windows | Pass once | Chaos allows 0.1% of prompt sensors to be estimated, through edits too |
 | E20. A rebuild's test first waits for the archive (ddc56009) | Read only | That sets up the case of the fix that it came with |

@@ -31,9 +31,13 @@ one window late says for 60 s that it is overloaded, which outlasts that script'
 `make test` ran in a fresh clone of bcb80127, with a copied environment. In 73 minutes on two cores it ran 1,474 tests, and no live one failed. Those include the rolls, the
 short chaos run, and the edits and recuts. It went on with one core, and was stopped after 6,044 tests. Its two failures are in the table above.
 A fresh clone of 1a80009a then ran to the end on two cores, in 81 minutes: 8,272 passed, every live test among them, and **the fuzzer of rows failed,** as in the table.
+A fresh clone of 6b1589bf took 97 minutes, on a machine whose other cores were saturated: 8,563 passed, and **`test_border.py` failed.**
+Its two cells start cut off from each other. One took a border gateway's report first, so the other's three empty disks looked lost, and it rightly waited for a peer.
+The test now begins each cell with its inner gateways. Its checks are the same.
 `make demo` passed on one shared core, just before 60b5fe55.
 
 ## Deadlines beside all other tests
 
 CI gives each test with deadlines six cores. Without that, at 1bf76c30, all of those passed once, among nine workers on 18 cores that
-other work shared. One run does not show that this is dependable, so the two phases stay. d8a7d32b takes them out.
+other work shared. At acd6ed7d, among 16 workers on 24 cores with a load of 80, **a read of `test_recuts.py` timed out.** So the two phases stay. d8a7d32b takes them out.
+In that run `test_upkeep.py`'s replacement for a hung worker also did not publish in 60 s. It was probably starved, as in `test_starved.py`, but that is not shown.

@@ -21,6 +21,10 @@ def is_exact(tier, cell, window):
     return value and codec.decode(value.summary, value.detail).sensors.count.all()
 
 
+def has_stored(folder):
+    return (folder / "spool").exists() and any(each.outcome is Outcome.STORED for each in read_spool(folder))
+
+
 @pytest.mark.live
 @pytest.mark.loaded
 def test_its_reports_reach_both_sides_of_a_partition_between_cells(tmp_path):
@@ -38,13 +42,18 @@ def test_its_reports_reach_both_sides_of_a_partition_between_cells(tmp_path):
                     assert address + "1" in path.read_text()
                     path.write_text(path.read_text().replace(address + "1", address + "2"))
         tier.start()
-        tier.start_gateways(tier.files)
+        # A cell that first hears a gateway which has reported elsewhere must fear that it has lost its disks.
+        inner = set(tier.files) - set(border)
+        assert all(inner & set(cell.gateways) for cell in (one, two))
+        tier.start_gateways(inner)
+        until(lambda: all(has_stored(tmp_path / "gateways" / name) for name in inner))
+        tier.start_gateways(border)
         for cell in (one, two):
             until(lambda cell=cell: (tier.data(cell.replicas[0]) / "cells" / cell.id / "index.db").exists())
             until(lambda cell=cell: is_exact(tier, cell, int(time.time()) - 3))
         first = int(time.time())
         for window in range(first, first + 10):
             until(lambda window=window: all(is_exact(tier, cell, window) for cell in (one, two)), 15)
-        assert not any(e.outcome is Outcome.STORED for e in read_spool(tmp_path / "gateways" / border[0]))
+        assert not has_stored(tmp_path / "gateways" / border[0])
     finally:
         tier.close()
