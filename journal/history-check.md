@@ -624,5 +624,5 @@ Each ran for 20 minutes at 800 gateways, on six cores of a busy machine. Tests a
 | M | Four alerts for one missed window came 9.3 s late. A stall had missed it, and its backlog kept coming, so it waited the full 12 s. A blackout began 0.8 s after that. It could then be filled in only once the third node was back, and was the last of five. Its corrections came 20.5 s after that node's return, but the check counts from the return of the first two, as the blackout had not missed that window | Open. Nothing changed |
 | N | In two districts, a rule with a hold of three windows got a warning but no alert. The first two windows were missed, and the third closed 1.8 s after the gateways were back. Gateways keep their backlog around a close, so most reports of the first window came only as the third was published. By the next close the districts were no longer over. A correction told both spells 25 s after the return, but the check wants an alert for a live window | Open. The live window would have to wait for the backlog. Nothing changed |
 | O | A noise that was exactly over its threshold got only a warning | [Fixed](bugs/returning-gateway-is-taken-for-a-bad-update.md) |
-| P | Eight alerts for missed windows were late, those listed by up to 5.3 s. After a blackout, the last of those windows was filled in at about the next close. That close's block took 8 s and told no correction, so they came with the one after | Open. Why that block told none was not traced |
-| Q | Two nodes served one window after 15.2 and 15.4 s, while most gateways' clocks were a day ahead. The third served it in time | Open. Not traced |
+| P | Eight alerts for missed windows were late, those listed by up to 5.3 s. After a blackout, the last of those windows was filled in at about the next close. That close's block took 8 s, and lists them as unreviewed, so their corrections came with the one after | Open. It fits [the time limit on a block's review](bugs/live-window-waits-for-corrections.md), but that is an inference |
+| Q | Two nodes served one window after 15.2 and 15.4 s, while most gateways' clocks were a day ahead. The third served it in 13 s. Up to half of all reads failed in those seconds | Open. It looks like [13005](checks/seed-13005.md), but the cores were not sampled |
