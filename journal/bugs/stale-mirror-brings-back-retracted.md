@@ -14,7 +14,7 @@
 - **What is left:** With such a folder, a store that missed the retraction and no node in reach, all that `sql` can read is byte for byte what it would be with no retraction. It must answer then, since it is
   promised to need no node. Making the retraction wait for the mirror would leave a site with a wrong clock stopped for as long as a second store is down.
 - **Cost:** While the mirror is down, loaded history stays out of SQL. Counting the windows of one span on MinIO took 1.20 s in place of 1.02 s, and 3.12 s with a hung node (medians of five
-  alternate runs, on two cores that the site shared). Another open site on the same address would have its retractions heeded, which only makes `complete_until` earlier and leaves out those spans.
+  alternate runs, on two cores that the site shared).
 - **Test:** `test_a_load_waits_for_a_mirror_that_calls_its_time_complete` and the next in `tests/archive/test_keeping.py`,
   and `tests/archive/test_progress.py::test_sql_heeds_a_retraction_that_its_store_has_missed` and
   `test_sql_heeds_a_retraction_that_only_the_nodes_know_and_needs_no_node`. What is left is the expected failure

@@ -102,8 +102,8 @@ class _Child:
 
 
 class Keeper(Operator):
-    def __init__(self, root, monkeypatch, ages_days, level=levels.NEWEST, **settings):
-        """It has two windows of each age, and has applied the settings."""
+    def __init__(self, root, monkeypatch, ages_days, level=levels.NEWEST, applied=True, **settings):
+        """It has two windows of each age. Unless the settings are `applied`, it goes by its own file."""
         city, self.root, self.shares = replayed()[0], root, Shares(monkeypatch)
         made = create_site(
             root / "first", Contents(city, places=places_in(city)), ["n1.invalid:8400"], level=level
@@ -115,7 +115,8 @@ class Keeper(Operator):
         monkeypatch.setattr("vicinal.storage.store.ThreadPoolExecutor", _Inline)
         monkeypatch.setattr("vicinal.site.site.time", SimpleNamespace(time=lambda: self.now_s))
         monkeypatch.setattr(service, "archiver_process", _Child)
-        self.apply(self.first)
+        if applied:
+            self.apply(self.first)
         self.start()
         self.commit(block(window_at(age) + step) for age in (*ages_days, 0.1) for step in (0, 1))
 

@@ -126,6 +126,31 @@ def test_nor_if_the_copy_is_from_before_the_upgrade(keeper, tmp_path):
         assert queried(site.site, WINDOWS) == [(5,)]
 
 
+@pytest.mark.parametrize("level", [2, 3])
+@pytest.mark.parametrize("applied_first", [False, True])
+def test_nor_if_the_table_was_only_in_the_nodes_files(keeper, tmp_path, level, applied_first):
+    with keeper(hot_days=None, level=level, applied=False) as site:
+        path = shutil.copytree(tmp_path / "a", tmp_path / "b") / progress.name_of(CELL)
+        site.commit([block(OLD + 2)])
+        site.settle()
+        if level == 2:
+            written = documents.decode(path.read_bytes(), progress.CellProgress, path.name)
+            path.write_bytes(documents.encode(replace(written, home=0)))
+            raised = replace(empty_edit(folder := Site.open(site.first), site.now_s), level=3)
+            packed = pack_configuration(raised, Contents(), Authority.load(folder.path).sign)
+            write_packed(site.first, packed)
+        if applied_first:
+            assert not site.change().status()
+        site.shares.full[tmp_path / "b"] = 0
+        assert site.change(url=str(tmp_path / "b"), quiet_s=HOUR_S).status()
+        assert queried(site.site, WINDOWS) == [(5,)]
+        site.shares.full.clear()
+        site.back_up("backup")
+        assert not site.settle().status()
+        site.shares.down.add(tmp_path / "a")
+        assert queried(site.site, WINDOWS) == [(5,)]
+
+
 @pytest.mark.parametrize("missed", ["layouts/*", "spans/*/*/*.sensors.parquet"])
 def test_a_move_is_not_over_while_the_copy_lacks_an_object_of_a_span_that_is_on_disk(
     keeper, tmp_path, missed

@@ -4,6 +4,7 @@ import json
 import shutil
 from dataclasses import replace
 
+import msgspec
 import pytest
 
 from tests.admin.editing import decide
@@ -15,12 +16,15 @@ from vicinal.archive import encoding
 from vicinal.archive.archiver import Archiver, Horizons
 from vicinal.archive.progress import Progress
 from vicinal.archive.sql import contents
+from vicinal.client import Client
+from vicinal.client.survey import survey
 from vicinal.core.configuration import TimeEntry
 from vicinal.core.errors import Damaged
 from vicinal.core.timing import FOREVER, HOUR_S, SPAN, Timing
 from vicinal.replication.store import Claim
 from vicinal.replication.timeline import Retraction
 from vicinal.site.plan import Contents, write_configuration
+from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
 
 W = MIDNIGHT_S
@@ -188,6 +192,26 @@ def test_sql_heeds_a_retraction_that_only_the_nodes_know_and_needs_no_node(tmp_p
         write_configuration(past.site.path, retraction, Contents())
         past.start("n2")
         until(lambda: len(sql(old, WINDOWS)) == 2)
+
+
+@pytest.mark.live
+def test_sql_does_not_heed_another_site_that_runs_at_its_nodes_addresses(past, tmp_path):
+    Lone(past, "n1", NOW).commit(map(block, (W + SPAN + 5, NOW - 1))).archive()
+    past.stop("n1")
+    with Past(tmp_path / "other", 1, Timing(1, 1)) as other:
+        retraction = header_of(other.site, TimeEntry(NOW, 0, (W + SPAN, W + SPAN + 9), 1000))
+        write_configuration(other.site.path, retraction, Contents())
+        other.start("n2")
+        write_settings(
+            past.site.path, msgspec.structs.replace(past.site.settings, nodes=other.site.settings.nodes)
+        )
+        with Client.for_site(past.site.path) as client:
+            until(
+                lambda: any(
+                    n.status and n.status.retracted for n in survey(client.transport, other.names).nodes
+                )
+            )
+        assert len(sql(past.site, WINDOWS)) == 3
 
 
 @pytest.mark.parametrize("replaced", [False, True])

@@ -222,6 +222,8 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
     if request.mute:
         wanted = msgspec.structs.replace(wanted, archive=in_force.archive)
     change = replace(change, settings=wanted, founding=founding)
+    if not site.first_to_sign_archive and wanted.archive not in (msgspec.UNSET, archiving.archive):
+        change = replace(change, former_archive=archiving.archive or None)
     differences = change.lines + [
         f"On {name}, which has settings of its own: {line}"
         for name, theirs in ({} if signed else held).items()

@@ -5,12 +5,14 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cache, partial
 
+import msgspec
 import numpy as np
 
 from vicinal.admin import differences
 from vicinal.admin import nodes as node_changes
 from vicinal.admin.request import Request
 from vicinal.core import levels
+from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration, SharedSettings
 from vicinal.core.errors import InputError
@@ -54,6 +56,7 @@ class Change:
     list_edit: ListEdit | None = None
     patch: Patch | None = None
     """What to store in place of `contents.city`."""
+    former_archive: ArchiveSettings | None = None
 
     def header(self, site: Site, first_window: int, now_s: float = 0.0) -> Header:
         return Header(
@@ -71,6 +74,7 @@ class Change:
             founding=self.founding,
             level=site.level,
             pool=self.pool,
+            former_archive=self.former_archive or msgspec.UNSET,
         )
 
 

@@ -30,10 +30,13 @@ def latest_home(site: Site, store: Address) -> int:
 
 
 def old_home(site: Site) -> int:
-    """The last that began while nodes could write a progress with no home, or zero."""
+    """The last that began while nodes could write a progress with no home.
+
+    If no table was signed by then, they went by the one in their own files, which is the first home.
+    """
     signed = (each.signed_settings for each in site.configurations if each.level < LEVEL)
     tables = [each.archive for each in signed if each and each.archive]
-    return next(reversed(_homes(table.stores[0] for table in tables)), 0)
+    return next(reversed(_homes(table.stores[0] for table in tables)), next(iter(homes_of(site)), 0))
 
 
 def _name_of(store: Address) -> str:

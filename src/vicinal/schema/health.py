@@ -20,6 +20,8 @@ class Status(NodeStatus, frozen=True, kw_only=True):
     window_s: int
     current_cells: list[str]
     """Those of its cells that belong to the plan in force."""
+    site: str = ""
+    """Its id. On loopback, nothing else tells it from another site at the same port."""
     configuration: int = 0
     """The number of the newest that it has."""
     planned_cells: dict[str, int] = msgspec.field(default_factory=dict)

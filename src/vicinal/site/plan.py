@@ -18,6 +18,7 @@ from typing import Any
 import msgspec
 
 from vicinal.core import levels
+from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.city import City
 from vicinal.core.configuration import District, Name, SensorCalibration, SharedSettings, TimeEntry
 from vicinal.core.errors import Damaged, InputError
@@ -104,6 +105,8 @@ class Header(msgspec.Struct, frozen=True):
     """Whether its sensor list is a `Patch`."""
     written_off: int | msgspec.UnsetType = msgspec.UNSET
     """In the edits by `apply --accept-loss`, from format 7: the number of the last change that was lost."""
+    former_archive: ArchiveSettings | msgspec.UnsetType = msgspec.UNSET
+    """From format 7: the `[archive]` table of the nodes' own files, if this is the first to sign another."""
 
 
 class Step(msgspec.Struct, frozen=True):
@@ -207,6 +210,7 @@ class Configuration:
     parts: Mapping[str, _Part] = field(repr=False)
     sensor_file: SensorFile = field(repr=False)
     written_off: int | msgspec.UnsetType = msgspec.UNSET
+    former_archive: ArchiveSettings | msgspec.UnsetType = msgspec.UNSET
     moved_by: int = 0
     """The later one that has brought `first_window` forward, if any."""
 

@@ -183,7 +183,9 @@ class Site(Chain):
     def archive_tables(self, unsigned: bool = True) -> list[ArchiveSettings]:
         """Newest first, and then the `unsigned` one of this folder's file."""
         signed = (each.signed_settings for each in reversed(self.configurations))
-        tables = [*(each.archive for each in signed if each), self.settings.archive if unsigned else None]
+        former = (each.former_archive for each in self.configurations)
+        own = self.settings.archive if unsigned else None
+        tables = [*(each.archive for each in signed if each), *former, own]
         return [table for table in tables if table]
 
     def archive_stores(self) -> list[Address]:

@@ -45,6 +45,7 @@ async def status(node: ReadNode, request: web.Request) -> web.StreamResponse:
             **msgspec.structs.asdict(own),
             window_s=window_s,
             current_cells=cells,
+            site=node.site.id,
             configuration=node.site.newest.number,
             planned_cells=node.planned_cells(own),
             nodes={name: url for name, url in urls if name not in node.site.gone},

@@ -43,7 +43,7 @@ def command(
     gc.freeze()
     gc.enable()
     opened = Site.open(site)
-    contents = Contents.of(opened, _retractions_on_nodes(site))
+    contents = Contents.of(opened, _retractions_on_nodes(site, opened.id))
     # A query that meets damage midway must print no rows.
     with tempfile.TemporaryFile() as spool:
         with connected(contents, opened) as database:
@@ -57,7 +57,7 @@ def command(
     print(f"The archive is {reach}.", file=sys.stderr)
 
 
-def _retractions_on_nodes(site: Path) -> list["Retraction"]:
+def _retractions_on_nodes(site: Path, site_id: str) -> list["Retraction"]:
     """Those of the nodes that answer. A query needs no node, nor a folder that has the means to ask one."""
     from http.client import HTTPException
 
@@ -72,4 +72,5 @@ def _retractions_on_nodes(site: Path) -> list["Retraction"]:
             nodes = survey(client.transport, list(client.transport.names.values())).nodes
     except (VicinalError, OSError, HTTPException, DecodeError):
         return []
-    return [Retraction(*each) for node in nodes if node.status for each in node.status.retracted]
+    own = (node.status for node in nodes if node.status and node.status.site == site_id)
+    return [Retraction(*each) for status in own for each in status.retracted]
