@@ -20,6 +20,7 @@
   So those are left out, and `test_it_is_corrected_too_if_its_cell_has_gone_with_all_its_gateways` is expected to fail.
 - **Open:** Below level 3 there is still no correction, since an earlier release's builder inherits nothing of a district with no sensors, and would drop its past alerts.
   Each node that holds the old windows judges them again, and its status names the district and the period for a day. `test_below_level_3_it_is_corrected_too` is the expected failure.
-- **Scripts:** `late-hazard-of-a-departed-district.py`, `late-hazard-when-all-districts-go.py`, `gone-cell-holds-anothers-all-clear.py`.
+- **Scripts:** `late-hazard-of-a-departed-district.py`, `late-hazard-when-all-districts-go.py`, `gone-cell-holds-anothers-all-clear.py`,
+  `departed-cells-outage-delays-anothers-all-clear.py`.
 - **Test:** `tests/alerts/test_departed.py`, and
   `tests/alerts/test_corrections.py::test_a_hazard_in_late_data_is_told_though_an_edit_has_since_renamed_its_district`

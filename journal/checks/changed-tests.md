@@ -216,3 +216,12 @@ Read by a model that wrote none of these changes.
 | `chaos/history.py` (ff27b130) | The record keeps acknowledged reports that a power cut took from the spool. It followed a failed schedule | The old record was wrong. Stricter, as those reports must now count |
 | `changes/deaths.py` (4e8e16f3) | History must be whole on three replicas before the dead node returns, on six nodes with no spare too. Only commands that `status` names are run | Stricter |
 | `archive/test_records.py`, `test_keeping.py` | The first imitates 4dece0a more closely. The second retires its districts before the recut, since a recut now keeps them for late data | No check changed |
+
+## Two later changes
+
+Read by a model that wrote neither.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `gateway/test_border.py` (a61783e9) | The inner gateways report before those on the border start. It followed a failure | No check changed, and the partition is there throughout. The old set-up raced with a wait that the manual describes: empty disks whose first gateway has reported before. A new site that starts partitioned can still meet that wait |
+| `node/test_publishers.py` (dffdbc1e) | The mean and the likely range get limits, and the lower end may go down to 21. It followed a failure | **Looser** for the lower end, which had to be within 2 of the likely range's top, and is now 2.5 below it. That pins a fix's cost in width. Stricter for the mean and the likely range. The truth must still lie within the bound |
