@@ -45,12 +45,13 @@ Later runs, each on seeds that were fresh. The last column has the share held at
 | `430c2370` | 8400000 | 40 of each | 358 | `stay` 8400004: 17% at 0.8, and 8400031: 86% at 0.95. Both steps are small, and hold since `5d3ec1bb` |
 | `430c2370` | 9000000 | 150 of `station` and `village`, 70 of `habit` | 370 | Stopped there, as the estimator was changed |
 | `5d3ec1bb` | 9500000 | 60 of each | 539 | `stay` 9500043: 67.3% at 0.7. It holds at 0.5, 0.95 and 0.99. Its step of 2 dB is as small as the weather, and so outside the fault model |
+| `dffdbc1e` | 9700000 | 100 of `stay`, and 10 of each other | 180 | |
 
 Three more batches were stopped before `ae20e215`, with no report. `hotspots` 8300000 still misses by as much, at `5d3ec1bb`.
 
 At `430c2370`, all 330 runs of the campaign from seed 3500000 held over all estimates, and 329 for each kind and scope. Real data held too, and so did the testers' six scripts and their controls.
 
-At `131982c9`, the six scripts and their controls passed again.
+At `131982c9` and at `dffdbc1e`, the six scripts and their controls passed again. At `dffdbc1e` only the campaign's first round was repeated: all 33 runs held, with the scores below.
 
 ## Beside 4dece0a
 

@@ -7,5 +7,5 @@
 - **Cost:** No room is left for a sensor that followed a step but not its reversal.
 - **Left:** The warming town has the inputs of the story `stay`, in which the dark half is still at 31 °C and the district at 34. Without the room, such stories held as little as 5%.
   No bound can both hold there and open this alert, so the district has its warning until a gateway returns or the rest reach about 40 °C. Slower rises open theirs 30 to 240 s later than on 4dece0a.
-- **Test:** `tests/estimator/test_steps.py`. What is left is an expected failure.
+- **Test:** `tests/estimator/test_steps.py`. The first script and its control pass at `dffdbc1e`, which no new tester has tried. What is left is an expected failure.
 - **Scripts:** `noise-with-one-dead-gateway-never-clears.py`, `heat-with-two-dead-gateways-opens-no-alert.py`
