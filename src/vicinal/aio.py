@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from functools import partial
 from typing import Any, Generic, Self, TypeVar
 
 from vicinal.core.errors import Unavailable, VicinalError
@@ -24,7 +25,8 @@ def until_tick_s(gap_s: float) -> float:
 class Background:
     """Owns tasks that nobody awaits, so that they can all be stopped. Leaving `async with` stops them.
 
-    A task may end with a `VicinalError`. Any other error is a bug, which is logged and raised by `crash`.
+    A task may end with a `VicinalError`, unless it is `vital`. Any other error is logged, and raised by
+    `crash`.
     """
 
     def __init__(self) -> None:
@@ -39,10 +41,10 @@ class Background:
     async def __aexit__(self, *_: object) -> None:
         await self.stop()
 
-    def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+    def spawn(self, work: Coroutine[Any, Any, T], vital: bool = False) -> asyncio.Task[T]:
         task = asyncio.get_running_loop().create_task(work)
         self._tasks[task] = None
-        task.add_done_callback(self._finished)
+        task.add_done_callback(partial(self._finished, vital))
         if self._stopped:
             task.cancel()
         return task
@@ -60,10 +62,10 @@ class Background:
         assert self._bug is not None
         raise self._bug
 
-    def _finished(self, task: asyncio.Task[Any]) -> None:
+    def _finished(self, vital: bool, task: asyncio.Task[Any]) -> None:
         del self._tasks[task]
         error = None if task.cancelled() else task.exception()
-        if error is not None and not isinstance(error, VicinalError):
+        if error is not None and (vital or not isinstance(error, VicinalError)):
             log.error("a background task failed", exc_info=error)
             self._bug = self._bug or error
             self._crashed.set()

@@ -139,7 +139,13 @@ class Readings(msgspec.Struct, array_like=True, frozen=True, tag=2):
 
 Logged = RawDatagram | Readings
 _ROW = np.dtype([("place", "<u2"), ("time_s", "<f8"), ("value", "<f4")])
-_FRAMING: Framing[Heading | Logged] = Framing((b"\xc1VM1", b"\xc1VM2", b"\xc1VM3"), Heading | Logged)
+_VERSION_2, _VERSION_3 = b"\xc1VM2", b"\xc1VM3"
+_FRAMING: Framing[Heading | Logged] = Framing((b"\xc1VM1", _VERSION_2, _VERSION_3), Heading | Logged)
+
+
+def _pack(record: Heading | Logged) -> bytes:
+    """In the oldest version that says it all, since an earlier release takes a later one for damage."""
+    return _FRAMING.pack(record, _VERSION_3 if isinstance(record, Readings) and record.waited else _VERSION_2)
 
 
 class Prefix(NamedTuple):
@@ -231,7 +237,7 @@ class MessageLog:
         self._write(file, [Heading(self._site, basis, True)])
 
     def _write(self, file: LogFile, records: Sequence[Heading | Logged]) -> None:
-        data = b"".join(map(_FRAMING.pack, records))
+        data = b"".join(map(_pack, records))
         with file.path.open("r+b" if file.spare else "ab", buffering=0) as out:
             try:
                 out.seek(file.size)

@@ -65,9 +65,9 @@ class Framing(Generic[T]):
     def __init__(self, magics: tuple[bytes, ...], record_type: Any) -> None:
         self._magics, self._decode = magics, msgspec.msgpack.Decoder(record_type).decode
 
-    def pack(self, record: T) -> bytes:
+    def pack(self, record: T, magic: bytes = b"") -> bytes:
         payload = msgspec.msgpack.encode(record)
-        return _HEADER.pack(self._magics[-1], len(payload), zlib.crc32(payload)) + payload
+        return _HEADER.pack(magic or self._magics[-1], len(payload), zlib.crc32(payload)) + payload
 
     def unpack(self, data: bytes) -> Iterator[tuple[int, int, T | None]]:
         """Yields offset, size and record. The record is None for a stretch of damaged bytes."""
