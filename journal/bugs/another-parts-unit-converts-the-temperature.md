@@ -9,3 +9,4 @@
 - **Test:** `tests/gateway/test_statements.py`: `test_the_unit_of_another_part_changes_no_temperature`, and the one after it.
 - **Script:** `other-instruments-imperial-is-taken.py`.
 - **Then:** A second tester had `lamp`, `thresholds`, `location` and the like refused, which 4dece0a read rightly. Only an object whose name may describe the sensor, such as `probe` or `status`, now casts doubt. `user` is passed over again. `station_units` is still refused, as it may be a screen's or the values'.
+- **Undone:** A third tester then had `logger`, `channel` and `analyser` passed over, with wrong values. An unknown object casts doubt again, `user` and `location` too, and the few that are plainly something else are listed.

@@ -9,3 +9,4 @@
 - **Test:** `tests/recording/test_quantities.py`: `test_a_row_of_units_may_have_further_words`, and the one after it.
 - **Script:** `import-ignores-units-after-a-date-format.py`.
 - **Then:** A third tester had titles with three cells or a figure ignored. Any row above the headings is now a title, unless its units line up with the columns (`test_a_title_of_any_shape_is_honoured_or_refused`).
+- **Then:** A fourth had a row of units, two above the headings, read as a title, which gave one column another's unit. A row that lines up is no title at any height.

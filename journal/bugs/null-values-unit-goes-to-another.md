@@ -7,3 +7,4 @@
 - **Cost:** None. Without `linkquality` nothing tells the two apart, and the key must be under `ignore`.
 - **Test:** `tests/gateway/test_statements.py::test_the_unit_of_a_missing_value_or_of_a_screen_is_no_other_values`.
 - **Scripts:** `null-no-gives-its-unit-to-no2.py` and `display-scale-converts-the-temperature.py`.
+- **Then:** A second tester had a stated unit dropped beside an unrelated null. Only `"value": null` counts now. The unit of any other unknown field that is null casts doubt.

@@ -494,8 +494,8 @@ def test_a_system_of_units_that_may_be_the_values_is_not_passed_over(receiver, k
     ("name", "counts"),
     [
         *((name, True) for name in ("anemometer", "gps", "visibility", "display", "cpu", "station_pressure")),
-        *((name, True) for name in ("ui", "lamp", "thresholds", "location", "address")),
-        *((name, False) for name in ("probe", "preferences", "devices")),
+        *((name, True) for name in ("ui", "lamp", "thresholds", "address")),
+        *((name, False) for name in ("probe", "preferences", "devices", "logger", "channel", "user")),
     ],
 )
 def test_the_unit_of_another_part_changes_no_temperature(receiver, stated, numbers, name, counts):
@@ -519,6 +519,8 @@ def test_the_unit_of_another_part_changes_no_temperature(receiver, stated, numbe
         ("t", {"t": 50, "temperature_sensor": {"unit": "F"}}, [10]),
         ("t", {"t": 10, "temperature_probe": {"value": 70, "unit": "F"}}, [10]),
         ("t", {"t": 10, "data": {"meta": {"unit": "0.1 °C"}}}, []),
+        ("t", {"t": 50, "request": {"unit": "f", "language": None}}, [10]),
+        ("temperature", {"temperature": 50, "temp_unit": "F", "alarms": {"temp": None}}, [10]),
         ("t", {"t": 10, "airpress": 1000, "unit": "hPa"}, [10]),
         ("t", {"t": 10, "county": "Imperial", "aqi": {"system": "US"}, "measurement_system": "BAM"}, [10]),
         *(

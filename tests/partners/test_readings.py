@@ -102,7 +102,18 @@ def test_means_that_wait_for_a_clocks_verdict_never_fill_the_queue(line, monkeyp
         line.intake.take(message, time.time(), kept=True)
         line.run(5, online=False)
         assert line.core.filing.has_room("meter")
-    assert bool(line.core.counters["readings"]) != room
+    assert not line.core.counters["readings"]
+
+
+def test_no_running_mean_of_a_burst_counts(line, monkeypatch):
+    monkeypatch.setattr(fair_queue, "STUCK_PIECES_MAX", 10)
+    line.cut_power()
+    for value in range(40, 80):
+        line.true_s += 0.001
+        message = Readings.of(time.time(), [("meter", "noise", START, value)], stampers=[Stamper.SENSOR])
+        line.intake.take(message, time.time(), kept=True)
+    line.run(10)
+    assert (line.core.counters["readings"], line.core.counters["unfinished"]) == (0, 40)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing can show that this clock was right")

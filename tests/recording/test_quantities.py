@@ -271,7 +271,10 @@ def test_a_row_of_units_may_have_further_words(tmp_path, form, first, kind, cell
             (title, [19, 20, 10])
             for title in ("Units,ppb", "Units: ppb", "Unit of measure,ppb", "Unit,ppb,,\nStation,Quay,,")
         ),
-        *((title, [10, 20, 10]) for title in ("O3 units,ppb", "Ozone (ppb)\n", "Units,,ppb")),
+        *(
+            (title, [10, 20, 10])
+            for title in ("O3 units,ppb", "Ozone (ppb)\n", "Units,,ppb,\nInstrument,A,B,C", "Units,,ppb")
+        ),
         *(
             (title, [10, 10, 10])
             for title in (

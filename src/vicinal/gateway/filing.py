@@ -447,7 +447,9 @@ class Filing:
         own, latest = _Arrival(job.kept, job.came_s, value), self._running.get(key := (name, place))
         has_begun = place.filed_s + self.timing.period_s - place.period_s <= job.came_s + SLACK_S
         in_doubt = has_begun and not (job.basis or self._has_ended(place, job.came_s))
-        if in_doubt and latest and latest[:2] > own[:2]:
+        # In a burst, those that have given way still take up room until the queue tries them again.
+        is_crowded_out = latest != own and not (self.clock.error_s or self._queue.may_wait())
+        if in_doubt and latest and (latest[:2] > own[:2] or is_crowded_out):
             if latest.value != value:
                 self.tally.add("unfinished", name)
             return True

@@ -26,8 +26,10 @@ class UnitRows:
         for number, row in rows_around(path, header).items():
             has_figures = any(_FIGURE.match(cell) and not headings.is_any_unit(cell) for cell in row)
             is_short = number < header.lines and not (has_figures or "".join(row[2:]).strip())
+            lines_up = row and not (is_short or headings.is_quantity(row[0])) and self._lines_up(row)
             is_placed = row and abs(number - header.lines) == 1 and not headings.is_quantity(row[0])
-            if row and number < header.lines and (is_short or not (is_placed and self._lines_up(row))):
+            is_placed = is_placed or (lines_up and headings.unit_subject(row[0]) == [])
+            if row and number < header.lines and not lines_up:
                 self._titles[number] = row
             if not is_placed or (is_short and _is_label(row[0])):
                 continue

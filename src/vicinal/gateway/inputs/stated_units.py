@@ -21,18 +21,16 @@ _SENDER = re.compile(r"(weather)?stations?|device|flags|request|options")
 """That of one which describes them too, but may have numbers with units of their own, such as a height."""
 _DESCRIBES = re.compile(r"(sensor|probe|info|meta(data)?|config|settings)$")
 """Ends the name of one that describes what the rest of its name says."""
-_MAY_DESCRIBE = re.compile(
-    r"sensor|probe|meter|device|station|info|meta|config|setting|option|pref|system|stat(us|e)$|data|payload"
-    r"|body|tags|air|ambient|env|weather|^\d+$"
-)
-"""In the name of one that may or may not describe the values. Any other is about something else."""
 _NO_UNIT = re.compile(r"|-|none|null|n/a|si|[^/%°^*×]*(?<![\d.,x])(?<!m)(?<!m-)\d+|[0-9a-f:-]{8,}", re.I)
 """Says nothing, or names a device, which is called a unit too."""
 _VAGUE = frozenset({"name", "code", "label", "type", "sensor", "engineering", "eng"})
 """Words that may stand beside "unit" without saying whose it is. The text may then be no unit at all."""
 _DURATION = re.compile(r"m?s|h|(sec|second|min|minute|hour|day)s?", re.I)
 _NOT_MEASURED = re.compile(r"display|convert|cpu|chip|board")
-_OF_NO_KIND = re.compile(r"gps|gnss|anemo|visib|distance|speed|altitude|elevation|length|depth|precip|snow")
+_OF_NO_KIND = re.compile(
+    r"gps|gnss|anemo|visib|distance|speed|altitude|elevation|length|depth|precip|snow"
+    r"|^(lamp|thresholds?|address|formaldehyde|hcho|aqi|ui)$"
+)
 _US_CUSTOMARY = re.compile(r"(?i:=(imperial|english|(us[ _-]?)?customary))$|(?i:units|system)=(us|U\.?S\.?)$")
 """In `key=text`. As one value's unit, `us` is a time."""
 _NAMES_A_SYSTEM = re.compile(r"(measur\w*system|systemofmeasur\w*)=.*|(system|measure\w*)=imperial", re.I)
@@ -105,9 +103,12 @@ class StatedUnits:
         self._texts, self._units = texts, list(filter(None, stated))
         if len(self._units) > STATEMENTS_MAX:
             raise InputError(f"{device!r} states over {STATEMENTS_MAX} units; name its array as `history`")
-        # A failed probe's null keeps its unit to itself, as its number would.
-        values = leaves.items() if self._units else ()
-        numbers = [keys for keys, each in values if each is None or number_in(each) is not None]
+        # A failed probe's `"value": null` keeps its unit to itself, as its number would.
+        numbers = [
+            keys
+            for keys, each in (leaves.items() if self._units else ())
+            if number_in(each) is not None or (each is None and keys[-1:] == ("value",))
+        ]
         self._fields = {_squashed(key) for keys in numbers for key in keys}
         self._several = {
             k[:at] for k in (leaves if self._units else ()) for at in range(len(k)) if k[at] == 1
@@ -215,7 +216,6 @@ class StatedUnits:
             is_others = unit.subject in self._fields
         else:
             is_others = holder in self._valued or (name.isdecimal() and not unit.is_system)
-            is_others |= not (_MAY_DESCRIBE.search(name) or headings.stands_for(kind.name, name))
         if is_others or _OF_NO_KIND.search(name) or headings.is_other_quantity(kind.name, name):
             return _Whose.OTHERS
         return _Whose.UNKNOWN
