@@ -616,6 +616,9 @@ Each ran for 20 minutes at 800 gateways, on six cores of a busy machine. Tests a
 | 13003 | `8f1306f0` | `--cells 3 --mixed` | 35 | 9.0 s | **Failed:** K, L |
 | 15001 | `4e8e16f3` | | 55 | 5.9 s | **Failed:** M, N |
 | 15002 | `2c344b3a` | On four cores | 49 | 12.8 s | **Failed:** O, P, Q |
+| 13005 | `8063e6c7` | `--cells 3 --mixed` | 35 | 11.8 s | Passed, with the fixes from its trace |
+
+That is 251 faults, of which 35 were in a run that passed. No run lost an acknowledged report, sent a result's version back or gave a wrong exact value. K to N, P and Q have no expected failure of their own.
 
 | | What happened | State |
 |---|---|---|

@@ -33,4 +33,5 @@ The three nodes then had under 2.5 cores in all, where [the sizing](../../docs/p
 - [A node that stood aside would not judge a gateway's clock](../bugs/no-node-judges-a-clock-while-all-stand-aside.md).
 - [Revisions took turns with the windows that had just been missed](../bugs/revisions-take-turns-with-missed-windows.md).
 
-None takes much work off the cores.
+None takes much work off the cores. With them, at 8063e6c7 on six cores, the seed passed once, with 35 faults and a worst wait of 11.8 s.
+Its reads were as slow as before. Its faults fell at other times, and the jump came at 710 s, after the partner's old means. So the pass does not show that these fixes are enough.
