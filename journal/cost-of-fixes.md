@@ -94,7 +94,7 @@ The benchmark has no broken or slow sensors and only large outages, so it shows 
 
 Again on the fresh seeds 7400-7405, with no false all-clear. The fixes cost no missed minute there, and four false ones.
 
-| Case | Minutes over | Live sensors only | 4dece0a | 3429bdae |
+| Case | Minutes over | Live sensors only | 4dece0a | 3429bdae and 5995e130 |
 |---|---|---|---|---|
 | Heat | 330 | 4 / 4 | 3 / 6 | 3 / 9 |
 | Smoke from outside | 324 | 60 / 5 | 16 / 17 | 16 / 18 |
