@@ -276,6 +276,15 @@ def test_a_gateway_that_returns_to_what_its_neighbours_now_read_is_not_in_doubt(
     assert (Doubt.REWIRED in fleet.publisher.screen.memory.doubt) == doubted
 
 
+def test_one_that_returns_far_above_them_is_in_doubt_however_far_they_rose():
+    fleet = Fleet(SMOKE, gateways=16, each=6)
+    fleet.run(5, 12)
+    for level in np.geomspace(12, 1000, 24):
+        fleet.run(1, np.where(fleet.gateway == 6, np.nan, level))
+    fleet.run(1, np.where(fleet.gateway == 6, 2600, 1000))
+    assert Doubt.REWIRED in fleet.publisher.screen.memory.doubt
+
+
 def test_gateways_that_each_fall_silent_for_their_update_open_nothing():
     fleet, level = Fleet(SMOKE, gateways=16, each=6), np.full(96, 12.0)
     fleet.run(5, 12)

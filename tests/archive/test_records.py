@@ -14,6 +14,7 @@ from tests.node.tier import until
 from tests.outages import grid
 from tests.report.test_command import report
 from tests.web.town import Clock
+from vicinal.admin import changes
 from vicinal.alerts import state
 from vicinal.archive.tables import records
 from vicinal.core.rules import Rule
@@ -73,7 +74,8 @@ def test_so_are_those_of_a_district_that_has_left_with_its_cell(tmp_path, monkey
     clock, rig = Clock(monkeypatch), Rig(tmp_path / "site", city=(city := grid.grid_city(3)))
     rig.site, end = configure(rig.site, url=str(tmp_path / "store"), hot_days=0), W + 200
     renamed = {name: (row[0], f"new-{row[1]}", *row[2:]) for name, row in rows_of(city).items()}
-    decide(rig.site, end, city_of(renamed), recut=True)
+    with patch.object(changes, "_may_be_corrected", return_value=False):  # So no new cell keeps them.
+        decide(rig.site, end, city_of(renamed), recut=True)
     with rig:
         town = grid.Town(rig, clock)
         for windows in 40, 148:

@@ -172,9 +172,11 @@ class Doubts:
         return bool(moved.sum() > len(moved) // 10 or votes[:WITNESSES].sum() >= QUORUM)
 
     def _has_joined(self, members: Ints, x: Floats, sound: Floats, leap: float, whole: Bools) -> bool:
-        """Whether most of the nearest `sound` readings have come `CLOSE` to where a gateway has leapt."""
-        behind = self._skirt(members, np.median(x[members]) - sound, whole)[:WITNESSES] / leap
-        return len(behind) == WITNESSES and bool(np.median(behind) < 1 - CLOSE)
+        """Whether the nearest `sound` readings are `CLOSE` to a gateway's leap, and within the margin."""
+        behind = self._skirt(members, np.median(x[members]) - sound, whole)[:WITNESSES]
+        if len(behind) < WITNESSES:
+            return False
+        return bool(abs(gap := np.median(behind)) < self._check.margin and gap / leap < 1 - CLOSE)
 
     @cached_property
     def _tree(self) -> KDTree:
