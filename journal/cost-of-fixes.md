@@ -71,6 +71,17 @@ The same at 800 gateways, with a49c7609. No run broke a promise.
 | Nodes' memory, which forked children now share | 1,260 MB | 1,015 MB |
 | A report | 425 bytes | 477 bytes |
 
+At 60 gateways with a241b6b3, and at 800 with 5995e130. No run broke a promise. At 800 the host was busy in five of the six runs, so the ranges overlap.
+
+| Median and range | 4dece0a | With the fixes |
+|---|---|---|
+| Usual wait at 60 gateways | 0.48 s | 0.48 s |
+| An outage's first window there | 0.48 s | 0.82 s (0.82 to 0.83) |
+| Nodes' core-seconds a window there | 2.42 (2.42 to 2.52) | 2.49 (2.34 to 2.56) |
+| Usual wait at 800 gateways | 0.89 s (0.66 to 0.93) | 1.33 s (0.84 to 1.55) |
+| Worst wait there | 1.01 s (0.89 to 1.16) | 1.57 s (1.15 to 1.58) |
+| Nodes' core-seconds a window there | 3.64 (3.06 to 4.37) | 3.78 (3.53 to 4.59) |
+
 A gateway and `vicinal import`, likewise, with e8c6779f. The file has 500 sensors and a column of units.
 
 | Median and range | 4dece0a | e8c6779f |

@@ -617,8 +617,9 @@ Each ran for 20 minutes at 800 gateways, on six cores of a busy machine. Tests a
 | 15001 | `4e8e16f3` | | 55 | 5.9 s | **Failed:** M, N |
 | 15002 | `2c344b3a` | On four cores | 49 | 12.8 s | **Failed:** O, P, Q |
 | 13005 | `8063e6c7` | `--cells 3 --mixed` | 35 | 11.8 s | Passed, with the fixes from its trace |
+| 16001 | `a241b6b3` | On five cores | 53 | 7.9 s | Passed |
 
-That is 251 faults, of which 35 were in a run that passed. No run lost an acknowledged report, sent a result's version back or gave a wrong exact value. K to N, P and Q have no expected failure of their own.
+That is 304 faults, of which 88 were in runs that passed. No run lost an acknowledged report, sent a result's version back or gave a wrong exact value. K to N, P and Q have no expected failure of their own.
 
 | | What happened | State |
 |---|---|---|

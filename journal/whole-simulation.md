@@ -101,6 +101,9 @@ Most batches were stopped early, for want of cores. The first four ran while the
 | 7000, at `fe21271` | 16 | Passed |
 | 8000, at `eeb92a5` | 11 | 1 failed, by two `dark` alerts |
 | 9000, at `eeb92a5` | 10 | Passed, with 95 faults, at 53.5 s each |
+| 400000, at `6b1589bf` | About 235 | 4 failed: [a late all-clear](bugs/held-message-waits-for-the-next-resend.md), [a false alert](bugs/late-report-frees-a-suspect.md), and two by the checker on long windows |
+| 401000, at `861092af` | About 250 | 3 failed: [a late correction](bugs/missed-hazard-waits-for-the-next-long-window.md), one by the checker and one by its record |
+| 402000, at `a61783e9` | 120 | 402118 failed, by [two `dark` alerts](bugs/dark-district-of-a-stopped-cell-is-dark-twice.md). Also, four unknown heat indexes rose to version 2 with no more readings. That is not traced, and no value changed |
 
 The schedules in `tests/simulation` also passed with two other streams of chance in the kernel, and without AVX-512.
 

@@ -225,3 +225,8 @@ Read by a model that wrote neither.
 |---|---|---|
 | `gateway/test_border.py` (a61783e9) | The inner gateways report before those on the border start. It followed a failure | No check changed, and the partition is there throughout. The old set-up raced with a wait that the manual describes: empty disks whose first gateway has reported before. A new site that starts partitioned can still meet that wait |
 | `node/test_publishers.py` (dffdbc1e) | The mean and the likely range get limits, and the lower end may go down to 21. It followed a failure | **Looser** for the lower end, which had to be within 2 of the likely range's top, and is now 2.5 below it. That pins a fix's cost in width. Stricter for the mean and the likely range. The truth must still lie within the bound |
+| `test_frozen.py`, `test_departed.py`, `test_retracted.py`, later | An own kind's fall goes by the rules in force, in 24 cases for 3. The check of `unconfirmed` is back for level 2 | Stricter. Two cases of departed districts are new expected failures |
+| `partners.md` | It had begun to allow a mean that ends up to a sixtieth later | Undone, as an exception to a promise. It is a known issue, with an expected failure |
+
+Two changes have no second reader. `archive/test_records.py` recuts without keeping the departed districts, as it did before 68f2d6f1, since its builders inherit no alerts.
+And the test that running means never fill a gateway's queue now demands that none is filed.

@@ -251,6 +251,16 @@ def test_a_returning_cell_opens_no_second_dark_alert_at_the_time_of_its_stoppage
     assert list(open_alerts(cell.run(1, mean=math.nan, observed=0.0))) == [("dark", "north")]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="other nodes cannot read a stopped cell's alerts"
+)
+def test_a_district_that_is_dark_when_its_cell_stops_keeps_its_one_alert():
+    cell = Cell()
+    last = cell.run(10, mean=math.nan, observed=0.0)
+    [stopped] = Stoppage("cell", last.window, ("north",), raised=last.window + 6).alerts("site")
+    assert stopped.id == open_alerts(last)["dark", "north"].id
+
+
 def test_a_backup_keeps_the_alerts_of_stopped_cells(tmp_path):
     site, data = create_site(tmp_path / "site", town().city), tmp_path / "data"
     with claim(data, site.id, "n1"):

@@ -555,3 +555,10 @@ def test_a_unit_counts_only_where_it_is_known_to_be_the_values(receiver, path, v
 def test_the_unit_of_a_missing_value_or_of_a_screen_is_no_other_values(kind, others):
     units = StatedUnits(leaves_of({kind: 20} | others), "pier")
     assert units.conversion((kind,), DEFAULT_KINDS.named(kind), []) == (1, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a probe's own unit looks the same")
+def test_a_value_is_read_beside_the_unit_of_an_unknown_part(receiver):
+    message = {"id": "pier:air", "t": 10, "location": {"units": "imperial"}}
+    found, _ = read(receiver(format="json", fields={"t": "temperature"}), message)
+    assert [each[3] for each in found] == [10]

@@ -75,6 +75,13 @@ def test_a_running_mean_is_refused_though_the_sites_period_is_as_long(tmp_path, 
     assert line.give(("ref", "pm25", START + 1200, 50)) == [], "its sender's clock may be a little fast"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its sender's clock may be a little fast")
+def test_so_is_one_that_comes_just_before_its_end(tmp_path, monkeypatch):
+    line = Pipeline(tmp_path, monkeypatch, Timing(300, 300), LIST.replace("3600", "300"))
+    line.run(START + 296 - line.true_s)
+    assert line.give(("ref", "pm25", START + 300, 10)) == ["unfinished"]
+
+
 @pytest.mark.parametrize("restart", [False, True])
 def test_a_mean_that_an_unproved_clock_finds_running_waits_for_the_verdict_on_it(line, restart):
     def post(value):
