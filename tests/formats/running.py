@@ -19,6 +19,7 @@ from unittest.mock import patch
 from vicinal.testing.minio import Minio
 
 NODES = ("n1", "n2", "n3")
+VICINAL = (sys.executable, "-m", "vicinal")
 PORTS = range(4000, 10_000)
 """Below the ephemeral ports, and below those that other tests' sites choose."""
 CLOCK = """import time
@@ -62,11 +63,14 @@ class Running:
 
     def __init__(self, root, now_s):
         self.root, self.site, self.processes = root, root / "site", {}
+        self.releases = {}
+        """By node, gateway or subcommand: the `vicinal` that runs it, if not this Python's."""
         self._reserved = ExitStack()
         ports, settings = free_ports(socket.SOCK_STREAM, self._reserved), self.site / "site.toml"
         text = re.sub(r"(?m)^((?:link_)?port = )\d+", lambda m: f"{m[1]}{next(ports)}", settings.read_text())
         settings.write_text(text)
         self.ports = dict(zip(NODES, map(int, re.findall(r"(?m)^port = (\d+)", text)), strict=True))
+        self.spare_port = next(ports)
         ports = free_ports(socket.SOCK_DGRAM, self._reserved)
         for file, port in zip(self.site.glob("gateways/*.json"), ports, strict=False):
             file.write_text(re.sub(r'"udp_port":\d+', f'"udp_port":{port}', file.read_text()))
@@ -90,12 +94,13 @@ class Running:
     def now_s(self):
         return time.time() + self._shift_s
 
-    def _command(self, name, *arguments):
-        return [sys.executable, "-m", "vicinal", *name.split(), *map(str, [self.site, *arguments])]
+    def command(self, name, *arguments):
+        vicinal = self.releases.get(arguments[-1] if name in ("central", "gateway") else name, VICINAL)
+        return [*vicinal, *name.split(), *map(str, [self.site, *arguments])]
 
     def run(self, *command):
         """What `vicinal COMMAND SITE ...` printed."""
-        done = subprocess.run(self._command(*command), env=self._environment, capture_output=True, text=True)
+        done = subprocess.run(self.command(*command), env=self._environment, capture_output=True, text=True)
         assert done.returncode == 0, done.stdout + done.stderr
         return done.stdout
 
@@ -103,7 +108,7 @@ class Running:
         for name in names:
             command = ("central", "--node") if name in NODES else ("gateway", "--id")
             self.processes[name] = subprocess.Popen(
-                self._command(*command, name), env=self._environment, start_new_session=True
+                self.command(*command, name), env=self._environment, start_new_session=True
             )
 
     def stop(self, *names):
@@ -112,6 +117,10 @@ class Running:
         for name in names:
             self.processes[name].wait(60)
             del self.processes[name]
+
+    def kill(self, name):
+        self.processes[name].kill()
+        self.processes.pop(name).wait()
 
     def get(self, path, node="n1"):
         """Waits while the node is starting or cannot confirm. Any other refusal is an error."""
@@ -179,7 +188,7 @@ def pack(root, path, now_s, *more):
         return entry
 
     with tarfile.open(path, "w:xz", preset=8) as archive:
-        for name in ("site", "backup", "expected.json", *more):
+        for name in ("site", *(each.name for each in root.glob("backup")), "expected.json", *more):
             archive.add(root / name, name, filter=anonymous)
 
 

@@ -18,9 +18,10 @@ from vicinal.gateway.inputs.settings import PayloadSettings
 SAMPLES = Path(__file__).parent / "released"
 EARLIER = "a3f2484", "0.3.2", "c7dd648"
 """Their files say too little to correct a drift by."""
+LATER = "4dece0a", "ec1130d2"
 
 
-@pytest.fixture(params=[*EARLIER, "4dece0a"])
+@pytest.fixture(params=[*EARLIER, *LATER])
 def pole(request, tmp_path, monkeypatch):
     pole = Pole(tmp_path / "before", monkeypatch, Timing(10, 1))
     pole.folder = tmp_path / "data"
@@ -33,13 +34,13 @@ def pole(request, tmp_path, monkeypatch):
     return pole
 
 
-@pytest.mark.parametrize("pole", ["4dece0a"], indirect=True)
+@pytest.mark.parametrize("pole", LATER, indirect=True)
 def test_a_confirmed_message_in_its_log_counts_once(pole):
     settle(pole)
     assert pole.result("s005", START - 7200) == (10, 47)
 
 
-@pytest.mark.parametrize("pole", ["4dece0a"], indirect=True)
+@pytest.mark.parametrize("pole", LATER, indirect=True)
 def test_the_drifted_backlog_is_dated_or_withheld(pole):
     settle(pole)
     assert max(map(abs, errors_s(pole, 100, 500).values())) <= 2

@@ -20,7 +20,8 @@ from vicinal.gateway.spool.records import UNNAMED_MAGIC
 
 pytestmark = pytest.mark.live
 FIXTURE = Path(__file__).parent / "released" / "08ca50a.tar.xz"
-RELEASES = "08ca50a", "f1a5c4b", "d22ccaa", "a3f2484", "1200057", "c7dd648", "4dece0a-level-1", "4dece0a"
+RELEASES = ("08ca50a", "f1a5c4b", "d22ccaa", "a3f2484", "1200057", "c7dd648")
+RELEASES += ("4dece0a-level-1", "4dece0a", "ec1130d2")
 LASTING = ("type", "id", "rule", "district", "severity", "state", "opened", "closed", "terms")
 """Of an open alert. The rest moves on with each new window."""
 

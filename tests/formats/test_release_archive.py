@@ -14,8 +14,9 @@ pytestmark = [pytest.mark.live, pytest.mark.skipif(not shutil.which("minio"), re
 
 
 @pytest.mark.parametrize("restored", [False, True])
-def test_its_hot_evicted_and_expired_hours_read_the_same(tmp_path, restored):
-    shutil.unpack_archive(Path(__file__).parent / "released" / "4dece0a-archive.tar.xz", tmp_path)
+@pytest.mark.parametrize("release", ["4dece0a", "ec1130d2"])
+def test_its_hot_evicted_and_expired_hours_read_the_same(tmp_path, release, restored):
+    shutil.unpack_archive(Path(__file__).parent / "released" / f"{release}-archive.tar.xz", tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())
     with with_store(tmp_path), Running(tmp_path, expected["now_s"]) as site:
         assert {query: site.run("sql", query) for query in expected["sql"]} == expected["sql"]
