@@ -23,7 +23,7 @@ true_time = time.time
 class Replica:
     def __init__(self, site, file, link):
         self.tls, self._file, self._link = link_server_context(site, link.name), file, link
-        self.plan, self.proof = 0, None
+        self.plan, self.proof, self.level = 0, None, 0
         self.awake = asyncio.Event()
         self.awake.set()
         self.outcome, self.busy_for_backlog, self.skew_s, self.delay = Outcome.STORED, False, 0.0, lambda: 0.0
@@ -68,6 +68,7 @@ class Replica:
             patience_s=self.patience_s,
             plan=self.plan,
             proof=self.proof,
+            level=self.level,
         )
         return web.Response(body=msgspec.msgpack.encode(receipt))
 

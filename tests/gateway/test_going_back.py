@@ -1,6 +1,7 @@
 """A gateway's folder under an earlier release than the one that wrote it."""
 
 import asyncio
+import subprocess
 import time
 from typing import Any
 
@@ -8,19 +9,20 @@ import msgspec
 import pytest
 import uvloop
 
+from benchmarks.recovery.level_before import LEVEL_BEFORE, install_level_before
+from tests.formats import running, troubled
+from tests.formats.running import Running
 from tests.gateway.broker import Mosquitto, needs_mosquitto
 from tests.gateway.centre import Centre, until
+from tests.gateway.folders import contents
 from tests.gateway.pole import START, Pole
 from tests.gateway.test_inputs import gateway_of, subscribed
+from vicinal.core import levels
 from vicinal.core.errors import InputError
 from vicinal.core.report import FORMAT, decode_report
-from vicinal.core.roster import MEANS_FORMAT
 from vicinal.core.timing import Timing
+from vicinal.gateway.folder import Folder
 from vicinal.gateway.spool.records import Framing, ReportRecord, pack, unpack
-
-
-def records(folder):
-    return [record for path in folder.glob("spool/*.spool") for _, _, record in unpack(path.read_bytes())]
 
 
 @pytest.fixture
@@ -32,18 +34,36 @@ def pole(tmp_path, monkeypatch):
     return pole
 
 
-def test_the_last_release_can_read_a_dated_message_in_the_log(pole):
+def test_release_0_4_0_dev1_can_read_a_dated_message_in_the_log(pole):
     released = Framing((b"\xc1VM1", b"\xc1VM2"), Any)
     [log] = pole.folder.glob("messages/*.log")
     found = [record for _, _, record in released.unpack(log.read_bytes())]
     assert None not in found and found[-1][2] == ["s000/temperature"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gateway's files have no level")
-def test_the_last_release_can_read_the_spool(pole):
-    pole.run(10, online=False)
-    reports = [decode_report(each.report) for each in records(pole.folder) if isinstance(each, ReportRecord)]
-    assert max(each.format for each in reports) <= MEANS_FORMAT
+@needs_mosquitto
+@pytest.mark.live
+def test_the_last_release_takes_a_folder_back_until_the_upgrade_is_finished_and_then_refuses_it(tmp_path):
+    if not (old := install_level_before(tmp_path / "old")):
+        pytest.skip(f"needs Git, and commit {LEVEL_BEFORE} in this checkout's history")
+    troubled.create(tmp_path, old)
+    with Running(tmp_path, time.time()) as site:
+        folder = troubled.folder_of(site)
+        site.releases[troubled.GATEWAY] = old
+        left = troubled.leave(site)
+        site.releases[troubled.GATEWAY] = old
+        troubled.take_up(site, left)
+
+        going_back = site.command("gateway", "--id", troubled.GATEWAY)
+        del site.releases[troubled.GATEWAY]
+        site.start(troubled.GATEWAY)
+        site.run("upgrade", "--finish")
+        running.until(lambda: Folder(folder).level == levels.NEWEST, "the folder's level to rise")
+        site.stop(troubled.GATEWAY)
+    before = contents(folder)
+    refused = subprocess.run(going_back, capture_output=True, text=True, timeout=60)
+    assert refused.returncode == 2 and str(folder / "lock") in refused.stderr
+    assert contents(folder) == before
 
 
 def of_a_later_release(record):

@@ -6,6 +6,7 @@ and answers all, but writes, sends and derives only at the site's, so a node can
 
 - What is written or sent goes by `Site.level`, which can rise at any moment.
 - What is built into a block, or derived from one, goes by the block's `CellConfiguration.level`.
+- What a gateway stores goes by `GatewayCore.level`, its folder's, which follows the site's.
 """
 
 from vicinal import __version__
@@ -13,7 +14,7 @@ from vicinal.core.errors import InputError, TooNew
 
 FIRST = 1
 """Also the level of a site that a release before 0.4.0 made."""
-NEWEST = 3
+NEWEST = 4
 """New sites start at it."""
 SPOKEN = tuple(range(FIRST, NEWEST + 1))
 
@@ -27,10 +28,10 @@ def require(level: int, needed: int, feature: str) -> None:
         )
 
 
-def check_known(level: int) -> None:
+def check_known(level: int, what: str = "the site") -> None:
     if level > NEWEST:
         raise TooNew(
-            f"the site is at level {level}, but Vicinal {__version__} speaks only up to {NEWEST}; "
+            f"{what} is at level {level}, but Vicinal {__version__} speaks only up to {NEWEST}; "
             "there is no going back from a finished upgrade, so install the newer release"
         )
 

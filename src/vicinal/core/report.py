@@ -341,6 +341,8 @@ class Receipt(msgspec.Struct, frozen=True):
     """The site has gone on without `Batch.newest`, so the gateway's numbers say nothing of what it has."""
     proof: ChainProof | None = None
     """For a gateway that has an older one."""
+    level: int = 0
+    """The site's. Releases up to level 3 do not say."""
 
 
 def content_type(answer: bytes) -> str:

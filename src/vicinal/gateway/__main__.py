@@ -35,6 +35,7 @@ def _parser() -> argparse.ArgumentParser:
 
 
 def _obey(options: argparse.Namespace) -> None:
+    from vicinal.gateway.folder import Folder
     from vicinal.site.gateway_file import GatewayFile
 
     data = options.data or paths.gateway_data(options.site, options.id)
@@ -50,6 +51,7 @@ def _obey(options: argparse.Namespace) -> None:
         run(options.site, options.id, data, options.mqtt, options.listen)
         return
     GatewayFile.load(options.site, options.id)
+    Folder(data)
     if not (data / "spool").is_dir():
         raise InputError(f"no gateway has run on {data}; give the running gateway's folder with --data")
     for order in filter(orders.get, orders):

@@ -11,6 +11,7 @@ from vicinal.gateway.clock_check import ClockCheck
 from vicinal.gateway.clock_history import ClockHistory
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.filing import Filing
+from vicinal.gateway.folder import Folder
 from vicinal.gateway.losses import Saved
 from vicinal.gateway.memo import Memo
 from vicinal.gateway.notices import DROPS, Notices, Tally, listed
@@ -26,6 +27,7 @@ class GatewayCore:
     def __init__(self, file: GatewayFile, spool: Spool, notices: Notices, now_s: float) -> None:
         self.gateway, self.site, self.timing = file.roster.gateway, file.site, file.timing
         self.spool, self.notices = spool, notices
+        self.folder = Folder(spool.data_dir)
         self.tally = Tally()
         self.counters = self.tally.counts
         self._losses_memo: Memo[Saved] = Memo(spool.data_dir / "losses", Saved, notices)
@@ -47,6 +49,11 @@ class GatewayCore:
     @property
     def plan(self) -> int:
         return self.file.plan
+
+    @property
+    def level(self) -> int:
+        """The level at which to write the gateway's files. It can rise at any moment."""
+        return self.folder.level
 
     def hear(self, data: bytes, now_s: float) -> bool:
         """Takes a datagram, as `take` does."""

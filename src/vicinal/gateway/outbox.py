@@ -39,6 +39,8 @@ class Outbox:
         self.newest, self.newest_made_s = 0, 0.0
         """See `Batch`."""
         self.proof = ChainProof()
+        self.site_level = 0
+        """The highest `Receipt.level`."""
         self._answered_plan: int | None = None
         """The `Receipt.plan` of the last request, if it had one."""
         self.forked = False
@@ -92,6 +94,7 @@ class Outbox:
             self.forked, self.assignment, self.schedule, self._held_at = True, None, None, None
             self.newest = self.schedule_number = self._nodes_plan = 0
         self._keep_proof(receipt)
+        self.site_level = max(self.site_level, receipt.level)
         self.assignment = receipt.assignment or self.assignment
         if receipt.schedule and receipt.schedule.terms and receipt.schedule.number > self.schedule_number:
             self.schedule, self.schedule_number = receipt.schedule, receipt.schedule.number

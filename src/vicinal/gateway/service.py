@@ -2,12 +2,11 @@
 
 import asyncio
 import contextlib
-import fcntl
 import random
 import signal
 import socket
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial
 from operator import attrgetter
 from pathlib import Path
@@ -22,6 +21,7 @@ from vicinal.core.process import raise_file_limit
 from vicinal.gateway import control, datagram, recovery
 from vicinal.gateway.config import FORMAT, Kept, current_file, read_kept
 from vicinal.gateway.core import GatewayCore
+from vicinal.gateway.folder import locked
 from vicinal.gateway.inputs.settings import Inputs, MqttSettings, PostSettings, read_inputs, read_secret
 from vicinal.gateway.inputs.strangers import PREFIX
 from vicinal.gateway.intake import TIDY_S, Intake
@@ -112,7 +112,7 @@ class Gateway(asyncio.DatagramProtocol):
 
     async def run(self) -> None:
         async with contextlib.AsyncExitStack() as stack:
-            stack.enter_context(_locked(self._data_dir))
+            stack.enter_context(locked(self._data_dir))
             self._was_held = control.is_held(self._data_dir)
             set_trial_aside(self._data_dir, self._file, self._notices)
             spool = Spool(self._data_dir, self._notices, site=self._file.site)
@@ -120,6 +120,7 @@ class Gateway(asyncio.DatagramProtocol):
             if self._kept.is_for(self._file):
                 core.outbox.newest, core.outbox.newest_made_s = self._kept.newest, self._kept.newest_made_s
                 core.outbox.proof = self._kept.proof
+            await self._follow_level(core)
             await asyncio.to_thread(core.clock_check.sync_clocks)
             self._intake = intake = Intake(core, self._nudge.set, self._inputs.udp)
             intake.save_terms = partial(self._save_terms, core)
@@ -305,6 +306,7 @@ class Gateway(asyncio.DatagramProtocol):
         self._follow_file(core)
         self._follow_receipt(core)
         await self._save_terms(core)
+        await self._follow_level(core)
         with contextlib.suppress(OSError):  # The spool reports it.
             await self._keep_disowned(core)
         may_be_stranded = self._file.former or self._kept.overruled
@@ -312,6 +314,11 @@ class Gateway(asyncio.DatagramProtocol):
             with contextlib.suppress(OSError):  # The spool reports it.
                 self._salvaged = news if await self._salvage(core) else None
             self._uplink.wake()
+
+    async def _follow_level(self, core: GatewayCore) -> None:
+        if core.folder.is_below(site_level := max(self._file.level, core.outbox.site_level)):
+            with contextlib.suppress(OSError):  # It is tried again with the next chores.
+                await asyncio.to_thread(core.folder.rise, site_level)
 
     async def _keep_disowned(self, core: GatewayCore) -> None:
         """It waits for the site's own terms."""
@@ -443,17 +450,6 @@ class Gateway(asyncio.DatagramProtocol):
         )
         with contextlib.suppress(OSError):  # a full disk is reported by the spool
             control.write_status(self._data_dir, status)
-
-
-@contextlib.contextmanager
-def _locked(data_dir: Path) -> Iterator[None]:
-    data_dir.mkdir(parents=True, exist_ok=True)
-    with (data_dir / "lock").open("ab", buffering=0) as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise InputError(f"another gateway is already running on {data_dir}") from None
-        yield
 
 
 def _bound(host: str, port: int) -> socket.socket:

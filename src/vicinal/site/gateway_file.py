@@ -85,6 +85,8 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     """From the nodes, and never in the file itself. It wins over the sensors and limits above."""
     patience_s: int = 0
     """Stands for `Receipt.patience_s` until the first receipt, so that a large site can start all at once."""
+    level: int = 0
+    """The site's when it got this gateway, which stands for `Receipt.level` likewise."""
     former: tuple[Term, ...] = ()
     """Terms that the gateway has gone by, and that a `schedule` has displaced. Never in the file itself."""
 

@@ -79,6 +79,7 @@ class Receipts:
             format=format_at(self._node.site.level),
             schedule_number=self._routes.schedule_to_know(),
             plan_made_s=newest.made_s,
+            level=newest.level,
         )
 
     def _answer(

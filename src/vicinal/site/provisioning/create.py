@@ -200,5 +200,6 @@ def new_gateway(
         first_window=plan.first_window,
         enrolled_s=int(time.time()),
         patience_s=round(patience_s),
+        level=plan.level,
     )
     return file, grant
