@@ -220,6 +220,22 @@ def unit_in_name(kind: KindSpec, name: str) -> str:
     return unit if (fits(kind, unit) or is_by_volume(unit)) and not _LETTERED.fullmatch(name) else ""
 
 
+def units_in_text(text: str) -> list[str]:
+    """What is surely a unit, of whichever kind, wherever it stands among other words."""
+    found = [each[0] for each in _IN_HEADING.finditer(folded(text).replace(" ", "_"))]
+    return found + [each for each in _BRACKET.findall(text) if is_unit(each)]
+
+
+def letters_in_name(name: str) -> list[str]:
+    """The scales of temperature that a name gives by one letter, as `tf_co2` and `dewpoint_f` do."""
+    words = words_of(name)
+    found = [ending[2] for word in words if (ending := _ENDING.search(word)) and ending[2]]
+    is_temperature = stands_for("temperature", name) or _LOOK_ALIKE.search("_".join(words))
+    if is_temperature and words[-1] in ("c", "f", "k"):
+        found.append(words[-1])
+    return found
+
+
 def _is_remark(kind: KindSpec, text: str) -> bool:
     if re.fullmatch(r"([a-z]+[ _])?s/n[ _:]*\w+", text, re.IGNORECASE):
         return True

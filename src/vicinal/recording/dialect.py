@@ -14,11 +14,11 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.headings import may_name_quantities, stands_for, unit_column, unit_in_name
 from vicinal.core.kinds import DEFAULT_KINDS, Kind
+from vicinal.core.stated_zone import hint_of_zone, zone_in
 from vicinal.core.units import SAME, conversion_of, fits, is_by_volume
 from vicinal.recording.quantities import Quantities
 from vicinal.recording.rows import Readings
 from vicinal.recording.sensors import SensorRow, parse_sensor
-from vicinal.recording.stated_zone import hint_of_zone, zone_in
 from vicinal.recording.tables.batches import NO_TIME, TableBatch, header_of, read_batches
 from vicinal.recording.tables.table import column_name
 from vicinal.recording.unit_rows import UnitRows

@@ -1,4 +1,4 @@
-"""What a file's headings say of the zone of its times."""
+"""What a file's headings, or a message's fields, say of the zone of its times."""
 
 import re
 from collections.abc import Sequence
@@ -53,3 +53,15 @@ def hint_of_zone(names: Sequence[str], time: str) -> str | None:
     if _LOCAL.search(time) or re.search(r"utc|gmt|\d:\d", time) or not all(map(_NO_ZONE.fullmatch, remarks)):
         return time
     return next(filter(_ZONE_COLUMN.fullmatch, names), None)
+
+
+def names_other_zone(text: str) -> bool:
+    """Whether it speaks of local time, a region's time, or an offset other than UTC's."""
+    if (zone := zone_in(text)) is not None:
+        return bool(zone.utcoffset(None))
+    return bool(_LOCAL.search(text.lower()) or _OFFSET.search(text.lower()))
+
+
+def speaks_of_zones(name: str) -> bool:
+    """Whether a column or field of this name gives a zone, as `tz` and `utcOffset` do."""
+    return bool(_ZONE_COLUMN.fullmatch("_".join(words_of(name))))
