@@ -3,6 +3,7 @@
 import json
 import shutil
 from dataclasses import replace
+from random import Random
 
 import msgspec
 import pytest
@@ -53,6 +54,60 @@ def test_windows_that_were_missed_in_a_shutdown_are_waited_for(past):
     assert complete_until(past) == W + 1
 
 
+def lacking(past):
+    return sorted(set(range(W, complete_until(past))) - set(windows(past)))
+
+
+def test_complete_until_waits_for_a_span_whose_first_windows_are_filled_during_a_round(past):
+    lone = Lone(past, "n1", NOW, began=W)
+    lone.commit([*map(block, range(W + 1, W + SPAN)), block(NOW - 1)]).archive()
+    audit = lone.archiver._audit
+
+    async def fill_and_audit():
+        await lone.replica.state.commit([block(window) for window in range(W + SPAN, W + SPAN + 80)])
+        return await audit()
+
+    lone.archiver._audit = fill_and_audit
+    lone.archive(steps=1)
+    assert not lacking(past)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_complete_until_waits_for_a_gap_that_is_filled_after_its_span_was_uploaded(
+    past, monkeypatch, restarts
+):
+    lone = Lone(past, "n1", NOW, began=W).commit([block(W + 100), block(NOW - 1)]).archive()
+    assert complete_until(past) == W + 1
+    with monkeypatch.context() as patch:
+        patch.setattr(Archiver, "_is_quiet", lambda *_: False)
+        lone = Lone(past, "n1", NOW, began=W) if restarts else lone
+        lone.commit(map(block, range(W + 1, W + 81))).archive()
+        assert complete_until(past) == W + 1
+    lone.archive()
+    assert complete_until(past) == W + 81 and not lacking(past)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_complete_until_passes_only_archived_windows_whichever_replica_writes_last(past, monkeypatch, seed):
+    """Each replica gets the missed windows in its own time. Only `n1` uploads, and not always."""
+    random, missed = Random(seed), list(range(W + SPAN - 6, W + SPAN + 6))
+    ends = [*map(block, range(W + 1, missed[0])), block(NOW - 1)]
+    lones = [Lone(past, name, NOW, began=W).commit(ends).archive() for name in ("n1", "n2")]
+    unfilled = [random.sample(missed, len(missed)) for _ in lones]
+    reached = [complete_until(past)]
+    while any(unfilled):
+        at = random.randrange(2)
+        filled, unfilled[at] = unfilled[at][:3], unfilled[at][3:]
+        with monkeypatch.context() as patch:
+            if at or random.random() < 0.5:
+                patch.setattr(Archiver, "_is_quiet", lambda *_: False)
+            lones[at].commit(map(block, filled)).archive(1)
+        assert not lacking(past)
+        reached.append(complete_until(past))
+    lones[0].archive()
+    assert reached == sorted(reached) and complete_until(past) == missed[-1] + 1
+
+
 def test_a_lost_manifest_never_brings_back_the_generation_before(past):
     Lone(past, "n1", NOW).commit([block(NOW - 1)]).archive().commit([block(W, 9, shift=20)]).archive()
     max((past.store / "spans").glob("*/*T000000Z/*.manifest.json")).unlink()
@@ -81,7 +136,7 @@ def test_retracted_windows_of_loaded_history_are_filled_in_so_that_their_span_ca
 def test_a_replica_that_lags_takes_nothing_out_of_the_progress(past):
     Lone(past, "n1", NOW).commit([block(NOW - 1)]).archive()
     before = queried(past.site, HOURS)
-    past.jobs("n2").publish(Progress([], [(W, W + SPAN), (NOW - SPAN, FOREVER)]))
+    past.jobs("n2").publish(Progress([], [(W, W + 1), (NOW - 1, FOREVER)]))
     assert (queried(past.site, HOURS), complete_until(past)) == (before, NOW)
 
 

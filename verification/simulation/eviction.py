@@ -221,6 +221,7 @@ class ArchivingHost(Host):
 
     async def publish(self, view, uploaded, is_whole):
         await self._objects()
+        return view
 
 
 class ArchivingWorld(World):

@@ -115,10 +115,11 @@ class Jobs(TakeUpJobs, Protocol):
     async def is_copy(self) -> bool:
         """Whether the progress is that of a former store, which may since have got more than this one has."""
 
-    async def publish(self, view: Progress, uploaded: Collection[int], is_whole: bool) -> None:
-        """Merges it into the stores' progress. This replica has just `uploaded` those spans.
+    async def publish(self, view: Progress, uploaded: Collection[int], is_whole: bool) -> Progress:
+        """Merges the view into the stores' progress, and returns the outcome.
 
-        `is_whole` says that the stores have all that any former one had.
+        This replica has just `uploaded` those spans. `is_whole` says that the stores have all that any former
+        one had.
         """
 
 
@@ -161,6 +162,7 @@ class Archiver:
         self._republish = self._was_whole = False
         self._uncopied: set[int] | None = None
         """After a move, the spans that may be further on in the former store. None until it has looked."""
+        self._last_view: Progress | None = None
         self.progress: Progress | None = None
         """As it was last published."""
         self.damaged: dict[int, str] = {}
@@ -259,11 +261,11 @@ class Archiver:
                 min(self._complete_before, self._state.newest_window + 1) // SPAN,
                 max(archived, default=-1) + 1,
             )
-        await self._publish(spans, again=bool(self.failure))
+        await self._publish(again=bool(self.failure))
         due = sorted(filter(self._is_to_upload, self._unchanged), key=self._turn)
         left = await self._each(self._upload, due)
         await self._survey()
-        await self._publish(spans)
+        await self._publish()
         return left
 
     async def _free(self) -> bool:
@@ -628,22 +630,25 @@ class Archiver:
         if span not in self._untidy:  # The scrub of a short cell would put it off for ever.
             self._tidy_later(span)
 
-    async def _view(self, spans: Collection[int]) -> Progress:
-        """The progress, as far as this replica knows it."""
+    async def _view(self) -> Progress:
+        """The generations that this replica knows of. Any window that they may lack is listed as waiting.
+
+        A window goes from unpublished or unfilled to the disk, so they are read in that order.
+        """
         config, state, deleted_before = self._config, self._state, self._horizons.hours
-        waiting = [((max(spans, default=-1) + 1) * SPAN, config.end_window), *await self._replica.unfilled()]
-        current = {}
-        for span in spans:
-            pointer, end = state.store.pointers.get(span), (span + 1) * SPAN
-            archived_before = end if pointer else span * SPAN
-            if uploaded := self._uploaded.get(span):
-                pointer, claimed = uploaded.pointer, max(self._unchanged[span][0].end, uploaded.end)
-                has_grown = state.digest(uploaded.end, claimed)
-                archived_before = max(archived_before, uploaded.end if has_grown else claimed)
-            if pointer:
-                current[span] = number_of(pointer.generation)
-            waiting.append((archived_before, end))
         kept = max(config.first_window, deleted_before)
+        waiting = [(state.newest_window + 1, config.end_window), *await self._replica.unfilled()]
+        current = {}
+        for span, (count, digest) in (await state.read(state.store.spans())).items():
+            first, end, uploaded = span * SPAN, (span + 1) * SPAN, self._uploaded.get(span)
+            if pointer := uploaded.pointer if uploaded else state.store.pointers.get(span):
+                current[span] = number_of(pointer.generation)
+            if end <= kept or (pointer and pointer.digest == digest):
+                continue
+            if count == SPAN:
+                waiting.append((first, end))
+            else:
+                waiting += ((w, w + 1) for w in await state.read(state.store.serials(first, end)))
         waiting = joined((max(first, kept), min(end, config.end_window)) for first, end in waiting)
         return Progress([], waiting, deleted_before=deleted_before).listing(current)
 
@@ -655,19 +660,19 @@ class Archiver:
         spans = self._unchanged.keys() - self.damaged.keys() - self._take_up.forks.keys()
         return {span for span in spans if not self._is_uploaded(span)}
 
-    async def _publish(self, spans: Collection[int], again: bool = False) -> None:
-        config, progress = self._config, await self._view(spans)
+    async def _publish(self, again: bool = False) -> None:
+        config, view = self._config, await self._view()
         if self._uncopied:
             self._uncopied &= self._unuploaded()
         is_whole = self._was_whole or self._is_whole()
-        changed = (progress, is_whole) != (self.progress, self._was_whole)
+        changed = (view, is_whole) != (self._last_view, self._was_whole)
         if again or self._republish or self._just_uploaded or changed:
             if not await self._confirmed(Claim(config.cell, 0, 1, 0)):
                 return
-            await self._jobs.publish(progress, self._just_uploaded, is_whole)
+            progress = await self._jobs.publish(view, self._just_uploaded, is_whole)
             self._just_uploaded, self._was_whole = set(), is_whole
             self.unsafe = self.unsafe and not await self._jobs.is_safe()
-            self.progress, self._republish = progress, False
+            self.progress, self._last_view, self._republish = progress, view, False
             waits_from = progress.waiting[0][0] if progress.waiting else config.end_window
             self._complete_before = max(self._complete_before, waits_from)
 

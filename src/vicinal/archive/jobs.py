@@ -7,6 +7,7 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -18,7 +19,7 @@ from vicinal.archive.archiver import LAST_STATE_LEVEL, Audited, Uploaded
 from vicinal.archive.audit import audit
 from vicinal.archive.extension import extended
 from vicinal.archive.lineage import Lineage
-from vicinal.archive.manifest import Generation
+from vicinal.archive.manifest import Generation, Manifest
 from vicinal.archive.ownership import Foreign
 from vicinal.archive.progress import CellProgress, Progress
 from vicinal.archive.span import ArchivedSpan
@@ -29,6 +30,7 @@ from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
 from vicinal.core.intervals import Interval
+from vicinal.core.threads import ahead
 from vicinal.core.timing import SPAN
 from vicinal.replication.store import Claim, Pointer, Stub, Value, awaits_revision, digest_of
 from vicinal.replication.timeline import Retraction
@@ -166,7 +168,7 @@ class CellJobs:
             self.archive.copies.keep(generation.name_of(manifest.RETRACTED), b"\n")
         return void
 
-    def publish(self, view: Progress, uploaded: Collection[int] = (), is_whole: bool = True) -> None:
+    def publish(self, view: Progress, uploaded: Collection[int] = (), is_whole: bool = True) -> Progress:
         self.archive.claim()
         archive, stored = self.archive, self._stored_progress()
         own, listed = view.current, stored.current
@@ -185,11 +187,23 @@ class CellJobs:
 
         view = view.without([span for span in own if is_void(span, own[span])])
         stored = stored.without([n for n in listed if is_void(n, listed[n]) or is_withdrawn(n, listed[n])])
-        merged = view.merged(stored, archive.timing)
+        merged = view.merged(stored, archive.timing, self._manifests)
         home = self.home if is_whole else self._stored_home()
         document = CellProgress(archive.site, self.cell, archive.timing, dict(self.cells), merged, home=home)
         for store in archive.copies.stores:
             store.put(progress.name_of(self.cell), progress.encode(document, self.level))
+        return merged
+
+    def _manifests(self, numbers: Mapping[int, int]) -> Iterator[Manifest]:
+        """Of each span's newest generation that every store has, unless its number is below the given one."""
+
+        def newest(span: int) -> Manifest | None:
+            for found in self._standing(span):
+                with suppress(Damaged):
+                    return found.manifest if found.generation.number >= numbers[span] else None
+            return None
+
+        return filter(None, ahead(partial(newest, span) for span in numbers))
 
     def is_concluded(self) -> bool:
         """Whether the cell's last window alone says how its alerts stood in the end.

@@ -1,15 +1,19 @@
 """What the archive has of a cell, and what it still waits for. It is the one kind of object that changes.
 
 It tells SQL which generation of a span is current, and a span that was lost from one that never had a window.
-Any replica may write it, and may know less than the last one did, so each merges its view with what it finds.
+
+Any replica may write it, and may know less than the last one did. So a writer takes from the stored one only
+facts that grow: each span's generation, of which the higher wins, and how far retention has deleted. A window
+that the cell has or will fill in waits until the manifest of such a generation lists it.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 
 import msgspec
 from msgspec.structs import replace
 
 from vicinal.archive import documents
+from vicinal.archive.manifest import Manifest, number_of
 from vicinal.core.intervals import Interval, joined
 from vicinal.core.timing import HOUR_S, SPAN, Timing
 from vicinal.replication.trust import Windows
@@ -49,19 +53,33 @@ class Progress(msgspec.Struct, frozen=True, omit_defaults=True):
         waiting, reached = joined([*self.waiting, *windows.ranges]), Windows.of(self.reached) - windows
         return replace(self, waiting=waiting, reached=list(reached.ranges)).listing(current)
 
-    def adding(self, found: Mapping[int, tuple[int, Interval]]) -> "Progress":
-        """With these spans too, each with its generation's number and the windows that no longer wait."""
-        waiting = Windows.of(self.waiting) - Windows.of(windows for _, windows in found.values())
-        numbers = {span: number for span, (number, _) in found.items()}
+    def adding(self, manifests: Iterable[Manifest]) -> "Progress":
+        """With these generations as the current ones. Their windows no longer wait."""
+        numbers, archived = {}, []
+        for each in manifests:
+            numbers[each.span] = number_of(each.generation)
+            archived += joined((window, window + 1) for window in each.serials)
+        waiting = Windows.of(self.waiting) - Windows.of(archived)
         return replace(self, waiting=list(waiting.ranges)).listing(self.current | numbers)
 
-    def merged(self, stored: "Progress", timing: Timing) -> "Progress":
-        """This view, but for the spans of which the stored one knows a later generation."""
+    def unfinished(self) -> list[int]:
+        """The spans that have a generation, and a window that waits."""
+        listed = Windows.of((first * SPAN, end * SPAN) for first, end in self.spans)
+        both = (listed & Windows.of(self.waiting)).ranges
+        return sorted({span for first, end in both for span in range(first // SPAN, (end - 1) // SPAN + 1)})
+
+    def merged(
+        self, stored: "Progress", timing: Timing, manifests: Callable[[dict[int, int]], Iterable[Manifest]]
+    ) -> "Progress":
+        """What a replica's view comes to, beside the stored progress.
+
+        `manifests` gives, for each span and number, that of a generation which is no earlier, if there is one.
+        """
         own = self.current
-        later = {span: number for span, number in stored.current.items() if number > own.get(span, -1)}
-        waiting = Windows.of(self.waiting) - (_windows_in(later) - Windows.of(stored.waiting))
-        deleted_before = max(self.deleted_before, stored.deleted_before)
-        both = Progress([], list(waiting.ranges), deleted_before=deleted_before).listing(own | later)
+        current = own | {span: max(number, own.get(span, 0)) for span, number in stored.current.items()}
+        both = replace(self, deleted_before=max(self.deleted_before, stored.deleted_before)).listing(current)
+        both = both.adding(manifests({span: current[span] for span in both.unfinished()}))
+        waiting = Windows.of(both.waiting)
         times = ((timing.start_s(first * SPAN), timing.start_s(end * SPAN)) for first, end in both.spans)
         hours = (windows_of(timing, (a_s - a_s % HOUR_S, b_s + -b_s % HOUR_S)) for a_s, b_s in times)
         return replace(both, reached=joined([*stored.reached, *(Windows.of(hours) - waiting).ranges]))

@@ -86,14 +86,12 @@ class Contents:
         progress, listed = found.progress, found.progress.current
         spans_in = partial(self.archive.spans_in, cell=cell)
         unlisted = self.archive.copies.read(spans_in) - listed.keys() if found.edition >= EDITION else set()
-        added = {}
+        added = []
         for span in (each for each in unlisted if each >= progress.deleted_before // SPAN):
             every = self.archive.copies.read(partial(self.archive.generations, cell=cell, span=span))
             with suppress(Damaged):  # Retention is deleting it.
                 if every and (newest := self._newest(CellSpan(span, cell), next(iter(every)).number)):
-                    windows = self.archive.open(cell, span, *newest).manifest.serials
-                    end = next(w for w in range(min(windows), max(windows) + 2) if w not in windows)
-                    added[span] = newest[0].number, (min(windows), end)
+                    added.append(self.archive.open(cell, span, *newest).manifest)
         void = (span for span in listed if self.archive.void(cell, span, self._retractions))
         withdrawn = [span for span in void if not self._newest(CellSpan(span, cell), listed[span])]
         return replace(found, progress=progress.adding(added).without(withdrawn))
