@@ -145,7 +145,7 @@ def _uploaded(path: Path, span: int) -> Stub:
     site = Site.open(path)
     own = Catalog(site, site.data_dir("n1"), reads_archive=True, retries=PATIENT)
     jobs = CellJobs(
-        own.archive, site.archive, own.data_dir, CELL, own.blocks(CELL), partial(own.index, CELL), {}
+        own.archive, site.archive, own.data_dir, CELL, own.blocks(CELL), partial(own.index, CELL), {}, site
     )
     claim = Claim(CELL, span * SPAN, (span + 1) * SPAN, jobs.blocks.spans()[span][1])
     return jobs.stub(span, jobs.upload(claim), summaries=True, expired=False)

@@ -225,6 +225,14 @@ class Keeper(Operator):
     def files(self, store, name="sensors.parquet"):
         return len(list((self.root / store).rglob(f"*.{name}")))
 
+    def held_before(self):
+        """The first window that the replica may fill in or revise."""
+
+        async def asked():
+            return self.replica.proposer.held_before()
+
+        return self.run(asked())
+
     def status(self):
         async def said():
             return " ".join(self.archiving.problems() + self.archiving.warnings())

@@ -81,7 +81,7 @@ def sql(site, query):
 
 def jobs_of(site, cell, node="n1", retractions=()):
     catalog = Catalog(site, site.data_dir(node), reads_archive=True)
-    about = cell, catalog.blocks(cell), partial(catalog.index, cell), cells_of(site), retractions
+    about = cell, catalog.blocks(cell), partial(catalog.index, cell), cells_of(site), site, retractions
     return CellJobs(catalog.archive, site.settings.archive, catalog.data_dir, *about)
 
 

@@ -36,7 +36,7 @@ def test_its_windows_and_its_hour_are_the_same_evicted_and_in_sql(tmp_path):
         rig.publish(range(RECUT, W + SPAN + 1))
         before = {step: served(step) for step in ("window", "hour")}
         for cell in cells_of(site):
-            about = cell, catalog.blocks(cell), partial(catalog.index, cell), cells_of(site)
+            about = cell, catalog.blocks(cell), partial(catalog.index, cell), cells_of(site), site
             jobs = CellJobs(catalog.archive, site.archive, catalog.data_dir, *about)
             jobs.publish(Progress([], [(W, FOREVER)]))
             assert not sql(site, "FROM hours"), "an hour waits for all its cells"

@@ -17,18 +17,13 @@ from vicinal.admin.dating import empty_edit
 from vicinal.archive import archiver, documents, progress
 from vicinal.archive.jobs import CellJobs
 from vicinal.core.timing import DAY_S, HOUR_S, SPAN
-from vicinal.node.archiving import main
 from vicinal.replication.store import StoredReport, Vote
-from vicinal.replication.timeline import Retraction
 from vicinal.site.auth.ca import Authority
 from vicinal.site.plan import Contents, pack_configuration, write_packed
 from vicinal.site.site import Site
 
 OLD, OLDER = window_at(3), window_at(6)
 WINDOWS = "SELECT count(DISTINCT window_start) FROM windows"
-UNTOLD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing that SQL can reach knows of it"
-)
 
 
 @pytest.fixture
@@ -236,15 +231,6 @@ def test_a_load_waits_for_a_mirror_that_calls_its_time_complete(keeper, tmp_path
         site.shares.down.clear()
         site.settle().shares.down.add(tmp_path / "a")
         assert queried(site.site, WINDOWS) == [(5,)]
-
-
-@pytest.mark.parametrize("reached", [True, pytest.param(False, marks=UNTOLD)])
-def test_a_mirror_that_answers_alone_is_told_of_a_retraction(keeper, tmp_path, monkeypatch, reached):
-    """The folder that the query uses lacks it."""
-    with keeper(mirror_url=str(tmp_path / "b")) as site:
-        site.shares.down.add(tmp_path / "a")
-        monkeypatch.setattr(main, "retractions_of", lambda _: [Retraction(OLD, OLD + 1, 1000)])
-        assert queried(site.settle(30 * reached).site, WINDOWS) == [(2,)]
 
 
 def test_a_cell_that_the_archive_has_nothing_of_uploads_without_the_mirror(keeper, tmp_path):

@@ -288,7 +288,7 @@ def test_sql_keeps_a_lost_recuts_span_until_the_operator_moves_its_folder(past, 
         past.site, "SELECT 1 FROM windows GROUP BY window_start, scope, id, kind, stat HAVING count(*) > 1"
     )
     for folder in forks.values():
-        shutil.rmtree(past.store / folder)
+        shutil.rmtree(past.store / str(folder))
     assert not Lone(past, "n1", NOW).archive().take_up.forks and windows(past) == own
     revised = Lone(past, "n1", NOW).commit([block(W + SPAN + 7)]).archive()
     assert not revised.take_up.forks and W + SPAN + 7 in windows(past)

@@ -1,5 +1,6 @@
 """Stores that lose or spoil objects, or do not answer."""
 
+import os
 import random
 import signal
 import threading
@@ -188,6 +189,33 @@ def test_keys_are_taken_up_as_they_come_and_are_renewed(tmp_path, monkeypatch):
     for secret in ("old", "new"):
         (tmp_path / "keys").write_text(f"[default]\naws_access_key_id = k\naws_secret_access_key = {secret}")
         assert bucket._files["secret_key"] == secret
+
+
+def test_the_mirror_takes_its_own_keys_whole_or_else_the_default_ones(tmp_path, monkeypatch):
+    def given(more):
+        default = "[default]\naws_access_key_id = k\naws_secret_access_key = s\naws_session_token = t\n"
+        (tmp_path / "keys").write_text(default + more)
+        files = store.Bucket("s3://a", "", "", tmp_path / "keys", "mirror")._files
+        return files["access_key"], files["secret_key"], files["session_token"]
+
+    monkeypatch.setattr(store.pyarrow.fs, "S3FileSystem", dict)
+    assert given("") == ("k", "s", "t")
+    assert given("[mirror]\naws_access_key_id = m\naws_secret_access_key = n") == ("m", "n", None)
+    with pytest.raises(OSError, match=r"\[mirror\], and under it"):
+        given("[mirror]\naws_access_key_id = m")
+
+
+@pytest.mark.parametrize(
+    ("root", "folders", "file"), [(0o700, 0o700, 0o600), (0o770, 0o770, 0o640), (0o1777, 0o775, 0o644)]
+)
+def test_whoever_may_read_a_shared_folder_may_read_its_objects(tmp_path, root, folders, file):
+    tmp_path.chmod(root)
+    umask = os.umask(0o077)
+    try:
+        store.Folder(tmp_path).put("spans/cell/object", b"a")
+    finally:
+        os.umask(umask)
+    assert [path.stat().st_mode & 0o7777 for path in sorted(tmp_path.rglob("*"))] == [folders, folders, file]
 
 
 def test_on_s3_a_stopped_server_refuses_evicted_reads_and_holds_up_no_other(tmp_path, minio):

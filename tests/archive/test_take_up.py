@@ -8,7 +8,6 @@ import pytest
 from tests.archive.lone import Lone, block, queried
 from tests.archive.past import Past
 from vicinal.archive.archiver import Horizons
-from vicinal.archive.lineage import Lineage
 from vicinal.archive.store import Folder
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import SPAN
@@ -94,15 +93,9 @@ def test_two_histories_that_each_have_more_are_both_kept_until_the_operator_choo
     lone.horizons = Horizons(blocks=past.now)
     lone.archive(3)
     assert queried(past.site, EVERYTHING) == past.archived and lone.value(past.missed) == own
-    folder = lone.take_up.forks[past.spans[0]]
-    assert folder in lone.take_up.problem()
+    folder = str(lone.take_up.forks[past.spans[0]])
+    assert folder in lone.take_up.warnings()[0]
     shutil.rmtree(past.store / folder)
     assert not Lone(past, "n2", past.now).archive().take_up.forks
     count, digest = queried(past.site, EVERYTHING)[0]
     assert count == past.archived[0][0] and digest != past.archived[0][1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the archive has no copy of the change")
-def test_spans_that_were_built_under_a_lost_change_are_taken_up(past, monkeypatch):
-    monkeypatch.setattr(Lineage, "_knows", lambda *_: False)
-    assert not Lone(past, "n2", past.now, restored=True).archive().take_up.forks

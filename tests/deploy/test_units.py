@@ -10,5 +10,5 @@ def test_a_node_may_write_to_a_shared_folder_but_not_to_its_own_program():
     unit = configparser.ConfigParser(interpolation=None)
     unit.read(UNITS / "vicinal-central@.service")
     service = unit["Service"]
-    assert service["ProtectSystem"] == "full"
+    assert service["ProtectSystem"] == "full" and "ProtectHome" not in service
     assert service["ExecStart"].startswith(service["ReadOnlyPaths"])

@@ -187,6 +187,9 @@ class Archiver:
         self._unpassed, self._was_whole, self._uncopied = None, False, None
         self._take_up.look_again()
 
+    def wake(self) -> None:
+        self._asked.fire()
+
     def want(self, span: int) -> None:
         """Brings an evicted span's blocks back to the disk, since the protocol needs one."""
         if span not in self._wanted and span not in self.damaged:

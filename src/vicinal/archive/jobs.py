@@ -3,7 +3,7 @@
 import itertools
 from bisect import bisect
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
@@ -19,6 +19,7 @@ from vicinal.archive.archiver import LAST_STATE_LEVEL, Audited, Uploaded
 from vicinal.archive.audit import audit
 from vicinal.archive.extension import extended
 from vicinal.archive.lineage import Lineage
+from vicinal.archive.lost_changes import origin_of
 from vicinal.archive.manifest import Generation, Manifest
 from vicinal.archive.ownership import Foreign
 from vicinal.archive.progress import CellProgress, Progress
@@ -36,6 +37,7 @@ from vicinal.replication.store import Claim, Pointer, Stub, Value, awaits_revisi
 from vicinal.replication.timeline import Retraction
 from vicinal.results.codec import decode_summary
 from vicinal.results.index import Index
+from vicinal.site.chain import Chain
 from vicinal.storage.database import FileDamaged
 from vicinal.storage.files import CellFiles
 from vicinal.storage.reader import BlockReader
@@ -58,6 +60,7 @@ class CellJobs:
     blocks: BlockReader
     index_of: Callable[[Name | None], Index]
     cells: Mapping[str, Interval]
+    chain: Chain
     retractions: Sequence[Retraction] = ()
     level: int = levels.NEWEST
     home: int = 0
@@ -65,7 +68,8 @@ class CellJobs:
 
     @property
     def _lineage(self) -> Lineage:
-        return Lineage(self.archive, self.cell, self.blocks, self.index_of, self.retractions, self.cells)
+        about = self.cell, self.blocks, self.index_of, self.retractions, self.cells, self.chain
+        return Lineage(self.archive, *about)
 
     def survey(self, claims: Sequence[Claim]) -> dict[int, Uploaded]:
         def look(claim: Claim) -> Uploaded | None:
@@ -93,11 +97,7 @@ class CellJobs:
         try:
             if not (span := self._matching(claim)):
                 self._lineage.require_descent(claim.first // SPAN)
-                values, zone = self._own_values(claim), self.settings.time_zone
-                span = self.archive.upload(
-                    self._extension(claim)
-                    or encoding.encode(self.archive.site, self.cell, values, self.index_of, zone)
-                )
+                span = self.archive.upload(self._extension(claim) or self._encoded(self._own_values(claim)))
         except (_Changed, FileDamaged):  # The replica's own scrub mends its disk.
             return None
         return _pointer_to(span)
@@ -278,12 +278,17 @@ class CellJobs:
                     source = twin if twin.has_windows else source
         if not source.has_windows:
             return span
-        values = itertools.chain.from_iterable(source.values())
-        return archive.upload(encoding.encode(archive.site, self.cell, values, self.index_of, zone))
+        return archive.upload(self._encoded(itertools.chain.from_iterable(source.values())))
+
+    def _encoded(self, values: Iterable[Value]) -> encoding.Upload:
+        upload = encoding.encode(self.archive.site, self.cell, values, self.index_of, self.settings.time_zone)
+        parts = upload.manifest.parts
+        parts[:] = [replace(p, origin=origin_of(self.chain, self.cell, p.configuration)) for p in parts]
+        return upload
 
     def _extension(self, claim: Claim) -> encoding.Upload | None:
         """If the span has expired, and a load has since added windows to the others: the hours of all."""
-        span, zone = claim.first // SPAN, self.settings.time_zone
+        span = claim.first // SPAN
         if not ((stub := self.blocks.evicted().get(span)) and stub.pointer.expired):
             return None
         expired = self._open(span, stub.pointer)
@@ -297,7 +302,7 @@ class CellJobs:
             values = list(side)
             if any(awaits_revision(each.used) for each in values):
                 raise _Changed
-            additions.append(encoding.encode(self.archive.site, self.cell, values, self.index_of, zone))
+            additions.append(self._encoded(values))
         return extended(expired, additions, self.index_of) if additions else None
 
     def _own_values(self, claim: Claim, but: Collection[int] = ()) -> Iterator[Value]:

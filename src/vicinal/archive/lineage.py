@@ -12,10 +12,11 @@ from functools import partial
 
 from vicinal.archive import manifest
 from vicinal.archive.archive import Archive
+from vicinal.archive.lost_changes import is_awaited, renamed
 from vicinal.archive.progress import Progress
 from vicinal.archive.reader import rebuilt
 from vicinal.archive.span import ArchivedSpan
-from vicinal.archive.take_up import Forked
+from vicinal.archive.take_up import Awaited, Forked
 from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.intervals import Interval
@@ -24,6 +25,7 @@ from vicinal.core.timing import FOREVER, SPAN
 from vicinal.replication.store import Value, split_ids
 from vicinal.replication.timeline import Retraction
 from vicinal.results.index import Index
+from vicinal.site.chain import Chain
 from vicinal.storage.reader import BlockReader
 
 
@@ -36,6 +38,7 @@ class Lineage:
     retractions: Sequence[Retraction]
     cells: Mapping[str, Interval]
     """The windows of all that the site has."""
+    chain: Chain
 
     def standing(self, found: ArchivedSpan) -> dict[int, int]:
         """The serials of its blocks that are not retracted."""
@@ -86,7 +89,8 @@ class Lineage:
         for found in self.archive.in_any_store(self.cell, span)[:1]:
             lacking, own = self._lacking(found), self._serials(span)
             serials = self.standing(found)
-            if lacking and serials == found.manifest.serials:
+            is_readable = all(self._knows(part.configuration) for part in found.manifest.parts)
+            if lacking and is_readable and serials == found.manifest.serials:
                 fits = all(may and serials[w] > own.get(w, 0) for w, may in lacking.items())
                 return found if fits else None
         return None
@@ -96,14 +100,17 @@ class Lineage:
         for found in self.archive.in_any_store(self.cell, first // SPAN)[:1]:
             for window, may in self._lacking(found, first).items() if found.has_windows else ():
                 if may:
-                    yield rebuilt(self.cell, found, window)
+                    value = rebuilt(self.cell, found, window)
+                    origin = next(self._stand_in(p) for p in found.manifest.parts if window in p.windows)
+                    yield renamed(value, origin) if origin else value
 
     def require_descent(self, span: int) -> None:
         """Raises `Forked` if the archive has something of the span that the replica lacks."""
         for found in self.archive.in_any_store(self.cell, span):
             with suppress(Damaged):  # What cannot be read can only be mended by replacing it.
                 if self._lacking(found):
-                    raise Forked(manifest.span_folder(self.cell, span, self.archive.timing))
+                    fork = Awaited if any(map(self._is_awaited, found.manifest.parts)) else Forked
+                    raise fork(manifest.span_folder(self.cell, span, self.archive.timing))
         if lost := list(self._of_lost_plans(span)):
             for cell, found in lost:  # SQL looks for their cells in only one store.
                 if not self.archive.in_all_stores(cell, span):
@@ -141,7 +148,7 @@ class Lineage:
         serials, own = self.standing(found), self._serials(span)
         theirs, ours = found.used(first) if found.has_windows else {}, self._used(span, first)
         for part in found.manifest.parts:
-            is_readable = self._knows(part.configuration)
+            is_readable = self._knows(part.configuration) or bool(self._stand_in(part))
             for window in (w for w in part.windows if w >= first and w in serials):
                 there, here = (set(split_ids(each.get(window, b""))) for each in (theirs, ours))
                 if serials[window] > own.get(window, 0) or (window in ours and not there <= here):
@@ -162,8 +169,16 @@ class Lineage:
                     used[window] = value.used
         return used
 
+    def _is_awaited(self, part: manifest.Part) -> bool:
+        return is_awaited(self.chain, part.configuration, part.windows[0])
+
+    def _stand_in(self, part: manifest.Part) -> Name | None:
+        """The origin under which its blocks are taken up, if their own configuration has been given up."""
+        if not part.origin or self._knows(part.configuration) or self._is_awaited(part):
+            return None
+        return part.origin if self._knows(part.origin) else None
+
     def _knows(self, configuration: Name | None) -> bool:
-        """Blocks that were built under a change which has been written off cannot be read."""
         try:
             self.index_of(configuration)
         except Unavailable:

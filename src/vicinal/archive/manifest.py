@@ -114,6 +114,8 @@ class Part(msgspec.Struct, frozen=True, omit_defaults=True):
     """Those in which some sensor's row differs from what was read."""
     with_means: list[int] = []
     """The windows whose blocks have `PeriodMeans`, which the table of sensors lacks."""
+    origin: Name | None = None
+    """From level 4: see `lost_changes.origin_of`."""
 
 
 class Manifest(msgspec.Struct, frozen=True):

@@ -73,7 +73,7 @@ class Progress(msgspec.Struct, frozen=True, omit_defaults=True):
     ) -> "Progress":
         """What a replica's view comes to, beside the stored progress.
 
-        `manifests` gives, for each span and number, that of a generation which is no earlier, if there is one.
+        `manifests` gives, for each span and number, that of a generation which is no earlier, if any.
         """
         own = self.current
         current = own | {span: max(number, own.get(span, 0)) for span, number in stored.current.items()}

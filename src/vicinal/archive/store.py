@@ -2,10 +2,12 @@
 
 import configparser
 import os
+import stat
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cached_property, lru_cache, partial
+from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -14,12 +16,14 @@ import pyarrow.fs
 
 from vicinal.core.archive_settings import S3, Address
 from vicinal.core.errors import Damaged, Refused, Unavailable
-from vicinal.site.files import make_folder, write_atomic
+from vicinal.site.files import PUBLIC, make_folder, write_atomic
 from vicinal.site.paths import ARCHIVE_KEYS
 
 T = TypeVar("T")
 REST_S = 1.0
 """After a failure, calls fail at once for this long, so that those in a queue do not each wait in turn."""
+SHARED_MODES = 0o775
+"""The permissions that a store's folder passes on to those within it."""
 
 
 class RetryPolicy(NamedTuple):
@@ -141,9 +145,22 @@ class Folder(ObjectStore):
             return next(filter(Path.exists, (Path(root), *Path(root).parents))).stat().st_dev in own
 
     def put(self, name: str, data: bytes) -> None:
+        """Whoever may read the store's folder may read the object, whatever the node's umask is."""
         with self._explained(name, Refused) as path:
-            make_folder(Path(path).parent)
-            write_atomic(Path(path), data)
+            file, root = Path(path), Path(self._root)
+            make_folder(file.parent)
+            mode = root.stat().st_mode & SHARED_MODES
+            for folder in takewhile(root.__ne__, file.parents):
+                _allow(folder, mode)
+            write_atomic(file, data)
+            _allow(file, mode & PUBLIC)
+
+
+def _allow(path: Path, mode: int) -> None:
+    """Adds permissions. Some shares have none, and another node's user may own the path."""
+    with suppress(OSError):
+        if mode & ~(present := path.stat().st_mode):
+            path.chmod(stat.S_IMODE(present) | mode)
 
 
 class Bucket(ObjectStore):
@@ -195,8 +212,10 @@ class Bucket(ObjectStore):
     def _credentials(self, keys: bytes | None) -> dict[str, object]:
         """From the site's file of keys, which is like `~/.aws/credentials`, or else from the environment."""
         names = ("aws_access_key_id", "aws_secret_access_key", "aws_session_token")
-        file = configparser.ConfigParser(default_section="default", interpolation=None)
+        # No line can name this default section, so `[mirror]` inherits nothing from `[default]`.
+        file = configparser.ConfigParser(default_section="", interpolation=None)
         key = secret = token = None
+        profile = "default"
         if keys is None:
             key, secret, token = (os.getenv(name.upper()) for name in names)
             if not (key and secret):
@@ -204,10 +223,10 @@ class Bucket(ObjectStore):
         else:
             with suppress(configparser.Error, UnicodeError):  # Their messages would quote the secret.
                 file.read_string(keys.decode("utf-8-sig"))
-                section = file[self._profile if self._profile in file else "default"]
-                key, secret, token = (section.get(name) for name in names)
+                profile = self._profile if self._profile in file else profile
+                key, secret, token = (file.get(profile, name, fallback=None) for name in names)
         if not (key and secret):
-            raise OSError(f"{self._keys} needs a line [default], and under it {names[0]} and {names[1]}")
+            raise OSError(f"{self._keys} needs a line [{profile}], and under it {names[0]} and {names[1]}")
         return {"access_key": key, "secret_key": secret, "session_token": token}
 
 

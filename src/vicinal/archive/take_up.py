@@ -2,7 +2,8 @@
 
 Every archived block is committed, so it is taken like a peer's. Any boot may be on an old disk, so until it
 has looked, a replica proposes nothing for a window that the archive may have. If the store does not answer it
-goes on, but not with windows that it knows its disk may have lost.
+goes on, but not with windows that it knows its disk may have lost. Nor does it while the archive has blocks
+of a configuration that it has yet to get.
 """
 
 from collections.abc import Awaitable, Callable, Sequence
@@ -18,6 +19,10 @@ from vicinal.replication.store import Value
 
 class Forked(VicinalError):
     """The archive has results of a span that the replica's blocks lack. Its text is the span's folder."""
+
+
+class Awaited(Forked):
+    """Some of them were built under a configuration that the replica lacks, and may yet get."""
 
 
 class TakeUpJobs(Protocol):
@@ -36,25 +41,46 @@ class TakeUpJobs(Protocol):
 
 class TakeUp:
     def __init__(
-        self, replica: Replica, now_s: Callable[[], float | None], quiet_s: Callable[[], float | None]
+        self,
+        replica: Replica,
+        now_s: Callable[[], float | None],
+        quiet_s: Callable[[], float | None],
+        made_s: Callable[[], Sequence[float]] = tuple,
     ) -> None:
-        """Make it as the replica boots. `quiet_s` gives None while the site has no archive."""
+        """Make it as the replica boots.
+
+        `quiet_s` gives None while the site has no archive. `made_s` gives the time of each configuration.
+        """
         self._replica, self._state, self._timing = replica, replica.state, replica.config.timing
-        self._now_s, self._quiet_s, self._booted_s = now_s, quiet_s, monotonic_s()
+        self._now_s, self._quiet_s, self._made_s, self._booted_s = now_s, quiet_s, made_s, monotonic_s()
         is_blank, restored_s = replica.losses.blank_s is not None, replica.services.marks.restored_s
         self._lost_before = FOREVER if is_blank else self._timing.window_at(restored_s)
-        self._rebuilt_before = replica.services.rebuilt_before()
         self._unseen_before, self._failed = FOREVER, False
         self._looks_again, self._loaded_window = False, self._state.newest_window
-        self.forks: dict[int, str] = {}
-        """The folder of each span that it can neither take up nor replace."""
+        self._rebuilt_before, self._configurations = replica.services.rebuilt_before(), len(made_s())
+        """What the last look began with."""
+        self.forks: dict[int, Forked] = {}
+        """The spans that it can neither take up nor replace."""
         replica.proposer.held_before = self.held_before
 
     @property
     def is_due(self) -> bool:
-        if (rebuilt_before := self._replica.services.rebuilt_before()) != self._rebuilt_before:
-            self._rebuilt_before, self._unseen_before = rebuilt_before, FOREVER
-        return self._unseen_before > 0 or self._looks_again
+        return self._is_outdated() or self._unseen_before > 0 or self._looks_again
+
+    def _is_outdated(self) -> bool:
+        """Whether a rebuild or a configuration has come since the last look began, and may change that.
+
+        A configuration from before the boot was missed, and may name another store.
+        """
+        if self._replica.services.rebuilt_before() != self._rebuilt_before:
+            return True
+        later_s = self._made_s()[self._configurations :]
+        if not later_s or (now_s := self._now_s()) is None:
+            return False
+        return bool(self.forks) or later_s[0] < self._boot_time_s(now_s)
+
+    def _boot_time_s(self, now_s: float) -> float:
+        return now_s - (monotonic_s() - self._booted_s)
 
     def look_again(self) -> None:
         """Call it when the stores may be others. That holds up no window until one is found ahead."""
@@ -62,29 +88,39 @@ class TakeUp:
 
     def held_before(self) -> int:
         """The first window that the replica may propose for."""
-        if not self.is_due or (now_s := self._now_s()) is None:
+        awaited_before = (max(self._spans_of(Awaited), default=-1) + 1) * SPAN
+        if not (self.is_due or awaited_before) or (now_s := self._now_s()) is None:
             return 0
-        timing, booted_s = self._timing, now_s - (monotonic_s() - self._booted_s)
+        timing, booted_s = self._timing, self._boot_time_s(now_s)
         if (quiet_s := self._quiet_s()) is None:
             if self._state.newest_window >= timing.window_at(booted_s):
                 self._lost_before = 0  # It publishes, so it lacks no change that would name an archive.
             return 0
         last_s = booted_s - quiet_s
         archivable = max(timing.window_at(last_s) // SPAN * SPAN, timing.window_at(last_s // HOUR_S * HOUR_S))
-        doubted = max(self._lost_before, self._rebuilt_before) if self._failed else FOREVER
-        return min(self._unseen_before, archivable, doubted)
+        unseen_before = FOREVER if self._is_outdated() else self._unseen_before
+        if self._failed:
+            unseen_before = min(
+                unseen_before, max(self._lost_before, self._replica.services.rebuilt_before())
+            )
+        return min(max(unseen_before, awaited_before), archivable)
 
     async def run(self, jobs: TakeUpJobs, take: Callable[[int], Awaitable[None]]) -> None:
-        """Calls `take` for each span that is ahead. After a failure, it is still due."""
+        """Calls `take` for each span that is ahead or has forked. After a failure, it is still due."""
         if (now_s := self._now_s()) is None:
             return
+        if self._is_outdated():
+            self._unseen_before = FOREVER
+        self._rebuilt_before = self._replica.services.rebuilt_before()
+        self._configurations = len(self._made_s())
         window_at, marks = self._timing.window_at, self._replica.services.marks
         end = min(window_at(now_s), self._replica.config.end_window)
         doubtful = [(window_at(marks.backed_up_s), window_at(marks.restored_s))] * (marks.backed_up_s > 0)
         if self._loaded_window >= 0:
-            doubtful.append((self._loaded_window + 1, window_at(now_s - (monotonic_s() - self._booted_s))))
+            doubtful.append((self._loaded_window + 1, window_at(self._boot_time_s(now_s))))
         try:
-            for span in await jobs.spans_ahead(self._replica.voting.floor(), end, doubtful):
+            ahead = await jobs.spans_ahead(self._replica.voting.floor(), end, doubtful)
+            for span in sorted({*ahead, *self.forks}, reverse=True):
                 self._unseen_before = (span + 1) * SPAN
                 self._lost_before = max(self._lost_before, self._unseen_before)
                 await take(span)
@@ -102,18 +138,32 @@ class TakeUp:
                 first = values[-1].window + 1
             self.forks.pop(span, None)
         except Forked as fork:
-            self.forks[span] = str(fork)
+            self.forks[span] = fork
 
-    def problem(self) -> str:
-        """For the operator, while there are `forks`."""
-        span = min(self.forks)
-        start, end = (time_text(self._timing.start_s(each * SPAN)) for each in (span, max(self.forks) + 1))
-        more = f" and {len(self.forks) - 1} later folders" * (len(self.forks) > 1)
-        return (
-            f"the archive has results between {start} and {end} that the nodes have lost and cannot take up, "
-            f"in {self.forks[span]}{more}; SQL keeps giving them, unless you move a folder out of the store, "
-            "which lets the nodes archive their own"
-        )
+    def problems(self) -> list[str]:
+        if not (spans := self._spans_of(Awaited)):
+            return []
+        return [
+            f"the archive has results {self._describe(spans)} that were built under a change which the nodes "
+            "lack, so no earlier window is filled in or revised; run `vicinal apply` from the newest copy of "
+            "the site's folder, or if none has that change, `vicinal apply --accept-loss`"
+        ]
+
+    def warnings(self) -> list[str]:
+        if not (spans := self._spans_of(Forked)):
+            return []
+        return [
+            f"the archive has results {self._describe(spans)} that the nodes have lost and cannot take up, "
+            "so only SQL gives them; leave them there, since the nodes have no copy"
+        ]
+
+    def _spans_of(self, kind: type[Forked]) -> list[int]:
+        return [span for span, fork in self.forks.items() if type(fork) is kind]
+
+    def _describe(self, spans: Sequence[int]) -> str:
+        start, end = (time_text(self._timing.start_s(each * SPAN)) for each in (min(spans), max(spans) + 1))
+        more = f" and {len(spans) - 1} later folders" if len(spans) > 1 else ""
+        return f"between {start} and {end} (in {self.forks[min(spans)]}{more})"
 
     async def _keep(self, values: list[Value]) -> None:
         """A block whose serial the cell has used again, for less, is proposed as the next revision."""

@@ -21,8 +21,6 @@ from vicinal.site.keeping import Decision
 from vicinal.site.site import Site
 
 PROBING = RetryPolicy(4.0, 2)
-WITHOUT_MIRROR = ("is_copy", "survey", "upload", "publish")
-"""These go on while the mirror is down. Not so with the other store, which SQL would then find behind."""
 
 
 class Work:
@@ -42,14 +40,9 @@ class Work:
 
     def do(self, stores: Stores, cell: str, job: str, *arguments: object) -> object:
         site, catalog, table = self._site, self._catalog, stores.table
-        used = table.stores
-        if job in WITHOUT_MIRROR and stores.failing == (False, True):
-            used = used[:1]
-        elif job == "mark_retracted":
-            used = used[1:]
-        archive = catalog.archive_on(used)
+        archive = catalog.archive_on(stores.used_by(job))
         blocks, index_of = catalog.blocks(cell), partial(catalog.index, cell)
-        about = cell, blocks, index_of, cells_of(site), retractions_of(site), site.level
+        about = cell, blocks, index_of, cells_of(site), site, retractions_of(site), site.level
         homes = latest_home(site, table.stores[0]), old_home(site)
         jobs = CellJobs(archive, table, self._data_dir, *about, *homes)
         with closing(blocks):  # An open file would keep its space once it is evicted.

@@ -11,13 +11,15 @@ from typing import Any
 
 from vicinal.aio import Signal, monotonic_s, together, until_tick_s
 from vicinal.alerts.tenure import tenures_by_cell
+from vicinal.archive.archive import retractions_of
 from vicinal.archive.archiver import LAST_STATE_LEVEL, Archiver, Horizons
 from vicinal.archive.take_up import TakeUp
 from vicinal.core import levels
+from vicinal.core.archive_settings import Address
 from vicinal.core.errors import InputError, Unavailable, VicinalError
 from vicinal.core.rules import SPAN_S_MAX
 from vicinal.core.timing import DAY_S, SPAN
-from vicinal.node.archiving.stores import LEVEL, StoreWatch
+from vicinal.node.archiving.stores import LEVEL, Stores, StoreWatch
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.messages.worker import WARM_WINDOWS
 from vicinal.node.retention import Retention
@@ -36,6 +38,8 @@ IDLE_S = 30.0
 NOTICE_S, LOOK_S = 2.0, 15.0
 """The stores are looked at this soon after a change or a failure, and otherwise this often."""
 NEW_S = 7 * DAY_S
+MARKING = ("publish", "mark_retracted")
+"""The jobs that tell a store which of its generations are retracted."""
 _THRIFTY = {
     "ARROW_DEFAULT_MEMORY_POOL": "system",
     "MALLOC_ARENA_MAX": "1",
@@ -66,6 +70,9 @@ class Archiving:
         """`CellJobs.is_concluded` of the ended cells that have been looked at."""
         self._looked = Signal()
         self._tenures = lru_cache(1)(lambda _: tenures_by_cell(node.site))
+        self._made_s = lru_cache(1)(lambda _: [each.made_s for each in node.site.configurations])
+        self._marked: dict[tuple[str, Address], int] = {}
+        """By cell and store: how many retractions it has been told of since the node's start."""
 
     async def run(self) -> None:
         try:
@@ -79,14 +86,18 @@ class Archiving:
         """Runs for as long as one boot of a replica."""
         cell, site, watch = replica.config.cell, self._site, self._watch
 
-        async def call(*job: object) -> Any:
-            try:
-                return await self._call("do", stores, cell, *job)
-            finally:
-                self._used_s = monotonic_s()
+        async def call(job: str, *arguments: object) -> Any:
+            return await self._do(stores, cell, job, *arguments)
+
+        def horizons() -> Horizons | None:
+            """None too from when another table is in force until its stores have been looked at."""
+            is_current = stores and stores.table == site.keeping(self._node.now_s()).archive
+            return self._horizons(replica) if is_current else None
 
         async def until_changed() -> None:
             while watch.stores == stores:
+                if take_up.is_due:
+                    archiver.wake()
                 await self._looked.wait(LOOK_S)
 
         async def look_at_end() -> None:
@@ -105,8 +116,9 @@ class Archiving:
             replica,
             lambda: self._node.clock.now_s(monotonic_s()),
             lambda: table.quiet_s if (table := site.keeping(self._node.now_s()).archive) else None,
+            lambda: self._made_s(len(site.configurations)),
         )
-        jobs, horizons = _RemoteJobs(call, self._node.data_dir), partial(self._horizons, replica)
+        jobs = _RemoteJobs(call, self._node.data_dir)
         archiver = Archiver(replica, confirm, jobs, horizons, 0.0, take_up)
         store.bring_back = archiver.want
         try:
@@ -143,7 +155,7 @@ class Archiving:
 
     def problems(self) -> list[str]:
         found = [f"cell {cell}: {each.damage()}" for cell, each in self._archivers.items() if each.damaged]
-        found += [f"cell {cell}: {each.problem()}" for cell, each in self._take_ups.items() if each.forks]
+        found += [f"cell {cell}: {text}" for cell, each in self._take_ups.items() for text in each.problems()]
         if lacking := sum(len(each.lacking) for each in self._archivers.values()):
             found.append(f"{lacking:,} evicted periods are not yet in every store of the archive")
         elif self._is_moving():
@@ -165,12 +177,33 @@ class Archiving:
                 levels.require(self._site.level, LEVEL, "the archive")
         except InputError as refusal:
             return [str(refusal)]
-        unsafe = (
-            "hot_days is set, but nothing is evicted: that needs mirror_url, or durable = true, and a folder "
-            "on a node's own disk does not count"
+        found = self._retention.warnings(self._node.now_s())
+        if any(each.unsafe for each in self._archivers.values()):
+            found.append(
+                "hot_days is set, but nothing is evicted: that needs mirror_url, or durable = true, and a "
+                "folder on a node's own disk does not count"
+            )
+        found += [f"cell {cell}: {text}" for cell, each in self._take_ups.items() for text in each.warnings()]
+        found += (
+            f"{url} may not have been told of a retraction; until it works again, run `vicinal sql` only "
+            "from the newest copy of the site's folder, or with a node in reach"
+            for url in self._unmarked()
         )
-        held = self._retention.warnings(self._node.now_s())
-        return held + [unsafe] * any(each.unsafe for each in self._archivers.values())
+        return found
+
+    def _unmarked(self) -> list[str]:
+        """The failing stores that this node has not told of every retraction. Others are told at once."""
+        if not (seen := self._watch.stores):
+            return []
+        retractions = len(retractions_of(self._site))
+        return [
+            store.url
+            for store, fails in zip(seen.table.stores, seen.failing, strict=True)
+            if any(
+                (fails or archiver.failure) and self._marked.get((cell, store), 0) < retractions
+                for cell, archiver in self._archivers.items()
+            )
+        ]
 
     def _has_evicted(self) -> bool:
         return any(each.state.store.pointers for each in self._replicas.values())
@@ -215,6 +248,16 @@ class Archiving:
                 if monotonic_s() - self._used_s > IDLE_S or not self._watch.stores:
                     self._used_s = math.inf
                     await self._child.stop()
+
+    async def _do(self, stores: Stores | None, cell: str, job: str, *arguments: object) -> Any:
+        retractions = len(retractions_of(self._site))
+        try:
+            result = await self._call("do", stores, cell, job, *arguments)
+        finally:
+            self._used_s = monotonic_s()
+        if stores and job in MARKING:
+            self._marked |= {(cell, store): retractions for store in stores.used_by(job)}
+        return result
 
     async def _call(self, *job: object) -> Any:
         async with self._turn:

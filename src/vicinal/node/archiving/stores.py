@@ -1,10 +1,10 @@
 """What a node knows of the archive's stores. It looks regularly, since no other work may be due for hours."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, NamedTuple
 
 from vicinal.archive.probe import Seen, latest_of
-from vicinal.core.archive_settings import ArchiveSettings
+from vicinal.core.archive_settings import Address, ArchiveSettings
 from vicinal.core.errors import VicinalError
 from vicinal.node.retention import Retention
 from vicinal.site.keeping import Decision
@@ -12,6 +12,8 @@ from vicinal.site.site import Site
 
 LEVEL = 2
 """The first that has an archive."""
+WITHOUT_MIRROR = ("is_copy", "survey", "upload", "publish")
+"""These jobs go on while the mirror is down, but not the other store, which SQL would then find behind."""
 
 
 class Stores(NamedTuple):
@@ -19,6 +21,11 @@ class Stores(NamedTuple):
     marks: tuple[float | None, ...]
     """Each store's `Seen.mark`."""
     failing: tuple[bool, ...]
+
+    def used_by(self, job: str) -> Sequence[Address]:
+        if job in WITHOUT_MIRROR and self.failing == (False, True):
+            return self.table.stores[:1]
+        return self.table.stores[1:] if job == "mark_retracted" else self.table.stores
 
 
 class StoreWatch:

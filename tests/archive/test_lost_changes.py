@@ -1,0 +1,101 @@
+"""Nodes are restored from a backup that lacks a change under which archived blocks were built."""
+
+from dataclasses import replace
+
+import pytest
+
+from tests.archive.keeper import CELL, Keeper, window_at
+from tests.archive.lone import block, queried
+from vicinal.archive import lost_changes
+from vicinal.core.timing import SPAN
+from vicinal.replication.store import Value
+from vicinal.results import codec
+from vicinal.site import paths
+from vicinal.site.plan import Contents, Step, pack_configuration, write_packed
+
+EVERYTHING = "SELECT count(*), bit_xor(hash(each)) FROM (SELECT * EXCLUDE version FROM windows) each"
+LATER = window_at(-0.1)
+
+
+def built_under(name, window):
+    value = block(window)
+    summary = codec.encode_summary(replace(codec.decode_summary(value.summary), configuration=name))
+    return Value(window, value.serial, value.used, summary, value.detail)
+
+
+def move_replicas(site):
+    """Adds an edit as the nodes make them by themselves, which the operator's folder then lacks."""
+    newest = site.site.newest
+    step = Step(newest.number + 1, newest.first_window + SPAN // 4, site.now_s, {}, newest.pool)
+    write_packed(site.data / paths.LEARNED, pack_configuration(step.header(newest), Contents(), None))
+
+
+def archive_and_restore(site, change, loses_folder):
+    """Returns what SQL had before the restore."""
+    data, folder = site.back_up("backup")
+    change(site)
+    site.settle().wait(0.3)
+    site.commit([built_under(site.site.newest.name, LATER), block(window_at(-0.2))])
+    archived = queried(site.settle().site, EVERYTHING)
+    site.wait(0.1)
+    site.restore(data, folder if loses_folder else None)
+    assert not site.settle().serial(LATER) and site.held_before() > LATER
+    assert "a change which the nodes lack" in site.status()
+    return archived
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    with Keeper(tmp_path, monkeypatch, (3,)) as site:
+        yield site
+
+
+def test_archived_windows_wait_for_the_change_that_apply_brings_and_are_then_taken_up(site):
+    def change(site):
+        site.change(lateness_days=2)
+
+    archived = archive_and_restore(site, change, loses_folder=False)
+    site.apply(site.first)
+    assert site.settle(5).serial(LATER) == 1 and site.held_before() == 0
+    assert not site.status() and queried(site.settle().site, EVERYTHING) == archived
+
+
+def test_a_change_that_only_moved_replicas_takes_no_result_with_it_when_it_is_given_up(site):
+    archived = archive_and_restore(site, move_replicas, loses_folder=False)
+    assert site.change(5, lateness_days=2).serial(LATER) == 2 and site.held_before() == 0
+    taken = site.run(site.store.value(LATER))
+    assert site.site.named(CELL, codec.decode_configuration(taken.summary)).number == 2
+    site.commit([block(window_at(-0.2))])
+    assert not site.settle().status() and queried(site.site, EVERYTHING) == archived
+    assert queried(
+        site.site, f"SELECT max(version) FROM windows WHERE epoch(window_start) = {LATER * 10}"
+    ) == [(2,)]
+
+
+@pytest.mark.parametrize("lost", ["settings", "replicas, below level 4"])
+def test_results_of_a_change_that_was_given_up_stay_in_sql_and_status_says_to_keep_them(
+    site, monkeypatch, lost
+):
+    def change(site):
+        site.change(lateness_days=2) if lost == "settings" else move_replicas(site)
+
+    if lost != "settings":
+        monkeypatch.setattr(lost_changes, "ORIGIN_LEVEL", site.site.level + 1)
+    archived = archive_and_restore(site, change, loses_folder=True)
+    assert not site.change(5, lateness_days=3).serial(LATER) and site.held_before() == 0
+    site.commit([block(LATER, used=b"")])
+    assert "only SQL gives them; leave them there" in site.settle().status()
+    assert queried(site.site, EVERYTHING) == archived
+
+
+def test_a_store_that_only_a_missed_change_names_is_looked_at_before_any_window_is_filled_in(site, tmp_path):
+    data, _ = site.back_up("backup")
+    site.change(url=str(tmp_path / "b")).wait(0.3)
+    site.commit([block(LATER), block(window_at(-0.2))])
+    site.settle().wait(0.1)
+    site.restore(data)
+    assert site.settle().replica.proposer.held_before() == 0
+    site.apply(site.first)
+    for _ in range(10):
+        assert site.settle(0.5).serial(LATER) or site.held_before() > LATER
+    assert site.serial(LATER) and site.held_before() == 0
