@@ -99,6 +99,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [The format of a block](block-format.md)
 - [Distrusting only what is damaged](damage.md)
 - [History in an archive](archive.md)
+- [What the archive's progress says, and what restored nodes wait for](archive-progress.md)
 - [What an hour or a day states](periods.md)
 - [Bounds on an hour](rollups.md)
 - [Reports, and the days that nodes compact](reports.md)
