@@ -9,14 +9,13 @@ from types import SimpleNamespace
 import pytest
 import uvloop
 
-from tests.gateway.broker import Mosquitto, needs_mosquitto
+from tests.gateway.broker import Mosquitto, RabbitMQ, needs_mosquitto
 from tests.gateway.centre import Centre, until
 from tests.gateway.pole import Pole
 from tests.gateway.test_inputs import gateway_of
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.mqtt import Subscriber, _Connection
 from vicinal.gateway.inputs.readings import Message
-from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.retained import RetainedCopies
 from vicinal.gateway.inputs.settings import Field, MqttSettings, PayloadSettings
 from vicinal.gateway.inputs.strangers import Strangers
@@ -77,13 +76,12 @@ def test_what_was_retained_before_the_gateway_started_is_a_copy_at_once():
     assert copies.is_copy("t", b"150", 5) and not copies.is_copy("t", b"151", 6)
 
 
-@needs_mosquitto
 @pytest.mark.parametrize("topic", ["city/g/#", "city/g/a"])
-def test_a_copy_is_known_with_no_word_from_a_bridge(tmp_path, topic):
+def test_a_copy_is_known_with_no_word_from_a_bridge(broker, tmp_path, topic):
     """Publishing it again with the retain flag is all that a bridge does."""
     centre = Centre(tmp_path, Timing(1, 1))
 
-    async def story(broker):
+    async def story():
         async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/{topic}") as core:
             async with asyncio.timeout(25):
                 while not core.counters["readings"]:
@@ -98,19 +96,17 @@ def test_a_copy_is_known_with_no_word_from_a_bridge(tmp_path, topic):
             publish(broker, 34)
             await until(lambda: core.counters["readings"] > before["readings"])
 
-    with Mosquitto(tmp_path) as broker:
-        uvloop.run(story(broker))
+    uvloop.run(story())
 
 
-@needs_mosquitto
-def test_a_former_topic_is_still_checked_for_bridges_and_copies(tmp_path, monkeypatch):
+def test_a_former_topic_is_still_checked_for_bridges_and_copies(broker, tmp_path, monkeypatch):
     centre, formers, subscribed = Centre(tmp_path, Timing(1, 1)), [], Subscriber._subscribed
 
     def noting(self, connection):
         formers.extend([self] * self._former)
         subscribed(self, connection)
 
-    async def story(broker):
+    async def story():
         url = f"mqtt://127.0.0.1:{broker.port}"
         async with gateway_of(centre, url=f"{url}/city/g/#") as core:
             await until(lambda: broker.publish("city/g/a", "online") or core.counters["messages"])
@@ -128,18 +124,16 @@ def test_a_former_topic_is_still_checked_for_bridges_and_copies(tmp_path, monkey
             assert core.counters["readings"] == before["readings"]
 
     monkeypatch.setattr(Subscriber, "_subscribed", noting)
-    with Mosquitto(tmp_path) as broker:
-        uvloop.run(story(broker))
+    uvloop.run(story())
 
 
-@needs_mosquitto
-def test_the_brokers_queue_outlasts_a_change_of_the_topic_and_a_new_disk(tmp_path):
+def test_the_brokers_queue_outlasts_a_change_of_the_topic_and_a_new_disk(broker, tmp_path):
     centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
 
     def send(broker, topic, second):
         broker.publish(topic, [{"n": "s000", "t": start_s + second, "v": 20}])
 
-    async def story(broker):
+    async def story():
         async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/old") as core:
             await until(lambda: send(broker, "old", 0) or core.counters["readings"])
         async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/typo") as core:
@@ -157,8 +151,7 @@ def test_the_brokers_queue_outlasts_a_change_of_the_topic_and_a_new_disk(tmp_pat
         async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/new") as core:
             await until(lambda: core.counters["readings"] == 1)
 
-    with Mosquitto(tmp_path) as broker:
-        uvloop.run(story(broker))
+    uvloop.run(story())
 
 
 SOURCE = """[sources.{}]
@@ -166,31 +159,6 @@ url = "mqtt://127.0.0.1:{}/city/{}"
 format = "json"
 fields = {{ x = {{ kind = "temperature", scale = {} }} }}
 """
-
-
-class Values(dict):
-    """All that gateways have read, by time."""
-
-    subscribed = 0
-    """How often a source's present session has subscribed."""
-
-
-@pytest.fixture
-def values(monkeypatch):
-    found, take, subscribed = Values(), Receiver.take, Subscriber._subscribed
-
-    def taking(self, parsed, *rest, **named):
-        for each in parsed.readings:
-            found.setdefault(each.time_s, []).append(each.value)
-        return take(self, parsed, *rest, **named)
-
-    def counting(self, connection):
-        found.subscribed += not self._former
-        subscribed(self, connection)
-
-    monkeypatch.setattr(Receiver, "take", taking)
-    monkeypatch.setattr(Subscriber, "_subscribed", counting)
-    return found
 
 
 def is_drained(core, sources=1):
@@ -201,16 +169,15 @@ def publish(broker, value):
     broker.publish("city/g/a", [{"n": "s000", "v": value}], retain=True)
 
 
-@needs_mosquitto
 @pytest.mark.parametrize("new", ["city/new/+", "#"])
-def test_a_former_topics_queue_is_read_by_the_settings_of_its_time(tmp_path, new):
+def test_a_former_topics_queue_is_read_by_the_settings_of_its_time(broker, tmp_path, new):
     centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
     inputs = '[mqtt]\nurl = "mqtt://127.0.0.1:{}/{}"\nformat = "json"\nid = "topic[{}]"\n'
 
     def send(broker, topic, second):
         broker.publish(f"{topic}/s000", {"time": start_s + second, "temperature": 20})
 
-    async def story(broker):
+    async def story():
         async with gateway_of(centre, inputs.format(broker.port, "old/+", 1)) as core:
             await until(lambda: send(broker, "old", 0) or core.counters["readings"])
         send(broker, "old", 100)
@@ -219,14 +186,12 @@ def test_a_former_topics_queue_is_read_by_the_settings_of_its_time(tmp_path, new
             await until(lambda: is_drained(core))
         assert core.counters["readings"] == 2
 
-    with Mosquitto(tmp_path) as broker:
-        uvloop.run(story(broker))
+    uvloop.run(story())
 
 
-@needs_mosquitto
 @pytest.mark.parametrize(("source", "topic"), [("old", "#"), ("new", "+")], ids=["widened", "renamed"])
 def test_a_message_goes_by_the_settings_of_its_time_though_the_former_session_is_ahead(
-    tmp_path, monkeypatch, values, source, topic
+    broker, tmp_path, monkeypatch, values, source, topic
 ):
     """So it is when it reconnects first after a cut. Here the new one stops reading as the former starts."""
     centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
@@ -258,8 +223,7 @@ def test_a_message_goes_by_the_settings_of_its_time_though_the_former_session_is
             await until(lambda: values.keys() >= {start_s + 1, start_s + 2})
         assert (values[start_s + 1], values[start_s + 2]) == ([21], [22])
 
-    with Mosquitto(tmp_path) as broker:
-        uvloop.run(story())
+    uvloop.run(story())
 
 
 def test_a_message_is_read_by_the_settings_of_the_latest_topic_of_its_account(tmp_path, monkeypatch):
@@ -278,14 +242,13 @@ def test_a_message_is_read_by_the_settings_of_the_latest_topic_of_its_account(tm
     assert not moved.earlier_settings(moved.own[""], "a/1", 0)
 
 
-@needs_mosquitto
-def test_a_former_topic_is_read_at_once_and_a_message_of_both_counts_once(tmp_path):
+def test_a_former_topic_is_read_at_once_and_a_message_of_both_counts_once(broker, tmp_path):
     centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
 
     def send(broker, topic, second):
         broker.publish(topic, [{"n": "s000", "t": start_s + second, "v": 20}])
 
-    async def story(broker):
+    async def story():
         async with gateway_of(centre, url=f"mqtt://127.0.0.1:{broker.port}/old/#") as core:
             await until(lambda: send(broker, "old/b", 0) or core.counters["readings"])
         send(broker, "old/b", 100)
@@ -297,8 +260,7 @@ def test_a_former_topic_is_read_at_once_and_a_message_of_both_counts_once(tmp_pa
             await until(lambda: is_drained(core) and core.counters["messages"] >= before + 2)
         assert core.counters["messages"] == before + 2
 
-    with Mosquitto(tmp_path) as broker:
-        uvloop.run(story(broker))
+    uvloop.run(story())
 
 
 def test_a_renamed_source_takes_over_its_former_session_and_no_other(tmp_path, monkeypatch):
@@ -318,7 +280,6 @@ def test_a_renamed_source_takes_over_its_former_session_and_no_other(tmp_path, m
     assert start(a="here", stays="here", c="here")[1] == {renamed["b"]: "a"}
 
 
-@needs_mosquitto
 @pytest.mark.parametrize("retain", [False, True])
 @pytest.mark.parametrize(
     ("before", "after"),
@@ -330,7 +291,7 @@ def test_a_renamed_source_takes_over_its_former_session_and_no_other(tmp_path, m
     ids=["split", "merged", "swapped"],
 )
 def test_each_message_is_read_one_way_however_sources_share_out_the_topics(
-    tmp_path, values, before, after, retain
+    broker, tmp_path, values, before, after, retain
 ):
     centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
 
@@ -355,8 +316,7 @@ def test_each_message_is_read_one_way_however_sources_share_out_the_topics(
             await until(lambda: is_drained(core, len(after)))
         assert (set(values[start_s + 1]), values[start_s + 2]) == ({21}, [22])
 
-    with Mosquitto(tmp_path) as broker:
-        uvloop.run(story())
+    uvloop.run(story())
 
 
 @needs_mosquitto
@@ -432,8 +392,7 @@ def test_a_departed_sources_held_messages_are_read_by_its_own_settings(tmp_path,
     uvloop.run(story())
 
 
-@needs_mosquitto
-def test_a_retained_reading_counts_once_the_settings_are_corrected(tmp_path, values):
+def test_a_retained_reading_counts_once_the_settings_are_corrected(broker, tmp_path, values):
     centre, time_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
 
     async def story():
@@ -443,12 +402,12 @@ def test_a_retained_reading_counts_once_the_settings_are_corrected(tmp_path, val
         async with gateway_of(centre, SOURCE.format("a", broker.port, "a", 1)):
             await until(lambda: values == {time_s: [20]})
 
-    with Mosquitto(tmp_path) as broker:
-        uvloop.run(story())
+    uvloop.run(story())
 
 
-@needs_mosquitto
-def test_a_source_that_cannot_connect_holds_up_no_other_ones_former_queue(tmp_path, monkeypatch, values):
+def test_a_source_that_cannot_connect_holds_up_no_other_ones_former_queue(
+    broker, tmp_path, monkeypatch, values
+):
     centre, time_s, connect = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600, Subscriber._on_connect
     monkeypatch.setattr(
         Subscriber, "_on_connect", lambda self, *rest: self._own.topic == "city/#" or connect(self, *rest)
@@ -466,11 +425,9 @@ def test_a_source_that_cannot_connect_holds_up_no_other_ones_former_queue(tmp_pa
         async with gateway("new"):
             await until(lambda: values == {time_s: [20]})
 
-    with Mosquitto(tmp_path) as broker:
-        uvloop.run(story())
+    uvloop.run(story())
 
 
-@needs_mosquitto
 @pytest.mark.parametrize(
     ("starts", "wanted"),
     [
@@ -482,7 +439,11 @@ def test_a_source_that_cannot_connect_holds_up_no_other_ones_former_queue(tmp_pa
     ],
     ids=["scale", "topic", "time", "first was out of range", "first found no time"],
 )
-def test_a_retained_message_counts_one_way_whatever_becomes_of_the_settings(tmp_path, values, starts, wanted):
+def test_a_retained_message_counts_one_way_whatever_becomes_of_the_settings(
+    broker, tmp_path, values, starts, wanted
+):
+    if isinstance(broker, RabbitMQ) and any(topic != "a" for topic, *_ in starts):
+        pytest.skip("RabbitMQ sends a wildcard no retained messages")
     centre, time_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
 
     async def story(topic, scale, path):
@@ -490,15 +451,13 @@ def test_a_retained_message_counts_one_way_whatever_becomes_of_the_settings(tmp_
         async with gateway_of(centre, inputs) as core:
             await until(lambda: core.counters["messages"])
 
-    with Mosquitto(tmp_path) as broker:
-        broker.publish("city/a", {"id": "s000", "time": time_s, "ts": time_s - 3, "x": 20}, retain=True)
-        for each in starts:
-            uvloop.run(story(*each))
+    broker.publish("city/a", {"id": "s000", "time": time_s, "ts": time_s - 3, "x": 20}, retain=True)
+    for each in starts:
+        uvloop.run(story(*each))
     assert {at - time_s: set(each) for at, each in values.items()} == wanted
 
 
-@needs_mosquitto
-def test_a_held_message_and_its_retained_copy_count_one_way(tmp_path, monkeypatch):
+def test_a_held_message_and_its_retained_copy_count_one_way(broker, tmp_path, monkeypatch):
     centre, time_s, late = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600, []
     take_late, payload = Intake.take_late, b'{"id": "s000", "time": %d, "ts": %d, "x": 20}'
 
@@ -518,14 +477,14 @@ def test_a_held_message_and_its_retained_copy_count_one_way(tmp_path, monkeypatc
             await until(lambda: len(late) == 2 or "retained@a" in core.notices.current())
 
     monkeypatch.setattr(Intake, "take_late", noting)
-    with Mosquitto(tmp_path) as broker:
-        uvloop.run(story())
+    uvloop.run(story())
     assert late == [0]
 
 
-@needs_mosquitto
 @pytest.mark.parametrize("upgraded", [False, True])
-def test_a_retained_message_counts_again_on_a_new_disk_and_not_after_an_upgrade(tmp_path, values, upgraded):
+def test_a_retained_message_counts_again_on_a_new_disk_and_not_after_an_upgrade(
+    broker, tmp_path, values, upgraded
+):
     """Earlier releases kept no record of their settings, and read some messages otherwise."""
     centre, time_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
 
@@ -534,14 +493,13 @@ def test_a_retained_message_counts_again_on_a_new_disk_and_not_after_an_upgrade(
             await until(lambda: core.counters["messages"] and any(core.spool.waiting().values()))
         return core.spool.data_dir
 
-    with Mosquitto(tmp_path) as broker:
-        broker.publish("city/a", {"id": "s000", "time": time_s, "x": 20}, retain=True)
-        folder = uvloop.run(story())
-        for path in folder.glob("past-settings*"):
-            path.unlink()
-        if not upgraded:
-            shutil.rmtree(folder)
-        uvloop.run(story())
+    broker.publish("city/a", {"id": "s000", "time": time_s, "x": 20}, retain=True)
+    folder = uvloop.run(story())
+    for path in folder.glob("past-settings*"):
+        path.unlink()
+    if not upgraded:
+        shutil.rmtree(folder)
+    uvloop.run(story())
     assert values == {time_s: [20] if upgraded else [20, 20]}
 
 

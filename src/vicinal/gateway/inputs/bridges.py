@@ -24,8 +24,11 @@ class Bridges:
             self._connected_s = self._heard_s = now_s
         return is_state
 
+    def is_in_doubt(self, now_s: float) -> bool:
+        return now_s - self._heard_s < QUIET_S and now_s - self._connected_s < REPLAY_S_MAX
+
     def may_replay(self, now_s: float) -> bool:
         """Call it for every other message."""
-        if replays := now_s - self._heard_s < QUIET_S and now_s - self._connected_s < REPLAY_S_MAX:
+        if replays := self.is_in_doubt(now_s):
             self._heard_s = now_s
         return replays

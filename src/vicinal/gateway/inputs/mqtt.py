@@ -1,7 +1,7 @@
 """Takes readings from an MQTT broker, by MQTT 3.1.1, which every broker and network server speaks.
 
-It changes to MQTT 5, by which it can ask for more messages in flight, behind a slow or failed disk, and when
-queued QoS 0 messages may have jammed the broker's window.
+It changes to MQTT 5, by which it can ask for more messages in flight, behind a slow or failed disk, when
+queued QoS 0 messages may have jammed the broker's window, and on a busy topic where it may send no marks.
 """
 
 import asyncio
@@ -25,10 +25,13 @@ from paho.mqtt.reasoncodes import ReasonCode
 
 from vicinal.aio import Background
 from vicinal.core.process import boot_id
+from vicinal.gateway.inputs import marks
 from vicinal.gateway.inputs.bridges import STATES, Bridges
 from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.freshness import Freshness, is_datable
-from vicinal.gateway.inputs.readings import Message, Parsed
+from vicinal.gateway.inputs.prober import STEP_S, Prober
+from vicinal.gateway.inputs.queues import Queue
+from vicinal.gateway.inputs.readings import Message, Parsed, Reading
 from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
 from vicinal.gateway.inputs.retained import RetainedCopies
 from vicinal.gateway.inputs.saver import Saver
@@ -57,6 +60,11 @@ ASK_GAP_S = 0.5
 HEAVY_S = 0.005
 """After a message that took longer to parse, the rest of the gateway gets as long."""
 CLOSING_S = 2.0
+DRAINED_S = 5.0
+"""Without a mark, a former session is given up after this long a quiet."""
+UNPROVED_S = 10.0
+SCOUT_GAP_S = 60.0
+TWO_MEANINGS = "readings are only in uncounted.csv, as other settings of inputs.toml may have counted them"
 _Event = Callable[[], Awaitable[None] | None]
 
 
@@ -64,6 +72,8 @@ _Event = Callable[[], Awaitable[None] | None]
 class _Connection:
     freshness: Freshness
     opened_s: float
+    prober: Prober | None = None
+    """Once it has subscribed, and until it closes."""
     wide: bool = False
     resumed: bool = True
     granted: bool = False
@@ -77,6 +87,19 @@ class _Connection:
     stopped_s: float = -math.inf
     """For the first after a clean stop: what the broker has queued was published after this."""
     had_queue: bool = False
+    marks_packet: int | None = None
+    """The one that subscribes to its marks."""
+    ahead: bytes | None = None
+    """The scout's mark, if the queue should have it."""
+    is_judged: bool = False
+    """Whether its queue has been, or will be, checked for an overflow."""
+    repeats: int = 0
+    """The messages that an earlier connection had in flight."""
+    heard_s: float = -math.inf
+    """When its last message came, other than a mark."""
+
+    def close(self) -> None:
+        self.open, self.prober = False, None
 
     def may_be_jammed_by(self, message: MQTTMessage) -> bool:
         """Call it with each. Only a queue's messages come before the subscription is answered."""
@@ -87,6 +110,12 @@ class _Connection:
     def is_live(self) -> bool:
         """Whether all that the broker had queued has come."""
         return self.subscribed and self.freshness.published_after_s >= self.opened_s
+
+    @property
+    def is_drained(self) -> bool:
+        """Whether nothing more can come, now that its subscription has ended."""
+        quiet_s = self.freshness.published_after_s - max(self.left_s, self.heard_s)
+        return self.freshness.marked_after_s >= self.left_s or quiet_s >= DRAINED_S
 
 
 class _Owed(NamedTuple):
@@ -124,7 +153,7 @@ class Subscriber:
         self._broker = broker._replace(topic=self._own.topic)
         self._receiver, self._notices, self._loop = receiver, core.notices, asyncio.get_running_loop()
         self._settings, self._tasks = settings, tasks
-        self._former, self._drained, self._heard = bool(later), asyncio.Event(), asyncio.Event()
+        self._former, self._heard = bool(later), asyncio.Event()
         may_lack_time = settings.format == "senml" or (settings.format == "json" and not settings.time)
         self._probes = may_lack_time or bool(subscriptions.beside[session])
         readers = settings, *map(subscriptions.settings_of, (session, *(each._own for each in later)))
@@ -138,13 +167,19 @@ class Subscriber:
         self._room = threading.Semaphore(WAITING_MAX)
         self._events: asyncio.Queue[_Event] = asyncio.Queue()
         self._owed: asyncio.Queue[_Owed] = asyncio.Queue()
-        self._in_doubt, self._probed_s = True, 0.0
+        self._may_mark, self._scouted_s = False, -math.inf
+        self._ahead: bytes | None = None
+        self._has_undated = False
+        self._ambiguous: list[Reading] = []
+        """Readings that may have two meanings, and are yet to be saved."""
         self._connection = _Connection(Freshness(0.0, resumed=True), 0.0, open=False)
         self._drops, self._closed, self._refused = 0, False, False
         self._unacknowledged, self._wide = 0, False
         self._newest: Taken | None = None
         self._narrow, self._attempted, self._may_jam = asyncio.Event(), asyncio.Event(), True
         self._name, self._tls = self._own.client_id, None
+        self._address, self._marks_topic = authority(broker.host, broker.port), marks.topic_of(self._name)
+        self._queue = Queue(subscriptions.queues, self._address, self._name, session.topic)
         self._session = f"{boot_id()} {broker.host} {broker.port} {self._name}"
         self._stop: Memo[dict[str, float]] = Memo(
             core.spool.data_dir / receiver.own("mqtt"), dict[str, float], core.notices
@@ -155,20 +190,35 @@ class Subscriber:
             complain = partial(self._notify, "certificate")
             self._tls = RenewingContext(files, partial(_tls_context, settings), complain)
 
+    def _new_client(self, name: str, **options: Any) -> Client:
+        client = Client(CallbackAPIVersion.VERSION2, name, **options)
+        client.username_pw_set(self._broker.username, self._broker.password)
+        if self._tls:
+            client.tls_set_context(self._tls)
+        client.on_socket_open = _send_at_once
+        return client
+
+    def _scout(self) -> bytes | None:
+        """Blocks. Learns whether the broker passes on marks, and returns the one that it has."""
+        if not self._may_mark and elapsed_s() < self._scouted_s + SCOUT_GAP_S:
+            return None
+        scout = marks.Scout(self._new_client(marks.scout_name(self._name)), self._marks_topic)
+        passed = scout.run(self._broker.host, self._broker.port, lambda: not self._closed)
+        if passed is not None:
+            self._may_mark, self._scouted_s = passed, elapsed_s()
+        return scout.mark if passed else None
+
     def _connect(self) -> None:
         broker, wide = self._broker, self._wide
-        self._client = client = Client(
-            CallbackAPIVersion.VERSION2,
+        self._client = client = self._new_client(
             self._name,
             clean_session=None if wide else False,
             protocol=MQTTProtocolVersion.MQTTv5 if wide else MQTTProtocolVersion.MQTTv311,
             manual_ack=True,
         )
-        client.username_pw_set(broker.username, broker.password)
         client.reconnect_delay_set(1, RETRY_S_MAX)
-        if self._tls:
-            client.tls_set_context(self._tls)
-        client.on_socket_open = _send_at_once
+        client.max_inflight_messages_set(0)  # Or marks could wait in the client, and be taken for lost.
+        client.on_pre_connect = self._on_pre_connect
         client.on_connect, client.on_connect_fail = self._on_connect, self._on_connect_fail
         client.on_subscribe, client.on_unsubscribe = self._on_subscribe, self._on_answer
         client.on_message, client.on_disconnect = self._on_message, self._on_disconnect
@@ -185,7 +235,7 @@ class Subscriber:
         self._client.disconnect()
         with contextlib.suppress(AttributeError):  # Paho's thread may end just before it is joined.
             await asyncio.to_thread(self._client.loop_stop)
-        self._connection.open = False
+        self._connection.close()
 
     async def _widen(self) -> None:
         """The session goes on, so the broker sends again what has not been acknowledged."""
@@ -220,10 +270,11 @@ class Subscriber:
 
     async def __aenter__(self) -> None:
         self._receiver.intake.keep_spares()
-        for memo in self._subscriptions.memo, self._subscriptions.past.memo:
+        for memo in self._subscriptions.memo, self._subscriptions.past.memo, self._subscriptions.queues.memo:
             self._tasks.spawn(asyncio.to_thread(memo.sync))
         loops = [self._handle_events(), self._acknowledge(), self._widen()]
-        loops += [self._keep_probing(), self._keep_asking()] if self._probes else []
+        loops += [self._keep_probing(), self._keep_scouting()]
+        loops += [self._keep_asking()] if self._probes else []
         if not self._former:
             loops += [self._receiver.keep_taking_held()]
             loops += map(self._drain, self.to_drain)
@@ -250,13 +301,16 @@ class Subscriber:
         async with former:
             await self._heard.wait()  # The new topic may be mistyped, and the old one be put back.
             await former._leave()
+        former._queue.forget()
         self._subscriptions.forget(former._own)
 
     async def _leave(self) -> None:
         """Ends the subscription, and returns once its queue is empty."""
-        while not self._drained.is_set():
-            if (connection := self._connection).open and connection.subscribed and not connection.leaving:
+        while not (connection := self._connection).is_drained or self._unacknowledged:
+            if connection.prober and not connection.leaving:
                 connection.leaving = self._client.unsubscribe([self._own.topic, STATES])[1]
+            elif connection.prober and connection.left_s < math.inf and not connection.is_drained:
+                connection.prober.hurry()
             await asyncio.sleep(PAUSE_S)
 
     def _note_stop(self) -> None:
@@ -281,45 +335,71 @@ class Subscriber:
 
     async def _await_twin(self, connection: _Connection, message: MQTTMessage, came_s: float) -> None:
         """Lets later sessions bring it first. What none of them brings is from this one's time."""
-        twin = self._own, message.topic, bytes(message.payload), connection.freshness.published_after_s
+        twin = self._name, message.topic, bytes(message.payload), connection.freshness.published_after_s
         for later in self._later:
             while (
                 later._own.matches(message.topic)
                 and (later._receiver is self._receiver or later._connection.open)
-                and later._connection.freshness.published_after_s < came_s
-                and not (later._closed or self._subscriptions.has_twin(*twin))
+                and later._connection.freshness.published_after_s < min(came_s, connection.left_s)
+                and not (later._closed or self._subscriptions.twins.has(*twin))
             ):
-                later._probe()
+                if prober := later._connection.prober:
+                    prober.hurry()
                 await asyncio.sleep(TWIN_GAP_S)
 
     async def _receive(self, connection: _Connection, message: MQTTMessage, came_s: float) -> None:
-        if self._later:
+        is_mark, taken = marks.is_mark(message.topic), None
+        if self._later and not is_mark:
             await self._await_twin(connection, message, came_s)
-            if any(each._closed and not each._former for each in self._later):
-                return  # The gateway is stopping, and the broker keeps the message.
+        if any(each._closed and not each._former for each in self._later):
+            return  # The gateway is stopping, and the broker keeps the message.
         if message.qos:
-            connection.freshness.received()
-        elif self._may_jam and self._probes and not message.retain:
-            jammed = connection.freshness.received_unconfirmed(IN_FLIGHT_MAX if connection.wide else 1)
-            if jammed and connection.open:
-                self._narrow.set()
-        if not self._probes and self._may_jam and connection.may_be_jammed_by(message):
-            self._narrow.set()  # With no probes, nothing would show that the queue stands still.
-        is_state = self._bridges.take_state(message.topic, bytes(message.payload), message.retain, came_s)
-        taken = None if is_state else self._take(connection, message, came_s)
+            connection.freshness.receive()
+            connection.repeats += message.dup
+        if is_mark:
+            self._take_mark(connection, bytes(message.payload))
+        else:
+            connection.heard_s = came_s
+            self._watch_for_jam(connection, message)
+            if not self._bridges.take_state(message.topic, bytes(message.payload), message.retain, came_s):
+                taken = self._take(connection, message, came_s)
         if message.qos:
             self._owed.put_nowait(_Owed(connection, message.mid, taken))
             self._unacknowledged, self._newest = self._unacknowledged + 1, taken
         self._room.release()
 
+    def _watch_for_jam(self, connection: _Connection, message: MQTTMessage) -> None:
+        if self._may_jam and self._probes and not (message.qos or message.retain):
+            jammed = connection.freshness.receive_unconfirmed(IN_FLIGHT_MAX if connection.wide else 1)
+            if jammed and connection.open:
+                self._narrow.set()
+        if not self._probes and self._may_jam and connection.may_be_jammed_by(message):
+            self._narrow.set()  # With no probes, nothing would show that the queue stands still.
+
+    def _take_mark(self, connection: _Connection, mark: bytes) -> None:
+        freshness = connection.freshness
+        if mark == connection.ahead:
+            connection.ahead = None  # Overlapping topics may bring it twice.
+            self._queue.ended_at(freshness.received - connection.repeats)
+        if freshness.came_back(mark) and connection.open and not self._narrow.is_set():
+            self._queue.dropped_a_mark()
+        self._judge_queue(connection)
+
+    def _judge_queue(self, connection: _Connection) -> None:
+        if not connection.is_judged and (length := connection.freshness.backlog) is not None:
+            connection.is_judged = True
+            self._queue.seemed_to_hold(length - connection.repeats)
+
     def _take(self, connection: _Connection, message: MQTTMessage, came_s: float) -> Taken | None:
         now_s, topic, payload = time.time(), message.topic, bytes(message.payload)
+        if message.qos and not (message.retain or self._queue.known.is_used):
+            self._queue.note(is_used=True)
         if message.retain and (
             any(each._own.matches(topic) for each in self._later) or self._copies.take_answer(topic, payload)
         ):
             return None
         after_s = connection.freshness.published_after_s
-        if not message.retain and self._subscriptions.take_twin(self._own, topic, payload, after_s):
+        if not message.retain and self._subscriptions.twins.take(self._name, topic, payload, after_s):
             self._heard.set()
             return None
         copy = not message.retain and self._copies.is_copy(topic, payload, came_s)
@@ -345,6 +425,10 @@ class Subscriber:
             self._subscriptions.note_time(now_s)
         if message.retain and self._leaves_out(content, parsed):
             return None
+        if self._may_have_counted(connection, content, parsed):
+            self._ambiguous += parsed.readings
+            return None
+        self._has_undated |= parsed.lacks_time
         if parsed.lacks_time and not copy and "check" in (self._settings.undated, settings.undated):
             self._copies.note(topic, payload, retained, came_s, self._receiver.period_s(parsed))
         self._receiver.hold(content, parsed)
@@ -360,6 +444,30 @@ class Subscriber:
         if self._former and connection.is_live:
             own = self._subscriptions.latest_for(own, message.topic)
         return self._subscriptions.settings_of(own)
+
+    def _may_have_counted(self, connection: _Connection, message: Message, parsed: Parsed) -> bool:
+        """Whether a later session may have read it otherwise, though no twin of it is remembered."""
+        return not (self._subscriptions.twins.is_whole or connection.is_live) and any(
+            each._own.matches(message.topic)
+            and self._receiver.counts_otherwise(message, parsed, self._subscriptions.settings_of(each._own))
+            for each in self._later
+        )
+
+    async def _save_rest(self) -> bool:
+        """Saves all but the readings that count. Returns False if the disk does not take that."""
+        core = self._receiver.core
+        if ambiguous := self._ambiguous.copy():
+            try:
+                for sensor, kind, time_s, value in ambiguous:
+                    core.spool.keep_uncounted(f"{sensor}/{kind}", time_s, value)
+            except OSError:
+                return False
+            if not await core.spool.sync():
+                return False
+            for each in ambiguous:
+                core.tally.losses.add(TWO_MEANINGS, f"{each.sensor}/{each.kind}")
+            del self._ambiguous[: len(ambiguous)]
+        return await self._subscriptions.twins.save() and await self._receiver.save_held()
 
     def _leaves_out(self, message: Message, parsed: Parsed) -> bool:
         """For a retained one. Unless it came at QoS 0 during a stop, a session has brought it or will."""
@@ -380,16 +488,12 @@ class Subscriber:
         return "withhold" in undated or ("check" in undated and self._bridges.may_replay(came_s))
 
     async def _acknowledge(self) -> None:
-        saver = Saver(
-            self._receiver.intake,
-            self._receiver.save_held,
-            lambda: self._unacknowledged,
-            self._fall_behind,
-        )
+        saver = Saver(self._receiver.intake, self._save_rest, lambda: self._unacknowledged, self._fall_behind)
         while True:
             batch = [await self._owed.get()]
             batch += [self._owed.get_nowait() for _ in range(self._owed.qsize())]
             await saver.save([each.taken for each in batch if each.taken])
+            await self._hold_for_proof()
             for each in batch:
                 await self._until_room_for(each.taken)
                 self._send_acknowledgement(each)
@@ -399,24 +503,66 @@ class Subscriber:
             self._notices.tell("backlog", "too many readings wait to be filed; the broker keeps the rest")
             await asyncio.sleep(PAUSE_S)
 
+    @property
+    def _needs_proofs(self) -> bool:
+        """Whether readings depend on them. Otherwise they only show an overflow."""
+        return self._has_undated or bool(self._subscriptions.beside[self._own])
+
+    async def _hold_for_proof(self) -> None:
+        connection = self._connection
+        if not (self._needs_proofs and (prober := connection.prober) and prober.should_hold()):
+            return
+        if self._bridges.is_in_doubt(elapsed_s()):
+            return  # The pause would pass for the end of a bridge's queue.
+        may_widen = self._may_jam and not self._wide
+        is_in_vain = may_widen and prober.may_fill_window()
+        if (is_in_vain or not await prober.hold(lambda: connection.open and not self._closed)) and may_widen:
+            self._narrow.set()
+
     def _send_acknowledgement(self, owed: _Owed) -> None:
         connection = owed.connection
         if connection.open:  # On another connection the number may be another message's.
-            probing = elapsed_s() - self._probed_s >= (PAUSE_S if self._in_doubt else self._probe_gap_s / 2)
-            if probing:
-                self._probe()
+            self._probe()  # After a stall, a mark must meet the queue while that is still full.
             self._client.ack(owed.packet, 1)
             connection.freshness.acknowledged()
-            if probing:
-                self._probe()
         self._unacknowledged -= 1
         self._owed.task_done()
 
+    def _probe(self) -> None:
+        connection = self._connection
+        if (prober := connection.prober) and (
+            self._probes or not connection.is_judged or (prober.may_mark and self._queue.known.is_used)
+        ):
+            prober.step(eager=self._probes)
+
     async def _keep_probing(self) -> None:
         while True:
-            if elapsed_s() - self._probed_s >= (2 * PAUSE_S if self._in_doubt else self._probe_gap_s):
-                self._probe()
-            await asyncio.sleep(2 * PAUSE_S)
+            self._probe()
+            await asyncio.sleep(STEP_S)
+
+    async def _keep_scouting(self) -> None:
+        """A broker's rules for marks can change while the connection lasts."""
+        while True:
+            await asyncio.sleep(UNPROVED_S)
+            connection, topic = self._connection, self._receiver.own("marks")
+            prober, is_needed = connection.prober, self._needs_proofs or connection.freshness.marks_awaited
+            if not (prober and is_needed and prober.is_overdue(UNPROVED_S)):
+                self._notices.withdraw(topic)
+                continue
+            await asyncio.to_thread(self._scout)
+            if connection.open and self._may_mark != prober.may_mark:
+                self._use_marks(connection)
+                prober.may_mark = self._may_mark
+            if self._has_undated and not self._may_mark:
+                text = "never shows its queue empty, so readings with no time are withheld"
+                remedy = f"let this gateway write and read {marks.FILTER}"
+                self._receiver.tell("marks", f"the MQTT broker at {self._address} {text}; {remedy}")
+
+    def _use_marks(self, connection: _Connection) -> None:
+        if self._may_mark:
+            connection.marks_packet = self._client.subscribe(self._marks_topic, qos=1)[1]
+        else:
+            connection.freshness.forget_marks()
 
     async def _keep_asking(self) -> None:
         """Has the broker send the retained message of each topic that falls silent."""
@@ -430,23 +576,33 @@ class Subscriber:
                     if not own:
                         self._client.unsubscribe(topic)
 
-    def _probe(self) -> None:
-        connection = self._connection
-        if self._probes and connection.open and connection.subscribed and connection.freshness.may_probe():
-            self._probed_s = elapsed_s()
-            _, packet = self._client.unsubscribe("vicinal/no-such-topic")
-            connection.freshness.probed(packet or 0, self._probed_s)
+    def _opened(self, connection: _Connection, ahead: bytes | None) -> None:
+        self._queue.opened(connection.resumed)
+        if ahead and self._queue.known.has_marks:
+            connection.ahead, connection.is_judged = ahead, True
+            connection.freshness.expect(ahead)
+        self._attempted.set()
 
     def _subscribed(self, connection: _Connection) -> None:
         connection.subscribed = True
-        self._probe()
+        if connection.open:
+            connection.prober = Prober(
+                self._client, connection.freshness, self._marks_topic, self._probe_gap_s
+            )
+            connection.prober.may_mark = connection.marks_packet is not None
+            self._probe()
+
+    def _marks_subscribed(self, connection: _Connection, granted: bool) -> None:
+        self._queue.note(has_marks=granted)
+        if connection.prober and not granted:
+            connection.prober.may_mark = False
+            connection.freshness.forget_marks()
 
     def _answered(self, connection: _Connection, packet: int, came_s: float) -> None:
-        if packet == connection.leaving:
+        if packet == connection.leaving and connection.left_s == math.inf:
             connection.left_s = came_s
-        self._in_doubt = not connection.freshness.answered(packet, came_s)
-        if connection.freshness.published_after_s >= connection.left_s and not self._unacknowledged:
-            self._drained.set()
+        connection.freshness.answered(packet, came_s)
+        self._judge_queue(connection)
 
     def _pass(self, event: _Event) -> None:
         if not self._closed:
@@ -456,9 +612,10 @@ class Subscriber:
         self._pass(partial(self._receiver.tell, topic, text))
 
     def _tell(self, trouble: str) -> None:
-        self._notify(
-            "broker", f"the MQTT broker at {authority(self._broker.host, self._broker.port)} {trouble}"
-        )
+        self._notify("broker", f"the MQTT broker at {self._address} {trouble}")
+
+    def _on_pre_connect(self, *_: Any) -> None:
+        self._ahead = self._scout()
 
     def _on_connect_fail(self, *_: Any) -> None:
         """Paho passes no cause, but calls this while it handles the exception."""
@@ -472,17 +629,23 @@ class Subscriber:
         if reason.is_failure:
             self._tell(f"refuses this gateway: {reason}")
             return
-        freshness = Freshness(elapsed_s(), flags.session_present, self._wide)
-        self._connection = _Connection(
-            freshness, elapsed_s(), self._wide, flags.session_present, stopped_s=self._stopped_s
+        freshness = Freshness(elapsed_s(), resumed := flags.session_present)
+        self._connection = connection = _Connection(
+            freshness, elapsed_s(), wide=self._wide, resumed=resumed, stopped_s=self._stopped_s
         )
         self._asking, self._hangups = False, self._hangups + self._asking
         client.subscribe(self._broker.topic, qos=1)
-        self._pass(self._attempted.set)
+        if self._may_mark and self._drops < DROPS_MAX:  # A broker may allow the scout more than the session.
+            self._use_marks(connection)
+        self._pass(partial(self._opened, connection, self._ahead))
 
     def _on_subscribe(
-        self, client: Client, _data: Any, _id: int, reasons: list[ReasonCode], _more: Any
+        self, client: Client, _data: Any, packet: int, reasons: list[ReasonCode], _more: Any
     ) -> None:
+        if packet == self._connection.marks_packet:
+            self._connection.marks_packet = 0  # The number will be used again.
+            self._pass(partial(self._marks_subscribed, self._connection, reasons[0].value == 1))
+            return
         if self._asking:
             self._asking, self._hangups = False, 0
         if self._connection.granted:
@@ -495,6 +658,9 @@ class Subscriber:
             self._tell(f"refuses the topic {self._broker.topic!r}")
         elif self._drops < DROPS_MAX:
             self._pass(partial(self._notices.withdraw, self._receiver.own("broker")))
+        if reasons[0].value == 0:
+            text = "grants only QoS 0, so it keeps nothing while this gateway is away"
+            self._notify("qos", f"the MQTT broker at {self._address} {text}")
         self._pass(partial(self._subscribed, self._connection))
 
     def _on_answer(self, _client: Client, _data: Any, packet: int, *_: Any) -> None:
@@ -504,7 +670,7 @@ class Subscriber:
         connection, refused, self._refused = self._connection, self._refused, False
         self._stopped_s = -math.inf
         if connection.open:
-            connection.open = False
+            connection.close()
             self._drops = self._drops + 1 if elapsed_s() - connection.opened_s < 2 * RETRY_S_MAX else 0
             twin = "keeps dropping this gateway: is another running under the same id?"
             self._tell(twin if self._drops >= DROPS_MAX else "was lost; trying again")

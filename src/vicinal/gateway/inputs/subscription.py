@@ -5,7 +5,6 @@ A session's name follows from the settings alone, so that a gateway with a new d
 
 import hashlib
 import re
-from collections import deque
 from collections.abc import Iterable, Mapping
 from operator import attrgetter
 from typing import NamedTuple
@@ -15,13 +14,15 @@ from paho.mqtt.client import topic_matches_sub
 
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.past_settings import PastSettings, Reader
+from vicinal.gateway.inputs.queues import Queues
 from vicinal.gateway.inputs.receiver import of_source
 from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, broker_of, payload_settings
+from vicinal.gateway.inputs.twins import Twins
 from vicinal.gateway.memo import Memo
 
 NAME = "sessions"
-TWINS_MAX = 20_000
 _SHARE = re.compile(r"^\$(share/[^/]+|queue)/")
+UNSHARED = "a shared subscription gives each message to only one gateway, and so would lose readings"
 
 
 class Session(NamedTuple):
@@ -64,9 +65,10 @@ class Subscriptions:
             for session, use in known.items()
             if session not in present
         } | present
-        self._twins: dict[tuple[Session, int], deque[float]] = {}
-        """By session and a message's hash: when other sessions brought what it may bring too."""
         self._index()
+        latest = {use.source: session for session, use in known.items()}.values()
+        earlier = [each.client_id for each in self.former if each not in latest]
+        self.twins, self.queues = Twins(core.spool.data_dir, earlier, bool(self.former)), Queues(core)
         self.past = PastSettings(core, self._readers(present))
         if kept != self._record():
             self.memo.write(self._record())
@@ -125,32 +127,17 @@ class Subscriptions:
         return [Reader(self._uses[each].broker, each.topic, self._uses[each].settings) for each in sessions]
 
     def expect_twins(self, session: Session, published_on: str, payload: bytes, came_s: float) -> None:
-        """Call it when this session has brought a message. One with no time would count twice."""
+        """Call it when this session has brought a message."""
         for other in self.beside[session]:
             if other.matches(published_on):
-                key = other, hash((published_on, payload))
-                self._twins.setdefault(key, deque(maxlen=TWINS_MAX)).append(came_s)
-                if len(self._twins) > TWINS_MAX:
-                    del self._twins[next(iter(self._twins))]
-
-    def has_twin(self, session: Session, published_on: str, payload: bytes, after_s: float) -> bool:
-        """As `take_twin`, but it leaves the twin expected."""
-        arrivals_s = self._twins.get((session, hash((published_on, payload))))
-        return bool(arrivals_s and arrivals_s[-1] >= after_s)
-
-    def take_twin(self, session: Session, published_on: str, payload: bytes, after_s: float) -> bool:
-        """Returns whether another session has brought this message, which was published after `after_s`."""
-        arrivals_s = self._twins.get((session, hash((published_on, payload)))) if self._twins else None
-        while arrivals_s:
-            if arrivals_s.popleft() >= after_s:
-                return True
-        return False
+                self.twins.expect(other.client_id, published_on, payload, came_s)
 
     def forget(self, session: Session) -> None:
         del self._uses[session]
-        self._twins = {key: each for key, each in self._twins.items() if each and key[0] != session}
         self._index()
         self.memo.write(self._record())
+        if not (self.former or self.memo.is_behind):
+            self.twins.clear()
 
     def _record(self) -> _Record:
         return _Record(self._owner, list(self._uses.items()))
@@ -162,8 +149,11 @@ def _matches(topic: str, published_on: str) -> bool:
 
 def _session_of(core: GatewayCore, source: str, settings: MqttSettings) -> tuple[Session, _Use]:
     broker = broker_of(settings, core.gateway)
-    name = f"{of_source(core.site, source)} {core.gateway} {broker.topic}"
-    session = Session(broker.topic, f"vicinal{hashlib.sha256(name.encode()).hexdigest()[:16]}")
+    if (topic := _SHARE.sub("", broker.topic)) != broker.topic:
+        text = f"it subscribes to {topic[:80]!r} instead. Put that in place of {broker.topic[:80]!r}"
+        core.notices.tell(of_source("share", source), f"{UNSHARED}: {text}")
+    name = f"{of_source(core.site, source)} {core.gateway} {topic}"
+    session = Session(topic, f"vicinal{hashlib.sha256(name.encode()).hexdigest()[:16]}")
     return session, _Use(
         source, (broker.host, broker.port), broker.username or "", payload_settings(settings)
     )

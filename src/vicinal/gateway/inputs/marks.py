@@ -1,0 +1,88 @@
+"""Marks: messages that a client publishes to a topic of its own session, to see them pass through its queue.
+
+Before a session connects, a *scout* with another name sends one ahead. The scout learns whether the broker
+permits marks, and bears the hang-up if it does not. And a queue that is full then drops that mark.
+"""
+
+import secrets
+import string
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from paho.mqtt.client import Client, MQTTMessage
+from paho.mqtt.enums import MQTTErrorCode
+
+FILTER = "vicinal/marks/#"
+"""What the broker must let a gateway read and write."""
+_PREFIX = FILTER.removesuffix("#")
+STEP_S = 5.0
+ECHO_S = 0.5
+"""The mark and the broker's confirmation of it come within this of each other, or not at all."""
+
+
+def topic_of(client_id: str) -> str:
+    return _PREFIX + client_id
+
+
+def is_mark(topic: str) -> bool:
+    """Of any session, since a wildcard brings them all."""
+    return topic.startswith(_PREFIX)
+
+
+def new_mark() -> bytes:
+    """It has no digit, so earlier releases do not take it for a lost reading."""
+    return "".join(secrets.choice(string.ascii_lowercase) for _ in range(12)).encode()
+
+
+def scout_name(client_id: str) -> str:
+    """As long as the session's, since a broker need take no more than 23 characters."""
+    return "vicmark" + client_id.removeprefix("vicinal")
+
+
+class Scout:
+    """Sends one mark by a `client` that has a clean session, and is yet to connect."""
+
+    def __init__(self, client: Client, topic: str) -> None:
+        self.mark, self._client, self._topic = new_mark(), client, topic
+        self._accepted = self._confirmed = self._echoed = False
+        self._until_s = 0.0
+        client.on_connect, client.on_subscribe = self._on_connect, self._on_subscribe
+        client.on_publish, client.on_message = self._on_publish, self._on_message
+
+    def run(self, host: str, port: int, is_wanted: Callable[[], bool]) -> bool | None:
+        """Blocks. Returns whether the broker passes on marks, or None if it took no connection."""
+        with suppress(OSError):
+            self._client.connect(host, port)
+            self._allow(STEP_S)
+            while is_wanted() and time.monotonic() < self._until_s and not (self._confirmed and self._echoed):
+                if self._client.loop(0.05) != MQTTErrorCode.MQTT_ERR_SUCCESS:
+                    break
+            self._client.disconnect()
+        return self._echoed if self._accepted else None
+
+    def _allow(self, wait_s: float) -> None:
+        self._until_s = time.monotonic() + wait_s
+
+    def _on_connect(self, client: Client, _data: Any, _flags: Any, reason: Any, _more: Any) -> None:
+        if not reason.is_failure:
+            self._accepted = True
+            self._allow(STEP_S)
+            client.subscribe(self._topic)
+
+    def _on_subscribe(self, client: Client, _data: Any, _id: int, reasons: Any, _more: Any) -> None:
+        if reasons[0].is_failure:
+            self._allow(0)
+        else:
+            self._allow(STEP_S)
+            client.publish(self._topic, self.mark, qos=1)
+
+    def _on_publish(self, *_: Any) -> None:
+        self._confirmed = True
+        self._allow(ECHO_S)
+
+    def _on_message(self, _client: Client, _data: Any, message: MQTTMessage) -> None:
+        if message.payload == self.mark:
+            self._echoed = True
+            self._allow(ECHO_S)

@@ -1,0 +1,87 @@
+"""Names what a broker may have lost of a session's messages. No broker says that it has dropped any."""
+
+import time
+
+import msgspec
+
+from vicinal.gateway.core import GatewayCore
+from vicinal.gateway.inputs import marks
+from vicinal.gateway.memo import Memo
+
+NAME = "queues"
+USUAL_LIMIT = 1000
+"""Of a queue's length, in Mosquitto, EMQX, HiveMQ and VerneMQ."""
+NEARLY = 3
+_RAISE = "raise its limit (max_queued_messages in Mosquitto), or give each gateway its own topic"
+OVERFLOWED = f"times an MQTT broker's queue was full, so readings may be lost; {_RAISE}"
+UNCHECKED = (
+    "times an MQTT broker's queue reached the usual limit, so readings may be lost; "
+    f"raise max_queued_messages, and let the gateway check by writing and reading {marks.FILTER}"
+)
+FORGOTTEN = (
+    "times an MQTT broker had lost this gateway's session, and any readings that it kept; "
+    "turn on its persistence, and let sessions outlast an outage"
+)
+
+
+class _Known(msgspec.Struct, frozen=True):
+    is_used: bool = False
+    """Whether it has brought a QoS 1 message. No others are promised to wait."""
+    has_marks: bool = False
+    """Whether it has subscribed to its marks."""
+
+
+class Queues:
+    """What a gateway remembers of its sessions at brokers, by their addresses and names."""
+
+    def __init__(self, core: GatewayCore) -> None:
+        self.losses = core.tally.losses
+        self.memo: Memo[dict[str, _Known]] = Memo(core.spool.data_dir / NAME, dict[str, _Known], core.notices)
+        self.known = self.memo.read() or {}
+
+    def note(self, key: str, known: _Known) -> None:
+        if known != self.known.get(key, _Known()):
+            self.known = {
+                name: each for name, each in (self.known | {key: known}).items() if each != _Known()
+            }
+            self.memo.write(self.known)
+
+
+class Queue:
+    """One session's. `address` is its broker's."""
+
+    def __init__(self, queues: Queues, address: str, client_id: str, topic: str) -> None:
+        self._queues, self._key, self._name = queues, f"{address} {client_id}", f"{address} {topic[:40]!r}"
+
+    @property
+    def known(self) -> _Known:
+        return self._queues.known.get(self._key, _Known())
+
+    def note(self, **facts: bool) -> None:
+        self._queues.note(self._key, msgspec.structs.replace(self.known, **facts))
+
+    def forget(self) -> None:
+        self._queues.note(self._key, _Known())
+
+    def opened(self, resumed: bool) -> None:
+        if not resumed:
+            if self.known.is_used:
+                self._tell(FORGOTTEN)
+            self.forget()
+
+    def dropped_a_mark(self) -> None:
+        if self.known.is_used:
+            self._tell(OVERFLOWED)
+
+    def ended_at(self, length: int) -> None:
+        """The scout's mark had this place. A full queue that drops its oldest messages still takes that."""
+        if USUAL_LIMIT - NEARLY < length <= USUAL_LIMIT:
+            self._tell(OVERFLOWED)
+
+    def seemed_to_hold(self, length: int) -> None:
+        """For a queue that no mark could check. The count includes what was published while it was read."""
+        if USUAL_LIMIT <= length < 2 * USUAL_LIMIT:
+            self._tell(UNCHECKED)
+
+    def _tell(self, cause: str) -> None:
+        self._queues.losses.add(cause, f"{self._name}, before {time.strftime('%H:%M UTC', time.gmtime())}")

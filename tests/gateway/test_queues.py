@@ -1,0 +1,282 @@
+"""A broker's queue is read to its end, and what the broker loses of it is named."""
+
+import asyncio
+import contextlib
+import json
+import os
+import threading
+import time
+
+import pytest
+import uvloop
+from paho.mqtt.client import CallbackAPIVersion, Client
+
+from tests.gateway.broker import Mosquitto, needs_mosquitto
+from tests.gateway.centre import Centre, until
+from tests.gateway.pole import Pole
+from tests.gateway.test_inputs import gateway_of, subscribed
+from tests.gateway.test_retained import SOURCE, is_drained
+from vicinal.core.timing import Timing
+from vicinal.gateway.inputs import mqtt, queues, saver, twins
+from vicinal.gateway.inputs.mqtt import Subscriber
+from vicinal.gateway.inputs.queues import Queue, Queues
+
+pytestmark = pytest.mark.live
+
+
+@pytest.fixture
+def centre(tmp_path, monkeypatch):
+    """A busy disk would make the gateway connect anew, and get some messages twice."""
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+    monkeypatch.setattr(saver, "BEHIND_S", 600.0)
+    return Centre(tmp_path, Timing(1, 1))
+
+
+def mosquitto(folder, marks, *more):
+    """Unless it allows `marks`, its clients may use only the devices' topics."""
+    (folder / "acl").write_text("topic readwrite city/#\n")
+    return Mosquitto(folder, more=[*more, *([] if marks else [f"acl_file {folder / 'acl'}"])])
+
+
+def dated(count):
+    start_s = int(time.time()) - 1000
+    return [[{"n": f"s00{k % 6}", "t": start_s + k // 6, "v": 9}] for k in range(count)]
+
+
+def url_of(broker, topic="city/g/#"):
+    return f"mqtt://127.0.0.1:{broker.port}/{topic}"
+
+
+@contextlib.contextmanager
+def busy(broker, per_s):
+    """Publishes readings with no time, and no two alike, at this rate."""
+    client, done = Client(CallbackAPIVersion.VERSION2), threading.Event()
+
+    def keep_publishing():
+        for number in range(100_000):
+            if done.wait(1 / per_s):
+                return
+            client.publish(
+                "city/g/a", json.dumps([{"n": f"s00{number % 6}", "v": 40 + number % 997 / 100}]), 1
+            )
+
+    client.connect("127.0.0.1", broker.port)
+    client.loop_start()
+    (thread := threading.Thread(target=keep_publishing)).start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
+        client.disconnect()
+        client.loop_stop()
+
+
+async def use(centre, broker, topic="city/g/#"):
+    """Runs a gateway until its session has brought a message."""
+    async with gateway_of(centre, url=url_of(broker, topic)) as core:
+        await subscribed(broker, core)
+
+
+def test_a_long_former_queue_is_read_to_its_end(broker, centre):
+    async def story():
+        await use(centre, broker)
+        broker.publish("city/g/a", *dated(900))
+        async with gateway_of(centre, url=url_of(broker, "city/g/+")) as core:
+            live = [{"n": "s000", "t": int(time.time()), "v": 9}]
+            await until(lambda: broker.publish("city/g/a", live) or is_drained(core))
+            await until(lambda: core.counters["readings"] == 901)
+            assert not core.dropped()
+
+    uvloop.run(story())
+
+
+@needs_mosquitto
+def test_without_marks_a_former_queue_is_given_up_only_after_a_long_quiet(centre, tmp_path, monkeypatch):
+    monkeypatch.setattr(mqtt, "DRAINED_S", 3.0)
+
+    async def story(broker):
+        await use(centre, broker)
+        broker.publish("city/g/a", *dated(300))
+        async with gateway_of(centre, url=url_of(broker, "city/g/+")) as core:
+            await subscribed(broker, core)
+            broker.publish("city/g/a", [{"n": "s000", "t": int(time.time()), "v": 9}])
+            await until(lambda: core.counters["readings"] == 301)
+            read_s = time.monotonic()
+            await until(lambda: is_drained(core))
+            assert time.monotonic() - read_s > 2 and not core.dropped()
+
+    with mosquitto(tmp_path, marks=False) as broker:
+        uvloop.run(story(broker))
+
+
+async def restart_on_a_busy_topic(centre, broker, found):
+    """The queued readings are all 9, and the live ones over 40."""
+    await use(centre, broker)
+    broker.publish("city/g/a", *[[{"n": f"s00{k % 6}", "v": 9}] for k in range(300)])
+    await asyncio.sleep(1)  # Their window ends.
+    with busy(broker, 60):
+        async with gateway_of(centre, url=url_of(broker)) as core:
+            await until(lambda: core.counters["readings"] > 20)
+            withheld, counted = core.counters["undated"], core.counters["readings"]
+            await until(lambda: core.counters["readings"] > counted + 250)
+            assert core.counters["undated"] == withheld >= 300 and not core.dropped()
+    assert min(min(each) for each in found.values()) >= 40
+
+
+def test_on_a_busy_topic_only_what_waited_is_withheld(broker, centre, values):
+    uvloop.run(restart_on_a_busy_topic(centre, broker, values))
+
+
+@needs_mosquitto
+def test_on_a_busy_topic_only_what_waited_is_withheld_though_marks_are_forbidden(centre, tmp_path, values):
+    with mosquitto(tmp_path, marks=False) as broker:
+        uvloop.run(restart_on_a_busy_topic(centre, broker, values))
+
+
+@needs_mosquitto
+@pytest.mark.parametrize(
+    ("marks", "limit", "sent", "cause"),
+    [
+        (True, 50, 45, None),
+        (True, 50, 80, queues.OVERFLOWED),
+        (True, 5000, 1200, None),
+        (False, 1000, 900, None),
+        (False, 1000, 1200, queues.UNCHECKED),
+    ],
+    ids=["room", "full", "raised limit", "room and no marks", "full and no marks"],
+)
+def test_a_queue_that_overflowed_while_the_gateway_was_away_is_named(
+    centre, tmp_path, marks, limit, sent, cause
+):
+    async def story(broker):
+        await use(centre, broker)
+        broker.publish("city/g/a", *dated(sent))
+        async with gateway_of(centre, url=url_of(broker)) as core:
+            await until(lambda: core.counters["readings"] >= min(sent, limit - 5))
+            await subscribed(broker, core)
+            if cause:
+                await until(core.dropped)
+            else:
+                await asyncio.sleep(1.5)  # A further mark or probe is answered.
+            return core.dropped()
+
+    with mosquitto(tmp_path, marks, f"max_queued_messages {limit}") as broker:
+        dropped = uvloop.run(story(broker))
+    assert [each.partition(", before ")[0] for each in dropped] == (
+        [f"1 {cause}: 127.0.0.1:{broker.port} 'city/g/#'"] if cause else []
+    )
+
+
+@needs_mosquitto
+def test_a_queue_that_overflows_while_the_gateway_is_stalled_is_named(centre, tmp_path):
+    async def story(broker):
+        async with gateway_of(centre, url=url_of(broker)) as core:
+            await subscribed(broker, core)
+            broker.publish("city/g/a", *dated(200))  # Both block the loop.
+            time.sleep(1.2)
+            await until(lambda: queues.OVERFLOWED in "".join(core.dropped()))
+
+    with mosquitto(tmp_path, True, "max_queued_messages 50") as broker:
+        uvloop.run(story(broker))
+
+
+@pytest.mark.parametrize(("place", "is_named"), [(900, False), (1000, True), (1001, False)])
+def test_a_queue_of_just_the_usual_length_may_have_dropped_its_oldest(tmp_path, monkeypatch, place, is_named):
+    core = Pole(tmp_path, monkeypatch, Timing()).core
+    Queue(Queues(core), "host:1883", "vicinal0", "city/#").ended_at(place)
+    assert bool(core.dropped()) == is_named
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_session_that_the_broker_has_lost_is_named(broker, centre, is_lost):
+    """A client that connects under its name with a clean session ends it, as an expiry does."""
+
+    async def story():
+        await use(centre, broker)
+        if is_lost:
+            name = (centre.data / queues.NAME).read_bytes().partition(b" vicinal")[2][:16].decode()
+            other = Client(CallbackAPIVersion.VERSION2, f"vicinal{name}")
+            other.connect("127.0.0.1", broker.port)
+            await until(lambda: other.loop(0.05) or other.is_connected())
+            other.disconnect()
+            await asyncio.sleep(0.2)
+        async with gateway_of(centre, url=url_of(broker)) as core:
+            await subscribed(broker, core)
+            await asyncio.sleep(0.3)
+            assert [queues.FORGOTTEN in each for each in core.dropped()] == ([True] if is_lost else [])
+
+    uvloop.run(story())
+
+
+@needs_mosquitto
+def test_a_lost_session_that_only_brought_qos_0_is_no_loss(centre, tmp_path):
+    async def story():
+        async with gateway_of(centre, url=url_of(broker)) as core:
+            await until(lambda: broker.publish("city/g/a", "online", qos=0) or core.counters["messages"])
+        assert not core.dropped()
+
+    broker = Mosquitto(tmp_path)
+    for _ in range(2):
+        with broker:
+            uvloop.run(story())
+
+
+@pytest.mark.parametrize("prefix", ["$share/vicinal/", "$queue/"])
+def test_gateways_that_name_one_shared_subscription_each_get_every_message(broker, centre, tmp_path, prefix):
+    url, other = url_of(broker, f"{prefix}city/#"), Centre(tmp_path / "other", Timing(1, 1))
+
+    async def story():
+        async with gateway_of(centre, url=url) as first, gateway_of(other, url=url) as second:
+            for core in first, second:
+                await subscribed(broker, core)
+            broker.publish("city/g/a", *dated(30))
+            await until(lambda: first.counters["readings"] == second.counters["readings"] == 30)
+            assert "shared subscription" in first.notices.current()["share"]
+
+    uvloop.run(story())
+
+
+@pytest.mark.parametrize("record", ["kept", "lost"])
+def test_a_message_of_two_sessions_has_one_meaning_after_a_restart(
+    broker, centre, monkeypatch, values, record
+):
+    """The new session reads it, and the gateway stops before the former one does."""
+    start_s, connect = int(time.time()) - 600, Subscriber._on_connect
+
+    def send(second, value):
+        broker.publish("city/a", {"id": "s000", "time": start_s + second, "x": value})
+
+    async def story():
+        async with gateway_of(centre, SOURCE.format("a", broker.port, "+", 0.5)):
+            await until(lambda: values or send(0, 40))
+        send(1, 42)
+        with monkeypatch.context() as patch:
+            patch.setattr(Subscriber, "_on_connect", lambda self, *rest: self._former or connect(self, *rest))
+            async with gateway_of(centre, inputs := SOURCE.format("a", broker.port, "#", 1)):
+                await until(lambda: values.subscribed == 2)
+                send(2, 22)
+                await until(lambda: start_s + 2 in values)
+        if record == "lost":
+            (centre.data / twins.NAME).unlink()
+        async with gateway_of(centre, inputs) as core:
+            await until(lambda: send(3, 23) or is_drained(core))
+            return core.dropped()
+
+    dropped = uvloop.run(story())
+    assert values[start_s + 2] == [22]
+    if record == "kept":
+        assert values[start_s + 1] == [21] and not dropped and not (centre.data / twins.NAME).exists()
+    else:
+        rows = (centre.data / "uncounted.csv").read_text().split()
+        assert start_s + 1 not in values and f"{start_s + 1}.000,s000,temperature,21" in rows
+        assert [mqtt.TWO_MEANINGS in each for each in dropped] == [True]
+
+
+def test_more_twins_than_can_be_remembered_leave_a_doubt_that_outlasts_a_restart(tmp_path, monkeypatch):
+    monkeypatch.setattr(twins, "TWINS_MAX", 3)
+    record = twins.Twins(tmp_path, [], is_needed=True)
+    for number in range(6):
+        record.expect("former", "t", b"%d" % number, 0.0)
+        assert asyncio.run(record.save())
+        assert record.is_whole == twins.Twins(tmp_path, ["former"], True).is_whole == (number < 3)
