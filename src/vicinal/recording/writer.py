@@ -87,13 +87,22 @@ class RowWriter:
 
 def write_recording(source: Source, frames: Iterable[Frame], timing: Timing, path: Path) -> int:
     """Writes `frames`, which are the source's windows, and returns the number of readings."""
+    batches = (
+        (_rows(frame, ~np.isnan(frame.truth), timing), _rows(frame, frame.dropped, timing))
+        for frame in frames
+    )
+    return write_batches(source, batches, path)
+
+
+def write_batches(source: Source, batches: Iterable[tuple[Readings, Readings]], path: Path) -> int:
+    """Writes the source with these readings and drops, and returns the number of readings."""
     with new_recording(path) as folder:
         readings = RowWriter(folder / "readings.parquet", source.city, valued=True)
         drops = RowWriter(folder / "drops.parquet", source.city, valued=False)
         try:
-            for frame in frames:
-                readings.add(_rows(frame, ~np.isnan(frame.truth), timing))
-                drops.add(_rows(frame, frame.dropped, timing))
+            for taken, dropped in batches:
+                readings.add(taken)
+                drops.add(dropped)
         finally:
             readings.close()
             drops.close()

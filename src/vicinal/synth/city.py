@@ -54,9 +54,9 @@ def make_city(gateways: int, seed: int = 0, sensors_per_gateway: int = SENSORS_P
         xy_m[:in_town], max(2, round(gateways**0.5 / 1.5), sensors // SENSORS_PER_DISTRICT), fewest, rng
     )
     return City.from_columns(
-        _names("s", np.arange(len(gateway))),
-        _names("g", gateway),
-        _names("d", districts) + [REMOTE_DISTRICT] * (len(gateway) - in_town),
+        numbered_names("s", np.arange(len(gateway))),
+        numbered_names("g", gateway),
+        numbered_names("d", districts) + [REMOTE_DISTRICT] * (len(gateway) - in_town),
         np.arange(len(gateway)) % 3,
         *to_degrees(xy_m),
     )
@@ -95,6 +95,6 @@ def _districts(xy_m: Floats, count: int, fewest: int, rng: np.random.Generator) 
     return district
 
 
-def _names(prefix: str, numbers: Ints) -> list[str]:
+def numbered_names(prefix: str, numbers: Ints) -> list[str]:
     digits = max(2, len(str(numbers.max())))
     return [f"{prefix}{number:0{digits}}" for number in numbers.tolist()]

@@ -208,6 +208,15 @@ SCENARIOS = {
 }
 
 
+def span_s(minutes: float, seed: int, start_s: int | None, hour: int | None = None) -> tuple[int, int]:
+    """A run's start and end. With no `start_s` it starts at `hour`, or else at one that the seed picks."""
+    if not 0.5 <= minutes <= MINUTES_MAX:
+        raise InputError(f"a scenario lasts from half a minute to a year, not {minutes:g} minutes")
+    if start_s is None:
+        start_s = FIRST_DAY_S + 3600 * ((10 + 7 * seed) % 24 if hour is None else hour)
+    return start_s, start_s + round(60 * minutes)
+
+
 def build(
     name: str, gateways: int = 800, minutes: float | None = None, seed: int = 0, start_s: int | None = None
 ) -> Scenario:
@@ -215,12 +224,7 @@ def build(
     if name not in SCENARIOS:
         raise InputError(f"there is no scenario {name!r}; choose from {', '.join(SCENARIOS)}")
     entry = SCENARIOS[name]
-    minutes = entry.minutes if minutes is None else minutes
-    if not 0.5 <= minutes <= MINUTES_MAX:
-        raise InputError(f"a scenario lasts from half a minute to a year, not {minutes:g} minutes")
-    if start_s is None:
-        start_s = FIRST_DAY_S + 3600 * ((10 + 7 * seed) % 24 if entry.hour is None else entry.hour)
-    end_s = start_s + round(60 * minutes)
+    start_s, end_s = span_s(entry.minutes if minutes is None else minutes, seed, start_s, entry.hour)
     rng = np.random.default_rng(key_of(seed, "scenario"))
     script = entry.script(Stage(make_city(gateways, seed), seed, start_s, end_s, rng))
     return Scenario(name, script.world, start_s, end_s, script.outages, script.phases, script.lossy_from_s)

@@ -14,6 +14,7 @@ from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.halving import halve
 
 UNCLUSTERED_MAX = 128
 """In a network this small, each sensor is a cluster of its own."""
@@ -228,16 +229,6 @@ def _clusters(tree: KDTree, gateway: Ints, by_street: bool) -> Ints:
 def _thinness(xy: Floats, parts: list[Ints]) -> float:
     blobs = _blobs(xy[np.concatenate(parts)], np.repeat(np.arange(len(parts)), list(map(len, parts))))
     return float(np.median(blobs.blur / blobs.size))
-
-
-def halve(xy: Floats, members: Ints, size_max: int) -> list[Ints]:
-    """Cuts `members` across their longer side until no part is over `size_max`."""
-    if len(members) <= size_max:
-        return [members]
-    places = xy.take(members, axis=0).T.copy()
-    order = members[places[(places.max(axis=1) - places.min(axis=1)).argmax()].argsort(kind="stable")]
-    middle = len(order) // 2
-    return halve(xy, order[:middle], size_max) + halve(xy, order[middle:], size_max)
 
 
 def _labels(parts: list[Ints]) -> Ints:

@@ -6,8 +6,9 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.halving import halve
 from vicinal.core.nearest import nearest_chosen
-from vicinal.estimator.covariance.geometry import Geometry, distinct, halve, shallow_tree
+from vicinal.estimator.covariance.geometry import Geometry, distinct, shallow_tree
 
 NEAR_EACH = 5
 CLUSTERS_MAX = 140
