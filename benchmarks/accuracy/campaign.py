@@ -30,7 +30,7 @@ class Run(msgspec.Struct):
 def run(case: Case, path: Path) -> None:
     began_s, source = time.process_time(), case.source()
     kept = cases.compared_windows(case, source) if case.compared else ()
-    tape, errors = play(source, cases.TIMING, kept, ALL_CONFIDENCES, cut=case.cut)
+    tape, errors = play(source, case.timing, kept, ALL_CONFIDENCES, cut=case.cut)
     scores = [score for score in tape.scores() if score.phase is None]
     misses = [
         (score, tape.failures(score))

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from benchmarks.accuracy import national
 from benchmarks.accuracy.heldout import scenarios as heldout
 from benchmarks.accuracy.varied import scenarios as varied
 from vicinal.core.timing import Timing
@@ -23,6 +24,8 @@ SCENARIOS = {
     "varied": list(varied.SCENARIOS),
 }
 BUILDERS = {"synth": synth.build, "heldout": heldout.build, "varied": varied.build}
+NATIONAL = "national"
+GENERATORS = [*SCENARIOS, NATIONAL]
 ROUND_GATEWAYS = (200, 200, 400, 800, 100, 100, 400, 100, 60, 100, 60, 200, 100, 60, 100)
 """A round runs every scenario once, on a city of this size."""
 ROUNDS = 10
@@ -42,6 +45,7 @@ class Case(NamedTuple):
     generator: str
     scenario: str
     gateways: int
+    """Devices, in a national network."""
     minutes: int
     seed: int
     compared: bool = False
@@ -49,13 +53,20 @@ class Case(NamedTuple):
     cut: bool = False
     strength: float = 1.0
     """Of its fire, over the generator's own."""
+    window_s: int = 0
+    """Of a national network, whose period it is too."""
+
+    @property
+    def timing(self) -> Timing:
+        return Timing(self.window_s, self.window_s) if self.window_s else TIMING
 
     @property
     def name(self) -> str:
         return "-".join(map(str, self[:5]))
 
     def source(self) -> Source:
-        source = BUILDERS[self.generator](self.scenario, self.gateways, self.minutes, self.seed)
+        build = national.build if self.generator == NATIONAL else BUILDERS[self.generator]
+        source = build(self.scenario, self.gateways, self.minutes, self.seed)
         return source if self.strength == 1 else _stronger(self.generator, source, self.strength)
 
 
@@ -75,6 +86,8 @@ def _stronger(generator: str, source: Source, factor: float) -> Source:
 
 def plan(generator: str, first_seed: int, rounds: int) -> list[Case]:
     """Every run has a seed, and so a city and weather, of its own."""
+    if generator == NATIONAL:
+        return _national_plan(first_seed, rounds)
     names, cases = SCENARIOS[generator], []
     for number in range(rounds):
         for name in names:
@@ -90,6 +103,19 @@ def plan(generator: str, first_seed: int, rounds: int) -> list[Case]:
     return cases
 
 
+def _national_plan(first_seed: int, rounds: int) -> list[Case]:
+    """In any three rounds, each scenario has each length of window."""
+    cases = []
+    for number in range(rounds):
+        devices = national.ROUND_DEVICES[number % len(national.ROUND_DEVICES)]
+        for place, name in enumerate(national.SCENARIOS):
+            window_s = national.WINDOWS_S[(number + place) % len(national.WINDOWS_S)]
+            minutes, seed = national.minutes(name, window_s), first_seed + len(cases)
+            cut = number == CUT_ROUND
+            cases.append(Case(NATIONAL, name, devices, minutes, seed, cut=cut, window_s=window_s))
+    return cases
+
+
 def compared_windows(case: Case, source: Source) -> list[int]:
     """Evenly spaced through the time with outages, from a random offset."""
     first = TIMING.window_at(min(outage.start_s for outage in source.outages))
@@ -101,7 +127,7 @@ def compared_windows(case: Case, source: Source) -> list[int]:
 def parser(description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path, help="one file a run; runs already there are skipped")
-    parser.add_argument("--generator", choices=SCENARIOS, help="only this one")
+    parser.add_argument("--generator", choices=GENERATORS, help="only this one")
     parser.add_argument("--seed", type=int, default=10_000, help="of the first run")
     parser.add_argument("--rounds", type=int, default=ROUNDS, help="runs of each scenario")
     parser.add_argument("--scenarios", help="only these, separated by commas")
@@ -112,7 +138,7 @@ def parser(description: str) -> argparse.ArgumentParser:
 
 def chosen(arguments: argparse.Namespace, suffix: str) -> list[tuple[Case, Path]]:
     """This shard's runs that have no file yet, the longest first."""
-    generators = [arguments.generator] if arguments.generator else SCENARIOS
+    generators = [arguments.generator] if arguments.generator else GENERATORS
     cases = [case for generator in generators for case in plan(generator, arguments.seed, arguments.rounds)]
     if arguments.scenarios:
         cases = [case for case in cases if case.scenario in arguments.scenarios.split(",")]

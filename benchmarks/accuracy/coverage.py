@@ -15,7 +15,7 @@ from statistics import geometric_mean
 from msgspec.structs import replace
 
 from benchmarks.accuracy.campaign import Run, load
-from benchmarks.accuracy.cases import FIRES
+from benchmarks.accuracy.cases import FIRES, NATIONAL
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.tape import CONFIDENCES
 from vicinal.replay.scoring.verdict import COVERAGE_SLACK, ScoreReport, falls_short
@@ -36,9 +36,11 @@ def holds_pooled(run: Run, *scopes: str) -> bool:
 
 def promises(runs: list[Run]) -> None:
     fires = [run for run in runs if run.case.scenario in FIRES]
+    calm = [run for run in runs if run.case.scenario not in FIRES]
     groups = {
         "All": runs,
-        "No fire": [run for run in runs if run.case.scenario not in FIRES],
+        "No fire": [run for run in calm if run.case.generator != NATIONAL],
+        "National": [run for run in calm if run.case.generator == NATIONAL],
         "Any fire": fires,
         "Upwind of the hole": [run for run in fires if run.case.scenario == "upwind"],
         "In the hole, or at its edge": [run for run in fires if run.case.scenario != "upwind"],

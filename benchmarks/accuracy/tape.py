@@ -91,7 +91,7 @@ def play(
     confidences: Sequence[float] = CONFIDENCES,
     cut: bool = False,
 ) -> tuple[Tape, int]:
-    """The tape, and how many errors the estimator raised."""
+    """The tape, and how many errors the estimator raised or results it failed."""
     replay = Replay(source, timing, cell_sensors=int(0.6 * len(source.city)) if cut else CELL_SENSORS)
     scorer = BlockScorer(source, replay.layouts, confidences)
     scorer.board = tape = Tape(scorer.numbering, source.phases, windows)
@@ -101,4 +101,4 @@ def play(
     for cells in zip(*[firsts] * len(replay.layouts), strict=True):
         scorer.add(cells[0].frame, [each.block for each in cells])
         inner.add(cells[0].frame, [_likely(each.block) for each in cells])
-    return tape, sum(publisher.errors["estimator"] for publisher in replay.publishers)
+    return tape, scorer.failed + sum(publisher.errors["estimator"] for publisher in replay.publishers)

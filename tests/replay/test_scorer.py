@@ -102,6 +102,8 @@ FAULTS = {
     "an upside-down bound": (but(LOST, lo=LOST["hi"], hi=LOST["lo"]), {"well_formed"}),
     "an endless bound": (but(LOST, hi=np.inf), {"well_formed"}),
     "an unknown with a mean": (but(LOST, status="unknown"), {"well_formed"}),
+    "a failed estimate": (but(LOST, **valued(None), status="unknown", reason="failed"), {"none_failed"}),
+    "no fault, but an unknown": (but(LOST, **valued(None), status="unknown", reason="learning"), set()),
     "a new status": (but(LOST, status="guess"), {"well_formed"}),
     "version zero": (but(EXACT, version=0), {"well_formed"}),
     "narrow bounds": ([r | valued(r["mean"]) for r in GOOD], {"coverage"}),

@@ -86,6 +86,7 @@ class Scorer:
         self._results += len(records)
         malformed = _malformed(records)
         self._flag("well_formed", records, malformed)
+        self._flag("none_failed", records, records["failed"])
         published = np.zeros(2 * len(self._numbering), bool)
         published[records["slot"]] = True
         if not self._partial and len(missing := np.flatnonzero(self._expected.ravel() & ~published)):

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
+from vicinal.core.estimates import Reason
 from vicinal.core.layout import Layout
 from vicinal.core.spread import CONFIDENCE_DEFAULT
 from vicinal.core.timing import Timing
@@ -11,14 +12,14 @@ from vicinal.recording.source import Frame, Source
 from vicinal.replay.run import Publication, Replay
 from vicinal.replay.scoreboard import Scoreboard, ScoreSheet
 from vicinal.replay.scoring.truth import ResultNumbering
-from vicinal.replay.scoring.verdict import ScoreReport, coverage_broken
+from vicinal.replay.scoring.verdict import Broken, ScoreReport, coverage_broken
 from vicinal.results.block import Block
 from vicinal.results.table import district_values, sensor_values
 from vicinal.site.cells import CELL_SENSORS
 
 
 class BlockScorer:
-    """Scores blocks as arrays. Of the promises it checks coverage alone; `Scorer` checks them all."""
+    """Scores blocks as arrays. It checks only coverage and failures; `Scorer` checks every promise."""
 
     def __init__(
         self, source: Source, layouts: list[Layout], confidences: Sequence[float] = (CONFIDENCE_DEFAULT,)
@@ -28,6 +29,8 @@ class BlockScorer:
         self._layouts, self._confidences = layouts, confidences
         self._rows = [self.numbering.rows_of(layout) for layout in layouts]
         self._windows = 0
+        self.failed = 0
+        """How many results were unknown because the estimator failed."""
 
     def add(self, frame: Frame, blocks: Sequence[Block]) -> ScoreSheet:
         """Takes one window's first block from each cell. The sheet can score other methods on that window."""
@@ -35,6 +38,8 @@ class BlockScorer:
         for block, (sensor_rows, district_rows) in zip(blocks, self._rows, strict=True):
             observed[sensor_rows] = block.sensors.count / numbering.readings[sensor_rows]
             observed[district_rows] = block.summary.districts.count / numbering.readings[district_rows]
+            for each in block.sensors, block.summary.districts:
+                self.failed += int(np.count_nonzero(each.reason == Reason.FAILED))
         sheet = self.board.sheet(numbering.truth(frame), observed)
         self._windows += 1
         for block, layout, (sensor_rows, district_rows) in zip(
@@ -67,7 +72,8 @@ class BlockScorer:
     def report(self) -> ScoreReport:
         scores = self.board.scores()
         results = len(self.numbering) + int((~self.numbering.is_leq).sum())
-        return ScoreReport(self._windows, self._windows * results, scores, coverage_broken(scores))
+        failed = [Broken("none_failed", self.failed)] if self.failed else []
+        return ScoreReport(self._windows, self._windows * results, scores, failed + coverage_broken(scores))
 
 
 def score_replay(

@@ -27,6 +27,7 @@ RECORD = np.dtype(
         ("status", "i1"),
         ("suspect", "?"),
         ("overloaded", "?"),
+        ("failed", "?"),
         ("confidence", "<f4"),
         *((name, "<f8") for name in ("mean", "lo", "hi", "observed", "version")),
     ]
@@ -49,9 +50,11 @@ class RecordMaker:
         records["status"] = _codes(_column(table, "status"), STATUSES)
         flags = _column(table, "suspect").cast(pa.string()) if "suspect" in table.schema.names else None
         records["suspect"] = flags is not None and _codes(pc.utf8_lower(flags), ["true", "1"]) >= 0
-        records["overloaded"] = records["status"] == Status.UNKNOWN
+        unknown = records["status"] == Status.UNKNOWN
+        records["overloaded"], records["failed"] = unknown, False
         if "reason" in table.schema.names:
-            records["overloaded"] &= _codes(_column(table, "reason").cast(pa.string()), ["overloaded"]) == 0
+            reason = _codes(_column(table, "reason").cast(pa.string()), ["overloaded", "failed"])
+            records["overloaded"], records["failed"] = unknown & (reason == 0), unknown & (reason == 1)
         kinds = self._numbering.layout.kinds
         scope, kind, stat = (
             _codes(_column(table, name), labels)

@@ -11,6 +11,7 @@ PROMISES = {
     "coverage": "bounds hold the truth for their confidence less 2 points",
     "complete": "every window of every sensor and district is published",
     "well_formed": "each result's status, mean, bound, share observed and version agree",
+    "none_failed": "no result is unknown because the estimator failed",
     "in_recording": "each result is of a sensor or district, kind and window of the recording",
     "exact_is_true": "an exact result equals the truth",
     "counted_once": "no result has more readings than could have arrived",
