@@ -137,6 +137,26 @@ def test_estimates_that_are_not_numbers_are_published_as_unknown(field):
     assert {row["status"] for row in seen.values()} == {"exact", "unknown"}
 
 
+@pytest.mark.parametrize("table", ["curves", "likely_curves"])
+def test_a_district_whose_curve_is_not_finite_fails_nothing_else(table):
+    publisher = make_publisher(LAYOUT)
+    estimate, heard = publisher.estimator.estimate, reports(LAYOUT, READINGS, without=[0])
+
+    def spoiled(window, seen):
+        sound = estimate(window, seen)
+        holes = [replace(sound.holes[0], shape=len(sound.curves)), *sound.holes[1:]]
+        curves = np.concatenate([sound.curves, sound.curves[:1]])
+        tables = {"curves": curves, "likely_curves": curves} | {table: curves.copy()}
+        tables[table][-1] = np.inf
+        return replace(sound, holes=holes, **tables)
+
+    publisher.estimator.estimate = spoiled
+    block = publisher.first(WINDOW, heard, [])
+    assert not block.sensors.reason.any() and not block.summary.districts.reason.any()
+    assert [hole.reason == Reason.FAILED for hole in block.holes] == [True] + [False] * (len(block.holes) - 1)
+    assert block.summary.districts.offsets[block.holes[0].total].all(), "its sensors' own bounds add up"
+
+
 def test_an_unreadable_snapshot_starts_from_nothing():
     publisher = make_publisher(LAYOUT)
     publisher.restore(b"not a snapshot")

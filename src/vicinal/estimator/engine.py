@@ -1,7 +1,7 @@
 """The estimator of one cell: one model for each kind, behind one interface."""
 
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from functools import cached_property
 
@@ -72,9 +72,13 @@ class Estimator:
         )
 
     def observe(self, window: int, seen: Observations) -> None:
-        """Remembers a committed window. Windows may be skipped, repeated or out of order."""
-        for model in self._models:
-            model.observe(window, seen)
+        """Remembers a committed window. Windows may be skipped, repeated or out of order.
+
+        An error in one kind is raised once the others have the window.
+        """
+        with ExitStack() as stack:
+            for model in reversed(self._models):
+                stack.callback(model.observe, window, seen)
 
     def forget(self, sensors: Ints, windows: int) -> None:
         """Drops what these sensors gave in the newest `windows`, which may have been the start of a fault."""

@@ -15,6 +15,7 @@ from vicinal.estimator.history import History
 from vicinal.estimator.intervals import abstain, holdout
 from vicinal.estimator.kriging.baselines import last_seen
 from vicinal.estimator.kriging.posterior import Neighbours, PosteriorField, prepare, solve
+from vicinal.estimator.recalibration import Conversion
 from vicinal.estimator.small_network import novelty
 from vicinal.estimator.small_network.kalman import SENSORS_MAX, SPAN_S, WINDOW_MIN_S, KalmanFilter
 from vicinal.estimator.small_network.turns import Turns, takes_turns
@@ -133,7 +134,8 @@ class KernelMethod:
         if field := self._in_turns(window, values, hidden.targets):
             return field
         kernel = replace(self.kernel)  # A copy, so that the real outage keeps its solvers.
-        return solve(self._geometry, self.history, kernel, window, values, hidden.targets, hidden.age)
+        field = solve(self._geometry, self.history, kernel, window, values, hidden.targets, hidden.age)
+        return None if field is None or field.failed.any() else field
 
     def publishable(self, field: PosteriorField, values: Floats) -> Ints:
         ignorance = abstain.spread_of_live(self._geometry, field, values)
@@ -179,6 +181,12 @@ class PairsMethod:
             self.tracker.forget(sensors)
         except np.linalg.LinAlgError:
             self.tracker = None
+
+    def convert(self, conversion: Conversion) -> None:
+        if self.tracker:
+            slope, intercept = np.ones(self._geometry.sensors), np.zeros(self._geometry.sensors)
+            slope[conversion.sensors], intercept[conversion.sensors] = conversion.slope, conversion.intercept
+            self.tracker.rescale(slope, intercept)
 
     def ready(self, window: int) -> bool:
         tracker = self.tracker

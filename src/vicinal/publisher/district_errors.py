@@ -45,6 +45,7 @@ def first_holes(
             and np.isfinite(covariance).all()
             and covariance.shape == (len(hole.gateways),) * 2
             and hole.shape < len(rows.curves)
+            and rows.curves[hole.shape].any()
             and (not indices.total_is_leq[total] or np.isfinite(hole.leq))
         )
         gateways = np.asarray(hole.gateways, np.int32)

@@ -24,19 +24,24 @@ def silent_rows(indices: Indices, reason: Reason) -> SensorRows:
 
 
 def estimated_rows(indices: Indices, estimates: Estimates, calibration: GainsAndOffsets | None) -> SensorRows:
-    """The estimates in their places. One whose numbers are not usable becomes unknown."""
+    """The estimates in their places. One whose numbers are not usable becomes unknown.
+
+    A curve that is not usable becomes all zeros.
+    """
     rows, at = silent_rows(indices, Reason.FAILED), estimates.rows
-    curves = estimates.curves.astype(np.float32) if len(estimates.curves) else rows.curves
-    likely = None if estimates.likely_curves is None else rounded_up(estimates.likely_curves)
-    if not all((np.isfinite(each) & (each >= 0)).all() for each in (curves, likely) if each is not None):
-        raise ValueError("the estimator's curves must be finite and not negative")
+    curves = estimates.curves.astype(np.float32) if len(estimates.curves) else rows.curves.copy()
+    likely = curves if estimates.likely_curves is None else rounded_up(estimates.likely_curves)
+    unusable = ~(np.isfinite(curves + likely) & (np.minimum(curves, likely) >= 0)).all(axis=(1, 2))
+    curves[unusable] = likely[unusable] = 0
     mean, sd = estimates.mean.astype(np.float32), rounded_up(estimates.sd)
-    sound = np.isfinite(mean) & np.isfinite(sd) & (estimates.sd >= 0) & (estimates.shape < len(curves))
+    sound = np.isfinite(mean) & np.isfinite(sd) & (estimates.sd >= 0)
+    sound &= ~np.append(unusable, True).take(estimates.shape, mode="clip")
     rows.reason[at] = np.where(sound | (estimates.reason != Reason.KNOWN), estimates.reason, Reason.FAILED)
     low, high = limits.of_rows(indices.layout, calibration, at).T
     rows.mean[at] = np.where(np.isfinite(mean), mean.clip(low, high), np.nan)
     rows.sd[at[sound]], rows.shape[at[sound]] = sd[sound], estimates.shape[sound]
-    return replace(rows, curves=curves, likely_curves=None if likely is None else np.minimum(likely, curves))
+    inner = None if estimates.likely_curves is None else np.minimum(likely, curves)
+    return replace(rows, curves=curves, likely_curves=inner)
 
 
 def with_received(

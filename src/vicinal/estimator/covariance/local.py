@@ -28,6 +28,14 @@ class Local:
         self._constant = power[:, :, 1:].sum(axis=2) - heights.sum(axis=2)
         self.jitter = (JITTER * heights.sum(axis=2) + 1e-10 * self._constant).sum(axis=1, keepdims=True)
 
+    def smooth_variance(self, blur: Floats) -> Floats:
+        """(groups, n): of blobs with this `blur`, as `among` would give it between two in one place."""
+        left = self._widths / (2 * blur + self._widths)
+        return np.asarray(
+            np.einsum("lgn,gl->gn", left, self._heights.sum(axis=1))
+            + self._constant.sum(axis=1, keepdims=True)
+        )
+
     def among(self, sites: Sites, home: Ints, blobs: int) -> Floats:
         """(groups, n, n), apart from its diagonal. Only a group's first `blobs` sites have any blur."""
         groups, count = sites.size.shape

@@ -19,6 +19,7 @@ from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.kriging.neighbourhoods import nearest
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
+from vicinal.estimator.recalibration import Conversion
 
 HOURS, OPEN_HOURS = 8 * 24, 3
 AROUND, SAMPLE = 12, 200
@@ -78,6 +79,13 @@ class Habits:
             means[sensors] = np.nan
         for sums in self._open.values():
             sums.total[sensors] = sums.windows[sensors] = 0
+
+    def convert(self, conversion: Conversion) -> None:
+        sensors, slope, _, move = conversion
+        for means in self.hours.values():
+            means[sensors] = (slope * means[sensors] + move).clip(-STORED_MAX, STORED_MAX)
+        for sums in self._open.values():
+            sums.total[sensors] = slope * sums.total[sensors] + move * sums.windows[sensors]
 
     def reach(self, window: int, values: Floats, field: PosteriorField, silent_s: Floats) -> Floats:
         """(scopes, 2, targets), on the model's scale: a target's reach, and what its district has for it."""

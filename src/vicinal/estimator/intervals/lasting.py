@@ -17,6 +17,7 @@ from vicinal.estimator.intervals.stations import Stations
 from vicinal.estimator.kriging.districts import DistrictTotals
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
+from vicinal.estimator.recalibration import Conversion
 
 SIDES = np.array([-1.0, 1.0])[:, None, None]
 DISTRICTS_MATTER = 0.015, 0.03
@@ -38,6 +39,10 @@ class LastingErrors:
         if len(sensors):
             self.habits.forget(sensors)
             self.stations.forget(sensors)
+
+    def convert(self, conversion: Conversion) -> None:
+        self.habits.convert(conversion)
+        self.stations.convert(conversion)
 
     def allowed_for(
         self, window: int, field: PosteriorField, values: Floats, read: Floats, sound: Bools, published: int

@@ -12,6 +12,7 @@ from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import History
 from vicinal.estimator.kriging.neighbourhoods import nearest
 from vicinal.estimator.members import Members
+from vicinal.estimator.recalibration import Conversion
 
 AROUND = 8
 SLACK = 1.5
@@ -47,6 +48,13 @@ class Stations:
 
     def forget(self, sensors: Ints) -> None:
         self.newest[sensors], self.apart[..., sensors] = -np.inf, 0
+
+    def convert(self, conversion: Conversion) -> None:
+        """Each keeps the room that it had too, in case the change stands for a new device."""
+        sensors, slope, _, move = conversion
+        apart = self.apart[..., sensors]
+        converted = np.where(np.isfinite(self.newest[sensors]), slope * apart + SIDES * move, 0)
+        self.apart[..., sensors] = np.maximum(apart, converted)
 
     def reach(self, targets: Ints) -> Floats:
         """(2, targets), on the model's scale: how far below and above its estimate each may read."""

@@ -20,7 +20,7 @@ class ClusterPosterior:
     patch: Ints
     """Each dark cluster's."""
     means: Floats
-    """(clusters, intervals), with the dark clusters' gaps filled in."""
+    """(clusters, intervals), with the dark clusters' gaps filled in, unless their patch failed."""
     depth: Floats
     """Each cluster's distance to a live one."""
     place: Ints
@@ -49,6 +49,8 @@ def estimate_clusters(
     of_cluster = np.searchsorted(ends, place, "right") - 1
     solvers = solvers_for(geometry, spans, patches, ~np.isnan(means))
     for number, (patch, solver) in enumerate(zip(patches, solvers, strict=True)):
+        if solver is None:
+            continue
         own, before = slice(*ends[number : number + 2]), slice(ends[number])
         change = weights.compress(of_cluster[home] == number, axis=0).mean(axis=0)
         found = solver.condition(means, change, depth[patch.dark] + geometry.cluster_spacing)

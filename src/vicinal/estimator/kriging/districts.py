@@ -67,7 +67,7 @@ def _by_gateway(
     keys, row = np.unique(district << 32 | gateway, return_inverse=True)
     common, own = np.bincount(row, weights * field.common), np.bincount(row, _own(field, district, weights))
     runs = [slice(*ends) for ends in pairwise(np.r_[0, np.bincount(keys >> 32).cumsum()].tolist())]
-    gateways, own = keys & 0xFFFFFFFF, own.clip(0)
+    gateways, own = keys & 0xFFFFFFFF, own.clip((1 - MUTUAL) * np.bincount(row, weights**2 * field.own))
     covariances = [common[run, None] * common[run] + np.diag(own[run]) for run in runs]
     homes = len(field.covariance)
     shares = np.bincount(row * homes + field.home, weights, len(keys) * homes).reshape(-1, homes)[:, :-1]

@@ -78,6 +78,32 @@ class PosteriorField:
     likely_least: Floats | None = None
     """What `intervals.lasting` has found, for the bound and for the likely range."""
 
+    @property
+    def failed(self) -> Bools:
+        """The targets for which the arithmetic gave no usable numbers."""
+        shared = self.covariance.diagonal()[self.home]
+        return ~(np.isfinite(self.mean + self.variance + shared) & (self.variance > 0))
+
+    def without_failures(self) -> "PosteriorField":
+        """A copy in which the `failed` targets have harmless numbers, so that they spoil no other's."""
+        if not (failed := self.failed).any():
+            return self
+        if failed.all():
+            raise np.linalg.LinAlgError("no estimate is finite")
+        variance = np.where(failed, np.median(self.variance[~failed]), self.variance)
+        return replace(
+            self,
+            mean=np.where(failed, np.median(self.mean[~failed]), self.mean),
+            variance=variance,
+            own=np.where(failed, variance, self.own),
+            surprise=np.where(failed, 1, self.surprise),
+            covariance=np.nan_to_num(self.covariance, posinf=0, neginf=0),
+            mutual=None if self.mutual is None else np.nan_to_num(self.mutual, posinf=0, neginf=0),
+            falling=np.where(failed, 0, self.falling),
+            change=np.where(failed, 0, self.change),
+            common=np.where(failed, 0, self.common),
+        )
+
     def widened(self, factor: float) -> "PosteriorField":
         """A copy with every variance times `factor`."""
         if factor == 1:
@@ -133,7 +159,7 @@ def solve(
 ) -> PosteriorField | None:
     """`values` are the window's. The targets' last `hidden_for` windows are treated as never received.
 
-    None if no cluster has any data.
+    None if no cluster has any data. A target whose patch cannot be solved has a mean of NaN.
     """
     problem = _pose(geometry, history, kernel, window, values, targets, hidden_for)
     if problem is None:
@@ -142,7 +168,10 @@ def solve(
     field = (
         _to_sensors(geometry, problem, groups, history.zigzag) if groups else _as_clusters(geometry, problem)
     )
-    return replace(field, change=zeroed(field.mean - problem.past.last_heard(len(targets))))
+    cluster, coarse = geometry.cluster[targets], problem.coarse
+    unsolved = (coarse.place[cluster] < len(coarse.surprise) - 1) & np.isnan(coarse.means[cluster, 0])
+    mean = np.where(unsolved, np.nan, field.mean)
+    return replace(field, mean=mean, change=zeroed(mean - problem.past.last_heard(len(targets))))
 
 
 def prepare(
@@ -184,7 +213,11 @@ def _pose(
     values[targets] = np.nan
     present = history.columns(values)
     live, count = ~np.isnan(present), len(geometry.clusters)
-    groups = gather(geometry, targets, live) if geometry.clustered else None
+    alone = history.before(window, targets).with_newest(present[targets])
+    alone.forget(hidden_for, np.arange(len(targets)))
+    last = last_seen(alone, len(targets))
+    age = np.append(alone.edges[:-1], np.inf)[last]
+    groups = gather(geometry, targets, age, live) if geometry.clustered else None
     rim = distinct(groups.rim, _peers(live[: geometry.sensors])) if groups else targets[:0]
     columns = np.concatenate([geometry.sensors + np.arange(count), rim, targets])
     own = np.arange(count + len(rim), len(columns))
@@ -193,7 +226,6 @@ def _pose(
     if hidden_for:
         past.forget(hidden_for, np.concatenate([dark, own]))
 
-    last = last_seen(past, len(targets))
     cuts = cut_intervals(past.edges, last)
     home = np.r_[:count, geometry.cluster[columns[count:]]]
     means, share = interval_means(past, cuts, home, geometry.beside)
@@ -212,7 +244,6 @@ def _pose(
     weights = change_weights(held[own], np.tensordot(geometry.peculiar**PRIVATE, spans.still, 1))
     known = np.where(held[:count], means[:count], np.nan)
     coarse = estimate_clusters(geometry, spans, known, dark, geometry.cluster[targets], weights)
-    age = np.append(past.edges[:-1], np.inf)[last]
     return _Problem(
         targets, groups, rim, past, age, level, means, share, spans, weights, coarse, passing.doubt
     )

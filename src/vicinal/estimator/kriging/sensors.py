@@ -22,6 +22,8 @@ GROUPS_RICH_MAX = 150
 FAIR = 0.7
 """At 0 the rim is the sensors nearest to any target. At 1 it has each target's nearest, however far."""
 SINGLES_MAX = 300
+AGES_ALIKE = 6
+"""Targets share a group only if their ages are within this factor."""
 SURPRISE_PRIOR = 6.0
 BATCH, BATCH_SLACK = 96, 4
 
@@ -41,11 +43,12 @@ class Groups:
     """Each target's distance to a live sensor, in sensor spacings."""
 
 
-def gather(geometry: Geometry, targets: Ints, live: Bools) -> Groups:
-    """`live` has an entry for each column."""
+def gather(geometry: Geometry, targets: Ints, age: Floats, live: Bools) -> Groups:
+    """`age` is how long each target has been silent. `live` has an entry for each column."""
     xy, home = geometry.sites.xy, geometry.cluster[targets]
-    few = np.bincount(home)[home] <= 2
-    key = np.where(few & (few.sum() <= SINGLES_MAX), -1 - targets, home)
+    key = _cohorts(home, age)
+    few = np.bincount(key)[key] <= 2
+    key = np.where(few & (few.sum() <= SINGLES_MAX), -1 - targets, key)
     _, first, group, sizes = np.unique(key, return_index=True, return_inverse=True, return_counts=True)
     seat, members = np.empty_like(group), np.full((len(sizes), sizes.max()), -1)
     seat[np.argsort(group, kind="stable")] = np.arange(len(group)) - np.repeat(sizes.cumsum() - sizes, sizes)
@@ -71,6 +74,19 @@ def gather(geometry: Geometry, targets: Ints, live: Bools) -> Groups:
     rim = np.take_along_axis(near, (distance - FAIR * depth).min(axis=1).T.argsort()[:, :size], 1)
     clusters = np.column_stack([home[first], others[:, :-1]])
     return Groups(group, seat, members, clusters, rim, depth[seat, group].astype(np.float64))
+
+
+def _cohorts(home: Ints, age: Floats) -> Ints:
+    """A number that the targets of one cluster share if their pasts are about as old.
+
+    A group has one variance, which is that of its usual change. So a sensor that was never heard, among
+    others that are only between two readings, would get no room for its own offset.
+    """
+    heard, youngest = np.isfinite(age), np.full(home.max() + 1, np.inf)
+    np.minimum.at(youngest, home, age)
+    cohort = np.zeros(len(age), np.int64)
+    cohort[heard] = 1 + np.log(age[heard] / youngest[home[heard]]) // np.log(AGES_ALIKE)
+    return np.asarray(home * (cohort.max() + 1) + cohort)
 
 
 class Predictors(NamedTuple):
@@ -166,8 +182,10 @@ def _covariances(geometry: Geometry, columns: Ints, seated: Bools, inputs: Predi
     sites, kernel = geometry.sites.take(columns), Local(geometry, power, inputs.confined)
     joint = kernel.among(sites, geometry.home[columns], count)
     variance = power.sum(axis=1, keepdims=True) + kernel.jitter + np.zeros(sites.size.shape)
-    blobs = geometry.cluster_heights.take(columns[:, :count] - geometry.sensors, axis=1)
-    variance[:, :count] = np.einsum("lgp,gl->gp", blobs, power) + kernel.jitter
+    # A blob's variance must make the same approximation as its covariances, or the matrix is no covariance.
+    smooth = kernel.smooth_variance(sites.blur[:, :count])
+    rough = (power.sum(axis=1, keepdims=True) - smooth).clip(0) / sites.size[:, :count]
+    variance[:, :count] = smooth + rough + kernel.jitter
     variance[:, count:size] += power[:, :1] * (inputs.lively - 1).clip(-0.5)
     np.einsum("gii->gi", joint)[:] = variance
 

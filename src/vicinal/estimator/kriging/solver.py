@@ -8,6 +8,7 @@ Nearly all the work depends only on what is known, so it is kept while an outage
 """
 
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np
@@ -38,8 +39,10 @@ class Conditioned:
     """(dark,): the factor on that which the neighbours' changes call for."""
 
 
-def solvers_for(geometry: Geometry, spans: Spans, patches: list[Patch], held: Bools) -> Iterator["Solver"]:
-    """`held` is (clusters, intervals).
+def solvers_for(
+    geometry: Geometry, spans: Spans, patches: list[Patch], held: Bools
+) -> Iterator["Solver | None"]:
+    """One for each patch, or None if its covariance cannot be factored. `held` is (clusters, intervals).
 
     The kernel keeps these solvers in place of its last ones, of which any that nearly fits is used again.
     """
@@ -50,8 +53,9 @@ def solvers_for(geometry: Geometry, spans: Spans, patches: list[Patch], held: Bo
             del kept[key]
     for key, patch in zip(keys, patches, strict=True):
         if key not in kept:
-            kept[key] = Solver(geometry, spans, patch, held[patch.clusters].T)
-        yield kept[key]
+            with suppress(np.linalg.LinAlgError):
+                kept[key] = Solver(geometry, spans, patch, held[patch.clusters].T)
+        yield kept.get(key)
 
 
 def _alike(edges: Ints, others: Ints) -> bool:

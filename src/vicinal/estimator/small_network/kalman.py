@@ -109,6 +109,20 @@ class KalmanFilter:
         self.belief, self._next = rewritten(self.belief), self._next and rewritten(self._next)
         self.pending, self.hidden = np.where(lost, np.nan, self.pending), self.hidden[:0]
 
+    def rescale(self, slope: Floats, intercept: Floats) -> None:
+        """As if each sensor had always read `slope` times as much, plus `intercept`."""
+        shift = (slope - 1) * self.level + intercept
+        self.dynamics.rescale(slope, shift)
+        slopes, shifts = np.tile([slope, shift], len(RATES) + 1)
+
+        def rescaled(belief: Belief) -> Belief:
+            covariance = belief.covariance * np.outer(slopes, slopes)
+            return replace(belief, mean=slopes * belief.mean + shifts, covariance=covariance)
+
+        self.belief, self._next = rescaled(self.belief), self._next and rescaled(self._next)
+        self.pending, self.hidden = slope * self.pending + intercept, self.hidden[:0]
+        self.anomalies *= slope
+
     def hide(self, targets: Ints, windows: int) -> None:
         """Begins a hold-out in the newest window."""
         self._holdout, self.hidden = self.belief, targets

@@ -127,6 +127,17 @@ class Autoregression:
         self.moments[CLOCK:, CLOCK:] += self.windows[0] * extra
         self.recent = mixing[:sensors, :sensors] @ self.recent @ mixing[:sensors, :sensors].T
 
+    def rescale(self, slope: Floats, shift: Floats) -> None:
+        """As if each sensor's values had always been `slope` times what they were, plus `shift`."""
+        slopes, shifts = np.tile([slope, shift], len(RATES) + 1)
+        whole, state = np.diag(np.r_[np.ones(CLOCK), slopes]), slice(-len(slope))
+        whole[CLOCK:, 0] = shifts
+        self.moments = whole @ self.moments @ whole.T
+        self.recent, self.noise = (each * np.outer(slope, slope) for each in (self.recent, self.noise))
+        self.on_state = slope[:, None] * self.on_state / slopes[state]
+        self.on_clock = slope[:, None] * self.on_clock
+        self.on_clock[:, 0] += shift - self.on_state @ shifts[state]
+
     def long_run(self) -> tuple[Floats, Floats]:
         """The sensors' mean and covariance over the remembered windows."""
         values, weight = slice(-len(self.heard), None), max(self.moments[0, 0], 1)

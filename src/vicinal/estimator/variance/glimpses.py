@@ -11,6 +11,7 @@ from vicinal.core.arrays import Bools, Floats
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import History
 from vicinal.estimator.kriging.posterior import PosteriorField
+from vicinal.estimator.recalibration import Conversion
 
 MEMORY = 30
 """In glimpses."""
@@ -47,6 +48,12 @@ class Glimpses:
         again = sums[0, at] > 0
         news = np.array([np.ones(len(at)), apart**2, again, again * (apart - sums[4, at]) ** 2 / 2])
         sums[:4, at], sums[4, at] = (1 - 1 / MEMORY) * sums[:4, at] + news, apart
+
+    def convert(self, conversion: Conversion) -> None:
+        sensors, slope, _, move = conversion
+        count, apart, _, change, last = self.sums[:, sensors]
+        self.sums[1, sensors] = (np.abs(slope) * np.sqrt(apart) + np.abs(move) * np.sqrt(count)) ** 2
+        self.sums[3, sensors], self.sums[4, sensors] = slope**2 * change, slope * last + move
 
     def floor(self, field: PosteriorField) -> Floats:
         """For each target. One that is not in the history has its offset in its error too."""

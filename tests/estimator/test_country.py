@@ -1,0 +1,36 @@
+"""A national network: uneven, and with slow sensors beside some that were never heard."""
+
+import numpy as np
+import pytest
+
+from tests.estimator.countries import country
+from tests.estimator.towns import judge, seen, taught
+from vicinal.core.kinds import Kind
+from vicinal.estimator.kriging import sensors
+
+
+@pytest.mark.parametrize("confidence", [0.5, 0.95])
+def test_sensors_that_were_never_heard_have_room_for_their_offsets_among_slow_ones(confidence):
+    layout, values, silent, never = country(1000, never_heard=0.08, offset_c=1.0)
+    estimates = taught(layout, values[:-1], silent, learn_every=2).estimate(19, seen(values[-1], silent[-1]))
+    verdict, warm = judge(layout, estimates, values[-1], confidence), layout.city.kind == Kind.TEMPERATURE
+    strangers, slow = ((warm & each)[estimates.rows] for each in (never, ~silent[-6:].all(axis=0)))
+    assert not estimates.reason.any()
+    assert verdict.held[strangers].mean() >= confidence
+    assert verdict.held[slow].mean() >= confidence
+    assert np.median(verdict.width[slow]) < np.median(verdict.width[strangers]) / 4
+
+
+def test_the_covariance_among_clusters_of_very_unequal_width_is_a_valid_one(monkeypatch):
+    layout, values, silent, _ = country(8000, 4, 300, seed=1, rural=0.05)
+    estimator, least, condition = taught(layout, values[:-1], silent), [], sensors._condition
+
+    def checked(joint, inputs):
+        # What a cluster's mean leaves of the others has no large common term to drown a negative variance.
+        rest = joint[:, 1:, 1:] - joint[:, 1:, :1] * joint[:, :1, 1:] / joint[:, :1, :1]
+        least.append((np.linalg.eigvalsh(rest)[:, 0] / inputs.power[:, 0]).min())
+        return condition(joint, inputs)
+
+    monkeypatch.setattr(sensors, "_condition", checked)
+    estimator.estimate(3, seen(values[-1], silent[-1]))
+    assert min(least) > 0
