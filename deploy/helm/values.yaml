@@ -13,8 +13,8 @@ storage:
   # It must honour fsync, and bind with WaitForFirstConsumer. Empty is the cluster's default.
   className: ""
 
-# The Secret takes 700 kB, or about 15,000 sensors. For more, move bundle/plans to a volume that all
-# nodes can read, and give its source here, such as {persistentVolumeClaim: {claimName: plans}}.
+# Helm can store a bundle of 375 kB, or about 7,000 sensors. For more, move bundle/plans to a volume
+# that all nodes can read, and give its source here, such as {persistentVolumeClaim: {claimName: plans}}.
 plansVolume: {}
 
 # Each node has a Service, to which its host in site.toml must lead.

@@ -1,6 +1,10 @@
 """The Helm chart, with real nodes in place of its containers."""
 
 import base64
+import bisect
+import gzip
+import os
+import random
 import re
 import shutil
 import subprocess
@@ -23,6 +27,7 @@ from vicinal.synth import make_city
 
 pytestmark = pytest.mark.skipif(not shutil.which("helm"), reason="needs helm")
 CHART = Path(__file__).parents[2] / "deploy" / "helm"
+SECRET_BYTES_MAX = 1 << 20
 POD_IPS = {number: f"127.0.0.{number}" for number in (1, 2, 3)}
 
 
@@ -107,6 +112,23 @@ def test_a_large_city_keeps_its_plans_on_a_volume(chart):
     objects = render(chart, "--set", "plansVolume.persistentVolumeClaim.claimName=plans")
     volumes = objects["StatefulSet"]["spec"]["template"]["spec"]["volumes"]
     assert {"name": "plans", "persistentVolumeClaim": {"claimName": "plans"}} in volumes
+
+
+def test_the_largest_bundle_that_it_takes_fits_in_the_secret_in_which_helm_keeps_a_release(chart, tmp_path):
+    def stored_bytes(size):
+        """Of a release whose bundle has this many more bytes that do not pack. None if it is refused."""
+        (chart / "bundle" / "plans" / "large").write_bytes(random.Random(0).randbytes(size))
+        command = ["helm", "install", "city", chart, "--set", "image=vicinal:1", "--dry-run=client", "-ojson"]
+        done = subprocess.run(command, capture_output=True, env=os.environ | {"KUBECONFIG": str(kube)})
+        assert done.returncode == 0 or b"see plansVolume" in done.stderr, done.stderr
+        return None if done.returncode else len(base64.b64encode(gzip.compress(done.stdout)))
+
+    clusters = [{"name": "c", "cluster": {"server": f"http://{loopback_addresses(1)[0]}"}}]
+    settings = {"current-context": "c", "contexts": [{"name": "c", "context": {"cluster": "c"}}]}
+    (kube := tmp_path / "kube").write_text(yaml.safe_dump(settings | {"clusters": clusters}))
+    sizes = range(0, 1 << 20, 1000)
+    largest = sizes[bisect.bisect(sizes, False, key=lambda size: stored_bytes(size) is None) - 1]
+    assert 0.95 * SECRET_BYTES_MAX < stored_bytes(largest) <= SECRET_BYTES_MAX
 
 
 def test_it_refuses_no_bundle_and_the_operators_own_folder(chart, tmp_path):

@@ -9,6 +9,7 @@ data:
   {{- $bytes = add $bytes (len $contents) }}
   {{ include "vicinal.key" $path }}: {{ $.Files.Get $path | b64enc | quote }}
   {{- end }}
-  {{- if gt $bytes 700000 }}
-  {{- fail "the bundle is too large for a Secret; see plansVolume in values.yaml" }}
+  {{- /* Helm's own Secret of 1 MiB holds the bundle twice, in base64: 2.7 bytes for each, if gzip gains nothing. */}}
+  {{- if gt $bytes 375000 }}
+  {{- fail "the bundle is too large for Helm to store; see plansVolume in values.yaml" }}
   {{- end }}
