@@ -13,6 +13,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
+from rich.console import Console
 from yarl import URL
 
 from tests.api.rig import DARK, REMOTE, START_S, Rig, Stream, W, until
@@ -23,6 +24,8 @@ from vicinal.api.http import admission, server
 from vicinal.api.http.routing import JSON
 from vicinal.api.workers import Worker, Workers
 from vicinal.client import Client
+from vicinal.client.display import display
+from vicinal.client.survey import survey
 from vicinal.core.report import BATCH_BYTES_MAX
 from vicinal.schema.errors import Overloaded
 from vicinal.site.auth import credentials, tokens
@@ -145,6 +148,21 @@ def test_a_lasting_queue_refuses_reads():
     node.lag_s = 2 * admission.LAG_S_MAX
     with pytest.raises(Overloaded):
         node.admit("a")
+
+
+def test_a_node_that_sheds_reads_still_gives_its_status_and_metrics(rig, monkeypatch):
+    monkeypatch.setattr(admission, "LAG_S_MAX", -1.0)
+    assert [rig.raw(path)[0] for path in ("/v1/cells", "/v1/status", "/metrics")] == [503, 200, 200]
+
+
+def test_status_does_not_call_a_node_down_that_has_no_room_even_for_that(rig, monkeypatch):
+    monkeypatch.setattr(admission, "LAG_S_MAX", -1.0)
+    monkeypatch.setattr(admission, "MONITOR_READS_PER_S", 0.5)
+    with Client.for_site(rig.site.path) as client:
+        found = survey(client.transport, rig.names)
+    with (console := Console(width=200)).capture() as shown:
+        console.print(*display(found))
+    assert shown.get().count("overloaded: ") == 3 and "down" not in shown.get() and not found.healthy
 
 
 def test_a_part_that_many_are_sent_counts_once(monkeypatch):

@@ -27,7 +27,8 @@ def display(survey: Survey) -> Iterator[RenderableType]:
     )
     if survey.under_replicated:
         yield Text(f"Cells with under three working replicas: {survey.under_replicated:,}", "bold")
-    if sum(node.status is None for node in survey.nodes) > 1 and not all(c.majority for c in survey.cells):
+    down = [node for node in survey.nodes if node.status is None and not node.overloaded]
+    if len(down) > 1 and not all(c.majority for c in survey.cells):
         yield Text(
             "Start the nodes that are down. If two of a cell's are gone for good, see `vicinal rebuild`."
         )
@@ -90,7 +91,9 @@ def display_whatif(answer: WhatIf) -> Iterator[RenderableType]:
 
 
 def _node(node: NodeView) -> tuple[str, ...]:
-    return node.name, node.url, _state(node.status) if node.status else f"down: {node.error}"
+    if node.status:
+        return node.name, node.url, _state(node.status)
+    return node.name, node.url, f"{'overloaded' if node.overloaded else 'down'}: {node.error}"
 
 
 def _state(status: Status) -> str:

@@ -7,6 +7,7 @@ import msgspec
 from vicinal.client.transport import Transport
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.core.timing import DEADLINE_S
+from vicinal.schema.errors import Overloaded, RateLimited
 from vicinal.schema.health import Coverage, SilentGateway, Status, coverage_of
 from vicinal.schema.outages import Outage, Outages
 from vicinal.schema.upstream import CellStatus, GatewayStatus
@@ -22,6 +23,8 @@ class NodeView(msgspec.Struct):
     error: str | None
     """Why it gave no status."""
     status: Status | None
+    overloaded: bool = False
+    """Whether it runs, and only had no room for the request."""
 
 
 class CellView(msgspec.Struct):
@@ -70,7 +73,7 @@ def survey(transport: Transport, names: list[str], endings: tuple[int, str] | No
         try:
             body = transport.get_from(url, "/v1/status", PATIENCE_S).body
         except Unavailable as error:
-            return NodeView(name, url, str(error), None)
+            return NodeView(name, url, str(error), None, isinstance(error, Overloaded | RateLimited))
         status = msgspec.json.decode(body, type=Status)
         if endings and status.endings and status.endings != endings and status.endings[0] <= endings[0]:
             status.problems.append("it still admits a credential that has ended; run `vicinal apply`")

@@ -4,13 +4,13 @@ import asyncio
 import time
 from collections import Counter, deque
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from vicinal.core.report import BATCH_BYTES_MAX
 from vicinal.schema.errors import Overloaded, RateLimited
 
 READS_PER_S = 8000
-"""For one token, or on a public site for one address. A second's worth may come at once."""
+"""For one token, or on a public site for one address."""
 READERS_TRACKED = 10_000
 REQUESTS_MAX = 2000
 LAG_S_MAX = 0.25
@@ -34,6 +34,8 @@ GATHERED_BYTES_MAX = 64 << 20
 """For an answer that must be whole before any of it is sent."""
 WAITERS_MAX = 1000
 SUBSCRIBERS_MAX = 500
+MONITORS_MAX, MONITOR_READS_PER_S = 16, 10
+"""The reserve for `status` and metrics, which a crowd cannot use up. The rate is for one reader."""
 STALL_S_MAX = 10.0
 JSON_ROWS_MAX = 200_000
 
@@ -68,6 +70,22 @@ class Gate:
             self.inside += 1
 
 
+class Rates:
+    """Limits each reader's requests a second. A second's worth may come at once."""
+
+    def __init__(self) -> None:
+        self._busy_until_s: dict[str, float] = {}
+
+    def admit(self, reader: str, per_s: int) -> None:
+        if len(self._busy_until_s) >= READERS_TRACKED:
+            self._busy_until_s.clear()
+        now_s = time.monotonic()
+        busy_until_s = max(self._busy_until_s.get(reader, 0.0), now_s) + 1 / per_s
+        if busy_until_s > now_s + 1:
+            raise RateLimited(f"one reader may make {per_s} requests a second to each node")
+        self._busy_until_s[reader] = busy_until_s
+
+
 class Limits:
     def __init__(self) -> None:
         self.requests = Gate("requests in progress", REQUESTS_MAX)
@@ -83,7 +101,8 @@ class Limits:
         """How long a request waits for the event loop. One stall does not count: only a lasting queue."""
         self.busy_share = 0.0
         """Of the last quarter of a second, how much the event loop spent working."""
-        self._busy_until_s: dict[str, float] = {}
+        self._rates, self._monitors_rates = Rates(), Rates()
+        self._monitors = Gate("requests for its status in progress", MONITORS_MAX)
         self._crowded = asyncio.Event()
         self._sending: Counter[tuple[int, int]] = Counter()
         """For the identity and size of each part that is being sent: to how many readers."""
@@ -99,13 +118,16 @@ class Limits:
             and self.requests.inside - self.waiters.inside >= BUSY_REQUESTS_MAX
         ):
             raise Overloaded("this node is getting more reads than it can answer in time")
-        if len(self._busy_until_s) >= READERS_TRACKED:
-            self._busy_until_s.clear()
-        now_s = time.monotonic()
-        busy_until_s = max(self._busy_until_s.get(reader, 0.0), now_s) + 1 / READS_PER_S
-        if busy_until_s > now_s + 1:
-            raise RateLimited(f"one reader may make {READS_PER_S} requests a second to each node")
-        self._busy_until_s[reader] = busy_until_s
+        self._rates.admit(reader, READS_PER_S)
+
+    def admit_monitor(self, reader: str) -> Gate:
+        """Admits a request for the node's own state, from the reserve if need be. Returns its gate."""
+        with suppress(Overloaded, RateLimited):
+            self.admit(reader)
+            if self.requests.free > 0:
+                return self.requests
+        self._monitors_rates.admit(reader, MONITOR_READS_PER_S)
+        return self._monitors
 
     @contextmanager
     def sending(self, parts: Sequence[bytes]) -> Iterator[None]:

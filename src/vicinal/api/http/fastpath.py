@@ -51,7 +51,7 @@ def parse(head: bytes) -> Read | None:
 def admit(node: ReadNode, read: Read, address: str) -> bytes | None:
     """Takes a place among `limits.requests`, or else returns the refusal."""
     try:
-        middleware.admit(node, read.authorization, address, read.host)
+        node.limits.admit(middleware.identify(node, read.authorization, address, read.host))
         node.limits.requests.__enter__()
     except VicinalError as error:
         return _refuse(node, read, error, 0.0)

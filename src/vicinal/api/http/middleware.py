@@ -59,14 +59,20 @@ async def _answer(
     if route.public:
         return await route.handler(node, request)
     headers = request.headers
-    admit(node, headers.get("Authorization", ""), request.remote or "", headers.get("Host", ""))
+    reader = identify(node, headers.get("Authorization", ""), request.remote or "", headers.get("Host", ""))
+    if route.monitoring:
+        gate = node.limits.admit_monitor(reader)
+    else:
+        node.limits.admit(reader)
+        gate = node.limits.requests
     if request.query_string:
         _check_names(request, repeatable)
-    with node.limits.requests:
+    with gate:
         return await route.handler(node, request)
 
 
-def admit(node: ReadNode, authorization: str, address: str, host: str) -> None:
+def identify(node: ReadNode, authorization: str, address: str, host: str) -> str:
+    """The name under which a reader's rate is limited. Raises if it may not read."""
     if _is_domain(host) and node.site.settings.is_private_trial():
         raise Forbidden(
             f"this site needs no token, so it is not served under the name {host[:100]!r}; "
@@ -76,7 +82,7 @@ def admit(node: ReadNode, authorization: str, address: str, host: str) -> None:
         node.require_credentials(authorization)
     if not node.admits(authorization):
         raise Unauthorized(node.access.refusal(Role.READER, authorization))
-    node.limits.admit(address if node.site.settings.public_reads else authorization.split()[-1])
+    return address if node.site.settings.public_reads else authorization.split()[-1]
 
 
 @lru_cache(maxsize=8)

@@ -41,6 +41,8 @@ class Route:
     params: tuple[Param, ...] = ()
     public: bool = False
     """Whether it needs no reader token."""
+    monitoring: bool = False
+    """Whether it tells the node's own state, and so is answered even while other reads are shed."""
     method: str = "GET"
     answer: Any = None
     """The msgspec type of its JSON answer, if it has one."""

@@ -180,4 +180,4 @@ def _add_verdicts(scrape: Scrape, entry: Entry) -> None:
         scrape.add("alert_level", meaning, levels.get((DARK, district), 0), rule=DARK, district=district)
 
 
-ROUTES = [Route("/metrics", metrics, "Prometheus metrics", media=(TEXT,))]
+ROUTES = [Route("/metrics", metrics, "Prometheus metrics", monitoring=True, media=(TEXT,))]

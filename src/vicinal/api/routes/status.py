@@ -156,7 +156,13 @@ async def reports(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 ROUTES = [
-    Route("/v1/status", status, "This node's view of its peers, cells and gateways", answer=Status),
+    Route(
+        "/v1/status",
+        status,
+        "This node's view of its peers, cells and gateways",
+        monitoring=True,
+        answer=Status,
+    ),
     Route("/healthz", healthz, "Succeeds while the process runs", public=True),
     Route("/readyz", readyz, "Succeeds if this node has its history, and serves reads", public=True),
     Route(
