@@ -1,6 +1,7 @@
 """A gateway's uplink, before nodes whose queues are long."""
 
 import asyncio
+import socket
 from contextlib import closing
 from unittest.mock import Mock
 
@@ -16,7 +17,7 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.patience import KeptPatience
-from vicinal.gateway.uplink.http import Link
+from vicinal.gateway.uplink.http import Link, _Connection
 from vicinal.node.ingest.server import GatewayServer, listen
 from vicinal.site.auth.tls import CURVES, gateway_server_context
 
@@ -32,6 +33,21 @@ def run_until(centre, condition):
             await until(condition, timeout_s=90)
 
     uvloop.run(story())
+
+
+def test_a_small_request_that_is_given_up_is_reset_so_that_the_kernel_cannot_send_it_later():
+    async def give_up(address):
+        _, connection = await asyncio.get_running_loop().create_connection(_Connection, *address)
+        with pytest.raises(TimeoutError):
+            await connection.exchange(b"small", 0.01)
+        connection.abort()
+        await asyncio.sleep(0)
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        uvloop.run(give_up(server.getsockname()))
+        with server.accept()[0] as accepted, pytest.raises(ConnectionResetError):
+            while accepted.recv(100):
+                pass
 
 
 @pytest.mark.parametrize("held_s, left_out_s", [(0.5, 0.5), (0.0, 0.0), (-1.0, 0.0), (1e6, 0.0)])
@@ -125,7 +141,7 @@ def test_no_other_node_is_dialled_while_a_handshake_is_in_a_healthy_nodes_queue(
             async with await asyncio.start_server(lambda _, end: accepted.append(end), node.host, node.port):
                 background.spawn(link.connect(0, patience_s))
                 await until(lambda: accepted and link._shaking)
-                hedge = background.spawn(link.connect(1, patience_s))
+                hedge = background.attempt(link.connect(1, patience_s))
                 await asyncio.wait([hedge], timeout=0.5 if patience_s else None)
                 assert hedge.done() == (not patience_s)
                 accepted[0].transport.abort()

@@ -86,8 +86,9 @@ class _Connection(asyncio.Protocol):
             async with asyncio.timeout(allowed_s) as self._timeout:
                 return await self._answer
         except TimeoutError:
-            if len(request) >= LARGE_BYTES and (plain := self._transport.get_extra_info("socket")):
-                with suppress(OSError):  # Or the kernel would send the rest, ahead of the next try.
+            if plain := self._transport.get_extra_info("socket"):
+                # Without a reset the kernel would still send the request: ahead of the next try, and stale.
+                with suppress(OSError):
                     plain.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             raise
         finally:

@@ -18,6 +18,8 @@ class GatewayStatuses:
         self._statuses: dict[str, GatewayStatus] = {}
         self._troubled: set[str] = set()
         """The gateways whose last status was not quiet."""
+        self._sent_s: dict[str, float] = {}
+        """When each status was sent, by its gateway's clock. An older one may come later."""
         self._noted_s, self._stall = math.inf, (0.0, 0.0)
 
     def recent(self, now_s: float) -> list[GatewayStatus]:
@@ -30,7 +32,12 @@ class GatewayStatuses:
         for submission in submissions:
             batch = submission.batch
             if not submission.is_timely(now_s, stalled_s):
-                ours = skew_text(batch, now_s)
+                # A steady clock's old batch was held up on its way. If not, the receipt tells the gateway,
+                # whose next batch has a notice.
+                held_up = batch.steady and batch.sent_s < now_s
+                if held_up and not (batch.notices or batch.withheld):
+                    continue
+                ours = "" if held_up else skew_text(batch, now_s)
             elif submission.refusal:
                 ours = f"a report was refused: {submission.refusal}"
             else:
@@ -40,6 +47,9 @@ class GatewayStatuses:
                 self._keep(batch, ours, now_s)
 
     def _keep(self, batch: Batch, ours: str, now_s: float) -> None:
+        if batch.steady and batch.sent_s < self._sent_s.get(batch.gateway, -math.inf) <= now_s + TOLERANCE_S:
+            return
+        self._sent_s[batch.gateway] = batch.sent_s
         notices = [each[:NOTICE_CHARACTERS_MAX] for each in (ours, *batch.notices[:NOTICES_MAX]) if each]
         dropped = [each[:NOTICE_CHARACTERS_MAX] for each in batch.dropped[:NOTICES_MAX]]
         backlog, withheld = max(batch.backlog, 0), max(batch.withheld, 0)
