@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
 from typing import Any, Generic, Self, TypeVar
 
@@ -23,31 +24,38 @@ def until_tick_s(gap_s: float) -> float:
 
 
 class Background:
-    """Owns tasks that nobody awaits, so that they can all be stopped. Leaving `async with` stops them.
+    """Owns tasks, so that they can all be stopped. Leaving `async with` stops them.
 
-    A task may end with a `VicinalError`, unless it is `vital`. Any other error is logged, and raised by
-    `crash`.
+    The error of a vital task is logged. It then interrupts the body of `async with` and is raised there, as
+    in `asyncio.TaskGroup`. An owner with no such block must await `crash`.
     """
 
     def __init__(self) -> None:
         self._tasks: dict[asyncio.Task[Any], None] = {}
         self._stopped = False
-        self._bug: BaseException | None = None
+        self._failure: BaseException | None = None
         self._crashed = asyncio.Event()
+        self._body: asyncio.Task[Any] | None = None
+        self._interrupted = False
 
     async def __aenter__(self) -> Self:
+        self._body = asyncio.current_task()
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        body, self._body = self._body, None
+        cancelled_by_others = bool(body and self._interrupted and body.uncancel())
         await self.stop()
+        if self._failure and not cancelled_by_others:
+            raise self._failure
 
-    def spawn(self, work: Coroutine[Any, Any, T], vital: bool = False) -> asyncio.Task[T]:
-        task = asyncio.get_running_loop().create_task(work)
-        self._tasks[task] = None
-        task.add_done_callback(partial(self._finished, vital))
-        if self._stopped:
-            task.cancel()
-        return task
+    def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        """Starts a vital task: its owner cannot go on once it has failed."""
+        return self._start(work, self._check_vital)
+
+    def attempt(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        """Starts a task whose outcome the caller takes, or can do without. Only a bug in it is logged."""
+        return self._start(work, _log_bug)
 
     async def stop(self) -> None:
         self._stopped = True
@@ -57,27 +65,58 @@ class Background:
         await asyncio.gather(*tasks, return_exceptions=True)
 
     async def crash(self) -> None:
-        """Waits until a task fails with a bug, and raises it."""
+        """Waits until a vital task fails, and raises its error."""
         await self._crashed.wait()
-        assert self._bug is not None
-        raise self._bug
+        assert self._failure is not None
+        raise self._failure
 
-    def _finished(self, vital: bool, task: asyncio.Task[Any]) -> None:
+    def _start(
+        self, work: Coroutine[Any, Any, T], on_error: Callable[[BaseException], None]
+    ) -> asyncio.Task[T]:
+        task = asyncio.get_running_loop().create_task(work)
+        self._tasks[task] = None
+        task.add_done_callback(partial(self._finished, on_error))
+        if self._stopped:
+            task.cancel()
+        return task
+
+    def _finished(self, on_error: Callable[[BaseException], None], task: asyncio.Task[Any]) -> None:
         del self._tasks[task]
-        error = None if task.cancelled() else task.exception()
-        if error is not None and (vital or not isinstance(error, VicinalError)):
-            log.error("a background task failed", exc_info=error)
-            self._bug = self._bug or error
+        if not task.cancelled() and (error := task.exception()):
+            on_error(error)
+
+    def _check_vital(self, error: BaseException) -> None:
+        log.error("a background task failed", exc_info=error)
+        if self._failure is None:
+            self._failure = error
             self._crashed.set()
+            self._interrupted = bool(self._body and self._body.cancel())
+
+
+def _log_bug(error: BaseException) -> None:
+    if not isinstance(error, VicinalError):
+        log.error("a background task failed", exc_info=error)
 
 
 async def together(*loops: Coroutine[Any, Any, object]) -> None:
     """Runs the loops until one of them ends, stops the rest, and raises whatever that one raised."""
     async with Background() as background:
         ended, _ = await asyncio.wait(
-            [background.spawn(loop) for loop in loops], return_when=asyncio.FIRST_COMPLETED
+            [background.attempt(loop) for loop in loops], return_when=asyncio.FIRST_COMPLETED
         )
-        ended.pop().result()
+        for task in ended:
+            task.result()
+
+
+@contextmanager
+def surviving(work: str) -> Iterator[None]:
+    """Lets a loop go on after a failure that is not a bug. It logs all but a peer's being unavailable."""
+    try:
+        yield
+    except Unavailable:
+        pass
+    except (VicinalError, OSError) as error:
+        log.warning("cannot %s: %s", work, error)
 
 
 class Signal:
@@ -130,7 +169,7 @@ async def first_good(
     failures: list[str] = []
     while waiting or running:
         starting = 1 if stagger_s else len(waiting)
-        running += [background.spawn(attempt()) for attempt in waiting[:starting]]
+        running += [background.attempt(attempt()) for attempt in waiting[:starting]]
         del waiting[:starting]
         timeout_s = stagger_s if waiting else settle_s if poor and settle_s is not None else patience_s
         ended, _ = await asyncio.wait(running, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
@@ -176,7 +215,7 @@ class Batcher(Generic[T]):
         """Returns the batch's task, which others share: pass it to `outcome`, and never cancel it."""
         self._items += items
         if self._batch is None:
-            self._batch = self._background.spawn(self._flush())
+            self._batch = self._background.attempt(self._flush())
         return self._batch
 
     def hurry(self) -> None:

@@ -223,3 +223,17 @@ def test_the_scrub_reaches_old_damage_though_the_node_restarts_after_every_span(
 
     asyncio.run(run())
     assert scrubbed == [window // SPAN for window in reversed(windows)]
+
+
+def test_a_node_stops_when_the_loop_that_restarts_its_worker_fails(tmp_path, monkeypatch):
+    async def fail(_):
+        raise Unavailable("no more workers")
+
+    async def story():
+        async with lone.running():
+            await asyncio.wait_for(lone._task, 30)
+
+    lone = Lone(tmp_path / "site", monkeypatch)
+    monkeypatch.setattr(pool.Worker, "run", fail)
+    with pytest.raises(Unavailable, match="no more workers"):
+        asyncio.run(story())

@@ -79,14 +79,14 @@ class Node:
             node = self.world.nodes[peer]
             if not node.alive:
                 raise Unavailable("down")
-            answering = node.background.spawn(node.reconfiguration.handle(request))
+            answering = node.background.attempt(node.reconfiguration.handle(request))
             await asyncio.wait([answering])
             await self.world.carry(peer, self.name)
             if answering.cancelled():
                 raise Unavailable("died")
             return answering.result()
 
-        exchanging = self.world.background.spawn(exchange())
+        exchanging = self.world.background.attempt(exchange())
         if not (await asyncio.wait([exchanging], timeout=timeout_s))[0]:
             raise Unavailable("timed out")
         return exchanging.result()
@@ -137,7 +137,7 @@ class World:
     def propose(self, node, lead):
         first = int(monotonic_s()) + lead
         packed = b"%d %d %d" % (first, self.random.randrange(3), self.random.getrandbits(30))
-        return node.background.spawn(
+        return node.background.attempt(
             node.reconfiguration.propose(node.reconfiguration.state.attempt, first, packed)
         )
 

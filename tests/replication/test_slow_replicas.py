@@ -24,7 +24,7 @@ async def deliver(world, hosts, name, report, hedge_s):
 
     while True:
         for host in hosts:
-            attempt = world.tasks.spawn(clients.on(host, lambda replica, host=host: post(replica, host)))
+            attempt = world.tasks.attempt(clients.on(host, lambda replica, host=host: post(replica, host)))
             await asyncio.wait([attempt], timeout=hedge_s)
             if attempt.done() and not isinstance(attempt.exception(), Unavailable):
                 return

@@ -17,7 +17,7 @@ async def on(host, work):
     store = host.store
     try:
         async with asyncio.timeout(3):
-            result = await outcome(host.tasks.spawn(work(host.replica)))
+            result = await outcome(host.tasks.attempt(work(host.replica)))
     except (TimeoutError, Damaged):
         raise Unavailable("no answer") from None
     if store.crashed:

@@ -70,7 +70,7 @@ class Host:
         """A clean stop, unless it crashes first."""
         store = self.store
         with suppress(Unavailable):
-            if self.replica and (token := await outcome(self.tasks.spawn(self.replica.tokens.stop()))):
+            if self.replica and (token := await outcome(self.tasks.attempt(self.replica.tokens.stop()))):
                 store.platter.token = token
         if self.store is store:
             self.crash()

@@ -102,7 +102,7 @@ class ReadNode:
     def note_failure(self, error: Exception) -> None:
         """Tells the node if a read has met damage outside any replica, as in a sensor list."""
         if isinstance(error, Damaged) and (self._repair is None or self._repair.done()):
-            self._repair = self.background.spawn(self.upstream.damaged("", 0))
+            self._repair = self.background.attempt(self.upstream.damaged("", 0))
 
     def due(self) -> Configuration:
         """The configuration that is due now. A label or a name applies from then, whatever is published."""

@@ -82,7 +82,7 @@ class Workers:
             raise Overloaded(f"{QUEUED_MAX} heavy reads are already waiting on this node")
         self.ready_one()
         self.queued += 1
-        impatience = self._background.spawn(self._add_if_it_helps())
+        impatience = self._background.attempt(self._add_if_it_helps())
         try:
             worker = await self._idle.get()
         finally:
@@ -121,7 +121,7 @@ class Workers:
     def _spawn(
         self, worker: Worker, job: Callable[..., Result], *args: Any, **kwargs: Any
     ) -> asyncio.Task[Result]:
-        call = self._background.spawn(worker.run(job, *args, **kwargs))
+        call = self._background.attempt(worker.run(job, *args, **kwargs))
         call.add_done_callback(lambda _: self._idle.put_nowait(worker))
         return call
 

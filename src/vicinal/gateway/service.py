@@ -127,7 +127,8 @@ class Gateway(asyncio.DatagramProtocol):
             intake.adopt_draft()
             intake.replay(time.time())
             stack.callback(lambda: self._uplink.link.close())
-            self._tasks = tasks = await stack.enter_async_context(Background())
+            self._tasks = tasks = Background()
+            stack.push_async_callback(tasks.stop)
             self._uplink = Uplink(
                 core,
                 Link(self._file, self._data_dir),

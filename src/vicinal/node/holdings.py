@@ -86,7 +86,7 @@ class Holdings:
             self._ended.put_nowait(task)
 
         self._open.add(cell)
-        self._node.background.spawn(work).add_done_callback(ended)
+        self._node.background.attempt(work).add_done_callback(ended)
 
     async def _until_a_cell_fails(self) -> None:
         while True:

@@ -49,7 +49,7 @@ async def load(
 
     remaining = iter(by_window.values())
     async with Background() as background:
-        await asyncio.gather(*(background.spawn(lane(remaining)) for _ in range(LANES)))
+        await asyncio.gather(*(background.attempt(lane(remaining)) for _ in range(LANES)))
     return Loaded(
         [outcomes[at] for at in range(len(request.values))], await _published(state, *request.counted)
     )

@@ -185,6 +185,7 @@ class Node:
                 self._losses.run(),
                 self._holdings.run(),
                 self._archiving.run(),
+                self._background.crash(),
                 erase_leftovers(self._context, self._holdings.is_open, self._member.under_replicated),
             )
         finally:

@@ -109,7 +109,7 @@ class ParentUpstream:
             if node == self._node:
                 call = self.connection.ask_now(reader.Confirm(claims, len(self._site.plans), alone=True))
             else:
-                call = self._quick.ask_now(node, reader.Holds(claims)) or self._background.spawn(
+                call = self._quick.ask_now(node, reader.Holds(claims)) or self._background.attempt(
                     self._quick.call(node, SITE, reader.Holds(claims), CHECK_S)
                 )
         except Unavailable:

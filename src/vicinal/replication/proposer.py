@@ -81,7 +81,7 @@ class Proposer:
         if (slot := (window, floor + 1)) not in self._prepared:
             self._prepared = {key: each for key, each in self._prepared.items() if abs(key[0] - window) < 2}
             ballot = self._ballot(*slot)
-            self._prepared[slot] = ballot, self._background.spawn(self._majority(Prepare(*slot, ballot)))
+            self._prepared[slot] = ballot, self._background.attempt(self._majority(Prepare(*slot, ballot)))
 
     async def learn_before(self, window: int) -> None:
         """Fetches the recent blocks that this replica lacks altogether, as far as a majority has them.
@@ -217,7 +217,7 @@ class Proposer:
             case Done():
                 for peer in self._config.peers:
                     commit = Commit(value.window, value.serial, ballot)
-                    self._background.spawn(self._peers.ask(peer, commit, Done))
+                    self._background.attempt(self._peers.ask(peer, commit, Done))
                 await self._state.commit([value])
         return None
 

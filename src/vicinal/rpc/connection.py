@@ -146,7 +146,7 @@ class RpcConnection(asyncio.Protocol):
             except VicinalError:
                 answer = None
             if answer is None:
-                self._background.spawn(self._answer(number, request))
+                self._background.attempt(self._answer(number, request))
             else:
                 self._flushing = True
                 self._reply(number, _Kind.REPLY, answer)
@@ -154,7 +154,7 @@ class RpcConnection(asyncio.Protocol):
         elif kind == _Kind.REPLY:
             self._resolve(number, self._decode(payload))
         elif kind == _Kind.CANCELLABLE_CALL:
-            self._cancellable[number] = self._background.spawn(self._answer(number, self._decode(payload)))
+            self._cancellable[number] = self._background.attempt(self._answer(number, self._decode(payload)))
             self._cancellable[number].add_done_callback(lambda _: self._cancellable.pop(number, None))
         elif kind == _Kind.CANCEL:
             if number in self._cancellable:

@@ -91,7 +91,7 @@ async def keep_reading(world, choose_first):
         first = choose_first()
         if host.tasks and CELL in host.cells:
             with suppress(Unavailable):
-                host.tasks.spawn(read(host.member, host.cells[CELL].replica, first))
+                host.tasks.attempt(read(host.member, host.cells[CELL].replica, first))
 
 
 async def _storm(world):

@@ -139,7 +139,7 @@ class ChangingWorld(World):
         site, packed = self.operator, self.packed(request, lead_windows, leap_s)
         host = via or self.hosts[self.random.choice(site.registrars)]
         if host.tasks and (attempt := host.member.chain.protocol.state.attempt)[0] == site.newest.number:
-            await asyncio.wait([host.tasks.spawn(host.member.handle(Propose(attempt, packed)))], timeout=5)
+            await asyncio.wait([host.tasks.attempt(host.member.handle(Propose(attempt, packed)))], timeout=5)
 
     def packed(self, request, lead_windows=0, leap_s=0):
         self.learn_the_chain()
@@ -273,7 +273,7 @@ async def _deliver(world, name, known, report):
     while True:
         host = world.hosts[world.random.choice(list(world.hosts))]
         if host.tasks:
-            posting = host.tasks.spawn(post(host))
+            posting = host.tasks.attempt(post(host))
             await asyncio.wait([posting], timeout=3)
             if posting.done() and not posting.cancelled() and not posting.exception():
                 return

@@ -56,7 +56,7 @@ class AlertReader:
     async def status(self) -> Status:
         status = await self._statuses.status(self._access.now_s())
         if status.listed and (self._following is None or self._following.done()):
-            self._following = self._background.spawn(self._follow())
+            self._following = self._background.attempt(self._follow())
         return status
 
     async def _follow(self) -> None:

@@ -339,7 +339,7 @@ class Coordinator:
         asked: list[asyncio.Task[tuple[str, float, Any]]] = []
 
         async def put_watching(source: str) -> tuple[str, float, Any]:
-            asked.append(answer := background.spawn(put(source)))
+            asked.append(answer := background.attempt(put(source)))
             return await self._watch(source, cell, answer)
 
         async def await_passed_over() -> tuple[str, float, Any]:
@@ -382,7 +382,7 @@ class Coordinator:
         """Waits for the answer to a heavy request only while its replica shows that it is working."""
         async with Background() as background:
             while not (await asyncio.wait([answer], timeout=QUIET_S))[0]:
-                pulse = background.spawn(self._ask_one(source, cell, Pulse((0, 0), heavy=True)))
+                pulse = background.attempt(self._ask_one(source, cell, Pulse((0, 0), heavy=True)))
                 ended, _ = await asyncio.wait([answer, pulse], timeout=PULSE_S, return_when="FIRST_COMPLETED")
                 if not ended:
                     raise Unavailable(f"{source} has stopped answering")

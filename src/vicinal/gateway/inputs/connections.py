@@ -73,7 +73,7 @@ class Connections:
                     continue
                 accepted.setblocking(False)
                 self._open[accepted.fileno()] = _Connection(accepted, monotonic_s())
-                handshakes.spawn(begin(accepted))
+                handshakes.attempt(begin(accepted))
                 await asyncio.sleep(0)
                 while len(self._open) >= self._limit and not self._make_room():
                     await asyncio.sleep(PAUSE_S)

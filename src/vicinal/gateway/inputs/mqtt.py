@@ -278,7 +278,7 @@ class Subscriber:
         if not self._former:
             loops += [self._receiver.keep_taking_held()]
             loops += map(self._drain, self.to_drain)
-        self._loops = [self._tasks.spawn(each, vital=True) for each in loops]
+        self._loops = [self._tasks.spawn(each) for each in loops]
         self._connect()
 
     async def __aexit__(self, failure: object, *_: object) -> None:

@@ -3,14 +3,14 @@
 import asyncio
 import hashlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from vicinal.aio import Background, Batcher, outcome, until_tick_s
+from vicinal.aio import Background, Batcher, outcome, surviving, until_tick_s
 from vicinal.alerts.stoppages import Detector, Stoppage, read_stoppages, write_stoppages
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages.alerts import AskFindings, Found
@@ -79,8 +79,12 @@ class StoppageWatch:
                 if self._detector.has_majority and (stoppages := self._detector.stoppages):
                     for sender in self._current_senders():
                         if (task := self._sending.get(sender.receiver.id)) is None or task.done():
-                            sending = sender.send(stoppages, rank, self._now_s())
-                            self._sending[sender.receiver.id] = background.spawn(sending)
+                            sending = self._send(sender, stoppages, rank)
+                            self._sending[sender.receiver.id] = background.attempt(sending)
+
+    async def _send(self, sender: "StoppageSender", stoppages: Sequence[Stoppage], rank: int) -> None:
+        with surviving(f"tell receiver {sender.receiver.id} which cells have stopped"):
+            await sender.send(stoppages, rank, self._now_s())
 
     async def _ask_all(self, timeout_s: float) -> dict[str, Found]:
         """Asks every peer for its findings, and merges the stoppages of those that answer."""

@@ -2,10 +2,8 @@
 
 import asyncio
 from collections.abc import Callable
-from contextlib import suppress
 
-from vicinal.aio import monotonic_s, until_tick_s
-from vicinal.core.errors import Unavailable
+from vicinal.aio import monotonic_s, surviving, until_tick_s
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.cluster.credentials import CredentialKeeper
 from vicinal.node.messages.cluster import AskNews, Grants, News, Stranger
@@ -25,7 +23,7 @@ class Gossip:
 
     async def follow(self, peer: str) -> None:
         while True:
-            with suppress(Unavailable):
+            with surviving(f"take news from {peer}"):
                 await self.ask(peer)
             await asyncio.sleep(until_tick_s(IDLE_S))
 

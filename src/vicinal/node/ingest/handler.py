@@ -295,7 +295,7 @@ class Ingest:
         windows = {offer.report.window for offer in offers}
         doubtful = {each for each in windows if self._late_edits.may_concern(cell, each, each >= first_live)}
         if doubtful:
-            write = self._background.spawn(self._refuse_unlisted(write, cell, offers, doubtful))
+            write = self._background.attempt(self._refuse_unlisted(write, cell, offers, doubtful))
         if write not in self._writes:
             write.add_done_callback(self._written)
         self._writes.setdefault(write, []).extend(offers)

@@ -129,7 +129,7 @@ class Routes:
         except Unavailable:
             if key not in self._loading:
                 self._loading.add(key)
-                self._background.spawn(self._pursue(key, replace(batch, reports=[]), report))
+                self._background.attempt(self._pursue(key, replace(batch, reports=[]), report))
             raise
 
     async def _pursue(self, key: object, batch: Batch, report: Report) -> None:
@@ -328,4 +328,4 @@ class Routes:
 
         if key not in self._loading:
             self._loading.add(key)
-            self._background.spawn(load())
+            self._background.attempt(load())

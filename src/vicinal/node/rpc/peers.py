@@ -135,7 +135,7 @@ class Mesh:
             connection = None
         if connection is None or connection.closed.is_set():
             if peer not in self._dialling:
-                self._dialling[peer] = self._background.spawn(self._dial(peer))
+                self._dialling[peer] = self._background.attempt(self._dial(peer))
             try:
                 async with asyncio.timeout(timeout_s):
                     connection = await outcome(self._dialling[peer])

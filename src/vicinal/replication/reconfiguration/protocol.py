@@ -24,7 +24,7 @@ from typing import Any, Protocol, TypeVar
 
 from msgspec.structs import replace
 
-from vicinal.aio import Background, Signal, monotonic_s, outcome, until_tick_s
+from vicinal.aio import Background, Signal, monotonic_s, outcome, surviving, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.core.quorums import Quorum, majority
 from vicinal.replication import acceptor
@@ -142,7 +142,7 @@ class Reconfiguration:
     def nudge(self) -> None:
         """Has every peer ask for this node's news now."""
         for peer in self._news:
-            self._background.spawn(self._host.call(peer, Nudge(self._name), ASK_S))
+            self._background.attempt(self._host.call(peer, Nudge(self._name), ASK_S))
 
     def is_current(self) -> bool:
         """Whether it has lately learned from a majority of the registrars."""
@@ -195,7 +195,7 @@ class Reconfiguration:
         news = self._news[peer] = Signal()
         while True:
             has_read = peer in self._heard
-            with suppress(Unavailable):
+            with surviving(f"learn changes from {peer}"):
                 has_read = await self.learn_from(peer)
             await news.wait(until_tick_s(GOSSIP_S) if has_read else RETRY_S)
 
@@ -282,7 +282,7 @@ class Reconfiguration:
         async def ask(node: str) -> Any:
             return await (self.handle(asked) if node == self._name else self._host.call(node, asked, ASK_S))
 
-        answers = await asyncio.gather(*(outcome(self._background.spawn(ask(node))) for node in nodes))
+        answers = await asyncio.gather(*(outcome(self._background.attempt(ask(node))) for node in nodes))
         return dict(zip(nodes, answers, strict=True))
 
     async def _prepare(self, attempt: Attempt) -> tuple[Ballot, bytes | None]:
@@ -317,7 +317,7 @@ class Reconfiguration:
             reply = await self._host.call(peer, poll, TRANSFER_S if poll.choice else ASK_S)
             return peer, boot, self._unless_outbid(reply)
 
-        calls = [self._background.spawn(ask(peer)) for peer in registrars if peer != self._name]
+        calls = [self._background.attempt(ask(peer)) for peer in registrars if peer != self._name]
         votes = await _first_results(calls, majority(len(registrars)) - 1)
         for peer, boot, _ in votes if recheck else ():
             if await self._boot_of(peer) != boot:

@@ -292,7 +292,7 @@ class AntiEntropy:
         async with Background() as ahead:
             page = await following()
             while page is not None:
-                fetching = ahead.spawn(following())
+                fetching = ahead.attempt(following())
                 await self._keep(page)
                 page = await outcome(fetching)
 

@@ -160,7 +160,7 @@ class Backfill:
         self._working = True
         try:
             async with Background() as background:
-                await asyncio.gather(*[background.spawn(self._work(lane, end_s)) for lane in lanes])
+                await asyncio.gather(*[background.attempt(self._work(lane, end_s)) for lane in lanes])
         finally:
             self._working = False
         self._shifted_s = self._shifted_s if paused else monotonic_s()

@@ -363,8 +363,8 @@ class Gatherer:
             reports.update({each.id.hex(): each for each in found.stored if each.id not in known})
 
         async with Background() as background:
-            asks = {peer: background.spawn(ask(peer)) for peer in self._peers.heard()}
-            work = [*asks.values(), *([background.spawn(self._drained())] if drain else [])]
+            asks = {peer: background.attempt(ask(peer)) for peer in self._peers.heard()}
+            work = [*asks.values(), *([background.attempt(self._drained())] if drain else [])]
             for task in work:
                 task.add_done_callback(lambda _: self.arrivals.changed.fire())
             while not drain or self.arrivals.missing(window):

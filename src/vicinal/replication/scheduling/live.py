@@ -6,7 +6,7 @@ import math
 from collections.abc import Callable
 from contextlib import suppress
 
-from vicinal.aio import Background, monotonic_s, until_tick_s
+from vicinal.aio import Background, monotonic_s, surviving, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
@@ -127,9 +127,13 @@ class LiveScheduler:
                 self._gatherer.resumed_s = monotonic_s()
 
     def _begin(self, window: int) -> None:
+        async def see_to() -> None:
+            with surviving(f"publish window {window} of cell {self._config.cell}"):
+                await self._see_to(window)
+
         self._gatherer.begin(window, self.live)
         self.live[window] = True
-        self._background.spawn(self._see_to(window)).add_done_callback(lambda _: self._end(window))
+        self._background.attempt(see_to()).add_done_callback(lambda _: self._end(window))
 
     def _end(self, window: int) -> None:
         """The turns at revising it begin only now, or all replicas would find theirs had come."""
@@ -231,7 +235,7 @@ class LiveScheduler:
             return (final or await unchanged) and not await self._state.serial(window)
 
         async with Background() as background:
-            final, unchanged = gatherer.is_over(window), background.spawn(conclude())
+            final, unchanged = gatherer.is_over(window), background.attempt(conclude())
             background.spawn(self._hurry(window))
             await self._proposer.advance(window, gatherer.reports(window), stands)
 

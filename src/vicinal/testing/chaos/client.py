@@ -15,7 +15,7 @@ import aiohttp
 import msgspec
 import uvloop
 
-from vicinal.aio import Background, together
+from vicinal.aio import Background
 from vicinal.live.scenario import Story
 from vicinal.site.files import write_atomic
 from vicinal.site.site import Site
@@ -65,7 +65,7 @@ class _Recorder:
     async def run(self, reads_per_s: float) -> None:
         with self._writer:
             async with self._background:
-                await together(self._follow_story(reads_per_s), self._background.crash())
+                await self._follow_story(reads_per_s)
             # An alert that has ended since the last listing may be past the first page, which is all that the
             # other reads see. The judge would take it for open.
             await asyncio.gather(*(self._list_alerts(node, again=True) for node in self._urls))

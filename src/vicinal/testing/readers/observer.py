@@ -113,7 +113,7 @@ class _Observer:
             return await first_good(attempts, fetches)
         finally:
             progress.heard_s = math.inf
-            self._background.spawn(self._stop_soon(attempts))
+            self._background.attempt(self._stop_soon(attempts))
 
     async def _stop_soon(self, attempts: Background) -> None:
         async with attempts:
