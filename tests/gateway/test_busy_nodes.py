@@ -139,7 +139,7 @@ def test_no_other_node_is_dialled_while_a_handshake_is_in_a_healthy_nodes_queue(
         async with centre.running(), Background() as background:
             await centre.replicas[0].stop()
             async with await asyncio.start_server(lambda _, end: accepted.append(end), node.host, node.port):
-                background.spawn(link.connect(0, patience_s))
+                background.attempt(link.connect(0, patience_s))
                 await until(lambda: accepted and link._shaking)
                 hedge = background.attempt(link.connect(1, patience_s))
                 await asyncio.wait([hedge], timeout=0.5 if patience_s else None)

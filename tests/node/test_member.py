@@ -102,7 +102,7 @@ def test_a_node_with_no_cell_learns_the_time_that_its_peers_gateways_bear_out(tm
     async def story():
         mesh, clock = SimpleNamespace(call=call, strangers=set()), AgreedClock(wall_s, made_s=wall_s() - 7200)
         async with Background() as background:
-            state = member_of(site, spare, tmp_path, clock, Access(site.path), mesh, background)
+            state = member_of(site, spare, tmp_path, clock, Access(site.path, tmp_path), mesh, background)
             background.spawn(state.run())
             await asyncio.sleep(30)
             return clock.witnessed_s(monotonic_s())
