@@ -7,10 +7,9 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
-from typer.testing import CliRunner
 
 from tests.recording.folders import found
-from vicinal.cli.main import build
+from tests.recording.importing import run
 from vicinal.core.errors import InputError
 from vicinal.core.timing import Timing
 from vicinal.recording.sensors import read_sensors
@@ -25,15 +24,6 @@ ARCHIVE = (
 )
 EXPORT = "time_stamp,temperature,pm2.5\n2025-06-16T10:00:00Z,68,3.5\n2025-06-16T10:10:00Z,77,\n"
 EXPORT_OPTIONS = r"--time time_stamp --temperature temperature --pm25 pm2.5 --id-in-name ^\d+"
-
-
-def run(folder, files, options):
-    for name, text in files.items():
-        (folder / name).write_text(text)
-    arguments = ["import", *(str(folder / name) for name in files), "--out", str(folder / "out")]
-    result = CliRunner().invoke(build(["import_"]), arguments + options.split(), catch_exceptions=False)
-    assert result.exit_code == 0, result.output
-    return result.output
 
 
 def test_one_file_a_sensor_with_different_columns(tmp_path):

@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.recording.folders import START_S, found, write
-from tests.recording.test_importer import run
+from tests.recording.importing import run
 from vicinal.core.errors import InputError
 from vicinal.recording.dialect import Dialect
 from vicinal.recording.folder import Recording
@@ -47,7 +47,7 @@ def test_a_number_that_may_be_thousands_is_refused(tmp_path, monkeypatch, separa
 @pytest.mark.parametrize(
     ("cells", "position"),
     [
-        (["12,5", "1,250"], ("47.123", "15.456")),
+        (["12,5", "1,250"], ("47,123", "15,456")),
         (["12.5", "1.250"], ("47,123", "15,456")),
         (["12.500", "1.250"], ("47.123", "15.456")),
     ],
@@ -62,7 +62,7 @@ def test_it_is_a_decimal_if_the_table_shows_that(tmp_path, separator, cells, pos
     ("option", "heads", "rows", "wanted"),
     [
         ("--ozone v", ["v", "Unit"], [["80", "µg/m³"], ["0.0401", "ppm"], ["40.1", "Parts per billion"]], 80),
-        ("--no2 v", ["v", "v_unit"], [["0.04", "mg.m-3"], ["20.92", "ppb"], ["40", ""], ["", "cats"]], 40),
+        ("--no2 v", ["v", "v_unit"], [["0.04", "mg.m-3"], ["20.92", "ppb"], ["", "cats"]], 40),
         ("--pm25 v", ["v", "units"], [["9", "ug/m3"], ["9", "Micrograms/cubic meter (LC)"]], 9),
         ("--temperature v", ["v", "uom"], [["68", "°F"], ["293.15", "K"], ["20", "deg C"]], 20),
         ("--temperature temp_f", ["Temp F"], [["68"]], 20),
@@ -77,9 +77,10 @@ def test_it_is_a_decimal_if_the_table_shows_that(tmp_path, separator, cells, pos
         ("--temperature t_(ºf)", ["T (ºF)"], [["68"]], 20),
         ("--ozone v", ["v", "Unité de mesure"], [["0.0401", "ppm"]], 80),
         ("--ozone v", ["v", "parameter.units"], [["0.0401", "ppm"]], 80),
-        ("--ozone v", ["v", "unit_name"], [["0.0401", "ppm"], ["80", "pole 7"]], 80),
+        ("--ozone v", ["v", "unit_name"], [["0.0401", "ppm"]], 80),
+        ("--ozone v", ["v", "unit_name"], [["80", "pole 7"]], 80),
         ("--ozone o3_value", ["o3_value", "no2_unit", "o3_unit"], [["0.0401", "ppb", "ppm"]], 80),
-        ("--ozone o3", ["o3", "no2_unit"], [["80", "ppb"]], 80),
+        ("--ozone o3 --unit o3=ug/m3", ["o3", "no2_unit"], [["80", "ppb"]], 80),
         ("--noise v --gateway unit", ["v", "unit"], [["50", "pole 7"]], 50),
     ],
 )

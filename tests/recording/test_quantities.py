@@ -1,11 +1,12 @@
 """Files with a row for each quantity, and `--where`."""
 
+import re
 from contextlib import suppress
 
 import pyarrow.parquet as pq
 import pytest
 
-from tests.recording.test_importer import run
+from tests.recording.importing import run
 from vicinal.core.errors import InputError
 from vicinal.core.headings import unit_column
 
@@ -91,9 +92,7 @@ def test_a_quantity_may_be_written_out_or_have_its_unit(tmp_path, column, cells)
         ("ozone", "ozone", "o3_unit", "ppb", 20),
         ("ozone", "Value", "ReportingUnits", "PPB", 20),
         ("ozone", "Value", "UnitName", "ppb", 20),
-        ("no2", "corrected", "no2,no2_unit", "21,ppb", 10),
         ("ozone", "O3_parts_per_billion", "note", "", 20),
-        ("ozone", "ozone", "no2_unit", "ppb", 10),
         ("temperature", "Temperature_(deg._C)", "note", "", 10),
         ("pm25", "PM2.5_(OPC-N3)", "note", "", 10),
         ("noise", "Noise_(LAeq_dB)", "note", "", 10),
@@ -153,9 +152,9 @@ def test_no_values_take_the_unit_of_others(names, values, wanted):
         ("time_GMT/BST,t\n2025-07-01 10:00,4", "--time time_GMT/BST --timezone Europe/London", (9, 4)),
         ("site,time,t\n,UTC,degF\na,2025-01-01 10:00,41", "--where site=a", (10, 5)),
         ("UTC,°F\ntime,t\n2025-01-01 10:00,41", "", (10, 5)),
-        ("Dew point unit,°F\ntime,t\n2025-01-01 10:00,41", "", (10, 41)),
+        ("Dew point unit,°F\ntime,t\n2025-01-01 10:00,41", "--celsius", (10, 41)),
         ("time,dew,t,unit,unit.1\n2025-01-01 10:00,1,41,°C,°F", "", "two columns of units"),
-        ("Dew point,°F\ntime,t,dew\n2025-01-01 10:00,41,3", "", (10, 41)),
+        ("Dew point,°F\ntime,t,dew\n2025-01-01 10:00,41,3", "--celsius", (10, 41)),
         ("time,x,unit,t,unit,y\n2025-01-01 10:00,1,°F,41,°F,2", "", (10, 5)),
         ("time,x,unit,t,unit,y\n2025-01-01 10:00,1,°F,41,°C,2", "", "two columns of units"),
         *(
@@ -197,13 +196,14 @@ def test_no_values_take_the_unit_of_others(names, values, wanted):
         ("UTC,F,\ntime,t\n2025-01-01 10:00,41", "", (10, 5)),
         ("time,t\n,F\n2025-01-01 10:00,41", "", (10, 5)),
         *(
+            (f"{title}\ntime,t\n2025-01-01 10:00,41", option, wanted)
+            for title in ("Sensor,F", "Unit: F", "Site,Kelvin Way", "Readings at Kelvin Way")
+            for option, wanted in (("", "may or may not"), ("--celsius", (10, 41)))
+        ),
+        *(
             (f"{title}\ntime,t\n2025-01-01 10:00,41", "", (10, 41))
             for title in (
-                "Sensor,F",
-                "Unit: F",
                 "State,PA",
-                "Site,Kelvin Way",
-                "Readings at Kelvin Way",
                 "Temperature (°C) and humidity (%)",
                 "Temperature (°C),Humidity (%)",
                 "Site,Temple Street AQI",
@@ -214,7 +214,7 @@ def test_no_values_take_the_unit_of_others(names, values, wanted):
                 ",Air (°C)",
             )
         ),
-        ("Limit,50,°F\ntime,x,t,y\n2025-01-01 10:00,1,41,1", "", (10, 41)),
+        ("Limit,50,°F\ntime,x,t,y\n2025-01-01 10:00,1,41,1", "--celsius", (10, 41)),
         *(
             (f",{unit}\ntime,t\n2025-01-01 10:00,41", "", "cannot be converted")
             for unit in ("AQI", "dB(C)", "0.1 °C", "pcs/0.1L")
@@ -307,7 +307,13 @@ def test_a_titles_unit_applies_to_the_kinds_that_it_fits_or_names(tmp_path, titl
         with pytest.raises(InputError, match="may or may not"):
             run(*given)
     else:
-        run(*given)
+        doubted = ["pm25"] if re.search("AQI|fraction", title) else []
+        if re.search("O3|Ozone|H2S|Units,,", title):
+            doubted = ["no2", "ozone"] if wanted[1] == 10 else ["no2"]
+        if doubted:
+            with pytest.raises(InputError, match=f"--unit {doubted[0]}=UNIT"):
+                run(*given)
+        run(tmp_path, files, " ".join([given[2], *(f"--unit {kind}=ug/m3" for kind in doubted)]))
         assert [round(dict(values(tmp_path))[kind]) for kind in ("no2", "ozone", "pm25")] == wanted
 
 
@@ -334,3 +340,37 @@ def test_a_title_of_any_shape_is_honoured_or_refused(tmp_path, title):
         return
     with pytest.raises(InputError, match="may or may not"):
         run(tmp_path, files, f"--{kind} x")
+
+
+def test_other_kinds_rows_are_not_called_missing(tmp_path):
+    files = {"a.csv": table("parameter", {0: "pm25", 1: "no2", 2: "no2"}).replace(",12\n", ",\n")}
+    assert "1 cells were empty" in run(tmp_path, files, "--pm25 Value --no2 Value")
+
+
+def history(*entities):
+    rows = (f"{entity},{10 + at},2025-06-16T10:0{at}:00Z\n" for at, entity in enumerate(entities))
+    return {"a.csv": "entity_id,state,last_changed\n" + "".join(rows)}
+
+
+@pytest.mark.parametrize("ids", ["--id entity_id", "--id-in-name a"])
+@pytest.mark.parametrize(
+    "other", ["sensor.hall_humidity", "sensor.pm2_5_monitor_temperature_2", "sensor.hall_pm_10", "sensor.co2"]
+)
+def test_an_id_that_names_another_quantity_is_refused_until_rows_are_chosen(tmp_path, ids, other):
+    files, options = history("sensor.hall_pm2_5", other), f"{ids} --time last_changed --position 50,5"
+    with pytest.raises(InputError, match=f"row 3: by its entity_id '{other}' it measures .* and not pm25"):
+        run(tmp_path, files, f"{options} --pm25 state")
+    run(tmp_path, files, f"{options} --pm25 state --where entity_id=sensor.hall_pm2_5")
+    assert values(tmp_path) == [(None, 10)]
+
+
+def test_ids_that_name_their_quantities_tell_the_kinds_apart(tmp_path):
+    options = "--id-in-name a --time last_changed --position 50,5 --pm25 state --humidity state"
+    run(tmp_path, history("sensor.hall_pm2_5", "sensor.hall_humidity"), options)
+    assert values(tmp_path) == [("pm25", 10), ("humidity", 11)]
+
+
+@pytest.mark.parametrize("name", ["CO-12", "Site No 2", "Temple Street", "Windsor", "Humboldt"])
+def test_an_id_that_only_looks_like_a_quantity_is_an_id(tmp_path, name):
+    run(tmp_path, history(name), "--id entity_id --time last_changed --position 50,5 --pm25 state")
+    assert values(tmp_path) == [(None, 10)]

@@ -10,7 +10,7 @@ import pytest
 
 from tests.gateway.street import make_file
 from tests.gateway.test_payloads import NOW, Taker
-from tests.recording.test_importer import run
+from tests.recording.importing import run
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.report import decode_report, part_filled

@@ -7,9 +7,12 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from vicinal.cli.pipes import saved
+
 if TYPE_CHECKING:
     from vicinal.core.configuration import District
     from vicinal.core.kinds import Kinds
+    from vicinal.core.places import Places
     from vicinal.site.plan import Contents
 
 DistrictsOption = Annotated[
@@ -82,7 +85,7 @@ def read_listing(
     gc.disable()  # For the rest of the command. Rows form no cycles, and scanning a million is slow.
     boundaries = {name: district for name, district in districts.items() if district.polygons}
     listed = read_sensor_list(
-        path, kinds, ListFormat(named, encoding or ListFormat.encoding, labels, boundaries)
+        saved(path), kinds, ListFormat(named, encoding or ListFormat.encoding, labels, boundaries)
     )
     print(f"These columns of {path} are used: {', '.join(listed.columns.meanings())}.")
     if listed.labels.names:
@@ -96,3 +99,13 @@ def read_listing(
     for line in described(listed.city, listed.columns.unused):
         print(line)
     return Contents(listed.city, calibrations=listed.calibrations, labels=listed.labels)
+
+
+def read_place_list(path: Path, encoding: str | None = None) -> "Places":
+    """It names the columns that it does not use."""
+    from vicinal.recording.places import read_places
+
+    def note_unused(names: Sequence[str]) -> None:
+        print(f"These columns of {path} are not used: {', '.join(names)}.")
+
+    return read_places(saved(path), encoding, note_unused)

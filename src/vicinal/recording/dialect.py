@@ -2,24 +2,34 @@
 
 import re
 import unicodedata
-from collections.abc import Iterator
-from dataclasses import dataclass, field
-from datetime import UTC, timezone, tzinfo
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 
 import numpy as np
+import pyarrow.compute as pc
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
-from vicinal.core.headings import may_name_quantities, stands_for, unit_column, unit_in_name
+from vicinal.core.headings import (
+    UnitColumn,
+    is_value_name,
+    may_name_quantities,
+    stands_for,
+    unit_column,
+    unit_in_name,
+    words_of,
+)
 from vicinal.core.kinds import DEFAULT_KINDS, Kind
-from vicinal.core.stated_zone import hint_of_zone, zone_in
+from vicinal.core.signs import SYSTEMS, coded_system
 from vicinal.core.units import SAME, conversion_of, fits, is_by_volume
+from vicinal.recording.clues import Clues
+from vicinal.recording.file_times import FileTimes, TimeOptions
 from vicinal.recording.quantities import Quantities
 from vicinal.recording.rows import Readings
 from vicinal.recording.sensors import SensorRow, parse_sensor
-from vicinal.recording.tables.batches import NO_TIME, TableBatch, header_of, read_batches
+from vicinal.recording.tables.batches import NO_TIME, TableBatch, header_of, notes_of, read_batches
 from vicinal.recording.tables.table import column_name
 from vicinal.recording.unit_rows import UnitRows
 
@@ -33,8 +43,8 @@ class Dialect:
     """Where a publisher keeps each fact. Plain strings name columns."""
 
     values: dict[int, str]
-    time: str = "time"
-    id: str = "sensor_id"
+    times: TimeOptions = field(default_factory=TimeOptions)
+    ids: Sequence[str] = ("sensor_id",)  # their cells are joined with hyphens
     lat: str = "lat"
     lon: str = "lon"
     gateway: str | None = None
@@ -42,9 +52,8 @@ class Dialect:
     id_in_name: re.Pattern[str] | None = None
     position: tuple[str, str] | None = None  # of the only device
     positions: dict[str, tuple[str, str]] = field(default_factory=dict)  # by device
-    fahrenheit: bool | None = None
-    zone: tzinfo | None = None
-    time_pattern: str | None = None
+    units: dict[int, str] = field(default_factory=dict)  # by kind
+    decimal_comma: bool = False
     shift_s: float = 0.0
     where: dict[str, set[str]] = field(default_factory=dict)  # a row must have one of each column's cells
 
@@ -54,12 +63,12 @@ class SourceFile:
 
     def __init__(self, path: Path, dialect: Dialect, quantities: Quantities) -> None:
         self.path, self.dialect = path, dialect
-        names = (header := header_of(path, [dialect.time, dialect.id, *dialect.values.values()])).names
+        times, ids = dialect.times.columns, [*map(column_name, dialect.ids)]
+        names = (header := header_of(path, [*times, *ids, *dialect.values.values()])).names
         self.values = {kind: name for kind, name in dialect.values.items() if column_name(name) in names}
         self.device = self._device_in_name(dialect.id_in_name) if dialect.id_in_name else None
         has_places = {column_name(dialect.lat), column_name(dialect.lon)} <= set(names)
         self.placed = not dialect.position and (has_places or not dialect.positions)
-        self.unclear: set[str] = set()
         self.left_out = 0
         """The rows that --where did not take, in the last pass."""
         self._quantities, values = quantities, [*map(column_name, self.values.values())]
@@ -69,21 +78,30 @@ class SourceFile:
         self._quantity_columns = [
             name
             for name in names
-            if may_name_quantities(name) and not says_kind and name not in (*values, column_name(dialect.id))
+            if may_name_quantities(name) and not says_kind and name not in (*values, *ids)
         ]
-        named = [*map(column_name, filter(None, [dialect.id, dialect.gateway, dialect.district]))]
+        self._id_columns = [
+            name
+            for name in dict.fromkeys(names)
+            if (name in ids or words_of(name)[-1:] == ["id"]) and names.count(name) == 1
+            if all(map(is_value_name, values)) and name not in self._quantity_columns
+        ]
+        """As in Home Assistant's history, an id may be all that says what a row measures."""
+        named = [*ids, *map(column_name, filter(None, [dialect.gateway, dialect.district]))]
         self._names = names
         self._unit_columns = {
             kind: found
             for kind, name in self.values.items()
-            if (found := unit_column(names, column_name(name), named, DEFAULT_KINDS[kind].name))
+            if (found := _unit_column(names, column_name(name), named, kind))
         }
+        self.assumed: set[int] = set()
+        """The kinds that have a reading whose unit neither the file nor an option gives."""
         self.converted: set[tuple[str, str, str]] = set()
         """Each kind whose readings were converted, with the file's unit and the kind's."""
         place = "name it with --lat and --lon, or give --position or --positions"
         needed = [
-            (dialect.time, "name it with --time"),
-            (None if self.device else dialect.id, "name it with --id, or use --id-in-name"),
+            *((name, "name it with --time") for name in times),
+            *((name, "name it with --id, or use --id-in-name") for name in dialect.ids if not self.device),
             (None if self.values else next(iter(dialect.values.values())), "name one that it has"),
             *((name, place) for name in (dialect.lat, dialect.lon) if self.placed),
             (dialect.gateway, "correct --gateway"),
@@ -98,24 +116,38 @@ class SourceFile:
         self.columns = [name for name, _ in needed if name is not None] + [
             *self.values.values(),
             *self._quantity_columns,
+            *self._id_columns,
         ]
         self._unit_rows = rows = UnitRows(path, header)
         self._usual = {
             code: unit_in_name(DEFAULT_KINDS[code], column_name(name))
             or rows.in_row(DEFAULT_KINDS[code], column_name(name))
-            or ("" if code in self._unit_columns else rows.in_title(DEFAULT_KINDS[code], column_name(name)))
             for code, name in self.values.items()
         }
         """By kind, the unit that the file states for the whole column."""
-        time = header.written[header.position(path, dialect.time)] if header.written else dialect.time
-        self._time_heading = f"{time} {rows.cells.get(column_name(dialect.time), '')}".strip()
-        self._zone = zone_in(time) or zone_in(self._time_heading)
+        for code in [code for code, unit in self._usual.items() if not (unit or code in self._unit_columns)]:
+            kind = DEFAULT_KINDS[code]
+            unit = rows.in_title(kind, column_name(self.values[code]))
+            if not (fits(kind, unit) and conversion_of(kind, unit) == SAME):  # Or it is just as assumed.
+                self._usual[code] = unit
+        titles = [row for n, row in rows.around.items() if n < header.lines or n in rows.numbers]
+        self._clues = Clues(
+            path,
+            header,
+            titles if header.separator else notes_of(path),
+            [DEFAULT_KINDS[code] for code in self.values],
+            [*map(column_name, times)],
+            values,
+            [*named, column_name(dialect.lat), column_name(dialect.lon)],
+        )
+        self.times = FileTimes(path, header, rows.cells, dialect.times, self._clues)
 
-    def _batches(self) -> Iterator[TableBatch]:
+    def _batches(self, whole: bool = False) -> Iterator[TableBatch]:
         units = {f"unit of {kind}": each.position for kind, each in self._unit_columns.items()}
         units |= {f"rival {at}": at for each in self._unit_columns.values() for at in each.rivals}
         self.left_out = 0
-        for batch in read_batches(self.path, self.columns, placed=units):
+        is_first = True
+        for batch in read_batches(self.path, self.columns, placed=units, whole=whole):
             if batch.leading and self._unit_rows.numbers:
                 batch = batch.only(~np.isin(batch.rows, self._unit_rows.numbers))
             rows = len(batch.rows)
@@ -124,26 +156,31 @@ class SourceFile:
                 batch = batch.only(np.array([text in wanted for text in texts.to_pylist()], bool)[which])
             self.left_out += rows - len(batch.rows)
             if len(batch.rows):
-                yield batch
+                yield replace(batch, leading=is_first)
+                is_first = False
 
     def _converted(self, batch: TableBatch, code: int) -> Floats:
         """A kind's readings in its own unit, from that in the row, the column's name or the options."""
         kind, name, column = DEFAULT_KINDS[code], self.values[code], self._unit_columns.get(code)
-        value, units = self._own_numbers(batch, code), [usual := self._usual[code]]
+        value = np.where(self._own_rows(batch, code), batch.numbers(name), np.nan)
+        units = [usual := self._usual[code]]
         which: Ints = np.zeros(len(value), np.intp)
         if column:
             texts, which = batch.distinct(f"unit of {code}")
-            units = [text if self._is_meant_for(code, text) else usual for text in texts.to_pylist()]
+            heading = self._names[column.position]
+            units = [SYSTEMS.get(coded_system(heading, text) or "", text) for text in texts.to_pylist()]
+            units = [unit if self._is_meant_for(code, unit) else usual for unit in units]
             for rival in column.rivals:
                 others, theirs = batch.distinct(f"rival {rival}")
                 differs = np.array(texts.to_pylist())[which] != np.array(others.to_pylist())[theirs]
                 if (differs := differs & np.isfinite(value)).any():
                     problem = f"{name!r} has two columns of units; call its own {f'{name}_unit'!r}"
                     raise batch.mistake(int(differs.argmax()), problem)
-        stated = self.dialect.fahrenheit if code == Kind.TEMPERATURE else None
-        table = np.tile(by_option := conversion_of(kind, "°F" if stated else ""), (len(units), 1))
+        stated = self.dialect.units.get(code)
+        table = np.tile(by_option := conversion_of(kind, stated or ""), (len(units), 1))
         for at in np.flatnonzero(np.bincount(which, np.isfinite(value))).tolist():
-            if not (unit := units[at]):
+            if not (unit := units[at] or stated):
+                self.assumed.add(code)
                 continue
             row = int(np.argmax(which == at))
             try:
@@ -155,7 +192,7 @@ class SourceFile:
             if usual and not (fits(kind, usual) and found == conversion_of(kind, usual)):
                 raise batch.mistake(row, f"its unit is {unit!r}, but the heading {name!r} says {usual!r}")
             if stated is not None and found != by_option:
-                raise batch.mistake(row, f"the file gives the unit {unit!r}; drop --fahrenheit or --celsius")
+                raise batch.mistake(row, f"the file gives the unit {unit!r}; drop {_unit_options(code)}")
             if found != SAME:
                 self.converted.add((kind.name, unit, kind.unit))
             table[at] = found
@@ -168,19 +205,20 @@ class SourceFile:
         fitting = [kind for kind in sharing if fits(DEFAULT_KINDS[kind], unit)]
         return code in fitting or (bool(unit) and not fitting and (column.sure or is_by_volume(unit)))
 
-    def _own_numbers(self, batch: TableBatch, code: int) -> Floats:
-        """NaN in the rows of other kinds, where a file has a row for each quantity."""
-        name, units = self.values[code], f"unit of {code}" * (code in self._unit_columns)
+    def _own_rows(self, batch: TableBatch, code: int) -> Bools:
+        """All, unless the file has a row for each quantity."""
+        name, units = self.values[code], f"unit of {code}" if code in self._unit_columns else ""
         rivals = [
             DEFAULT_KINDS[k] for k, each in self.values.items() if column_name(each) == column_name(name)
         ]
-        own = self._quantities.rows_of(batch, DEFAULT_KINDS[code], rivals, self._quantity_columns, units)
-        return np.where(own, batch.numbers(name), np.nan)
+        columns = self._quantity_columns
+        return self._quantities.rows_of(batch, DEFAULT_KINDS[code], rivals, columns, units, self._id_columns)
 
     def find_sensors(self, found: dict[tuple[str, int], SensorRow]) -> None:
         """Adds each device and kind that has a number in this file."""
         temperatures = too_hot = 0
-        for batch in self._batches():
+        for batch in self._batches(whole=True):
+            self._clues.note(batch)
             devices, which = self._devices(batch)
             axes = (self.dialect.lat, self.dialect.lon) if self.placed else ()
             place = [batch.numbers(name, degrees=True) for name in axes]
@@ -206,50 +244,40 @@ class SourceFile:
                     self._refuse_moves(
                         batch, np.abs((np.column_stack(place) - known[which] + 180) % 360 - 180)
                     )
-        if self.dialect.fahrenheit is None and too_hot > temperatures / 2:
+        self._refuse_doubts()
+        if Kind.TEMPERATURE not in self.dialect.units and too_hot > temperatures / 2:
             raise InputError(
                 f"most temperatures in {self.path} are over {CELSIUS_USUAL_MAX:g}; "
                 "say which they are with --fahrenheit or --celsius"
             )
 
+    def _refuse_doubts(self) -> None:
+        if (packed := self._clues.packed()) and not self.dialect.decimal_comma:
+            raise InputError(
+                f"{self.path} {packed}; give each its own column, or if the comma is a decimal mark, "
+                "give --decimal-comma"
+            )
+        for code in sorted(self.assumed & self._clues.units.keys()):
+            kind = DEFAULT_KINDS[code]
+            raise InputError(
+                f"{self.path}: by {self._clues.units[code]}, {self.values[code]!r} may or may not be in "
+                f"{kind.unit}; give its unit with {_unit_options(code)}"
+            )
+
     def readings(self, index: dict[tuple[str, int], int]) -> Iterator[tuple[Readings, int]]:
         """Possible readings, and how many cells they came from."""
-        dialect = self.dialect
         for batch in self._batches():
             devices, which = self._devices(batch)
-            time_us = self._times_us(batch)
+            time_us = self.times.read_us(batch)
             timed = time_us != NO_TIME
-            time_us = time_us + round(dialect.shift_s * 1e6)
+            time_us = time_us + round(self.dialect.shift_s * 1e6)
             for kind in self.values:
                 value = self._converted(batch, kind)
                 low, high = DEFAULT_KINDS.of(kind)
                 keep = (low <= value) & (value <= high) & timed
                 sensor = np.array([index.get((device, kind), -1) for device in devices])[which]
-                yield Readings(time_us[keep], sensor[keep], value[keep].astype(np.float32)), int(timed.sum())
-
-    def _times_us(self, batch: TableBatch) -> Ints:
-        """Those with no offset go by their heading or the option, which must not disagree."""
-        dialect = self.dialect
-
-        def read(zone: tzinfo) -> Ints:
-            try:
-                return batch.times_us(dialect.time, zone, dialect.time_pattern, self.unclear)
-            except InputError as error:
-                remedy = "--time-format and --timezone describe a file's times; the format %s is Unix time"
-                raise InputError(f"{error}. {remedy}") from None
-
-        def refuse_unless_same(zone: tzinfo, problem: str) -> None:
-            if (differs := read(zone) != time_us).any():
-                raise batch.mistake(int(differs.argmax()), f"its time has no offset, and {problem}")
-
-        time_us = read(self._zone or dialect.zone or UTC)
-        if self._zone and dialect.zone:
-            refuse_unless_same(dialect.zone, f"its heading says {self._zone}; drop --timezone, or rename it")
-        elif not (self._zone or dialect.zone) and (
-            hint := hint_of_zone(self._names, column_name(self._time_heading))
-        ):
-            refuse_unless_same(timezone.max, f"by the column {hint!r} it may be local; give --timezone")
-        return time_us
+                cells = int((timed & self._own_rows(batch, kind)).sum())
+                yield Readings(time_us[keep], sensor[keep], value[keep].astype(np.float32)), cells
 
     def _device_in_name(self, pattern: re.Pattern[str]) -> str:
         match = pattern.search(self.path.name)
@@ -260,7 +288,11 @@ class SourceFile:
     def _devices(self, batch: TableBatch) -> tuple[list[str], Ints]:
         if self.device:
             return [self.device], np.zeros(len(batch.rows), np.intp)
-        names, which = batch.distinct(self.dialect.id)
+        first, *others = self.dialect.ids
+        if others:
+            joined = pc.binary_join_element_wise(*map(batch.filled_texts, self.dialect.ids), "-")
+            batch = replace(batch, columns={first: joined})
+        names, which = batch.distinct(first)
         return names.to_pylist(), which
 
     def _sensor(self, batch: TableBatch, row: int, device: str, kind: int) -> SensorRow:
@@ -294,6 +326,19 @@ class SourceFile:
         if moved.any():
             remedy = "give each place its own id, or fix one with --positions"
             raise batch.mistake(int(moved.argmax()), f"this sensor was somewhere else before; {remedy}")
+
+
+def _unit_column(names: Sequence[str], values: str, taken: Sequence[str], code: int) -> UnitColumn | None:
+    """A system of units, such as WeeWX's, gives only that of temperature."""
+    systems = [at for at, name in enumerate(names) if coded_system(name, 1)]
+    found = unit_column(names, values, [*taken, *(names[at] for at in systems)], DEFAULT_KINDS[code].name)
+    return found or (UnitColumn(systems[0], sure=True) if systems and code == Kind.TEMPERATURE else None)
+
+
+def _unit_options(code: int) -> str:
+    return (
+        "--fahrenheit or --celsius" if code == Kind.TEMPERATURE else f"--unit {DEFAULT_KINDS[code].name}=UNIT"
+    )
 
 
 def _cell(batch: TableBatch, row: int, name: str) -> str:

@@ -59,7 +59,7 @@ class Imported(NamedTuple):
     readings: int
     missing: int  # cells that were empty, not numbers, or impossible
     period_s: int | None  # the shortest round period that is no shorter than the usual gap
-    notices: list[str]  # what else was left out
+    notices: list[str]  # what was assumed, converted or left out
 
 
 def read_positions(path: Path) -> dict[str, tuple[str, str]]:
@@ -107,7 +107,8 @@ def import_files(
         ):
             raise InputError(
                 f"{conflicts.readings:,} readings conflict: {conflicts.example}. If the file has a row for "
-                "each quantity, choose one with --where COLUMN=VALUE; if for each instrument, change --id"
+                "each quantity, choose one with --where COLUMN=VALUE; if for each instrument, change --id. "
+                "If another column has the rest of the time, repeat --time"
             )
         if conflicts.readings:
             drop_conflicts(folder / "readings.parquet", city, conflicts)
@@ -124,9 +125,15 @@ def _notices(tables: list[SourceFile], conflicts: Conflicts) -> list[str]:
         f"Readings of {kind} were converted from {unit} to {own}" + ", at 20 °C" * is_by_volume(unit)
         for kind, unit, own in sorted({each for table in tables for each in table.converted})
     ]
+    notices += (
+        f"No unit is given for {DEFAULT_KINDS[code].name}, so it is taken as {DEFAULT_KINDS[code].unit}"
+        for code in sorted({code for table in tables for code in table.assumed})
+    )
+    if any(table.times.assumes_utc for table in tables):
+        notices.append("No zone is given for the times, so they are taken as UTC")
     if left_out := sum(table.left_out for table in tables):
         notices.append(f"--where left out {left_out:,} rows")
-    if unclear := sorted({time for table in tables for time in table.unclear}):
+    if unclear := sorted({time for table in tables for time in table.times.unclear}):
         notices.append(
             f"Rows at {len(unclear):,} local times from {unclear[0]} count as missing, "
             "since a change of the clocks repeats or skips them"

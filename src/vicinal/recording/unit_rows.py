@@ -23,7 +23,8 @@ class UnitRows:
         self.numbers: list[int] = []
         """Of the rows that have units and no readings."""
         self._titles: dict[int, list[str]] = {}
-        for number, row in rows_around(path, header).items():
+        self.around = rows_around(path, header)
+        for number, row in self.around.items():
             has_figures = any(_FIGURE.match(cell) and not headings.is_any_unit(cell) for cell in row)
             is_short = number < header.lines and not (has_figures or "".join(row[2:]).strip())
             lines_up = row and not (is_short or headings.is_quantity(row[0])) and self._lines_up(row)

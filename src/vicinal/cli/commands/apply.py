@@ -100,7 +100,6 @@ def command(
     from vicinal.admin.apply import apply
     from vicinal.admin.request import Request
     from vicinal.core.kinds import Kinds
-    from vicinal.recording.places import read_places
     from vicinal.site.boundaries import read_districts
     from vicinal.site.plan import Contents
     from vicinal.site.site import Site
@@ -121,7 +120,7 @@ def command(
     request = Request(
         sensors=read_sensors if sensors else None,
         districts=given,
-        places=read_places(places, encoding) if places else None,
+        places=listing.read_place_list(places, encoding) if places else None,
         add_nodes=tuple(add_node or ()),
         zones=() if zones is None else tuple(zones.split(",")),
         retire_nodes=tuple(retire_node or ()),

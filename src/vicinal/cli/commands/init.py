@@ -85,7 +85,6 @@ def command(
 
     from vicinal.core.kinds import DEFAULT_KINDS, read_kinds
     from vicinal.core.timing import Timing
-    from vicinal.recording.places import read_places
     from vicinal.site import paths
     from vicinal.site.boundaries import read_districts
     from vicinal.site.provisioning.create import create_site
@@ -102,7 +101,7 @@ def command(
     if districts:
         contents = replace(contents, districts=boundaries)
     if places:
-        contents = replace(contents, places=read_places(places, encoding))
+        contents = replace(contents, places=listing.read_place_list(places, encoding))
     addresses = None if nodes is None else nodes.split(",")
     made = create_site(
         site,

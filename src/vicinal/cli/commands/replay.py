@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from vicinal.cli.listing import PlacesOption
+from vicinal.cli.listing import PlacesOption, read_place_list
 from vicinal.cli.progress import progress_bars
 from vicinal.core.errors import InputError
 
@@ -40,7 +40,6 @@ def command(
     from vicinal.core.spread import check_confidence
     from vicinal.core.timing import Timing
     from vicinal.recording.folder import Recording
-    from vicinal.recording.places import read_places
     from vicinal.recording.source import kinds_of, window_range
     from vicinal.replay.alert_levels import LevelWriter
     from vicinal.replay.density import check_density
@@ -63,7 +62,7 @@ def command(
     _check_outputs(folder, {"--out": out, "--alerts": alerts, "--places-out": places_out})
     recording = Recording.open(folder)
     check_density(recording, timing)
-    listed = located(read_places(places), recording.city) if places else NO_PLACES
+    listed = located(read_place_list(places), recording.city) if places else NO_PLACES
     rules = alerts_file.load(folder, kinds_of(recording)).rules_in_force if alerts else ()
     with suppress(InputError):  # Without --alerts, a mistake in the rules is no reason to stop.
         named = (rule.kind for rule in alerts_file.load(folder).rules)

@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from vicinal.cli.commands.export import OUTAGE_S, TIME_HELP
+from vicinal.cli.pipes import saved
 from vicinal.cli.progress import progress_bars
 from vicinal.core.errors import InputError
 
@@ -46,7 +47,7 @@ def command(
         raise InputError("--from must be before --to; for one whole day, give the next day as --to")
     check_folder(out)
     calendar = Calendar(start_s, min(end_s, time.time()), zone, DayParts.parse(lden_hours, "--lden-hours"))
-    limits = limits or (site / FILE if (site / FILE).exists() else None)
+    limits = saved(limits) if limits else (site / FILE if (site / FILE).exists() else None)
     with Client.for_site(site, timeout_s=OUTAGE_S) as client, progress_bars() as progress:
         task = progress.add_task("Reading days", total=len(calendar.days))
         report = make_report(

@@ -29,6 +29,7 @@ def command(
 
     import msgspec
 
+    from vicinal.cli.pipes import saved
     from vicinal.core.errors import InputError
     from vicinal.recording.folder import Recording
     from vicinal.recording.source import reads_every_period, window_range
@@ -37,6 +38,7 @@ def command(
     from vicinal.replay.scoring.display import describe
     from vicinal.replay.scoring.result_file import read_results, timing_of
 
+    results = saved(results)
     (timing, period_assumed), recording = timing_of(results, window, period), Recording.open(folder)
     whole = window_range(recording, timing)
     first, stop = (

@@ -54,6 +54,7 @@ class TableBatch:
     rows: Ints  # as a spreadsheet numbers them; in Parquet, from 1
     marks: DecimalMarks
     leading: bool = True  # whether it is the table's first
+    whole: Sequence[pa.Array] = ()  # if they were asked for, all its columns as they are stored
 
     def mistake(self, index: int, problem: object) -> InputError:
         return InputError(f"{self.path} row {self.rows[index]}: {problem}")
@@ -61,11 +62,17 @@ class TableBatch:
     def distinct(self, name: str) -> tuple[pa.Array, Ints]:
         """A column's different values as stripped text, and which of them each row has."""
         column = self.columns[name]
-        if pa.types.is_floating(column.type) and (whole := _try_cast(column, pa.int64())) is not None:
+        if pa.types.is_floating(column.type) and (whole := try_cast(column, pa.int64())) is not None:
             column = whole  # As pandas saves numbers with a gap among them.
         if not pa.types.is_dictionary(column.type) or column.null_count:
             column = self._cast(name, column, pa.string()).fill_null("").dictionary_encode()
         return pc.utf8_trim_whitespace(column.dictionary.cast(pa.string())), column.indices.to_numpy()
+
+    def filled_texts(self, name: str) -> pa.Array:
+        """A column as stripped text. An empty cell is refused."""
+        texts, which = self.distinct(name)
+        self._refuse(pc.equal(texts, "").to_numpy(zero_copy_only=False)[which], f"{name} is empty")
+        return texts.take(which)
 
     def times_us(
         self, name: str, zone: tzinfo = UTC, pattern: str | None = None, unclear: set[str] | None = None
@@ -98,7 +105,7 @@ class TableBatch:
         # Arrow would take a date, or a timestamp with no zone, for UTC.
         kinds = (_UTC_US, pa.timestamp("us")) if zone is UTC else () if temporal else (_UTC_US,)
         for kind in () if pattern else kinds:
-            if (quick := _try_cast(column, kind)) is not None:
+            if (quick := try_cast(column, kind)) is not None:
                 time_us = quick.cast(pa.int64()).to_numpy()
                 self._refuse(np.abs(time_us) > YEAR_2255_S * 1e6, f"{name} is centuries from now")
                 return np.asarray(time_us)
@@ -137,7 +144,8 @@ class TableBatch:
 
     def only(self, chosen: Bools) -> "TableBatch":
         columns = {name: column.filter(chosen) for name, column in self.columns.items()}
-        return replace(self, columns=columns, rows=self.rows[chosen])
+        whole = [column.filter(chosen) for column in self.whole]
+        return replace(self, columns=columns, rows=self.rows[chosen], whole=whole)
 
     def numbers(self, name: str, degrees: bool = False) -> Floats:
         """A column as floats, with NaN for an empty cell or a word such as NA.
@@ -152,8 +160,8 @@ class TableBatch:
         self.marks.note(name, text, self.rows, degrees)
         if unclear := self.marks.unclear():
             raise InputError(f"{self.path} row {unclear[0]}: {unclear[1]}")
-        if (quick := _try_cast(text, pa.float64())) is None:
-            quick = _try_cast(pc.replace_substring(text, ",", "."), pa.float64())
+        if (quick := try_cast(text, pa.float64())) is None:
+            quick = try_cast(pc.replace_substring(text, ",", "."), pa.float64())
         if quick is not None:
             return np.asarray(quick.to_numpy(zero_copy_only=False))
         return self._parsed(name, lambda cell: self._number(name, cell))
@@ -193,7 +201,7 @@ class TableBatch:
             raise self.mistake(wrong.argmax(), problem)
 
     def _cast(self, name: str, column: pa.Array, kind: pa.DataType) -> pa.Array:
-        if (cast := _try_cast(column, kind)) is None:
+        if (cast := try_cast(column, kind)) is None:
             raise InputError(f"{self.path}: column {name} cannot be of type {column.type}")
         return cast
 
@@ -202,13 +210,25 @@ def header_of(path: Path, wanted: Sequence[str]) -> TableHeader:
     if path.suffix.lower() != ".parquet":
         return read_header(path, wanted)
     try:
-        return TableHeader([column_name(name) for name in pq.read_schema(path).names], "", 0)
+        written = pq.read_schema(path).names
+        return TableHeader(list(map(column_name, written)), "", 0, written=written)
     except pa.ArrowException as error:
         raise InputError(f"{path} is not a whole Parquet file: {error}") from None
 
 
+def notes_of(path: Path) -> list[list[str]]:
+    """The keys and values in a Parquet file's metadata, and in its columns'. Pandas' own are left out."""
+    schema = pq.read_schema(path)
+    pairs = (pair for each in (schema, *schema) for pair in (each.metadata or {}).items())
+    return [[text.decode(errors="replace") for text in pair] for pair in pairs if pair[0] != b"pandas"]
+
+
 def read_batches(
-    path: Path, names: Sequence[str], repetitive: Sequence[str] = (), placed: Mapping[str, int] | None = None
+    path: Path,
+    names: Sequence[str],
+    repetitive: Sequence[str] = (),
+    placed: Mapping[str, int] | None = None,
+    whole: bool = False,
 ) -> Iterator[TableBatch]:
     """The named columns. `repetitive` are those that will be read through `TableBatch.distinct`.
 
@@ -218,9 +238,9 @@ def read_batches(
     positions = {name: header.position(path, name) for name in names} | dict(placed or {})
     try:
         batches = (
-            _csv_batches(path, header, positions)
+            _csv_batches(path, header, positions, whole)
             if header.separator
-            else _parquet_batches(path, positions, repetitive)
+            else _parquet_batches(path, positions, repetitive, whole)
         )
         for number, batch in enumerate(batches):
             yield replace(batch, leading=not number)
@@ -240,20 +260,23 @@ def dictionary_columns(path: Path) -> set[str]:
 
 
 def _parquet_batches(
-    path: Path, positions: dict[str, int], repetitive: Sequence[str]
+    path: Path, positions: dict[str, int], repetitive: Sequence[str], whole: bool
 ) -> Iterator[TableBatch]:
     spelled = pq.read_schema(path).names
     stored = {name: spelled[position] for name, position in positions.items()}
     coded = list({stored[name] for name in repetitive} & dictionary_columns(path))
     first, marks = 1, DecimalMarks()
     with pq.ParquetFile(path, read_dictionary=coded, buffer_size=BATCH_BYTES, pre_buffer=False) as file:
-        for batch in file.iter_batches(BATCH_ROWS, columns=list(set(stored.values()))):
+        for batch in file.iter_batches(BATCH_ROWS, columns=None if whole else list(set(stored.values()))):
             columns = {name: batch[column] for name, column in stored.items()}
-            yield TableBatch(path, columns, np.arange(first, first + len(batch)), marks)
+            rows = np.arange(first, first + len(batch))
+            yield TableBatch(path, columns, rows, marks, whole=batch.columns if whole else ())
             first += len(batch)
 
 
-def _csv_batches(path: Path, header: TableHeader, positions: dict[str, int]) -> Iterator[TableBatch]:
+def _csv_batches(
+    path: Path, header: TableHeader, positions: dict[str, int], whole: bool
+) -> Iterator[TableBatch]:
     ragged: list[Any] = []
 
     def on_ragged(row: Any) -> str:
@@ -285,13 +308,9 @@ def _csv_batches(path: Path, header: TableHeader, positions: dict[str, int]) -> 
                 if swallowing := _holding_rows(batch, header):
                     raise InputError(f"{path} row {rows[min(swallowing)]}: {OPEN_QUOTE}")
                 filled = sum(pc.binary_length(column).to_numpy() for column in cells.values()) > 0
-                if not np.all(filled):
-                    cells, rows = (
-                        {name: column.filter(filled) for name, column in cells.items()},
-                        rows[filled],
-                    )
-                if len(rows):
-                    yield TableBatch(path, cells, rows, marks)
+                if np.any(filled):
+                    found = TableBatch(path, cells, rows, marks, whole=batch.columns if whole else ())
+                    yield found if np.all(filled) else found.only(np.asarray(filled))
     except pa.ArrowInvalid as error:
         if ragged and "columns, got" in str(error):
             row = ragged[-1]
@@ -314,7 +333,7 @@ def _holding_rows(batch: pa.RecordBatch, header: TableHeader) -> list[int]:
     ]
 
 
-def _try_cast(column: pa.Array, kind: pa.DataType) -> pa.Array | None:
+def try_cast(column: pa.Array, kind: pa.DataType) -> pa.Array | None:
     try:
         column[:8].cast(kind)  # Arrow is slow to fail, since it builds an error for every cell
         return column.cast(kind)

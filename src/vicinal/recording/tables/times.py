@@ -77,6 +77,8 @@ def _by_pattern(text: str, pattern: str) -> datetime:
     try:
         moment = datetime.strptime(text, pattern)
     except ValueError:
+        if "S" not in fields:  # UK-AIR gives seconds only at the end of a day.
+            text = text.replace("24:00:00", "24:00")
         pattern = pattern.replace("%H", "24")  # The end of a day.
         moment = datetime.strptime(text, pattern) + timedelta(days=1)
         if moment.minute or moment.second or moment.microsecond:
