@@ -307,7 +307,7 @@ def test_a_titles_unit_applies_to_the_kinds_that_it_fits_or_names(tmp_path, titl
         with pytest.raises(InputError, match="may or may not"):
             run(*given)
     else:
-        doubted = ["pm25"] if re.search("AQI|fraction", title) else []
+        doubted = ["pm25", "no2", "ozone"] if re.search("AQI|fraction", title) else []
         if re.search("O3|Ozone|H2S|Units,,", title):
             doubted = ["no2", "ozone"] if wanted[1] == 10 else ["no2"]
         if doubted:
