@@ -1,4 +1,4 @@
-# A confirmed rule or mute lapses after one lost disk (open)
+# A confirmed rule or mute lapses after one lost disk (a limit)
 
 - **Found by:** A model, comparing the manual's pages.
 - **How it showed:** A mute was made with n3 down. Then n1 died, n2 lost its disk and n3 returned. Those two judged without the mute until n1 was back.
@@ -16,4 +16,6 @@
 - **Cost:** In that case nothing is published meanwhile, as on an empty disk. A report that comes within that one round trip can still be stored.
 - **Why the nodes alone cannot know:** Until a gateway calls, the two have exactly the files and messages of a site that made no edit, which must publish.
   The manual promises both that a mute needs only a majority, and that a node on an old disk goes on once it hears one that kept its own. Closing the rest would break one of them.
-- **Test:** `tests/node/test_start_read.py::test_no_node_acts_without_a_confirmed_mute_after_one_lost_disk`, an expected failure, and the three after it.
+- **What is promised instead:** `status` warns for as long as the operator's last change is not known to be on a write quorum.
+- **Test:** `tests/node/test_twin_starts.py` finds the files and messages equal with and without the mute. `test_start_read.py` has
+  `test_status_warns_for_as_long_as_a_mute_is_on_only_two_nodes`, and the tests after it.

@@ -7,6 +7,7 @@ from vicinal.site.healing import Observation, next_step
 from vicinal.site.plan import Configuration, Contents, Step, checked_header, pack_configuration, write_packed
 from vicinal.site.settings import read_settings
 from vicinal.site.shared import wanted_settings
+from vicinal.site.soundness import check_usable
 
 
 def proposed(site, city=None, calibrations=(), now_s=1.8e9, **options):
@@ -24,6 +25,7 @@ def write(site, first_window, change, folder=None, made_s=0.0):
     header = change.header(site, first_window, made_s)
     packed = pack_configuration(header, change.contents, Authority.load(site.path).sign, change.patch)
     checked_header(packed, site.newest, site.path)
+    check_usable(packed, site, site.newest.number)
     site.extend([Configuration.read(write_packed(folder or site.path, packed), site.newest)])
     return change
 

@@ -38,9 +38,13 @@ class Starting(AdminClient):
     def __init__(self, root, count, **options):
         hosts = [f"host{number}.invalid:8400" for number in range(count)]
         cells = {"sensors_max": 60} if count > 3 else {}
-        super().__init__(create_site(root / "site", grid_city(16), hosts, **cells, **options))
+        if not (root / "site").exists():
+            create_site(root / "site", grid_city(16), hosts, **cells, **options)
+        super().__init__(Site.open(root / "site"))
         self.root, self.names = root, [node.name for node in self.site.settings.nodes]
         self.nodes, self.tasks, self.cut_off, self.said = {}, {}, set(), []
+        self.calls = []
+        """The time, the node, the request and the answer of each."""
         for name in self.names:
             self.renew(name)
 
@@ -97,7 +101,9 @@ class Starting(AdminClient):
         await asyncio.sleep(0.001)
         if name not in self.nodes or name in self.cut_off:
             raise Unavailable("away")
-        return await self.nodes[name].handle(request)
+        answer = await self.nodes[name].handle(request)
+        self.calls.append((monotonic_s(), name, request, answer))
+        return answer
 
     def report(self, knows=0, gateway="g0", signed=True):
         """A gateway calls every node. It `knows` a configuration, or has never had a receipt."""
@@ -130,6 +136,9 @@ class Starting(AdminClient):
 
     def problems(self, name="n1"):
         return " ".join(self.nodes[name].problems())
+
+    def warnings(self, name="n1"):
+        return " ".join(self.nodes[name].warnings())
 
 
 def play(root, story, count=3, **options):

@@ -122,15 +122,17 @@ def test_empty_disks_on_the_first_bundles_give_running_gateways_time_to_call(pla
     play(story)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="they have the same files and messages as a new site, which must start"
-)
-def test_empty_disks_on_the_first_bundles_publish_nothing_without_an_edit_while_no_gateway_calls(play):
+def test_empty_disks_that_took_themselves_for_a_new_site_stop_when_a_gateway_calls_and_get_their_edit(play):
     async def story(site):
         await edited(site)
         await site.lose("empty")
-        await site.start()
-        assert not site.acting()
+        await site.start(wait_s=600)
+        site.report(knows=2)
+        for pause_s, problem in (0, "empty or restored disk"), (600, "knows of change 2"):
+            await asyncio.sleep(pause_s)
+            assert not site.acting() and all(problem in site.problems(name) for name in ALL)
+        await site.apply()
+        assert site.acting() == dict.fromkeys(ALL, 2)
 
     play(story)
 
@@ -685,19 +687,37 @@ def test_a_dead_one_of_three_registrars_is_given_up_after_another_has_restarted(
     starting.play(tmp_path, story, 4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mute is confirmed on only a majority")
-@pytest.mark.parametrize("disk", ["empty", "copied"])
-def test_no_node_acts_without_a_confirmed_mute_after_one_lost_disk(play, disk):
+@pytest.mark.parametrize("restart", [False, True])
+def test_status_warns_for_as_long_as_a_mute_is_on_only_two_nodes(play, restart):
     async def story(site):
         await site.start()
         site.report()
-        site.copy_disks()
         await site.stop("n3")
+        await asyncio.sleep(5)
+        assert not site.warnings()
         await mute(site)
-        await site.stop("n1")
-        await site.lose(disk, "n2")
-        await site.start("n2", "n3")
-        assert 1 not in site.acting().values()
+        if restart:
+            await site.stop("n1")
+            await site.start("n1", wait_s=6)
+        for pause_s in 0, 600:
+            await asyncio.sleep(pause_s)
+            assert all("2 is known to be only on n1 and n2" in site.warnings(name) for name in ("n1", "n2"))
+        await site.start("n3")
+        assert not any(map(site.warnings, ALL))
+
+    play(story)
+
+
+def test_status_never_warns_of_a_mute_that_reaches_every_node_or_of_a_node_that_stops_with_it(play):
+    async def story(site):
+        await site.start()
+        site.report()
+        muting = asyncio.create_task(mute(site))
+        for tenth in range(200):
+            await asyncio.sleep(0.1)
+            await (site.stop("n3") if tenth == 100 else asyncio.sleep(0))
+            assert not any(map(site.warnings, site.nodes))
+        await muting
 
     play(story)
 

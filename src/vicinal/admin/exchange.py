@@ -31,6 +31,7 @@ from vicinal.site.plan import (
 )
 from vicinal.site.provisioning import enrolment
 from vicinal.site.site import Site
+from vicinal.site.soundness import check_usable
 
 DECISION_S = 45.0
 
@@ -180,6 +181,8 @@ async def propose(
     for registrar in [name for name in site.registrars if name in acceptors]:
         try:
             offered.append(await dated())
+            if len(offered) == 1:  # The others differ only in their dates.
+                check_usable(offered[0], site, site.newest.number)
             await client.call(registrar, Propose(attempt, offered[-1]), DECISION_S)
         except Unavailable as error:
             if not offered:

@@ -14,6 +14,7 @@ from vicinal.replication.reconfiguration.messages import AcceptorState, AskAccep
 from vicinal.site.plan import Configuration, checked_header, write_packed
 from vicinal.site.rebuilding import command_to_give_up
 from vicinal.site.site import Site
+from vicinal.site.soundness import check_usable
 
 
 def lacks_quorum(site: Site, lost: Collection[str]) -> bool:
@@ -67,6 +68,7 @@ async def impose(client: AdminClient, packed: bytes, running: list[str]) -> None
     """Once it is in the operator's folder it is decided, and any later command passes it on."""
     site = client.site
     checked_header(packed, site.newest, site.path)
+    check_usable(packed, site, site.newest.number)
     site.extend([Configuration.read(write_packed(site.path, packed), site.newest)])
     await catch_up(client, lambda _: None, running)
     confirmation.forget(site.path)  # Every node that is left now has every change.

@@ -41,8 +41,7 @@ FORMAT = 7
 Format 1 ends at `proof`, and lists sensors.
 """
 PARTS = ("city", "retired", "corrections", "districts", "places", "labels")
-"""What the fields of `Contents` are called on disk."""
-"""Also the suffixes of their files."""
+"""What the fields of `Contents` are called on disk, and the suffixes of their files."""
 NAME_BYTES = 8
 LEAP_S = 60
 _PLAN_MAGIC = b"VICIPLAN"
@@ -152,8 +151,8 @@ class Contents(msgspec.Struct, frozen=True):
 class _Part:
     """One file, read on first use. Every configuration that keeps the part shares this object."""
 
-    def __init__(self, path: Path, type_: Any) -> None:
-        self.path, self._type = path, type_
+    def __init__(self, path: Path, type_: Any, unstored: bytes | None = None) -> None:
+        self.path, self._type, self._unstored = path, type_, unstored
 
     @cached_property
     def value(self) -> Any:
@@ -163,7 +162,8 @@ class _Part:
         vars(self).pop("value", None)
 
     def read(self) -> memoryview:
-        return unwrap(_PART_MAGIC, _PART_FORMAT, self.path.read_bytes(), self.path)
+        data = self.path.read_bytes() if self._unstored is None else self._unstored
+        return unwrap(_PART_MAGIC, _PART_FORMAT, data, self.path)
 
 
 _TYPES = dict(
@@ -216,9 +216,23 @@ class Configuration:
 
     @classmethod
     def read(cls, path: Path, previous: "Configuration | None" = None) -> "Configuration":
-        data = path.read_bytes()
+        return cls._of(path.read_bytes(), path, previous, {})
+
+    @classmethod
+    def unpack(cls, packed: bytes, previous: "Configuration") -> "Configuration":
+        """A packed one, whose own parts stay in memory."""
+        (data, *parts), path = _unpack(packed), Path(paths.plan_file(Path(), previous.number + 1).name)
+        return cls._of(data, path, previous, dict(zip(_own_parts(_header(data, path)), parts, strict=True)))
+
+    @classmethod
+    def _of(
+        cls, data: bytes, path: Path, previous: "Configuration | None", unstored: dict[str, bytes]
+    ) -> "Configuration":
         fields = msgspec.structs.asdict(header := _header(data, path))
-        own = {part: _Part(path.with_suffix(f".{part}"), _TYPES[part]) for part in _own_parts(header)}
+        own = {
+            part: _Part(path.with_suffix(f".{part}"), _TYPES[part], unstored.get(part))
+            for part in _own_parts(header)
+        }
         fields["parts"] = {**previous.parts, **own} if previous else own
         fields["cells"] = _sharing(header.cells, previous.cells) if previous else header.cells
         fields["level"] = max(header.level, previous.level) if previous else header.level
@@ -230,16 +244,19 @@ class Configuration:
         fields["sensor_file"] = listed = previous.sensor_file if previous else None
         if "city" in own:
             base = (listed.base or listed) if listed and header.patched else None
-            fields["sensor_file"] = SensorFile(own["city"].path, base)
+            fields["sensor_file"] = SensorFile(own["city"].path, base, unstored.get("city"))
         del fields["endorsements"], fields["patched"]
         for name in ("site", "timing", "nodes", "pool", "parts", "signed_settings") if previous else ():
             fields[name] = _reusing(fields[name], getattr(previous, name))
-        return cls(**fields, name=(header.number, hashlib.sha256(data).digest()[:NAME_BYTES]), path=path)
+        return cls(**fields, name=_name(header, data), path=path)
 
     @property
     def registrars(self) -> tuple[str, ...]:
         """The nodes that decide the next configuration."""
         return self.pool.registrars or self.first_replicas
+
+    def replaces(self, part: str, earlier: "Configuration") -> bool:
+        return self.parts.get(part) is not earlier.parts.get(part)
 
     def forget_parts(self, but: "Configuration") -> None:
         """Frees the parts that the other lacks. Places stay, since a search for one reads every list."""
@@ -384,6 +401,12 @@ def pack_configuration(
     return _pack(_encode(header, contents, sign, patch))
 
 
+def name_of(packed: bytes) -> Name:
+    """The `Configuration.name` that it will have."""
+    data = msgspec.msgpack.decode(packed, type=list[bytes])[0]
+    return _name(_header(data, Path()), data)
+
+
 def checked_header(packed: bytes, previous: Configuration, site_path: Path) -> Header:
     """The header of a packed configuration.
 
@@ -471,6 +494,10 @@ def _header(data: bytes, source: Path) -> Header:
     header = msgspec.msgpack.decode(unwrap(_PLAN_MAGIC, FORMAT, data, source), type=Header)
     levels.check_known(header.level)
     return header
+
+
+def _name(header: Header, data: bytes) -> Name:
+    return header.number, hashlib.sha256(data).digest()[:NAME_BYTES]
 
 
 def _is_format_1(header: Header) -> bool:

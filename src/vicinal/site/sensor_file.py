@@ -187,9 +187,9 @@ _last_read: deque[Sensors] = deque(maxlen=FILES_KEPT)
 class SensorFile:
     """Every configuration that keeps the list shares this object. Any thread may use it."""
 
-    def __init__(self, path: Path, base: "SensorFile | None") -> None:
-        """Only a patch has a `base`."""
-        self.path, self.base = path, base
+    def __init__(self, path: Path, base: "SensorFile | None", unstored: bytes | None = None) -> None:
+        """Only a patch has a `base`. `unstored` is what the file would hold."""
+        self.path, self.base, self._unstored = path, base, unstored
         self.copies: Path | None = None
         """Where to map a copy from. A mapped file that is overwritten in place would end the process."""
         self._opened: Callable[[], Sensors | None] = lambda: None
@@ -204,7 +204,8 @@ class SensorFile:
             except FileNotFoundError:
                 raise Damaged(f"{self.path} is missing") from None
             self._opened = weakref.ref(sensors)
-            _last_read.append(sensors)
+            if self._unstored is None:
+                _last_read.append(sensors)
         return sensors
 
     @cached_property
@@ -217,6 +218,8 @@ class SensorFile:
 
     def _contents(self) -> tuple[int, memoryview, dict[Path, tuple[int, int, int]]]:
         """The format, the body, and the version of the file itself if that is mapped."""
+        if (data := self._unstored) is not None:
+            return *_opened(memoryview(data), self.path), {}
         if (version := version_of(self.path))[2] < MAPPED_FROM_BYTES:
             return *_unwrapped(self.path, mapped=False), {}
         if self.copies:
@@ -241,10 +244,16 @@ class SensorFile:
 def _unwrapped(path: Path, mapped: bool) -> tuple[int, memoryview]:
     with path.open("rb") as file:
         data = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) if mapped else file.read()
-    body = unwrap(MAGIC, FORMAT, memoryview(data), path)
+    contents = _opened(memoryview(data), path)
     if isinstance(data, mmap.mmap):
         data.madvise(mmap.MADV_DONTNEED)  # The checksum has touched every page.
-    return wrapped_format(memoryview(data)), body
+    return contents
+
+
+def _opened(data: memoryview, path: Path) -> tuple[int, memoryview]:
+    """The format and the body."""
+    body = unwrap(MAGIC, FORMAT, data, path)
+    return wrapped_format(data), body
 
 
 def _mapped_copy(path: Path, folder: Path) -> tuple[int, memoryview]:

@@ -24,6 +24,7 @@ from vicinal.replication.reconfiguration.messages import AcceptorState, Attempt,
 from vicinal.replication.reconfiguration.protocol import HEAR_S, Reconfiguration
 from vicinal.site import paths
 from vicinal.site.plan import Configuration, Header, checked_header, keep_configurations, write_packed
+from vicinal.site.soundness import check_usable
 
 log = logging.getLogger(__name__)
 STALE_S = 20.0
@@ -52,6 +53,8 @@ class ChainKeeper:
         """The newest window that a cell has stored or voted on since the boot."""
         self._installed_s = -math.inf
         self._refusal = ""
+        self._usable: Header | None = None
+        """The last that has passed `check_usable`, which a vote and the decision both need."""
         self.news_from = math.inf
         """The first configuration that came after its start read, so that no earlier boot acted on it."""
         self.superseded: tuple[float, float] | None = None
@@ -118,6 +121,10 @@ class ChainKeeper:
         return self._start_read.problem(self._node.present_window()) or self._undecided()
 
     def warnings(self) -> list[str]:
+        has_spread = min(monotonic_s() - self._installed_s, self._node.running_s()) > SPREAD_S
+        return self._start_read.exposure(has_spread) + self._misdated_plan()
+
+    def _misdated_plan(self) -> list[str]:
         plan, now_s = self._site.plans[-1], self._node.clock.now_s(monotonic_s())
         if now_s is None or not plan.made_in_a_leap(now_s):
             return []
@@ -206,9 +213,13 @@ class ChainKeeper:
     async def _checked(self, packed: bytes, follows: int) -> Header:
         if not 0 < follows <= self.newest_configuration():
             raise Unavailable(f"{self._name} is behind that change")
-        return await asyncio.to_thread(
+        header = await asyncio.to_thread(
             checked_header, packed, self._site.configurations[follows - 1], self._site.path
         )
+        if header != self._usable:  # A signed header stands for its parts.
+            await asyncio.to_thread(check_usable, packed, self._site, follows)
+            self._usable = header
+        return header
 
     def _check_date(self, header: Header) -> None:
         """A published window keeps its configuration, so none can begin in the past."""

@@ -13,7 +13,7 @@ from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.reconfiguration.messages import AskPlan, Packed
 from vicinal.replication.reconfiguration.protocol import TRANSFER_S
 from vicinal.site import paths
-from vicinal.site.plan import Configuration, checked_header, write_packed
+from vicinal.site.plan import Configuration, checked_header, name_of, write_packed
 from vicinal.site.site import Site
 
 log = logging.getLogger(__name__)
@@ -98,4 +98,6 @@ class ConfigRepair:
             await asyncio.to_thread(checked_header, packed.plan, previous, self._site.path)
         except VicinalError as error:
             raise Unavailable(f"{peer} offered a plan that was refused: {error}") from error
+        if name_of(packed.plan) != self._site.configurations[number - 1].name:
+            raise Unavailable(f"{peer} has another plan {number}")
         return packed

@@ -45,6 +45,7 @@ from vicinal.aio import monotonic_s
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.quorums import Quorum
 from vicinal.replication.reconfiguration.messages import AcceptorState, Disk, Standing
+from vicinal.replication.reconfiguration.protocol import CURRENT_S
 from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.site import paths
 from vicinal.site.site import Site
@@ -165,6 +166,29 @@ class StartRead:
                 "it; start that node, or replace it"
             )
         return found
+
+    def exposure(self, has_spread: bool) -> list[str]:
+        """Says so while the operator's last change is on too few registrars to outlast every lost disk.
+
+        Until it `has_spread`, a node that still answers is taken to be fetching it.
+        """
+        site, registrars = self._site, self._registrars()
+        change = next((each for each in reversed(site.configurations) if each.proof), site.configurations[0])
+
+        def lacks(node: str) -> bool:
+            if (answers := self._answers.get(node)) is None:
+                return has_spread and node != self._name
+            is_fetching = not has_spread and monotonic_s() - answers.asked_s < CURRENT_S
+            return answers.state.attempt[0] < change.number and not is_fetching
+
+        holders = [node for node in registrars.nodes if not lacks(node)]
+        if change.number == 1 or registrars.is_met_by(holders):
+            return []
+        return [
+            f"change {change.number} is known to be only on {' and '.join(holders) or self._name}, so after "
+            "one more lost disk the others could run without it; start "
+            f"{' or '.join(filter(lacks, registrars.nodes))}, or replace it"
+        ]
 
     def lacking(self) -> tuple[int, str] | None:
         """A configuration that this node lacks, and who named it."""

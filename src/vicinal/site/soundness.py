@@ -1,0 +1,102 @@
+"""Tries a configuration out in memory before it can enter the chain, which nothing ever leaves.
+
+A signature says only who made one. If nodes cannot use it, they stop publishing, and no later change can be
+worked out from it. Only what would break its use is refused, since old chains must pass on a new node too.
+"""
+
+import math
+
+import msgspec
+import numpy as np
+
+from vicinal.core.configuration import SharedSettings
+from vicinal.core.errors import InputError, TooNew
+from vicinal.core.kinds import Kinds
+from vicinal.core.traits import Traits
+from vicinal.site.cells import layout_of
+from vicinal.site.chain import Chain
+from vicinal.site.plan import Cell, Configuration
+
+
+def check_usable(packed: bytes, chain: Chain, follows: int) -> None:
+    """Raises `InputError` unless nodes can use this configuration after number `follows` of the chain."""
+    earlier = chain.configurations[:follows]
+    try:
+        old, new = earlier[-1], Configuration.unpack(packed, earlier[-1])
+        _check_cells(old, new)
+        Chain([*earlier, new], lambda: chain.founding)
+        _check_parts(old, new)
+        if new.signed_settings:
+            _check_rules(new.signed_settings)
+        _check_sensors(old, new)
+    except TooNew:
+        raise
+    except Exception as error:  # Whatever it is, each node would meet it later.
+        raise InputError(f"change {follows + 1} is refused, as nodes cannot use it: {error}") from error
+
+
+def _require(holds: object, problem: str) -> None:
+    if not holds:
+        raise InputError(problem)
+
+
+def _check_cells(old: Configuration, new: Configuration) -> None:
+    ids, were = ([cell.id for cell in each.cells] for each in (new, old))
+    _require(new.timing == old.timing, "its windows are not the site's")
+    _require(ids == were if new.edit else set(ids).isdisjoint(were), "only a recut makes cells, and all anew")
+    _require(len(set(ids)) == len(ids), "two cells have one id")
+    districts = [district for cell in new.cells for district in cell.districts]
+    _require(len(set(districts)) == len(districts), "a district is in two cells")
+    replicas = [*(cell.replicas for cell in new.signed_cells), *new.reassigned.values()]
+    _require(all(each and len(set(each)) == len(each) for each in replicas), "a cell lacks a replica")
+
+
+def _check_parts(old: Configuration, new: Configuration) -> None:
+    """Decodes those that it replaces, but for the sensor list."""
+    own = {name: part.value for name, part in new.parts.items() if name != "city" and new.replaces(name, old)}
+    for each in own.get("corrections", ()):
+        terms = each.from_s, each.swapped_s, each.humidity_gain
+        _require(all(map(math.isfinite, terms)), f"the calibration of {each.sensor!r} is no number")
+    if places := own.get("places"):
+        _require(len(set(map(len, msgspec.structs.astuple(places)))) == 1, "its places lack values")
+        _require(np.isfinite([places.lat, places.lon]).all(), "a place has no position")
+        districts = {district for cell in new.cells for district in cell.districts}
+        _require(districts.issuperset(places.districts), "a place is in no cell")
+    if labels := own.get("labels"):
+        for district in {*labels.sensors, *labels.gateways}:
+            labels.of_sensors(district)
+            labels.of_gateways([district])
+
+
+def _check_rules(settings: SharedSettings) -> None:
+    for rule in settings.rules:
+        settings.kinds.deriving([rule.kind]).named(rule.kind)
+
+
+def _check_sensors(old: Configuration, new: Configuration) -> None:
+    """One cell at a time, and only those that it changes, so that a large list is never decoded whole."""
+    kinds, were = (each.signed_settings.kinds if each.signed_settings else None for each in (new, old))
+    loses_kinds = kinds and were and not {each.code for each in were} <= {each.code for each in kinds}
+    relisted = new.replaces("city", old)
+    if not (relisted or loses_kinds or new.signed_cells != old.signed_cells):
+        return
+    sensors = new.sensors
+    in_cells = {gateway for cell in new.cells for gateway in cell.gateways}
+    _require(in_cells == set(sensors.gateway_ids), "its cells have other gateways than its list")
+    districts = {district for cell in new.cells for district in cell.districts}
+    _require(districts.issuperset(sensors.district_ids), "a district is in no cell")
+    is_whole = loses_kinds or (relisted and not new.sensor_file.base)
+    for cell in new.signed_cells:
+        if is_whole or cell not in old.signed_cells or not sensors.replaced.isdisjoint(cell.gateways):
+            _check_layout(new, cell, kinds)
+
+
+def _check_layout(new: Configuration, cell: Cell, kinds: Kinds | None) -> None:
+    city = new.sensors.of_gateways(cell.gateways + cell.halo)
+    _require(np.isfinite([city.lat, city.lon]).all(), "a sensor has no position")
+    if kinds:
+        codes = {each.code for each in kinds}
+        _require(codes.issuperset(np.unique(city.kind).tolist()), "a sensor is of no known kind")
+    for packed in np.unique(city.traits).tolist():
+        Traits.unpacked(packed)
+    _require(layout_of(city, cell, new.timing, kinds or Kinds()).owned, f"cell {cell.id} has no sensors")
