@@ -5,7 +5,7 @@ import shutil
 import msgspec
 
 from tests.site.cities import grid_city
-from vicinal.admin import apply
+from vicinal.admin import apply, staleness
 from vicinal.admin.dating import dated_header
 from vicinal.admin.merging import note_if_current
 from vicinal.admin.request import Request
@@ -13,7 +13,7 @@ from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.node.messages.cluster import News
 from vicinal.site import paths
 from vicinal.site.auth.ca import Authority
-from vicinal.site.plan import pack_configuration, write_packed
+from vicinal.site.plan import name_of, pack_configuration, write_packed
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.settings import read_settings, write_settings
 from vicinal.site.site import Site
@@ -57,9 +57,10 @@ class Operator:
         news = News(self.now_s, self.now_s, None, founding, archive=own)
         everyone = {each.name: news for each in site.settings.nodes}
         change = apply._describe(site, asked := Request(**request), everyone, said.append)
-        if change and decided:
+        if change and not asked.dry_run:
             header = dated_header(site, change, asked.lead_s, self.now_s)
             packed = pack_configuration(header, change.contents, Authority.load(folder).sign, change.patch)
-            for place in (folder, self.data / paths.LEARNED):
+            staleness.note_applied(site, asked, name_of(packed))
+            for place in (folder, self.data / paths.LEARNED) if decided else ():
                 write_packed(place, packed)
         return "\n".join(said)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.admin import confirmation, interrupted, merging, moves
+from vicinal.admin import confirmation, interrupted, merging, moves, staleness
 from vicinal.admin.changes import Change
 from vicinal.admin.client import CONNECT_S, PATIENT_CONNECT_S, AdminClient, connected
 from vicinal.admin.dating import check_plan_begun, dated_header, start_text, work_out_in_time
@@ -31,7 +31,7 @@ from vicinal.admin.stragglers import advice_on
 from vicinal.admin.write_off import describe_loss, last_lost, require_voters, write_off
 from vicinal.core import levels
 from vicinal.core.configuration import SharedSettings
-from vicinal.core.errors import Unavailable
+from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.quorums import Quorum
 from vicinal.core.timing import FOREVER, time_text
 from vicinal.node.messages.cluster import News
@@ -42,6 +42,7 @@ from vicinal.site.locks import lock_folder
 from vicinal.site.plan import (
     Cell,
     Configuration,
+    name_of,
     pack_configuration,
 )
 from vicinal.site.provisioning import enrolment
@@ -166,7 +167,9 @@ async def _make(
         header = dated_header(
             site, change, request.lead_s, agreed_now_s(await ask_news(client, list(acceptors)))
         )
-        return pack_configuration(header, change.contents, client.authority.sign, change.patch)
+        packed = pack_configuration(header, change.contents, client.authority.sign, change.patch)
+        staleness.note_applied(site, request, name_of(packed))
+        return packed
 
     made, timing = await propose_or_impose(client, dated, acceptors, request.lost, say), site.settings.timing
     if change.recut_because:
@@ -219,6 +222,7 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
         site, request, archiving := _with_nodes_table(site, in_force, news), now_s or time.time(), say
     )
     change = work_out_in_time(site, request, archiving, wanted, now_s or time.time())
+    staleness.check_current(site, request, change.contents)
     if request.mute:
         wanted = msgspec.structs.replace(wanted, archive=in_force.archive)
     change = replace(change, settings=wanted, founding=founding)
@@ -236,6 +240,8 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
     if files and not request.dry_run:
         merging.note_applied(site, files, site.newest.number + bool(differences), wanted)
     if not differences:
+        if not request.dry_run:
+            staleness.note_applied(site, request, site.newest.name)
         nothing, newest = "Nothing else" if request.accept_loss else "Nothing", title(site.newest).lower()
         say(f"{nothing} to change: {newest} already has these sensors, nodes and settings.")
         return None
@@ -268,7 +274,14 @@ def _wanted(
         levels.require(site.level, 2, f"the [archive] table in {paths.SETTINGS}")
     wanted = files = wanted_settings(site.path, site.settings, in_force)
     if not request.overrule:
-        wanted, outdated = merging.merged(site, files)
+        try:
+            wanted, outdated = merging.merged(site, files)
+        except InputError as error:
+            if not staleness.has_lists(request):
+                raise
+            raise InputError(
+                f"{error}. Settle that in a run with no list, as --overrule covers lists too"
+            ) from None
         if outdated:
             say(
                 f"Left as another copy of the folder set them, whatever these files say: {some(outdated)}. "

@@ -42,7 +42,7 @@ def of_mappings(what: str, old: Mapping[str, Any], new: Mapping[str, Any]) -> Fo
 
 def of_lists(edit: ListEdit, old_districts: Collection[str]) -> Found:
     old_city, new_city = edit.before, edit.after
-    differing = {row[0] for row in set(_rows(old_city)).symmetric_difference(_rows(new_city))}
+    differing = {row[0] for row in set(rows_of(old_city)).symmetric_difference(rows_of(new_city))}
     old, new = _sensors(old_city, differing), _sensors(new_city, differing)
     found = of_members("Sensors", old, new)
     found |= of_members("Gateways", old_city.gateway_ids, new_city.gateway_ids)
@@ -98,7 +98,8 @@ def districts_concerned(
     found = {district for sensor in recalibrated for district in old.districts_of(sensor).values()}
     if edit:
         before, after = (
-            {(row[0], row[1], row[3], *row[6:]) for row in _rows(city)} for city in (edit.before, edit.after)
+            {(row[0], row[1], row[3], *row[6:]) for row in rows_of(city)}
+            for city in (edit.before, edit.after)
         )
         found |= {row[2] for row in before ^ after}
     return found
@@ -123,7 +124,7 @@ def describe_settings(old: SharedSettings, new: SharedSettings) -> list[str]:
     return lines
 
 
-def _rows(city: City) -> Iterator[tuple[Any, ...]]:
+def rows_of(city: City) -> Iterator[tuple[Any, ...]]:
     """Each sensor's id, kind, gateway, district, position and traits."""
     gateways = map(city.gateway_ids.__getitem__, city.gateway.tolist())
     districts = map(city.district_ids.__getitem__, city.district.tolist())
@@ -135,7 +136,7 @@ def _rows(city: City) -> Iterator[tuple[Any, ...]]:
 def _sensors(city: City, ids: set[str]) -> dict[str, set[tuple[Any, ...]]]:
     """The rest of the rows of each of these ids that the city has."""
     rows: dict[str, set[tuple[Any, ...]]] = {}
-    for row in _rows(city):
+    for row in rows_of(city):
         if row[0] in ids:
             rows.setdefault(row[0], set()).add(row[1:])
     return rows

@@ -32,7 +32,7 @@ class Request:
     accept_loss: bool = False
     """Go on without a change that gateways know of, but neither the folder nor any node has."""
     overrule: bool = False
-    """Take the rules and settings as the files have them, whatever another copy of the folder has changed."""
+    """Go by the lists, rules and settings as given, whatever another copy of the folder has changed."""
     lead_s: int | None = None
     dry_run: bool = False
     zones: tuple[str, ...] = ()

@@ -81,6 +81,12 @@ def read_sensor_list(path: Path, kinds: Kinds = DEFAULT_KINDS, form: ListFormat 
 
 
 def write_sensors(city: City, path: Path | str, kinds: Kinds = DEFAULT_KINDS) -> None:
+    columns = COLUMNS + traits.COLUMNS if city.traits.any() else COLUMNS
+    write_rows(Path(path), columns, listed_rows(city, kinds))
+
+
+def listed_rows(city: City, kinds: Kinds) -> Iterator[tuple[object, ...]]:
+    """Each sensor's cells in `COLUMNS`, and in those of the traits if any sensor has one."""
     rows = zip(
         city.sensor_ids,
         map(city.gateway_ids.__getitem__, city.gateway.tolist()),
@@ -90,11 +96,9 @@ def write_sensors(city: City, path: Path | str, kinds: Kinds = DEFAULT_KINDS) ->
         city.lon.tolist(),
         strict=True,
     )
-    if city.traits.any():
-        stated = (traits.Traits.unpacked(each).cells() for each in city.traits.tolist())
-        write_rows(Path(path), COLUMNS + traits.COLUMNS, map(operator.add, rows, stated))
-    else:
-        write_rows(Path(path), COLUMNS, rows)
+    if not city.traits.any():
+        return rows
+    return map(operator.add, rows, (traits.Traits.unpacked(each).cells() for each in city.traits.tolist()))
 
 
 def not_listed(target: str, name: str, listed: Sequence[str]) -> str:

@@ -80,7 +80,7 @@ def command(
     ] = False,
     overrule: Annotated[
         bool,
-        typer.Option("--overrule", help="Undo other copies' changes of rules and settings that SITE lacks."),
+        typer.Option("--overrule", help="Undo other copies' changes that your lists or settings lack."),
     ] = False,
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Only print what would change, and what that needs.")

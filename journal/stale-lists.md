@@ -1,0 +1,34 @@
+# Telling an outdated list from a new wish
+
+`apply --sensors` takes a whole list. From a second copy of the folder, an older list retired 100 new devices and undid 100 moves, with exit 0. `--places` and
+`--districts` had the same flaw. A file does not say what it was made from, so the command cannot see whether a missing row is a wish.
+
+## Options
+
+None of these was measured. They were compared on the cases of `tests/admin/test_staleness.py`.
+
+| Option | Why not |
+|---|---|
+| Go by the folder's `plans/` | Every command fetches the others' changes, so one `mute` makes a stale folder look current |
+| Go by the number in `applied` | A bare `apply` raises it, whatever list the operator holds |
+| Refuse whenever another copy has changed the list since this one last applied or exported it | It refuses two operators who share one file, although that is current. And an export that was made only to look at would excuse the old file |
+| A column or comment with the version, in the exported file | Lists come from asset registers and GIS tools, which would drop it. Spreadsheets spoil comments |
+| Merge, as for rules | A whole list that is silently changed is no longer the file that the operator keeps, and the next `apply` would have the same problem |
+| **Compare facts with what the folder has seen** | Chosen |
+
+A fact is one value of one sensor, place or district. The folder notes the configuration that it last made from each list, and its exports since. A list is refused only if it
+changes a fact that another copy has changed, or lacks most of what an export brought. The note has the configuration's digest, and is written before the
+proposal. So it counts after a kill, but not if another change took the number, or the change was written off. With no other copy at work, the check decodes nothing.
+
+A folder of 0.4.0.dev2 has no note. Taking the first list for its base would refuse a lone operator every second edit of a sensor. So it is refused only where a fact goes back
+to an earlier value, as a stale list's must. That includes retiring a sensor that an edit added, until the folder has applied one list.
+
+## What it cannot see
+
+- An old file in a folder that has itself applied the newer list, or that was copied since. That is also how an operator takes an edit back.
+- Two copies that gave one value two new values, if the first did so under 0.4.0.dev2.
+
+## The export
+
+`vicinal sensors` fetches into a scratch folder, and sends the nodes nothing, since catching up would release restored nodes. Results as CSV put an apostrophe before what
+looks like a formula, but the list's reader would keep that. It strips spaces, so the list has a space there.

@@ -1,0 +1,240 @@
+"""`apply` with whole lists from copies of the folder that have missed each other's changes."""
+
+import csv
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from tests.admin.copies import NOW_S, Operator, edit
+from vicinal.admin import staleness
+from vicinal.admin.dating import empty_edit
+from vicinal.core import levels
+from vicinal.core.configuration import District, Mute
+from vicinal.core.errors import InputError
+from vicinal.core.places import Places
+from vicinal.recording.list_columns import ListFormat
+from vicinal.recording.sensors import read_sensor_list
+from vicinal.site import paths
+from vicinal.site.plan import Contents, write_configuration
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.site import Site
+
+FIRST = {
+    f"s{at}": {
+        "gateway_id": f"g{at // 4}",
+        "district_id": "d",
+        "kind": "pm25",
+        "lat": 50,
+        "lon": 4 + at / 1e4,
+    }
+    | {"gain": "", "offset": 2 * (at == 1) or "", "role": "", "street": "High Street"}
+    for at in range(12)
+}
+EDITS = {
+    "added": {"new": FIRST["s0"] | {"lat": 50.0001}},
+    "retired": {"s0": None},
+    "moved": {"s0": {"lat": 50.0002}},
+    "rewired": {"s0": {"gateway_id": "g1"}},
+    "redistricted": {"s0": {"district_id": "e"}},
+    "role": {"s0": {"role": "evidence"}},
+    "calibrated": {"s0": {"gain": 1.5}},
+    "recalibrated": {"s1": {"offset": 3}},
+    "uncalibrated": {"s1": {"offset": ""}},
+    "labelled": {"s0": {"street": "Low Road"}},
+}
+OWN = {"s9": {"lat": 50.0003}}
+STALE = "may be older than the site's list"
+
+
+def contents_of(path, *edits):
+    rows = dict(FIRST)
+    for name, cells in (pair for each in edits for pair in each.items()):
+        rows[name] = cells and (rows.get(name) or {}) | cells
+    with path.open("w", newline="") as file:
+        writer = csv.DictWriter(file, ["sensor_id", *FIRST["s0"]])
+        writer.writeheader()
+        writer.writerows({"sensor_id": name} | cells for name, cells in rows.items() if cells)
+    listed = read_sensor_list(path, form=ListFormat(labels=["street"]))
+    return Contents(listed.city, calibrations=listed.calibrations, labels=listed.labels)
+
+
+class Lists(Operator):
+    def __init__(self, root, level=levels.NEWEST):
+        self.file = root / "list.csv"
+        super().__init__(root, create_site(root / "first", contents_of(self.file), level=level))
+
+    def edit(self, folder, *edits, **request):
+        self.now_s += 100
+        contents = contents_of(self.file, *edits)
+        return self.apply(folder, sensors=lambda _: contents, **request)
+
+    def refuses(self, folder, *edits, **request):
+        number = self.node().newest.number
+        with pytest.raises(InputError, match=f"{STALE}.*vicinal sensors.*--overrule"):
+            self.edit(folder, *edits, **request)
+        assert self.node().newest.number == number
+
+    def has(self, *edits):
+        return "Nothing to change" in self.edit(self.first, *edits, dry_run=True, overrule=True)
+
+    def export(self, folder):
+        self.apply(folder)
+        staleness.note_exported(Site.open(folder))
+
+    def forget_notes(self):
+        for folder in self.first, self.second:
+            (folder / paths.SEEN).unlink(missing_ok=True)
+
+    def finish_upgrade(self):
+        node = self.node()
+        header = empty_edit(node, self.now_s)
+        write_configuration(self.data / paths.LEARNED, replace(header, level=4), Contents())
+
+
+@pytest.mark.parametrize("theirs", EDITS.values(), ids=EDITS)
+@pytest.mark.parametrize("noted", ["never", "before", "by no release"])
+def test_a_list_that_lacks_another_copys_change_is_refused_until_it_has_it(tmp_path, theirs, noted):
+    site = Lists(tmp_path, 3 if noted == "by no release" else levels.NEWEST)
+    if noted == "before":
+        site.edit(site.second)
+    site.edit(site.first, theirs)
+    if noted == "by no release":
+        site.forget_notes()
+    for request in {}, {"dry_run": True}, {"recut": True}:
+        site.refuses(site.second, **request)
+        site.refuses(site.second, OWN, **request)
+    site.edit(site.second, theirs, OWN)
+    assert site.has(theirs, OWN)
+    site.refuses(site.first, theirs)
+
+
+def test_the_operator_can_overrule_and_then_the_other_copy_is_the_older(tmp_path):
+    site = Lists(tmp_path)
+    site.edit(site.first, EDITS["added"])
+    assert "Sensors retired: 1" in site.edit(site.second, overrule=True)
+    assert site.has()
+    site.refuses(site.first, EDITS["added"], OWN)
+
+
+@pytest.mark.parametrize(
+    "request_", [{}, {"mute": lambda *_: (Mute("gateway", "g0", "", NOW_S, NOW_S + 999),)}]
+)
+def test_no_other_command_makes_an_older_list_current(tmp_path, request_):
+    site = Lists(tmp_path)
+    site.edit(site.first, EDITS["added"])
+    site.apply(site.second, **request_)
+    site.apply(site.second, places=Places(("p",), (50.0,), (4.0,), (1,), ("",)))
+    site.edit(site.second, EDITS["added"], dry_run=True)
+    site.refuses(site.second, OWN)
+
+
+def test_two_copies_that_change_one_value_do_not_overwrite_each_other(tmp_path):
+    site = Lists(tmp_path)
+    site.edit(site.first, EDITS["moved"])
+    site.refuses(site.second, {"s0": {"lat": 50.0004}})
+
+
+@pytest.mark.parametrize("decided", [False, True])
+@pytest.mark.parametrize("own", EDITS.values(), ids=EDITS)
+def test_one_folder_can_repeat_and_take_back_its_own_edit_however_that_ended(tmp_path, own, decided):
+    site = Lists(tmp_path)
+    for edits in [own], [], [OWN]:
+        site.edit(site.first, own, decided=decided)
+        site.edit(site.first, *edits)
+        assert site.has(*edits)
+
+
+def test_an_edit_that_was_never_decided_does_not_pass_for_the_one_that_took_its_number(tmp_path):
+    site = Lists(tmp_path)
+    site.edit(site.second, OWN, decided=False)
+    site.edit(site.first, EDITS["added"])
+    site.refuses(site.second, OWN)
+
+
+def test_a_folder_that_is_restored_from_a_backup_does_not_undo_its_own_later_edits(tmp_path):
+    site = Lists(tmp_path)
+    site.edit(site.first, EDITS["added"])
+    backup = shutil.copytree(site.first, tmp_path / "backup")
+    site.edit(site.first, EDITS["added"], EDITS["calibrated"])
+    site.refuses(backup, EDITS["added"], OWN)
+
+
+def test_an_exported_list_can_be_edited_anywhere_but_does_not_excuse_the_older_file(tmp_path):
+    site, theirs = Lists(tmp_path), [EDITS[name] for name in ("added", "moved", "calibrated")]
+    site.edit(site.first, *theirs)
+    site.refuses(site.second, *theirs, again := {"new": {"lat": 50.0005}})
+    for _ in range(2 * staleness.EXPORTS_KEPT):
+        site.export(site.second)
+    site.refuses(site.second, OWN)
+    site.edit(site.second, *theirs, again)
+    assert site.has(*theirs, again)
+
+
+def test_an_export_is_outdated_by_a_later_change_even_if_it_is_exported_again(tmp_path):
+    site = Lists(tmp_path)
+    site.edit(site.first, EDITS["added"])
+    site.export(site.second)
+    site.edit(site.first, EDITS["added"], EDITS["moved"])
+    site.refuses(site.second, EDITS["added"], OWN)
+    site.export(site.second)
+    site.refuses(site.second, EDITS["added"], OWN)
+
+
+def test_a_damaged_note_counts_as_none(tmp_path):
+    site = Lists(tmp_path)
+    site.edit(site.first, EDITS["added"])
+    (site.first / paths.SEEN).write_bytes(b"VICISEEN and then nonsense")
+    site.refuses(site.first)
+    site.edit(site.first, EDITS["added"])
+    site.edit(site.first)
+
+
+def test_a_folder_of_the_last_release_goes_on_editing_but_puts_nothing_back(tmp_path):
+    site, earlier = Lists(tmp_path, 3), [EDITS["added"], EDITS["moved"]]
+    site.edit(site.first, earlier[0])
+    site.edit(site.first, *earlier)
+    site.forget_notes()
+    site.finish_upgrade()
+    site.refuses(site.second, earlier[0], OWN)
+    site.refuses(site.second, earlier[0], EDITS["rewired"])
+    site.edit(site.first, *earlier, again := {"new": {"lat": 50.0005}, "s0": {"lat": 50.0006}})
+    site.refuses(site.second, *earlier, again, {"s0": {"lat": 50.0007}})
+    site.edit(site.first)
+    assert site.has()
+
+
+def places(**lat):
+    count = len(lat)
+    return {"places": Places(tuple(lat), tuple(lat.values()), (4.0,) * count, (1,) * count, ("",) * count)}
+
+
+def districts(**names):
+    return {"districts": {district: District(name) for district, name in names.items()}}
+
+
+@pytest.mark.parametrize(
+    ("first", "theirs", "stale", "both"),
+    [
+        (places(a=50.0), places(a=50.0, b=50.001), places(a=50.002), places(a=50.002, b=50.001)),
+        (districts(d="A"), districts(d="B"), districts(d="A", e="C"), districts(d="B", e="C")),
+    ],
+    ids=["places", "districts"],
+)
+def test_so_are_older_places_and_boundaries(tmp_path, first, theirs, stale, both):
+    site = Operator(tmp_path, create_site(tmp_path / "first", contents_of(tmp_path / "list.csv")))
+    site.apply(site.second, **first)
+    site.apply(site.first, **first)
+    site.apply(site.first, **theirs)
+    with pytest.raises(InputError, match=f"--{next(iter(first))} {STALE}"):
+        site.apply(site.second, **stale)
+    assert "This is an edit" in site.apply(site.second, **both)
+
+
+def test_a_dispute_over_settings_does_not_advise_overruling_a_list_unseen(tmp_path):
+    site = Lists(tmp_path)
+    edit(site.first, lateness_days=20)
+    site.edit(site.first, EDITS["added"])
+    edit(site.second, lateness_days=10)
+    with pytest.raises(InputError, match=r"lateness_days.*in a run with no list"):
+        site.edit(site.second)
