@@ -82,3 +82,19 @@ SciPy have no wheels for 3.15, so it has pins of its own.
 
 Nodes of level 1 answer no survey for stopped cells. On starved cores, a roll left all of one cell's nodes on that release for over 45 s after a
 majority of the registrars had been upgraded, and those raised `dark` for a cell that was publishing. Silence now counts only from level 2.
+
+## A gateway's folder
+
+A gateway wrote its newest formats from its first start, so [one that was taken back lost readings](bugs/gateway-taken-back-loses-readings.md). Its folder now has a level,
+which follows `Receipt.level`, or for a new gateway its file. The mark is synced before any format goes by it.
+
+The question was where to keep the mark. These were compared by reading 0.4.0.dev2's code.
+
+| Place | What 0.4.0.dev2 does with a later folder |
+|---|---|
+| A file of its own, or a field in `plan.json` | It runs, takes later records for damage, and deletes its log |
+| A higher format in the gateway's file | It refuses, but the file is not in the folder, and a gateway that was never upgraded would refuse a fresh bundle too |
+| **`lock` becomes a folder, which holds `level-4`** | It exits 2 before it has touched anything, since it opens `lock` as a file first |
+
+Its message is only "Is a directory", so the mark's text and the manual say why. Newer gateways lock the data folder itself, and `lock` too while that is a file.
+`tests/gateway/test_going_back.py` takes a real 0.4.0.dev2 gateway forward, back over spooled, logged, held, withheld and queued readings, forward again, and then finds it refused.

@@ -35,8 +35,10 @@ messages, the second for the half-filled window. Then start the new release agai
 | After it | It exits with "the report has format 6" | All count |
 | With no step back, before and after | | All count |
 
-## Still open
+## What stays a limit
 
 4dece0a cannot read reports of format 6, held messages of version 2 or log records of version 3. It also ignores `forgotten` and `sessions`, which other fixes rest on.
 A gateway writes these before any node has told it the site's level, and the released code cannot be mended. Only nodes are promised a way back, but the manual's
-"writes only what the old one reads" was untrue of gateways. `test_the_last_release_can_read_the_spool` is an expected failure.
+"writes only what the old one reads" was untrue of gateways.
+
+From level 4 on, [a gateway's folder has a level](../levels.md#a-gateways-folder), so the step back to 0.4.0.dev2 is safe or refused.
