@@ -134,6 +134,44 @@ def test_on_a_busy_topic_only_what_waited_is_withheld_though_marks_are_forbidden
         uvloop.run(restart_on_a_busy_topic(centre, broker, values))
 
 
+def test_a_broker_that_hangs_up_on_marks_keeps_the_session_and_gets_no_reading_misdated(
+    broker, centre, values, monkeypatch
+):
+    """It has no MQTT 5 either, so on a busy topic nothing can show that its queue is empty."""
+    monkeypatch.setattr(mqtt, "UNPROVED_S", 1.0)
+    refused = []
+
+    async def carry(reader, writer):
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            while (
+                (data := await reader.read(65536)) and b"vicinal/marks" not in data and b"MQTT\5" not in data
+            ):
+                writer.write(data)
+            refused.extend([data] * (b"marks" in data))
+
+    async def strict_broker(reader, writer):
+        far_reader, far_writer = await asyncio.open_connection("127.0.0.1", broker.port)
+        await asyncio.gather(carry(reader, far_writer), carry(far_reader, writer))
+
+    async def story():
+        async with await asyncio.start_server(strict_broker, "127.0.0.1") as server:
+            url = f"mqtt://127.0.0.1:{server.sockets[0].getsockname()[1]}/city/g/#"
+            async with gateway_of(centre, url=url) as core:
+                await subscribed(broker, core)
+            broker.publish("city/g/a", *[[{"n": f"s00{k % 6}", "v": 9}] for k in range(200)])
+            await asyncio.sleep(1)  # Their window ends.
+            async with gateway_of(centre, url=url) as core:
+                with busy(broker, 60):
+                    await until(lambda: "vicinal/marks/#" in core.notices.current().get("marks", ""))
+                assert not values and core.counters["undated"] >= 200
+                await until(lambda: "marks" not in core.notices.current())
+                await asyncio.to_thread(broker.publish, "city/g/a", [{"n": "s000", "v": 21}])
+                await until(lambda: [21] in values.values())
+                assert len(refused) == 2 and not core.dropped()
+
+    uvloop.run(story())
+
+
 @needs_mosquitto
 @pytest.mark.parametrize(
     ("marks", "limit", "sent", "cause"),

@@ -546,7 +546,9 @@ class Subscriber:
             await asyncio.sleep(UNPROVED_S)
             connection, topic = self._connection, self._receiver.own("marks")
             prober, is_needed = connection.prober, self._needs_proofs or connection.freshness.marks_awaited
-            if not (prober and is_needed and prober.is_overdue(UNPROVED_S)):
+            if not prober:
+                continue
+            if not (is_needed and prober.is_overdue(UNPROVED_S)):
                 self._notices.withdraw(topic)
                 continue
             await asyncio.to_thread(self._scout)

@@ -84,4 +84,4 @@ class Queue:
             self._tell(UNCHECKED)
 
     def _tell(self, cause: str) -> None:
-        self._queues.losses.add(cause, f"{self._name}, before {time.strftime('%H:%M UTC', time.gmtime())}")
+        self._queues.losses.add(cause, f"{self._name}, before {time.strftime('%H:%M:%S UTC', time.gmtime())}")
