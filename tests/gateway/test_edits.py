@@ -217,6 +217,54 @@ def test_a_refused_reading_is_kept_once_though_the_log_is_filed_again(tmp_path, 
 STARTS, ENDS = MEANS[:2] if MEANS[0].reading_type is ReadingType.MEAN_START else MEANS[1::-1]
 
 
+def uncounted(pole):
+    path = pole.folder / "uncounted.csv"
+    return (
+        sorted(int(row.rpartition(",")[2]) for row in path.read_text().split()[1:]) if path.exists() else []
+    )
+
+
+@pytest.mark.parametrize("is_heard", [False, True])
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize(
+    ("arrivals", "exact", "withheld"),
+    [
+        ([(61, 11), (71, 22)], {50: 11, 60: 22}, []),
+        ([(61, 11)], {50: 11}, []),
+        ([(71, 22)], {}, [22]),
+        ([(90, 11), (91, 22)], {}, [11, 22]),
+        ([(61, 11), (63, 12)], {}, []),
+    ],
+    ids=["on time", "only the old", "only the new", "both late", "a real conflict"],
+)
+def test_a_stamp_that_ends_one_mean_and_starts_the_next_has_one_meaning_or_is_withheld_by_name(
+    edited, arrivals, exact, withheld, restart, is_heard
+):
+    terms = term(-3600, ENDS), term(60, STARTS)
+    pole = edited(*terms[: 1 + is_heard])
+    pole.core.folder.rise(4)
+    for at_s, value in arrivals:
+        pole.run(START + at_s - pole.true_s, online=False)
+        pole.publish({"t": START + 60, "v": value})
+    pole.run(5, online=False)
+    if restart:
+        pole.tidy()
+        pole.stop()
+    pole.hear(*terms)
+    assert {at: mean for at, (count, mean) in pole.results().items() if count == 2} == exact
+    assert uncounted(pole) == withheld
+
+
+def test_below_level_4_two_means_with_one_stamp_are_both_withheld_by_name(edited):
+    pole = edited(old := term(-3600, ENDS))
+    for at_s, value in (61, 11), (71, 22):
+        pole.run(START + at_s - pole.true_s, online=False)
+        pole.publish({"t": START + 60, "v": value})
+    pole.run(120, online=False)
+    pole.hear(old, term(60, STARTS))
+    assert not any(count for count, _ in pole.results().values()) and uncounted(pole) == [11, 22]
+
+
 def test_no_mended_report_is_offered_until_a_crash_cannot_bring_back_the_old(edited):
     pole = edited(old := term(-3600, STARTS))
     pole.run(75, online=False)

@@ -240,6 +240,14 @@ def test_nodes_take_no_report_of_a_window_whose_terms_its_gateway_lacks(pole):
     assert [pole.routes.is_stale(batch, WINDOW + at) for batch, at in batches] == [True] + [False] * 4
 
 
+@pytest.mark.parametrize(("now_s", "held"), [(49, [False, False]), (50, [True, False])])
+def test_once_an_unheard_edit_applies_nodes_take_no_report_of_the_hour_before_it(pole, now_s, held):
+    pole.change(5, add=["new"])
+    pole.schedule(START + now_s, 0)
+    batch = Batch("g0", START, [], format=FORMAT, schedule=1)
+    assert [pole.routes.is_stale(batch, WINDOW + 4 - ago) for ago in (360, 361)] == held
+
+
 def test_a_gateway_that_gets_no_schedule_does_not_wait_for_one(pole):
     pole.change(5, add=["new"])
     pole.schedule(START, 0)

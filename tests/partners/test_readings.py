@@ -75,11 +75,72 @@ def test_a_running_mean_is_refused_though_the_sites_period_is_as_long(tmp_path, 
     assert line.give(("ref", "pm25", START + 1200, 50)) == [], "its sender's clock may be a little fast"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its sender's clock may be a little fast")
-def test_so_is_one_that_comes_just_before_its_end(tmp_path, monkeypatch):
-    line = Pipeline(tmp_path, monkeypatch, Timing(300, 300), LIST.replace("3600", "300"))
+@pytest.mark.parametrize("polls", [[10], [10, 20]], ids=["one poll", "two polls"])
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("timing", [Timing(300, 300), Timing(300, 60), Timing(60, 10)], ids=str)
+def test_a_mean_that_came_just_before_its_end_gives_way_to_one_that_comes_after(
+    tmp_path, monkeypatch, timing, restart, polls
+):
+    def published():
+        block = line.block_before(START + 300)
+        if block.means:
+            return block.means.mean[0], not block.means.sd[0], block.means.version[0]
+        found = result(line, START + 300, "sensor", "ref")
+        return found["mean"], found["status"] == "exact", found["version"]
+
+    line = Pipeline(tmp_path, monkeypatch, timing, LIST.replace("3600", "300"))
+    line.core.folder.rise(4)
     line.run(START + 296 - line.true_s)
-    assert line.give(("ref", "pm25", START + 300, 10)) == ["unfinished"]
+    line.give(*[("ref", "pm25", START + 300, value) for value in polls])
+    assert published() == (10, len(polls) == 1, 1)
+    if restart:
+        line.tidy()
+        line.start()
+    assert line.give(("ref", "pm25", START + 300, 40)) == []
+    assert published() == (40, True, 2)
+    assert (tmp_path / "uncounted.csv").read_text().split()[1:] == [f"{START + 300}.000,ref,pm25,10"]
+    assert line.give(("ref", "pm25", START + 300, 50)) == ["conflicts"]
+    assert published() == (40, False, 3)
+
+
+def test_a_running_mean_that_is_filed_after_the_final_one_casts_no_doubt_on_it(line):
+    """So it is when the log is filed again."""
+    line.core.folder.rise(4)
+    line.give(("ref", "pm25", START, 40))
+    early = Readings.of(START - 2, [("ref", "pm25", START, 10)], stampers=[Stamper.SENSOR])
+    line.intake.take(early, time.time(), kept=True)
+    line.run(30)
+    means = line.block_before(START).means
+    assert (means.mean[0], means.sd[0], means.version[0]) == (40, 0, 1) and not line.core.dropped()
+
+
+def test_below_level_4_a_spooled_mean_has_no_arrival_and_a_second_value_leaves_it_partial(line):
+    line.run(START + 898 - line.true_s)
+    line.give(("meter", "noise", START, 50))
+    line.tidy()
+    line.start()
+    assert line.give(("meter", "noise", START, 60)) == ["conflicts"]
+    assert line.block_before(START + 900).means.sd[0] > 0
+
+
+def what_it_sees(line, stamp_s, value):
+    """Posts a mean. Returns all that the gateway knows of that: the message, and each of its clocks."""
+    message = Readings.of(time.time(), [("meter", "noise", stamp_s, value)], stampers=[Stamper.SENSOR])
+    asyncio.run(line.intake.confirm([line.intake.take(message, time.time(), kept=True)]))
+    return message, time.monotonic(), line.core.clock_check.verified
+
+
+def test_a_running_mean_just_before_its_end_looks_like_the_final_one_of_a_fast_sender(tmp_path, monkeypatch):
+    seen = []
+    for sender_ahead_s, sent_s in (0, 897), (3, 900):  # By the sender's clock. The mean ends at 900.
+        monkeypatch.undo()
+        (folder := tmp_path / str(sent_s)).mkdir()
+        line = Pipeline(folder, monkeypatch, Timing(10, 10))
+        line.run(START + sent_s - sender_ahead_s - line.true_s)
+        seen.append(what_it_sees(line, START, 50))
+        line.run(30)
+        assert line.block_before(START + 900).means.mean[0] == 50
+    assert seen[0] == seen[1]
 
 
 @pytest.mark.parametrize("restart", [False, True])
@@ -123,16 +184,28 @@ def test_no_running_mean_of_a_burst_counts(line, monkeypatch):
     assert (line.core.counters["readings"], line.core.counters["unfinished"]) == (0, 40)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing can show that this clock was right")
-def test_a_running_mean_does_not_count_though_its_clock_is_never_judged(line):
-    line.cut_power()
-    message = Readings.of(time.time(), [("meter", "noise", START, 50)], stampers=[Stamper.SENSOR])
-    asyncio.run(line.intake.confirm([line.intake.take(message, time.time(), kept=True)]))
-    line.cut_power(for_s=1000)
-    line.run(10)
-    line.place_withheld()
-    line.run(30)
-    assert line.file.timing.window_at(START + 899) not in line.blocks
+def test_under_a_clock_that_is_never_judged_a_running_mean_looks_final_and_then_gives_way(
+    tmp_path, monkeypatch
+):
+    """In its harmless twin the clock is slow, and the mean has ended. The second reboot sets both right."""
+    seen = []
+    for slow_s in 0, 900:
+        monkeypatch.undo()
+        (folder := tmp_path / str(slow_s)).mkdir()
+        line = Pipeline(folder, monkeypatch, Timing(10, 10))
+        line.core.folder.rise(4)
+        line.cut_power(for_s=20 + slow_s, error_s=-slow_s)
+        first = what_it_sees(line, START, 50)
+        line.cut_power(for_s=1000 - slow_s, error_s=0)
+        seen.append((first, time.time(), time.monotonic()))
+        line.run(10)
+        line.place_withheld()
+        line.run(30)
+        assert line.block_before(START + 900).means.mean[0] == 50
+        assert line.give(("meter", "noise", START, 60)) == []
+        means = line.block_before(START + 900).means
+        assert (means.mean[0], means.sd[0], means.version[0]) == (60, 0, 2)
+    assert seen[0] == seen[1]
 
 
 @pytest.mark.parametrize("judged", [False, True])

@@ -34,7 +34,7 @@ class GatewayCore:
         self._saved_losses = self._losses_memo.read() or []
         self.tally.losses.restore(self._saved_losses)
         history = ClockHistory(spool, notices, self.timing, now_s)
-        self.filing = Filing(file, spool, self.tally, history, now_s)
+        self.filing = Filing(file, spool, self.folder, self.tally, history, now_s)
         self.clock_check = ClockCheck(self.filing, history, notices)
         self.outbox = Outbox(file, spool, self.tally, notices, self.clock_check)
 

@@ -16,6 +16,7 @@ from vicinal.core.traits import STAMP_SLACK
 from vicinal.gateway.clock import Clock, TimeBase
 from vicinal.gateway.clock_history import ClockHistory
 from vicinal.gateway.datagram import Datagram
+from vicinal.gateway.folder import Folder
 from vicinal.gateway.notices import Tally
 from vicinal.gateway.spool.message_log import NAME_BYTES, Readings
 from vicinal.gateway.spool.records import ReportRecord
@@ -30,7 +31,7 @@ from vicinal.gateway.windowing.means import singled_out
 from vicinal.gateway.windowing.open_windows import OpenWindows, filed_by
 from vicinal.gateway.windowing.quarantine import Quarantine
 from vicinal.gateway.windowing.rhythms import Rhythms
-from vicinal.gateway.windowing.sheet import UNDATED, Sheet
+from vicinal.gateway.windowing.sheet import UNDATED, Mean, Sheet
 from vicinal.site.gateway_file import GatewayFile
 
 POSSIBLE_S = 1_577_836_800, 4_102_444_800
@@ -41,11 +42,11 @@ WINDOW_WORK = 150
 
 
 class _Spot(NamedTuple):
-    """Where a reading is on a sheet, and what `Sheet.means` says of it."""
+    """Where a reading is on a sheet, and what kind of mean it is, if any."""
 
     window: int
     stamp: int
-    mean: tuple[int, int] | None
+    mean: Mean | None
 
 
 class _Arrival(NamedTuple):
@@ -62,10 +63,16 @@ def _list_at(lists: list[OpenWindows], window: int) -> OpenWindows:
 
 class Filing:
     def __init__(
-        self, file: GatewayFile, spool: Spool, tally: Tally, history: ClockHistory, now_s: float
+        self,
+        file: GatewayFile,
+        spool: Spool,
+        folder: Folder,
+        tally: Tally,
+        history: ClockHistory,
+        now_s: float,
     ) -> None:
         self.timing, self.spool, self.tally, self._history = file.timing, spool, tally, history
-        self.clock = history.present
+        self.clock, self._folder = history.present, folder
         self.quarantine = Quarantine(spool, history, self._lists_under)
         self.lists: list[OpenWindows] = []
         """One for each run of terms with the same sensors and ranges, oldest first."""
@@ -94,7 +101,7 @@ class Filing:
         for term, first, end in zip(terms, edges, edges[1:], strict=False):
             kept = next((each for each in old if each.suits(term, first, end)), None)
             windows = kept or OpenWindows(
-                term, file, self.spool, self.clock, self.tally, self._made, self.windows_at
+                term, file, self.spool, self.clock, self.tally, self._made, self.windows_at, self._folder
             )
             old = [each for each in old if each is not kept]
             windows.confine(range(first, end), file, now_s)
@@ -252,7 +259,7 @@ class Filing:
                 if stamp == UNDATED:
                     continue
                 onward, moved = divmod(stamp + round(1000 * shift_s), window_ms) if shift_s else (0, stamp)
-                spot = _Spot(window + onward, moved, (sheet.means or {}).get(row, {}).get(stamp))
+                spot = _Spot(window + onward, moved, sheet.mean_at(row, stamp))
                 if not (due := spot if sheet.means is None else self._by_present_terms(name, spot, value)):
                     continue
                 to, moved, mean = due
@@ -263,8 +270,8 @@ class Filing:
                     self.tally.add("unknown_sensor", name)
                 else:
                     buffer.stamper = sheet.stampers.item(row)
-                    buffer.file(place, to, moved, buffer.in_range(place, value), now_s, sheet.simulated)
-                    buffer.note_mean(place, to, moved, mean)
+                    value = buffer.in_range(place, value)
+                    buffer.file_one(place, to, moved, value, now_s, sheet.simulated, mean)
                     if sheet.means is None and to in buffer.sheets:
                         buffer.sheets[to].means = None
                     if row in sheet.doubtful and to in buffer.sheets:
@@ -276,17 +283,36 @@ class Filing:
         """Where a reading belongs that may have been filed before an edit was heard of. None if nowhere."""
         if name not in self.dating.changed_s:
             return spot
-        start_s, (later_ms, period_s) = self.timing.start_s(spot.window), spot.mean or (0, 0)
-        whole = self.dating.meanings(name, stamp_s := start_s + (spot.stamp + later_ms) / 1000).whole
-        if (spot.stamp, period_s) in [each.counted_from(start_s) for each in whole]:
+        if self.is_placed(name, *spot):
             return spot
+        stamp_s = self.own_stamp_s(*spot)
         if not (place := self._place_of(name, stamp_s, value, math.inf)[0]):
             self.spool.keep_uncounted(name, stamp_s, value)
             self.tally.add("across", name)
             return None
         window, stamp = divmod(round(1000 * place.filed_s), 1000 * self.timing.window_s)
-        mean = round(1000 * (stamp_s - place.filed_s)), place.period_s
+        mean = Mean(round(1000 * (stamp_s - place.filed_s)), place.period_s, None)
         return _Spot(window, stamp, mean if place.period_s else None)
+
+    def own_stamp_s(self, window: int, stamp: int, mean: Mean | None) -> float:
+        """The time that its sender gave a reading of a sheet."""
+        return self.timing.start_s(window) + (stamp + (mean.later_ms if mean else 0)) / 1000
+
+    def came_s(self, window: int, stamp: int, mean: Mean | None) -> float | None:
+        """When a reading of a sheet came, if it is a mean and that is known."""
+        if not mean or mean.wait_ms is None:
+            return None
+        return self.timing.start_s(window) + self.timing.period_s + (stamp + mean.wait_ms) / 1000
+
+    def is_placed(self, name: str, window: int, stamp: int, mean: Mean | None) -> bool:
+        """Whether the present terms put a reading of a sheet where it is, and give it no second meaning."""
+        stamp_s, came_s = self.own_stamp_s(window, stamp, mean), self.came_s(window, stamp, mean)
+        whole, cut, _ = self.dating.meanings(name, stamp_s)
+        own = stamp, mean.period_s if mean else 0
+        others = [each for each in whole if each.counted_from(self.timing.start_s(window)) != own]
+        if len(others) == len(whole):
+            return False
+        return came_s is None or not any(self._has_ended(each, came_s) for each in others + cut)
 
     def has_place_for(
         self, name: str, window: int, stamps: Iterable[int], shift_s: float, now_s: float
@@ -364,7 +390,9 @@ class Filing:
         lists: list[OpenWindows] = []
         list_at = partial(_list_at, lists)
         for present in self.lists:
-            lists.append(OpenWindows(present.term, self.file, self.spool, clock, self.tally, [], list_at))
+            lists.append(
+                OpenWindows(present.term, self.file, self.spool, clock, self.tally, [], list_at, self._folder)
+            )
             lists[-1].buffer.windows = present.buffer.windows
         return lists
 

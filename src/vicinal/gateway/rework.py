@@ -1,15 +1,17 @@
 """Mends the undelivered reports that were made before the gateway heard of an edit.
 
-Nodes take no report of a window whose terms its gateway lacks, so nothing that is mended has been published.
+Nodes take no report that an unheard edit may bear on, so nothing that is mended has been published.
 A sheet says how each reading was stamped and what it was taken for. So mending one twice changes nothing.
 """
 
 import math
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
 from vicinal.core.report import decode_report
+from vicinal.core.timing import HOUR_S
 from vicinal.gateway.filing import Filing
 from vicinal.gateway.spool.message_log import Readings
 from vicinal.gateway.spool.spool import Entry
@@ -27,6 +29,8 @@ class _Stray(NamedTuple):
     row: int
     stamp: int
     given: tuple[str, str, float, float]
+    came_s: float | None
+    """When it came, if that is known and can tell two meanings apart."""
 
 
 def changed_since(filing: Filing) -> dict[str, int]:
@@ -40,8 +44,8 @@ def changed_since(filing: Filing) -> dict[str, int]:
             if low < kind.low or kind.high < high:
                 since.setdefault(name, new.term.first_window)
     for name, changed_s in filing.dating.changed_s.items():
-        # A stamp at the very change may have been taken for the end of the period before it.
-        since[name] = min(since.get(name, window := timing.window_at(changed_s) - 1), window)
+        # A stamp that starts a mean at or across the change may have been taken for an earlier one's end.
+        since[name] = min(since.get(name, window := timing.window_at(changed_s - HOUR_S) - 1), window)
     return since
 
 
@@ -62,9 +66,7 @@ def rework(filing: Filing, keep: Callable[[list[Readings]], None], now_s: float)
             held = [d in lists and own.issuperset(lists[d].buffer.full_names) for d in digests]
             replaced = [each for each, is_held in zip(entries, held, strict=True) if is_held]
             found.append((windows, window, replaced, _strays(filing, windows, window, sheet, since)))
-    given = [stray.given for *_, strays in found for stray in strays]
-    parts = (given[at : at + READINGS_A_MESSAGE] for at in range(0, len(given), READINGS_A_MESSAGE))
-    keep([Readings.of(now_s, part, stampers=[Stamper.SENSOR] * len(part)) for part in parts])
+    keep(list(_messages([stray for *_, strays in found for stray in strays], now_s)))
     withdrawn = []
     for windows, window, replaced, strays in found:
         if strays:
@@ -73,10 +75,20 @@ def rework(filing: Filing, keep: Callable[[list[Readings]], None], now_s: float)
     return withdrawn
 
 
+def _messages(strays: list[_Stray], now_s: float) -> Iterator[Readings]:
+    by_arrival = defaultdict(list)
+    for stray in strays:
+        by_arrival[stray.came_s or now_s].append(stray.given)
+    for came_s, given in by_arrival.items():
+        for at in range(0, len(given), READINGS_A_MESSAGE):
+            part = given[at : at + READINGS_A_MESSAGE]
+            yield Readings.of(came_s, part, stampers=[Stamper.SENSOR] * len(part))
+
+
 def _strays(
     filing: Filing, windows: OpenWindows, window: int, sheet: Sheet, since: dict[str, int]
 ) -> list[_Stray]:
-    start_s, kinds, strays = filing.timing.start_s(window), filing.file.term_at(window).kinds, []
+    kinds, strays = filing.file.term_at(window).kinds, []
     for name, first in since.items():
         if window < first or (row := windows.buffer.full_rows.get(name)) is None:
             continue
@@ -84,13 +96,13 @@ def _strays(
             filing.tally.losses.add(UNMENDED, name)
         sensor, kind = windows.roster.sensors[row], kinds[windows.roster.kinds[row]]
         for stamp, value in sheet.readings(row):
-            later_ms, period_s = (sheet.means or {}).get(row, {}).get(stamp, (0, 0))
-            whole = filing.dating.meanings(name, stamp_s := start_s + (stamp + later_ms) / 1000).whole
-            placed = (stamp, period_s) in [each.counted_from(start_s) for each in whole]
-            if (
-                sheet.means is not None
-                and stamp != UNDATED
-                and not (placed and kind.low <= value <= kind.high)
-            ):
-                strays.append(_Stray(row, stamp, (sensor, kind.name, stamp_s, value)))
+            spot = window, stamp, sheet.mean_at(row, stamp)
+            stamp_s = filing.own_stamp_s(*spot)
+            whole, cut, _ = filing.dating.meanings(name, stamp_s)
+            # The value that put it in doubt may be another period's. Both are filed again.
+            is_contested = row in sheet.doubtful and len(whole + cut) > 1
+            fits = filing.is_placed(name, *spot) and kind.low <= value <= kind.high and not is_contested
+            if sheet.means is not None and stamp != UNDATED and not fits:
+                came_s = filing.came_s(*spot) if len(whole + cut) > 1 else None
+                strays.append(_Stray(row, stamp, (sensor, kind.name, stamp_s, value), came_s))
     return strays

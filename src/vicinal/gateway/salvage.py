@@ -58,7 +58,7 @@ def _spool_again(filing: Filing, term: Term, entry: Entry, report: Report, now_s
         windows.report(window, now_s)
     readings, kinds = filing.timing.readings, windows.term.kinds
     body = translated(report, term.roster, windows.roster, readings, kinds, made_with=term.kinds)
-    filing.spool.add(window, entry.origin, body, windows.buffer.sheet(window).to_bytes())
+    filing.spool.add(window, entry.origin, body, windows.packed(windows.buffer.sheet(window)))
 
 
 def _keep_unlisted(

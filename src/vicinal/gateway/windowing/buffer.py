@@ -18,7 +18,7 @@ from vicinal.gateway.windowing.aggregate import Tallied
 from vicinal.gateway.windowing.arrivals import Arrivals
 from vicinal.gateway.windowing.cadence import JITTER_SHARE, Around, Cadences, is_next_tick
 from vicinal.gateway.windowing.means import MeanSensors
-from vicinal.gateway.windowing.sheet import COPY_MS, Sheet
+from vicinal.gateway.windowing.sheet import COPY_MS, Mean, Sheet
 
 READINGS_PER_S_MAX = 100
 OPEN_WINDOWS_MAX = 400
@@ -111,9 +111,7 @@ class ReadingBuffer:
                 if piece.distinct:
                     self.sheets[window] = sheet = self.sheet(window)
                     sheet.bursting.add(row)
-                self.file(row, window, stamp, value, now_s, piece.simulated)
-                mean = piece.mean and (round(1000 * (piece.mean[0] - piece.time_s)), piece.mean[1])
-                self.note_mean(row, window, stamp, mean)
+                self.file_one(row, window, stamp, value, now_s, piece.simulated, self._mean_of(piece, now_s))
         else:
             self._hear_many(piece, window, stamp, now_s)
 
@@ -126,7 +124,10 @@ class ReadingBuffer:
         """The value of this `ID/KIND` that is filed under just this time."""
         window, stamp = divmod(round(1000 * time_s), self._window_ms)
         row = self.full_rows.get(name)
-        return None if row is None else dict(self.sheet(window).near(row, stamp, 0, self._period_ms)).get(0)
+        return None if row is None else self._value_at(row, window, stamp)
+
+    def _value_at(self, row: int, window: int, stamp: int) -> float | None:
+        return dict(self.sheet(window).near(row, stamp, 0, self._period_ms)).get(0)
 
     def in_range(self, row: int, value: float) -> float:
         """An impossible value is named, and becomes infinite."""
@@ -135,10 +136,42 @@ class ReadingBuffer:
         self._tally.add("impossible", self.names[row])
         return math.inf
 
-    def note_mean(self, row: int, window: int, stamp: int, mean: tuple[int, int] | None) -> None:
-        """Records that the reading which has just been filed is a mean, as `Sheet.means` has it."""
-        if mean and (sheet := self.sheets.get(window)) and sheet.means is not None and sheet.count(row):
-            sheet.means.setdefault(row, {}).setdefault(stamp, mean)
+    def _mean_of(self, piece: Datagram, came_s: float) -> Mean | None:
+        if not piece.mean:
+            return None
+        (stamp_s, period_s), end_s = piece.mean, piece.time_s + self._timing.period_s
+        return Mean(round(1000 * (stamp_s - piece.time_s)), period_s, round(1000 * (came_s - end_s)))
+
+    def file_one(
+        self,
+        row: int,
+        window: int,
+        stamp: int,
+        value: float,
+        now_s: float,
+        simulated: bool,
+        mean: Mean | None,
+    ) -> None:
+        """As `file`, for a reading that may be a mean.
+
+        A mean that came before its period's end may have been running, and gives way to one that came after.
+        """
+        if not mean:
+            self.file(row, window, stamp, value, now_s, simulated)
+            return
+        held, known = self._value_at(row, window, stamp), (sheet := self.sheet(window)).mean_at(row, stamp)
+        if held is None or value in (held, math.inf) or not (known and known.is_across_end_from(mean)):
+            self.file(row, window, stamp, value, now_s, simulated)
+            if (held is None or not known) and self._value_at(row, window, stamp) is not None:
+                self.sheets[window].note_mean(row, stamp, mean)
+        elif mean.came_early:
+            self._tally.add("repeats")
+        else:
+            stamp_s = self._timing.start_s(window) + (stamp + known.later_ms) / 1000
+            self._withhold(self.full_names[row], stamp_s, held)
+            sheet.revise(row, stamp, value, self._period_ms)
+            sheet.note_mean(row, stamp, mean)
+            self._note(window, sheet, row, (stamp, stamp), 0, now_s, simulated)
 
     def forget(self, before: int, now_s: float) -> None:
         """Drops the sheets of older windows that have been reported as they stand, and are no longer fed."""

@@ -11,6 +11,7 @@ from vicinal.core.report import decode_report
 from vicinal.core.roster import Roster
 from vicinal.core.schedule import Term
 from vicinal.gateway.clock import TOLERANCE_S, Clock
+from vicinal.gateway.folder import Folder
 from vicinal.gateway.notices import Tally
 from vicinal.gateway.spool.records import ReportRecord
 from vicinal.gateway.spool.spool import Entry, Spool
@@ -48,6 +49,7 @@ class OpenWindows:
         tally: Tally,
         made: list[Entry],
         list_at: Callable[[int], "OpenWindows"],
+        folder: Folder,
     ) -> None:
         self.term, self.roster, self.digest, self._gateway_file = (
             term,
@@ -66,7 +68,7 @@ class OpenWindows:
             tally,
             made,
         )
-        self._simulated, self._list_at = False, list_at
+        self._simulated, self._list_at, self._folder = False, list_at, folder
         self._unconsidered: set[int] = set()
         """The windows that `_reconsider` could not read."""
 
@@ -144,7 +146,7 @@ class OpenWindows:
             self._tally.add("old", self.buffer.names[(values == values).any(axis=1).argmax()])
         complete[list(lacking)], ended = False, now_s >= self._timing.close_s(window)
         sheet.closed, sheet.short = ended, set(lacking)
-        kept = sheet.to_bytes()
+        kept = self.packed(sheet)
         # Means stay with their report, since an edit that is still to be heard of may move them.
         if ended and (complete | sheet.gone).all() and sheet.lags_s is None and not sheet.means:
             with suppress(OSError):  # They then go with the report, which waits in memory if it must.
@@ -156,6 +158,9 @@ class OpenWindows:
         sheet.early_report = b"" if ended else report
         self._reconsider(window - 1, now_s)
         self._reconsider(window + 1, now_s)
+
+    def packed(self, sheet: Sheet) -> bytes:
+        return sheet.to_bytes(self._folder.level)
 
     def sheet_of(self, entry: Entry) -> Sheet | None:
         """The readings of its window, if further ones would join this report's. Raises `OSError`."""
@@ -171,7 +176,7 @@ class OpenWindows:
         buffer.changed.setdefault(window, now_s)
         self.report(window, now_s)
         if len(self._made) == made:
-            self._file(window, self._aggregator.silence(window, sheet.simulated), sheet.to_bytes())
+            self._file(window, self._aggregator.silence(window, sheet.simulated), self.packed(sheet))
         if not was_open:
             del buffer.sheets[window]
 

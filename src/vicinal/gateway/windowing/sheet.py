@@ -4,6 +4,7 @@ import math
 import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -19,7 +20,26 @@ COPY_MS = 100
 """A reading with the value of another that is stamped this close is a restamped copy of it."""
 _PACKED = b"\xc1\xff\xff\xff"
 """Begins a sheet of format 4, which is deflated, and has its arrays in planes of bytes."""
+_WITH_WAITS = b"\xc1\xff\xff\xfe"
+"""Begins one of format 5, which adds `waits_ms`."""
+WAITS_LEVEL = 4
 Means = dict[int, dict[int, tuple[int, int]]]
+
+
+class Mean(NamedTuple):
+    """What `Sheet.means` and `Sheet.waits_ms` say of a reading."""
+
+    later_ms: int
+    period_s: int
+    wait_ms: int | None
+
+    @property
+    def came_early(self) -> bool:
+        return self.wait_ms is not None and self.wait_ms < 0
+
+    def is_across_end_from(self, other: "Mean") -> bool:
+        """Whether one is known to have come before its period's end, and the other after."""
+        return None not in (self.wait_ms, other.wait_ms) and self.came_early != other.came_early
 
 
 class _Stored(msgspec.Struct, array_like=True):
@@ -38,6 +58,7 @@ class _Stored(msgspec.Struct, array_like=True):
     handed_back: dict[int, int] = {}
     short: set[int] = set()
     means: Means | None = None
+    waits_ms: dict[int, dict[int, int]] = {}
 
 
 @dataclass(slots=True)
@@ -58,7 +79,7 @@ class Sheet:
     doubtful: set[int] = field(default_factory=set)
     """Rows that had a reading which could not be kept. They are never called complete."""
     handed_back: dict[int, int] = field(default_factory=dict)
-    """By row: how many readings were taken for early ticks of this window, and then turned out not to be."""
+    """By row: how much it once counted that it holds no more, such as what turned out to be no early tick."""
     simulated: bool = False
     lags_s: Floats | None = None
     """Only under an unverified clock: the least and the most lag of each sensor's readings."""
@@ -71,6 +92,8 @@ class Sheet:
     """Rows that were last reported with a reading in every period, and yet not as complete."""
     means: Means | None = field(default_factory=dict)
     """By row and stamp: how much later each mean was stamped, and its period. Earlier releases kept none."""
+    waits_ms: dict[int, dict[int, int]] = field(default_factory=dict)
+    """By row and stamp, if known: how long after its period's end each mean came. Negative if before."""
     copies: dict[int, dict[int, float]] = field(default_factory=dict)
     """By row and stamp: what was taken for restamped copies. They count if the sensor proves to be fast."""
     bursting: set[int] = field(default_factory=set)
@@ -92,7 +115,7 @@ class Sheet:
         if not data:
             sheet.gone[:] = sheet.closed = True
             return sheet
-        if packed := data.startswith(_PACKED):
+        if packed := data.startswith((_PACKED, _WITH_WAITS)):
             data = zlib.decompress(data[len(_PACKED) :])
         elif len(data) == 5 * cells and not _is_stored(data):  # format 1: the values, and a byte for each
             sheet.values[:], sheet.stamps[:] = np.frombuffer(data, "<f4", cells).reshape(shape), UNDATED
@@ -108,7 +131,7 @@ class Sheet:
             sheet.stamps[:] = np.frombuffer(stored.stamps, "<i4").reshape(shape)
         sheet.extra, sheet.doubtful, sheet.simulated = stored.extra, stored.doubtful, stored.simulated
         sheet.beyond, sheet.handed_back, sheet.short = stored.beyond, stored.handed_back, stored.short
-        sheet.means = stored.means
+        sheet.means, sheet.waits_ms = stored.means, stored.waits_ms
         sheet.stampers[:] = np.frombuffer(stored.stampers, np.uint8) if stored.stampers else Stamper.EITHER
         sheet.lags_s = np.frombuffer(stored.lags, "<f8").reshape(-1, 2).copy() if stored.lags else None
         sheet.gone[:] = np.unpackbits(np.frombuffer(stored.gone or b"\0", np.uint8), count=shape[0])
@@ -116,7 +139,7 @@ class Sheet:
         sheet.closed, sheet.inherited = bool(stored.closed) or not stored.values, not packed
         return sheet
 
-    def to_bytes(self) -> bytes:
+    def to_bytes(self, level: int) -> bytes:
         steps = self.stamps.copy()
         steps[:, 1:] -= self.stamps[:, :-1]
         stored = _Stored(
@@ -136,8 +159,11 @@ class Sheet:
             handed_back=self.handed_back,
             short=self.short,
             means=self.means,
+            waits_ms=self.waits_ms,
         )
-        return _PACKED + zlib.compress(msgspec.msgpack.encode(stored), 1)
+        if self.waits_ms and level >= WAITS_LEVEL:
+            return _WITH_WAITS + zlib.compress(msgspec.msgpack.encode(stored), 1)
+        return _PACKED + zlib.compress(msgspec.msgpack.encode(msgspec.structs.astuple(stored)[:-1]), 1)
 
     def begins(self, row: int, within_ms: int) -> bool:
         """Whether the row has a reading of its own so soon after the window's start."""
@@ -183,6 +209,7 @@ class Sheet:
         sheet.early_report = self.early_report if len(places) == len(self.gone) else b""
         sheet.extra = {places[row]: extra for row, extra in self.extra.items() if row in places}
         sheet.means = self.means and {places[row]: each for row, each in self.means.items() if row in places}
+        sheet.waits_ms = {places[row]: each for row, each in self.waits_ms.items() if row in places}
         sheet.beyond = {places[row]: stamps for row, stamps in self.beyond.items() if row in places}
         sheet.handed_back = {places[row]: count for row, count in self.handed_back.items() if row in places}
         sheet.endings = {places[row] for row in self.endings if row in places}
@@ -200,6 +227,7 @@ class Sheet:
     def forget(self, rows: list[int]) -> None:
         self.values[rows], self.stampers[rows] = np.nan, 0
         self.doubtful.difference_update(rows)
+        self.waits_ms = {row: each for row, each in self.waits_ms.items() if row not in rows}
         self.copies = {row: copies for row, copies in self.copies.items() if row not in rows}
         self.extra = {row: extra for row, extra in self.extra.items() if row not in rows}
 
@@ -213,9 +241,31 @@ class Sheet:
             )
         self.extra |= {row: extra} if extra else {}
         (self.means or {}).get(row, {}).pop(stamp, None)
+        self.waits_ms.get(row, {}).pop(stamp, None)
         self.copies.pop(row, None)
         if not self.count(row):
             self.forget([row])
+
+    def revise(self, row: int, stamp: int, value: float, period_ms: int) -> None:
+        """Gives a reading another value, which ends any doubt that can only have been about that reading."""
+        if stamp in self.extra.get(row, ()):
+            self.extra[row][stamp] = value
+        else:
+            self.values[row, max(stamp, 0) // period_ms] = value
+        self.handed_back[row] = self.handed_back.get(row, 0) + 1
+        if row in self.doubtful and self.count(row) == 1:
+            self.doubtful.remove(row)
+            self.handed_back[row] += 1
+
+    def mean_at(self, row: int, stamp: int) -> Mean | None:
+        found = (self.means or {}).get(row, {}).get(stamp)
+        return found and Mean(*found, self.waits_ms.get(row, {}).get(stamp))
+
+    def note_mean(self, row: int, stamp: int, mean: Mean) -> None:
+        if self.means is not None:
+            self.means.setdefault(row, {})[stamp] = mean[:2]
+            if mean.wait_ms is not None:
+                self.waits_ms.setdefault(row, {})[stamp] = mean.wait_ms
 
     def count(self, row: int) -> int:
         return int(np.count_nonzero(np.isfinite(self.values[row]))) + len(self.extra.get(row, ()))

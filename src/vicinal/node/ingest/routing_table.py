@@ -19,7 +19,7 @@ from vicinal.core.report import FORMAT, MENDING_FORMAT, Assignment, Batch, Repor
 from vicinal.core.reportcheck import RosterFacts, check_origin
 from vicinal.core.roster import Roster
 from vicinal.core.schedule import Schedule
-from vicinal.core.timing import DAY_S, FOREVER
+from vicinal.core.timing import DAY_S, FOREVER, HOUR_S
 from vicinal.node.ingest.schedules import Changes, schedule_of
 from vicinal.replication.scheduling.watermark import LIVE_S
 from vicinal.site.cells import by_gateway
@@ -181,9 +181,11 @@ class Routes:
         """Whether its gateway lacks terms that apply to the window, and would mend its report by them."""
         if batch.format < MENDING_FORMAT or batch.schedule is None:
             return False
-        known = max(batch.schedule, 1)
+        known, timing = max(batch.schedule, 1), self._site.settings.timing
+        # Once an edit applies, a new mean's stamp can be that of an old one, up to an hour before it.
+        reach = max(window, timing.window_at(min(timing.close_s(window) + HOUR_S, self._now_s())))
         if known >= self.schedule_to_know() or not any(
-            each.first_window <= window and max(each.number, each.moved_by) > known
+            each.first_window <= reach and max(each.number, each.moved_by) > known
             for each in self._changes[1].configurations
         ):
             return False
