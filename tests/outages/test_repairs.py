@@ -1,4 +1,5 @@
 import csv
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -98,3 +99,15 @@ def test_the_order_is_not_written_over_the_list_of_places(recording, tmp_path):
         *("--places", places, "--repairs", places, "--repairs-at", START_S + 50),
     )
     assert (done.returncode, places.read_text()) == (2, listed)
+
+
+def test_tied_gateways_keep_their_order_through_each_windows_noise():
+    layout, tied, rng = whole(grid_city()), ["g11", "g14", "g41", "g44"], np.random.default_rng(0)
+    block, firsts = Cell(layout).publish(silent=tied), set()
+    for _ in range(12):
+        districts = block.summary.districts
+        noise = rng.uniform(0.99, 1.01, (len(districts.mean), 1, 1))
+        summary = replace(block.summary, districts=replace(districts, offsets=districts.offsets * noise))
+        order = order_of_repair([CellWindow(layout, replace(block, summary=summary))], tied)
+        firsts.add(tuple(each.gateway for each in order))
+    assert len(firsts) == 1

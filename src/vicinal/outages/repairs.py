@@ -21,6 +21,9 @@ from vicinal.outages.narrowing import Narrowing, SilentSensors
 from vicinal.results.block import Block, View
 from vicinal.results.derived import measured
 
+TIE = 0.05
+"""Gains within this share of the best are tied, and go by id. Otherwise each window's noise reorders them."""
+
 
 class Repair(NamedTuple):
     gateway: str
@@ -113,8 +116,8 @@ def order_of_repair(cells: Sequence[CellWindow], gateways: Collection[str]) -> l
             touching[ranked].append(row)
     order, awaited = [], Counter(each.key for row in rows for each in row.undecided)
     for _ in names:
-        # Rounding keeps ties in the order of the ids, on any processor.
-        best = int(gains[:-1].round(9).argmax())
+        rounded = gains[:-1].round(9)  # So that every processor finds the same ties.
+        best = int((rounded >= rounded.max() - TIE * abs(rounded.max())).argmax())
         gain, settles = max(float(gains[best]), 0.0), []
         for row in touching[best]:
             before = row.gains()
