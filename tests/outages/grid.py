@@ -71,14 +71,14 @@ class Town:
         builder.publisher.outages.heartbeats = dict.fromkeys(deaf, window)
         self._commit(cell, builder.publish(window, silent, faulty), 1)
 
-    def deliver_late(self, window):
+    def deliver_late(self, window, faulty=()):
         for cell in self.rig.site.plan_at(window).cells:
             value, builder = (
                 self.rig.run(self.rig.stores[cell.replicas[0], cell.id].value(window)),
                 self.cells[cell.id],
             )
             block = codec.decode(value.summary, value.detail)
-            self._commit(cell.id, builder.publisher.revise(block, builder.reports(window)), 2)
+            self._commit(cell.id, builder.publisher.revise(block, builder.reports(window, (), faulty)), 2)
 
     def _commit(self, cell, block, serial):
         value = Value(block.summary.window, serial, b"", *codec.encode(block))

@@ -137,7 +137,7 @@ def test_a_calibrated_sensors_bound_does_not_let_the_others_pass_the_range(level
     totals = np.flatnonzero(layout.total_channel == 0)
     passing = district_values(layout, block.summary.districts, 0.95, totals).hi > 70
     assert passing.tolist() == (np.isin(totals, layout.row_total[calibrated]) | (level < 3)).tolist()
-    assert all((part[0] == codec.FORMAT) == (level == 3) for part in codec.encode(block))
+    assert all((part[0] == codec.LEVEL_3_FORMAT) == (level == 3) for part in codec.encode(block))
 
 
 def test_bounds_stay_within_what_a_sensor_can_read():

@@ -3,6 +3,7 @@ import shutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from tests.web.halves import halves
 from tests.web.town import Clock
 
 FLAGS = [
@@ -19,6 +20,12 @@ PATIENCE_MS = 30_000
 @pytest.fixture
 def clock(monkeypatch):
     return Clock(monkeypatch)
+
+
+@pytest.fixture
+def town(tmp_path, clock):
+    with halves(tmp_path, clock) as started:
+        yield started
 
 
 # Not for the session: while Playwright runs, this thread cannot start another event loop.

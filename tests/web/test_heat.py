@@ -64,6 +64,8 @@ def test_an_alert_has_its_days_and_the_citys_advice_as_text_and_a_value_has_its_
     expect(page.locator("#legend")).to_contain_text("32.2Extreme caution39.4Danger")
     expect(page.locator("img")).to_have_count(0)
     find(page, "50.004, 5.002")
-    expect(page.locator("#reading")).to_contain_text(re.compile("Heat index44.4 °C Danger.*95% bound"))
+    expect(page.locator("#reading")).to_contain_text(
+        re.compile("Heat index44.4 °C Danger, may be Extreme danger.*95% bound")
+    )
     find(page, "west")
     expect(page.locator("#reading")).to_contain_text(re.compile("^west.*Heat index, 60 min", re.DOTALL))

@@ -6,39 +6,12 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.admin.editing import decide
-from tests.api.rig import START_S, Protocol, Rig, W
+from tests.api.rig import START_S, Rig, W
 from tests.api.test_recuts import WITHOUT_S9
-from tests.outages.grid import Town
-from tests.outages.test_labels import ADDRESS, contents_of, write_list
+from tests.outages.test_labels import ADDRESS
+from tests.web.halves import FEEDER, NAMES, SIZES, SPOT, lose
 from tests.web.town import Story, find, grid_city, visit
-from vicinal.core.configuration import District
-from vicinal.core.errors import Unavailable
 from vicinal.core.timing import time_text
-from vicinal.recording.places import read_places
-from vicinal.site.plan import Contents
-
-NAMES = {"west": "Saint Kevin's and Merchants Quay West", "east": "São João de Donaudampfschifffahrtsviertel"}
-FEEDER = ["g21", "g22", "g23"]
-SIZES = {"desktop": {"width": 1366, "height": 768}, "phone": {"width": 375, "height": 667}}
-
-
-@pytest.fixture
-def town(tmp_path, clock):
-    listed, districts = (
-        contents_of(write_list(tmp_path / "list.csv")),
-        {key: District(NAMES[key]) for key in NAMES},
-    )
-    (tmp_path / "places.csv").write_text("place_id,lat,lon\nSaint Anne's School,50.0122,5.0190\n")
-    contents = Contents(
-        listed.city,
-        districts=districts,
-        places=read_places(tmp_path / "places.csv", None),
-        labels=listed.labels,
-    )
-    with Rig(tmp_path / "site", city=contents, sensors_max=120) as rig:
-        rig.stop("n3")
-        rig.cut.add("n3")
-        yield Town(rig, clock)
 
 
 @pytest.mark.parametrize("size", SIZES)
@@ -132,7 +105,7 @@ def test_a_resident_gets_a_spots_value_or_an_honest_unknown(page, town):
     reading = page.locator("#reading")
     page.get_by_role("button", name="My location").click()
     expect(reading).to_contain_text(
-        re.compile(f"50.004, 5.002 · {NAMES['west']}.*12.0 µg/m³ Moderate.*95% bound")
+        re.compile(f"50.004, 5.002 · {NAMES['west']}.*12.0 µg/m³ may be Unhealthy.*95% bound")
     )
     expect(page.locator(".figure")).to_be_in_viewport(ratio=1)
     find(page, "48,85° N 2,35° W")
@@ -151,8 +124,10 @@ def test_part_of_a_name_finds_districts_places_and_addresses(page, town):
     find(page, "sao joao")
     expect(page.locator("#reading h2")).to_have_text(NAMES["east"])
     find(page, "cafe street 43")
+    page.locator("#evidence").get_by_role("link", name="s430 Temperature").click()
     expect(page.locator("#reading h2")).to_have_text("s430")
     expect(page.locator("#evidence")).to_contain_text("feederF4")
+    page.get_by_label("PM2.5").check()
     find(page, "saint")
     expect(page.locator("#matches a")).to_have_count(2)
     page.locator("#matches a").last.click()
@@ -200,94 +175,6 @@ def test_streets_come_from_the_server_that_the_site_names_and_a_mistake_costs_on
     assert "map.toml: tiles must be like" in town.rig.get("/v1/status")["warnings"][-1]
 
 
-SPOT = "point=50.0054,5.0084"
-
-
-def lose(town, monkeypatch, district):
-    """From now on, nothing of that district's cell can be confirmed."""
-    [cell], holds = (
-        (each.id for each in town.rig.site.newest.cells if district in each.districts),
-        Protocol.holds,
-    )
-
-    async def unless_lost(self, claim):
-        if claim.cell == cell:
-            raise Unavailable("no majority")
-        return await holds(self, claim)
-
-    async def check(self, node, claims, usual=Protocol._check):
-        return [
-            ok and claim.cell != cell
-            for claim, ok in zip(claims, await usual(self, node, claims), strict=False)
-        ]
-
-    monkeypatch.setattr(Protocol, "holds", unless_lost)
-    monkeypatch.setattr(Protocol, "_check", check)
-
-
-def test_known_then_has_what_each_panel_showed_live(page, town):
-    def opened(address, sign):
-        page.goto("about:blank")
-        visit(page, town.rig, address)
-        expect(page.locator("#reading")).to_contain_text(re.compile(sign))
-        return page.locator("#reading")
-
-    town.publish(2)
-    town.publish(5, silent=FEEDER)
-    signs = {"district=west": "83% heard", "sensor=s221": "g22", "gateway=g22": "order of repair"}
-    signs[SPOT] = f"{NAMES['west']}.*95% bound"
-    signs["place=Saint Anne's School"] = "Saint Anne's School.*95% bound"
-    live = {choice: opened(f"#{choice}", sign).text_content() for choice, sign in signs.items()}
-    live["gateway=g22"] = live["gateway=g22"].removesuffix("No backlog is known.")
-    town.publish(4)
-    for window in range(W + 2, W + 7):
-        town.deliver_late(window)
-    for choice, sign in signs.items():
-        expect(opened(f"#{choice}&time={time_text(START_S + 70)}", sign)).to_have_text(live[choice])
-        if choice.startswith("sensor"):
-            expect(page.locator("#evidence")).to_contain_text("not known which neighbours")
-            expect(page.locator("#chart-note")).to_have_text("7 windows")
-
-
-def test_known_then_has_the_overview_that_was_shown_live(page, town):
-    signs = {
-        "#answer": "2 districts undecided.*suspect sensors alone.*83% heard.*1 outage",
-        "#risk": "undecided.*undecided.*notice.*since",
-        "#estimated": "83% heard",
-        "#outages": "feeder F2.*Repair first:g21g22g23",
-        "#districts": "exact100%.*83%",
-        "#gateways": "3 silent gatewaysg21g22g23",
-        "#suspects": "s531.*apart",
-        "#legend": "66 exact6 estimated.*1 suspect1 place3 silent gateways",
-        "#recent": "^$",
-        "#calm": "^$",
-    }
-    town.publish(2)
-    town.publish(5, silent=FEEDER, faulty=["s531"])
-    visit(page, town.rig)
-    for panel, sign in signs.items():
-        expect(page.locator(panel)).to_contain_text(re.compile(sign))
-    live = {panel: page.locator(panel).text_content() for panel in signs}
-    town.publish(4)
-    for window in range(W + 2, W + 7):
-        town.deliver_late(window)
-    page.goto("about:blank")
-    visit(page, town.rig, f"#time={time_text(START_S + 70)}")
-    for panel, text in live.items():
-        expect(page.locator(panel)).to_have_text(text)
-
-
-def test_known_then_says_that_a_window_was_published_only_later(page, town):
-    town.publish(2)
-    town.window += 1
-    town.publish(2)
-    for cell in town.cells:
-        town.fill(cell, W + 2)
-    visit(page, town.rig, f"#gateway=g22&time={time_text(START_S + 30)}")
-    expect(page.locator("#stale")).to_contain_text("Nothing was known then of 2 districts")
-    expect(page.locator("#reading h2")).to_have_text("g22 not known")
-
-
 def test_an_open_outage_counts_only_the_gateways_that_are_still_out(page, town):
     town.publish(2)
     town.publish(5, silent=FEEDER)
@@ -299,7 +186,7 @@ def test_an_open_outage_counts_only_the_gateways_that_are_still_out(page, town):
     expect(page.locator("#map .rank")).to_have_text(["1"])
     town.publish()
     expect(page.locator("#outages")).to_contain_text("3 gateways back")
-    page.goto(f"{town.rig.url('n1')}/#outage={outage['id']}&time={time_text(START_S + 10)}")
+    page.goto(f"{town.rig.url('n1')}/#outage={outage['id']}&time={time_text(START_S + 10)}&known=now")
     expect(page.locator("#reading")).to_contain_text("It began later")
 
 

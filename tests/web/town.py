@@ -90,6 +90,12 @@ def visit(page, rig, address=""):
     expect(page.locator("#legend")).to_contain_text("exact")
 
 
+def reopen(page, rig, address=""):
+    """Loads the page afresh, so that it holds nothing from before."""
+    page.goto("about:blank")
+    page.goto(f"{rig.url('n1')}/{address}")
+
+
 def find(page, name):
     page.get_by_role("searchbox").fill(name)
     page.keyboard.press("Enter")

@@ -15,6 +15,7 @@ from cachetools import LRUCache
 from scipy.spatial import KDTree
 
 from vicinal.api.http.admission import Gate
+from vicinal.api.query import first
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.entry import Entry
@@ -65,8 +66,8 @@ class Points:
 
     async def answer(self, entry: Entry, spot: Spot, selection: Selection) -> bytes:
         """`PointResults` as JSON."""
-        first = selection.view == View.FIRST
-        batches = await self._once((entry.key, first), partial(self._batches_for, entry, first))
+        view = View.FIRST if selection.view == View.FIRST else View.SCREENED
+        batches = await self._once((entry.key, view), partial(self._batches_for, entry, view))
         results = await batches.join((spot, selection))
         return msgspec.json.encode(PointResults([PointResult(*_point_fields(row)) for row in results]))
 
@@ -101,11 +102,10 @@ class Points:
     def _tree(self, cell: str, name: Name) -> KDTree:
         return KDTree(self._sensors(cell, name), balanced_tree=False)
 
-    def _batches_for(self, entry: Entry, first: bool) -> Coalescer[Question, list[Result]]:
+    def _batches_for(self, entry: Entry, view: View) -> Coalescer[Question, list[Result]]:
         interpolator = self._interpolators(entry.index.layout)
-        fields = interpolator.fields(
-            entry.first_screened() if first else entry.sensors(View.SCREENED), entry.summary.suspects
-        )
+        screened = first.screened(entry) if view == View.FIRST else entry.sensors(view)
+        fields = interpolator.fields(screened, first.summary_in(entry, view, detail=True).suspects)
 
         async def estimate(asked: list[Question]) -> list[list[Result]]:
             rows = interpolator.rows(fields, interpolator.spots(_positions([spot for spot, _ in asked])))

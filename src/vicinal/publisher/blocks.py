@@ -97,7 +97,6 @@ def revised_block(before: Block, received: Received, standing: Standing, fresh: 
         ),
         sensors=read,
         holes=holes,
-        evidence=[each for each in before.evidence if not received.count[each.targets].all()],
         imputed_variance=received.pair_variance,
         screened_holes=[],
         overlays={View.FIRST: Overlay(revised, before.view(View.FIRST).take(revised))},

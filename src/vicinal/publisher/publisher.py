@@ -35,6 +35,7 @@ from vicinal.publisher.indices import Indices
 from vicinal.publisher.limits import with_calibrated_limits
 from vicinal.publisher.means import sound_means, with_means
 from vicinal.publisher.observations import Received
+from vicinal.publisher.originals import with_originals
 from vicinal.publisher.paces import undecidable
 from vicinal.publisher.parts import add_up
 from vicinal.publisher.sensors import (
@@ -44,7 +45,18 @@ from vicinal.publisher.sensors import (
 )
 from vicinal.publisher.steps import allow_for_steps, steps_in
 from vicinal.results import codec
-from vicinal.results.block import APART, NO_STANDING, Block, Cause, Parts, SensorRows, Standing, Summary, View
+from vicinal.results.block import (
+    APART,
+    NO_STANDING,
+    ORIGINALS_LEVEL,
+    Block,
+    Cause,
+    Parts,
+    SensorRows,
+    Standing,
+    Summary,
+    View,
+)
 from vicinal.results.columns import Column
 from vicinal.results.derived import measured, with_derived
 from vicinal.screening.memory import NEVER, Memory
@@ -260,6 +272,8 @@ class Publisher:
         """A revision, with all that follows from its rows. `whole` has the previous derived rows too."""
         window, before = whole.window, previous.summary
         if block.summary.districts is not before.districts:
+            if self.configuration.level >= ORIGINALS_LEVEL:
+                block = with_originals(block, previous)
             with self._guard("outages", window):
                 if before.first is None and has_outage(before):
                     block = replace(block, first_holes=previous.holes)

@@ -12,6 +12,8 @@ from vicinal.core.spread import NORMAL_CURVE
 
 CADENCE_S_MAX = 900
 """Slow sensors may be this long between readings, unless they are known to take longer."""
+ORIGINALS_LEVEL = 4
+"""From this level, a revision keeps `Summary.first_suspects` and `Block.first_stand_ins`."""
 
 
 class View(StrEnum):
@@ -287,6 +289,8 @@ class Summary:
     outages: bytes = b""
     """The record of outages, which is opaque here. Empty before format 5."""
     watched: Watched | None = None
+    first_suspects: Suspects | None = None
+    """Those that it was first published with, if a revision has changed them."""
 
     def view(self, view: View) -> DistrictRows:
         return {View.SCREENED: self.screened, View.FIRST: self.first}.get(view) or self.districts
@@ -351,6 +355,7 @@ class Block:
     sensors: SensorRows
     holes: list[DistrictError]
     evidence: list[Evidence]
+    """Of every estimate that it has had, even one that late data has replaced."""
     imputed_variance: Floats
     """For each pair of district row and gateway: what its part-filled sensors add to the sum's variance."""
     outside: Observations
@@ -372,6 +377,8 @@ class Block:
     """In a revision of an outage's window, the holes as first published, which rank its repairs."""
     means: PeriodMeans | None = None
     parts: Parts | None = None
+    first_stand_ins: Overlay | None = None
+    """The screened rows of the suspects as first published, if a revision has changed them."""
 
     def view(self, view: View) -> SensorRows:
         return self.overlays[view].over(self.sensors) if view in self.overlays else self.sensors

@@ -37,9 +37,10 @@ from vicinal.results.block import (
 from vicinal.results.columns import Column, pack, unpack, unpack_at, unpack_many
 from vicinal.results.limits import names_rows
 
-FORMAT, LEVEL_2_FORMAT = 6, 5
-"""A part is written in the first only if it holds something of level 3: the homes and suspects of watched
-places, `Parts`, limits that name rows, or the last column of `Heard.missing`.
+FORMAT, LEVEL_3_FORMAT, LEVEL_2_FORMAT = 7, 6, 5
+"""A part is written in the first only if it holds `first_suspects` or `first_stand_ins`. It is written in the
+second only if it holds something of level 3: the homes and suspects of watched places, `Parts`, limits that
+name rows, or the last column of `Heard.missing`.
 
 Format 4 also lacks likely ranges, places, outages and periods' means. Format 3 also lacks `extra`, and
 format 2 some columns of `Heard` and `Suspects`. Format 1 also lacks the fields that have defaults here, and
@@ -76,6 +77,7 @@ class _Summary(msgspec.Struct, array_like=True):
     heard: Columns | None = None
     outages: bytes = b""
     watched: tuple[list[str], Columns] | None = None
+    first_suspects: Columns | None = None
 
 
 class _Lists(msgspec.Struct, array_like=True):
@@ -110,11 +112,13 @@ class _Detail(msgspec.Struct, array_like=True):
     first_holes: list[_Hole] = []
     means: Columns | None = None
     parts: Columns | None = None
+    first_stand_ins: tuple[_Lists, Columns] | None = None
 
 
 _PLAIN_FIELDS: dict[type, int] = {_Summary: 9, _Detail: 11}
 """How many of a part's fields `PLAIN_FORMAT` has."""
-_LEVEL_2_FIELDS = 14
+_LEVEL_2_FIELDS: dict[type, int] = {_Summary: 11, _Detail: 14}
+_LEVEL_3_FIELDS: dict[type, int] = {_Summary: 11, _Detail: 15}
 
 
 def encode_summary(head: Summary) -> bytes:
@@ -131,13 +135,14 @@ def encode_summary(head: Summary) -> bytes:
         _pack_fields(head.heard) if head.heard else None,
         head.outages,
         (head.watched.ids, _pack_fields(head.watched, _WATCHED)) if head.watched else None,
+        _pack_fields(head.first_suspects) if head.first_suspects else None,
     )
     missing = head.heard.missing if head.heard else None
-    newest = (missing is not None and missing.shape[1] > 3) or bool(
+    of_level_3 = (missing is not None and missing.shape[1] > 3) or bool(
         head.watched and head.watched.home is not None
     )
-    newest |= names_rows(head.districts.limits)
-    return _wrap(summary, any(head.view(view).likely_offsets is not None for view in View), newest)
+    of_level_3 |= names_rows(head.districts.limits)
+    return _wrap(summary, any(head.view(view).likely_offsets is not None for view in View), of_level_3)
 
 
 def encode(block: Block) -> tuple[bytes, bytes]:
@@ -157,10 +162,7 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         ),
         pack(block.imputed_variance),
         _pack_fields(block.outside),
-        {
-            view: (_pack_lists([overlay.rows]), _pack_fields(overlay.values, SENSOR_COLUMNS))
-            for view, overlay in sorted(block.overlays.items())
-        },
+        {view: _pack_overlay(overlay) for view, overlay in sorted(block.overlays.items())},
         stored_holes[len(block.holes) : present],
         _pack_fields(block.standing) if len(block.standing.sensor) else None,
         None if block.extra is None else pack(block.extra),
@@ -169,6 +171,7 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         stored_holes[present:],
         _pack_fields(block.means) if block.means else None,
         _pack_fields(block.parts) if block.parts else None,
+        _pack_overlay(block.first_stand_ins) if block.first_stand_ins else None,
     )
     return encode_summary(block.summary), _wrap(
         detail, block.sensors.likely_curves is not None, bool(block.parts) or names_rows(block.sensors.limits)
@@ -176,17 +179,17 @@ def encode(block: Block) -> tuple[bytes, bytes]:
 
 
 def for_export(summary: bytes, detail: bytes) -> tuple[bytes, bytes]:
-    """Without what only nodes use of format 6, so that clients of every level read them. Either may be empty.
+    """Without what only nodes use from format 6, so that every client reads them. Either may be empty.
 
     Limits that name rows stay, since earlier readers take their first pairs and pass over the rest.
     """
     if summary and summary[0] > LEVEL_2_FORMAT:
         head = _unwrap(summary, _Summary)
-        head.heard = head.watched = head.suspects = None
+        head.heard = head.watched = head.suspects = head.first_suspects = None
         summary = _wrap(head, likely=True)
     if detail and detail[0] > LEVEL_2_FORMAT:
         rest = _unwrap(detail, _Detail)
-        rest.standing = None
+        rest.standing = rest.first_stand_ins = None
         detail = _wrap(rest, likely=True)
     return summary, detail
 
@@ -206,6 +209,7 @@ def decode_summary(summary: bytes) -> Summary:
         _unpack_heard(stored.heard) if stored.heard else None,
         stored.outages,
         Watched(stored.watched[0], **_unpack_fields(stored.watched[1])) if stored.watched else None,
+        Suspects(**_unpack_fields(stored.first_suspects)) if stored.first_suspects else None,
     )
 
 
@@ -266,6 +270,7 @@ def decode(summary: bytes, detail: bytes) -> Block:
         holes[present:],
         _unpack_means(stored),
         Parts(**_unpack_fields(stored.parts)) if stored.parts else None,
+        _unpack_overlay(*stored.first_stand_ins, sensors) if stored.first_stand_ins else None,
     )
 
 
@@ -346,6 +351,10 @@ def _unpack_fields(columns: Columns) -> dict[str, Any]:
     return {name: unpack(column) for name, column in columns.items()}
 
 
+def _pack_overlay(overlay: Overlay) -> tuple[_Lists, Columns]:
+    return _pack_lists([overlay.rows]), _pack_fields(overlay.values, SENSOR_COLUMNS)
+
+
 def _unpack_overlay(rows: _Lists, columns: Columns, sensors: SensorRows) -> Overlay:
     return Overlay(_unpack_lists(rows)[0], replace(sensors, **_unpack_fields(columns)))
 
@@ -382,10 +391,16 @@ def _lower(size: int) -> Bools:
     return np.tri(size, dtype=bool)
 
 
-def _wrap(part: msgspec.Struct, likely: bool, newest: bool = False) -> bytes:
-    fields, old = msgspec.structs.astuple(part), _PLAIN_FIELDS[type(part)]
-    number = FORMAT if newest else LEVEL_2_FORMAT if likely or any(fields[old:]) else PLAIN_FORMAT
-    fields = fields[: {PLAIN_FORMAT: old, LEVEL_2_FORMAT: _LEVEL_2_FIELDS}.get(number)]
+def _wrap(part: msgspec.Struct, likely: bool, of_level_3: bool = False) -> bytes:
+    fields, shape = msgspec.structs.astuple(part), type(part)
+    if any(fields[_LEVEL_3_FIELDS[shape] :]):
+        number = FORMAT
+    elif of_level_3:
+        number, fields = LEVEL_3_FORMAT, fields[: _LEVEL_3_FIELDS[shape]]
+    elif likely or any(fields[_PLAIN_FIELDS[shape] :]):
+        number, fields = LEVEL_2_FORMAT, fields[: _LEVEL_2_FIELDS[shape]]
+    else:
+        number, fields = PLAIN_FORMAT, fields[: _PLAIN_FIELDS[shape]]
     compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
     return bytes([number]) + compressor.compress(msgspec.msgpack.encode(fields))
 

@@ -36,6 +36,8 @@ _USUAL: dict[str, dict[float, str]] = {
     "humidex": {20: "Little discomfort", 30: "Some discomfort", 40: "Great discomfort", 46: "Dangerous"},
 }
 _PLAIN = ("Very low", "Low", "Medium", "High", "Very high")
+_MILDEST = {"temperature": "Mild", "humidity": "Comfortable"}
+"""For the kinds that are worse on both sides. Any other is mildest at its low end."""
 
 
 class Band(NamedTuple):
@@ -45,6 +47,10 @@ class Band(NamedTuple):
     words: str
     over: bool
     """Whether it is over the threshold of a rule that watches the high side."""
+    under: bool
+    """Whether it is under the threshold of a rule that watches the low side."""
+    mildest: bool
+    """Whether no band is more reassuring."""
 
 
 def bands_of(kind: KindSpec, rules: Iterable[Rule]) -> list[Band]:
@@ -62,9 +68,18 @@ def bands_of(kind: KindSpec, rules: Iterable[Rule]) -> list[Band]:
 
     def band(start: float) -> Band:
         named = max((each for each in words if each <= start), default=min(words))
-        return Band(start, words[named], any(start >= threshold for threshold in highs))
+        under = any(rule.below and start < rule.threshold for rule in own)
+        return Band(start, words[named], any(start >= threshold for threshold in highs), under, False)
 
-    return list(map(band, starts))
+    bands = list(map(band, starts))
+    safe = [each for each in bands if not (each.over or each.under)] or bands
+    mildest = next((each for each in safe if each.words == _MILDEST.get(kind.name)), safe[0])
+    return [each._replace(mildest=each is mildest) for each in bands]
+
+
+def floor_of(kind: KindSpec) -> float | None:
+    """No air holds less than nothing, though a sensor may read so."""
+    return 0.0 if kind.unit == "µg/m³" else None
 
 
 def _plain(kind: KindSpec, thresholds: list[float]) -> dict[float, str]:

@@ -1,7 +1,6 @@
 """What the map reads. These routes change with the page, so other readers should not rely on them."""
 
 import asyncio
-import dataclasses
 import math
 from collections.abc import Callable, Hashable
 from functools import partial
@@ -15,30 +14,30 @@ from vicinal.api.http.params import flag_of
 from vicinal.api.http.routing import JSON, Param, Route, cacheable, json_response
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
+from vicinal.api.query import first
 from vicinal.api.query.entry import Entry
-from vicinal.api.routes import history, immutable, latest
+from vicinal.api.routes import immutable, latest
 from vicinal.api.routes.cells import CONFIGURATION, cell_of, configuration_of
 from vicinal.core.channels import is_leq
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import KindSpec
-from vicinal.outages import record
 from vicinal.results.block import View
 from vicinal.results.selection import Selection
+from vicinal.results.table import Status
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.text import one_of, time_s
 from vicinal.site import map_file
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
-from vicinal.web import search
+from vicinal.web import search, then
 from vicinal.web import truth as map_truth
-from vicinal.web.categories import bands_of
+from vicinal.web.categories import bands_of, floor_of
 
 CONFIDENCE = 0.95
 SUSPECT, MISSED = 4, 8
 """Bits of a sensor's `flags`, above the two that hold its status. MISSED: the truth is outside its bound."""
 TRUTH_WINDOWS_MAX = 400
 AT = Param("at", "A past time, in place of now")
-ID = Param("id", "A browser cannot put every id in a path: it drops `.` and `..`", required=True)
 
 
 async def overview(node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -92,7 +91,8 @@ async def shapes(node: ReadNode, request: web.Request) -> web.StreamResponse:
         # A node whose map nobody opens need not load scipy's geometry.
         from vicinal.web.shapes import shapes_of
 
-        layout = node.catalog.index(cell, configuration.name).layout
+        index = node.catalog.index(cell, configuration.name)
+        layout, places = index.layout, index.places
         kinds = [layout.kinds[code] for code in layout.place_channels.tolist() if not is_leq(code)]
         rules = node.site.shared_settings(configuration).rules
         return {
@@ -100,12 +100,19 @@ async def shapes(node: ReadNode, request: web.Request) -> web.StreamResponse:
             "own_gateways": [
                 layout.city.gateway_ids[each] for each in np.unique(layout.city.gateway[: layout.owned])
             ],
+            "watched": {
+                name: (places.lat[at], places.lon[at])
+                for rule in rules
+                for name in rule.places
+                if (at := places.index.get(name)) is not None
+            },
             "kinds": [
                 {
                     "name": kind.name,
                     "unit": kind.unit,
                     "derived": bool(kind.derived),
                     "digits": _digits(kind),
+                    "floor": floor_of(kind),
                     "bands": bands_of(kind, rules),
                 }
                 for kind in kinds
@@ -147,69 +154,68 @@ async def frame(node: ReadNode, request: web.Request) -> web.StreamResponse:
 async def find(node: ReadNode, request: web.Request) -> web.StreamResponse:
     text, scope = request.query.get("id", ""), request.query.get("scope")
     scope = scope and one_of("scope", scope, search.SCOPES)
-    window = _past_window(node, request)
+    window, kind = _past_window(node, request), request.query.get("kind", "")
     shown = await _shown_configuration(node) if window is None else node.site.due(window)
 
     def look() -> dict[str, object]:
         kinds = node.site.shared_settings(shown).kinds
         names = {key: each.name for key, each in shown.districts.items()}
-        found = search.find(shown.sensors, kinds, names, text, scope, request.query.get("kind"))
+        found = search.find(shown.sensors, kinds, names, text, scope, kind)
         if found or scope:
-            return {"found": found, "matches": []}
-        return {"found": None, "matches": search.matches_then(node.due(), shown, text)}
+            return {"found": found, "matches": [], "more": False}
+        wanted = kinds.by_name[kind].code if kind in kinds.by_name else None
+        matches = search.matches_then(node.due(), shown, text, wanted)
+        listed = [search.described(shown, kinds, each) for each in matches[: search.MATCHES_MAX]]
+        return {"found": None, "matches": listed, "more": len(matches) > len(listed)}
 
     with node.limits.renders:
         return json_response(await asyncio.to_thread(look))
 
 
 def _frame(site: Site, entry: Entry, detail: bool, view: View) -> dict[str, Any]:
-    summary = dataclasses.replace(entry.summary, districts=entry.summary.view(view))
+    if view == View.FIRST and first.is_filled_in(entry):
+        return {
+            "configuration": site.named(entry.cell, entry.summary.configuration).number,
+            "filled_in": True,
+        }
+    summary, gateways = first.summary_in(entry, view), entry.index.layout.city.gateway_ids
     return {
         "start_s": site.settings.timing.start_s(entry.window),
         "configuration": site.named(entry.cell, summary.configuration).number,
-        "suspects": latest.suspects_in(entry),
+        "suspects": latest.suspects_in(entry, view, detail),
+        "lacks_suspects": view == View.FIRST and first.lacks_suspects(summary, entry.index),
         "districts": entry.index.table.districts(summary, CONFIDENCE, ("avg",))
         .select(["id", "kind", "status", "mean", "lo", "hi", "observed", "reason", "suspect"])
         .to_pylist(),
-        "filled_in": entry.index.level >= 2 and not summary.outages,
-        "silent_gateways": _silent_gateways(entry, view),
+        "silent_gateways": sorted(gateways[each] for each in summary.silent_gateways.tolist()),
         "sensors": _sensors(site, entry, view) if detail else None,
         "places": _places(entry) if detail and entry.index.places else [],
     }
 
 
-def _silent_gateways(entry: Entry, view: View) -> list[str]:
-    """Only the record of outages still has those whose reports came later."""
-    names = entry.index.layout.city.gateway_ids
-    silent = {names[gateway] for gateway in entry.summary.silent_gateways.tolist()}
-    if view == View.FIRST and (page := record.decode(entry.summary.outages)):
-        silent.update(spell.gateway.id for spell in page.spells if spell.end is None)
-    return sorted(silent)
-
-
 def _places(entry: Entry) -> list[dict[str, Any]]:
     places, kinds = entry.index.places, entry.index.layout.kinds
     values = entry.values("place", Selection(CONFIDENCE))
+    columns = values.owner, values.channel, values.mean, values.lo, values.hi
     return [
         {
             "id": places.ids[at],
             "at": (places.lat[at], places.lon[at]),
             "kind": kinds[channel].name,
-            "mean": mean,
+            **dict(zip(("mean", "lo", "hi"), figures, strict=True)),
         }
-        for at, channel, mean in zip(
-            values.owner.tolist(), values.channel.tolist(), values.mean.tolist(), strict=True
-        )
+        for at, channel, *figures in zip(*(each.tolist() for each in columns), strict=True)
         if not is_leq(channel)
     ]
 
 
 def _sensors(site: Site, entry: Entry, view: View) -> dict[str, bytes]:
-    """Arrays in the cell's order, which msgspec writes as base64."""
+    """Arrays in the cell's order, which msgspec writes as base64. Only the estimated have `bounds`."""
     index, owned = entry.index, entry.index.layout.owned
     values = entry.values("sensor", Selection(CONFIDENCE, view=view), np.arange(owned))
     flags = values.status + SUSPECT * values.suspect
-    arrays = {"mean": values.mean.astype("<f4")}
+    bounds = np.column_stack([values.lo, values.hi])[values.status == Status.PARTIAL]
+    arrays = {"mean": values.mean.astype("<f4"), "bounds": bounds.astype("<f4")}
     truth = map_truth.of_sensors(site, index.layout.city, owned, entry.window)
     if truth is not None:
         flags = flags + MISSED * ((values.lo < values.hi) & ((truth < values.lo) | (truth > values.hi)))
@@ -243,22 +249,6 @@ async def _send_shared(
     return await send(request, JSON, [body], headers)
 
 
-def _with_id_in_query(path: str) -> Route:
-    [route] = [route for route in (*latest.ROUTES, *history.ROUTES) if route.path == path]
-
-    async def handler(node: ReadNode, request: web.Request) -> web.StreamResponse:
-        request.match_info["id"] = request.query.get("id", "")
-        return await route.handler(node, request)
-
-    return dataclasses.replace(
-        route,
-        path=path.replace("/v1", "/map").replace("/{id}", ""),
-        handler=handler,
-        summary=f"For the map only: {path}, with the id in the query",
-        params=(ID, *route.params),
-    )
-
-
 ROUTES = [
     Route("/map/site", overview, "For the map only: this node's clock, the nodes and today's cells", (AT,)),
     Route(
@@ -272,9 +262,9 @@ ROUTES = [
         find,
         "For the map only: where a district, gateway or sensor is",
         (
-            ID,
+            then.ID,
             Param("scope", "Which of those it is. Without this, case and stray spaces are forgiven"),
-            Param("kind", "Which sensor of the id to go to"),
+            Param("kind", "Which sensor of an id or a label to go to"),
             AT,
         ),
     ),
@@ -285,7 +275,7 @@ ROUTES = [
         "For the map only: one version of a cell's window. Caches may keep it for ever",
         (
             Param("sensors", "Adds every sensor's average and status", {"type": "boolean", "default": False}),
-            Param("first", "As first published", {"type": "boolean", "default": False}),
+            then.FIRST,
         ),
     ),
     Route(
@@ -294,9 +284,5 @@ ROUTES = [
         "For the map only, in the demo: true averages by window",
         tuple(Param(name, "As in a history") for name in ("scope", "id", "kind", "from", "to")),
     ),
-    *(
-        _with_id_in_query(f"/v1/{scope}/{{id}}{rest}")
-        for scope in ("sensors", "districts", "places")
-        for rest in ("", "/history")
-    ),
+    *then.ROUTES,
 ]

@@ -16,6 +16,10 @@ from vicinal.site.sensor_table import folded
 
 SCOPES = ("district", "gateway", "sensor")
 MATCHES_MAX = 12
+COMPARED_MAX = 20_000
+"""The search stops at so many matches, so that one letter does not unpack a country's labels."""
+_WORD = re.compile(r"[^\W_]+")
+_APOSTROPHES = re.compile("['`\u00b4\u02bc\u2018\u2019]")
 _ACCENTS = re.compile("[\u0300-\u036f]")
 
 
@@ -64,15 +68,26 @@ class Match(msgspec.Struct):
     id: str
     text: str
     """The name or label that matched."""
+    code: int | None = None
+    """That of the kind of the sensor which has the label."""
 
 
-def matches(shown: Configuration, text: str) -> list[Match]:
-    """The first whose name or label has each word of the text, in any case and with or without accents."""
-    words = _plain(text).split()
+def matches(shown: Configuration, text: str, kind: int | None = None) -> list[Match]:
+    """One more than can be listed, of those whose name or label has each word of the text.
+
+    Case, accents and punctuation are forgiven. Whole words come first, then districts, then short names,
+    and then sensors of the `kind`.
+    """
+    words = _WORD.findall(_plain(text)) or _plain(text).split()
 
     def fits(name: str) -> bool:
         plain = _plain(name)
         return all(word in plain for word in words)
+
+    def distance(match: Match) -> tuple[int, bool, int, bool]:
+        own = _WORD.findall(_plain(match.text))
+        parts = sum(word not in own for word in words)
+        return parts, match.scope != "district", len(own), match.code not in (None, kind)
 
     def found() -> Iterator[Match]:
         districts = shown.sensors.district_ids
@@ -80,17 +95,17 @@ def matches(shown: Configuration, text: str) -> list[Match]:
         yield from (Match("district", key, name) for key in districts if fits(name := names.get(key, key)))
         yield from (Match("place", name, name) for name in shown.places.ids if fits(name))
         yield from (Match("gateway", name, name) for name in shown.sensors.gateway_ids if fits(name))
-        seen = set[str]()
         for district in filter(lambda name: fits(shown.labels.text_of(name)), districts):
-            for (sensor, _), labels in shown.labels.of_sensors(district).items():
-                if sensor not in seen and (label := next(filter(fits, labels.values()), None)):
-                    seen.add(sensor)
-                    yield Match("sensor", sensor, label)
+            for (sensor, code), labels in shown.labels.of_sensors(district).items():
+                yield from (Match("sensor", sensor, label, code) for label in labels.values() if fits(label))
 
-    return list(islice(found(), MATCHES_MAX)) if words else []
+    best = dict[tuple[str, str], Match]()
+    for match in sorted(islice(found(), COMPARED_MAX), key=distance) if words else ():
+        best.setdefault((match.scope, match.id), match)
+    return list(islice(best.values(), MATCHES_MAX + 1))
 
 
-def matches_then(now: Configuration, shown: Configuration, text: str) -> list[Match]:
+def matches_then(now: Configuration, shown: Configuration, text: str, kind: int | None = None) -> list[Match]:
     """Those that `shown` has. Labels have no history, but only an earlier list has a retired sensor's."""
 
     def has(listed: Configuration, match: Match) -> bool:
@@ -99,12 +114,23 @@ def matches_then(now: Configuration, shown: Configuration, text: str) -> list[Ma
         sensors = listed.sensors.like(match.id) if match.scope == "sensor" else listed.sensors
         return match.id in getattr(sensors, f"{match.scope}_ids")
 
-    present = [each for each in matches(now, text) if has(shown, each)]
-    retired = [each for each in matches(shown, text) if not has(now, each)] if shown is not now else []
-    return (retired + present)[:MATCHES_MAX] or matches(shown, text)
+    present = [each for each in matches(now, text, kind) if has(shown, each)]
+    retired = [each for each in matches(shown, text, kind) if not has(now, each)] if shown is not now else []
+    return retired + present or matches(shown, text, kind)
+
+
+def described(shown: Configuration, kinds: Kinds, match: Match) -> dict[str, object]:
+    """A sensor also has its kind and its position, so that the page can give any kind's value there."""
+    about: dict[str, object] = {"scope": match.scope, "id": match.id, "text": match.text}
+    if match.scope != "sensor":
+        return about
+    wanted = next((spec.name for spec in kinds if spec.code == match.code), None)
+    found = _located(_sensors_of(shown.sensors, "sensor", match.id), kinds, "sensor", match.id, wanted)
+    return about | {"kind": wanted if wanted in found.kinds else found.kinds[0], "at": found.at}
 
 
 def _plain(text: str) -> str:
+    text = _APOSTROPHES.sub("", text)
     return (
         text.lower() if text.isascii() else _ACCENTS.sub("", unicodedata.normalize("NFKD", text).casefold())
     )

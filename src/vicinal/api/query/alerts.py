@@ -1,12 +1,16 @@
 """Reads alert states from confirmed blocks, for the routes and the metrics."""
 
 import asyncio
+import dataclasses
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from enum import Enum, auto
 from weakref import WeakKeyDictionary
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from vicinal.alerts.judging.assessment import Assessment
 from vicinal.alerts.judging.corrections import corrected_verdicts
@@ -14,15 +18,19 @@ from vicinal.alerts.judging.recent import Recent
 from vicinal.alerts.judging.suspects import SuspectSensors
 from vicinal.alerts.judging.verdicts import Judge, index_of
 from vicinal.alerts.judging.watches import Watch
+from vicinal.alerts.merge import GAP_SPANS_MAX, LOOK_BACK_WINDOWS, since_checkpoint
 from vicinal.alerts.notify import cap
 from vicinal.alerts.records import RecordReader
-from vicinal.alerts.state import Alert, Key, Known, Terms, Track, Verdict, decode
-from vicinal.alerts.status import Entry, Head, Status, StatusReader
+from vicinal.alerts.state import Alert, Key, Known, State, Terms, Track, Verdict, decode
+from vicinal.alerts.status import Head, Status, StatusReader
 from vicinal.alerts.views import AlertView, Verdicts, Views, map_url
 from vicinal.api.node import ReadNode
+from vicinal.api.query import first
 from vicinal.api.query.coordinator import gather
+from vicinal.api.query.entry import Entry
 from vicinal.api.query.own_blocks import OwnBlocks
 from vicinal.api.query.stoppages import StoppageReader
+from vicinal.core.arrays import Bools
 from vicinal.core.errors import InputError, VicinalError
 from vicinal.core.layout import Layout
 from vicinal.core.timing import SPAN
@@ -36,6 +44,23 @@ SETTINGS_S = 2.0
 
 Corrected = dict[Key, tuple[Verdict, Known, bool]]
 """Each verdict, its numbers, and whether it is clear."""
+
+
+class Hindsight(Enum):
+    """How much an answer about a past time has of what was published since."""
+
+    NONE = auto()
+    VERDICTS = auto()
+    """Those of a window that was filled in, and those that late data has overturned."""
+    FIGURES = auto()
+    """Also the figures that late data has changed under a verdict that stands."""
+
+
+def _moved(before: NDArray[np.void], after: NDArray[np.void]) -> Bools:
+    """Which series' figures differ by more than rounding."""
+    names = "mean", "lo", "hi", "observed"
+    same = [np.isclose(before[name], after[name], atol=1e-4, equal_nan=True) for name in names]
+    return ~np.asarray(np.all(same, axis=0))
 
 
 class AlertReader:
@@ -67,34 +92,67 @@ class AlertReader:
                 if not (await self._statuses.status(self._access.now_s())).listed:
                     return
 
-    async def status_at(self, window: int) -> Status:
-        """The alerts' status, as that window's blocks alone tell it."""
+    async def status_at(self, window: int, hindsight: Hindsight) -> Status:
+        """The alerts' status at the close of that window."""
         site, status = self._catalog.site, Status(as_of=window)
         cells = [site.cell(cell.id) for cell in site.plan_at(window).cells]
-        for cell, entry in zip(
-            cells, await gather(self._reads.window(c.id, window) for c in cells), strict=True
-        ):
-            if entry and (state := decode(entry.summary.alerts)):
-                head = Head(cell.id, entry.summary, state, [state])
+        found = await gather(self._head_at(cell.id, window, hindsight) for cell in cells)
+        for cell, head in zip(cells, found, strict=True):
+            if head:
                 status.heads |= dict.fromkeys(cell.districts, head)
                 status.sources |= {head.number}
                 status.tracks |= head.shown.tracks
-            else:
+            if not head or head.summary.window < window:
                 status.stale |= set(cell.districts)
         return status
+
+    async def _head_at(self, cell: str, window: int, hindsight: Hindsight) -> Head | None:
+        """A window that was filled in later has no alerts of its own. Those of the last live one stood."""
+        entry = await self._reads.window(cell, window)
+        if not entry or not (state := decode(entry.summary.alerts)):
+            return None
+        chain = [state]
+        if not state.live:
+            live = await self._live_before(cell, window)
+            chain = since_checkpoint(each for _, each in live)
+            if hindsight == Hindsight.NONE:
+                if not live:
+                    return None
+                entry, state = live[-1]
+        head = Head(cell, entry.summary, state, chain or [state])
+        then = first.suspects(head.summary, self._catalog.index(cell, head.summary.configuration))
+        self._verdicts[head] = self._judged(cell, dataclasses.replace(head.summary, suspects=then), state)
+        return head
+
+    async def _live_before(self, cell: str, end: int) -> list[tuple[Entry, State]]:
+        """Some live blocks before that window, oldest first, with the last checkpoint if that is in reach."""
+        floor = max(self._catalog.site.span(cell)[0], end - GAP_SPANS_MAX * SPAN)
+        found, size = list[tuple[Entry, State]](), LOOK_BACK_WINDOWS
+
+        def live(entries: Sequence[Entry]) -> list[tuple[Entry, State]]:
+            return [(each, s) for each in entries if (s := decode(each.summary.alerts)) and s.live]
+
+        while end > floor and not any(state.is_checkpoint for _, state in found):
+            start = max(floor, end - size)
+            found = await asyncio.to_thread(live, await self._reads.windows(cell, start, end)) + found
+            end, size = start, SPAN
+        return found
 
     def verdicts(self, head: Head) -> Verdicts | None:
         """A block's verdicts, or None if it was published without alerts."""
         if head.state is not None and head not in self._verdicts:
-            layout = self._layout(head.cell, head.summary)
-            sensors = SuspectSensors(head.summary, layout)
-
-            def suspects(terms: Terms, district: str) -> tuple[str, ...]:
-                return sensors.names(Watch(terms.place, district, terms.channel))
-
-            index = head.state.index or index_of(layout, head.state.rules)
-            self._verdicts[head] = Verdicts(head.state, index, suspects if sensors else None)
+            self._verdicts[head] = self._judged(head.cell, head.summary, head.state)
         return self._verdicts.get(head)
+
+    def _judged(self, cell: str, summary: Summary, state: State) -> Verdicts:
+        """The state's verdicts, which name the summary's suspects."""
+        layout = self._layout(cell, summary)
+        sensors = SuspectSensors(summary, layout)
+
+        def suspects(terms: Terms, district: str) -> tuple[str, ...]:
+            return sensors.names(Watch(terms.place, district, terms.channel))
+
+        return Verdicts(state, state.index or index_of(layout, state.rules), suspects if sensors else None)
 
     def view(self, views: Views, status: Status, track: Track, alert: Alert) -> AlertView:
         """An open alert, as readers see it."""
@@ -106,10 +164,10 @@ class AlertReader:
             view.unconfirmed = True
         return view
 
-    async def corrected(self, head: Head) -> Corrected:
-        """The verdicts that the stored results now give otherwise."""
+    async def corrected(self, head: Head, hindsight: Hindsight) -> Corrected:
+        """The verdicts, or with `FIGURES` also the figures, that the stored results now give otherwise."""
         site, state = self._catalog.site, head.state
-        if state is None:
+        if state is None or hindsight == Hindsight.NONE:
             return {}
         if state.index is None:
             return {(each.rule, each.district): (each.now, each.known, False) for each in state.changes}
@@ -120,19 +178,29 @@ class AlertReader:
         ):
             if not set(site.cell(cell).districts).isdisjoint(state.index.districts):
                 await self._note(recent, cell, *windows)
-        if not (changed := corrected_verdicts(judge, state)):
+        changed = corrected_verdicts(judge, state)
+        if not changed and hindsight == Hindsight.VERDICTS:
             return {}
         trial = self.views().simulated
-        marks = Assessment(judge, recent, head.tracks, {}, head.summary, trial, None).marks
-        now = Verdicts(replace(state, marks=marks.tobytes()), state.index, None)
+        fresh = Assessment(judge, recent, head.tracks, {}, head.summary, trial, None)
+        judged, as_read = fresh.judgement.judged, fresh.judgement.as_read.astype("<f4")
+        again = replace(
+            state, verdicts=judged.tobytes(), marks=fresh.marks.tobytes(), as_read=as_read.tobytes()
+        )
+        now = self._judged(head.cell, head.summary, again)
+        if hindsight == Hindsight.FIGURES:
+            moved = _moved(state.judged, judged)
+            for key, series in judge.series_of.items():
+                if key in changed or (moved[series] and series not in judge.daily):
+                    changed[key] = now.verdict(series), now.known(series)
         return {key: (*each, now.is_clear(judge.series_of[key], trial)) for key, each in changed.items()}
 
-    async def _note(self, recent: Recent, cell: str, first: int, end: int) -> None:
+    async def _note(self, recent: Recent, cell: str, begin: int, end: int) -> None:
         def note(entries: Sequence[Entry]) -> None:
             for entry in entries:
                 recent.note(entry.summary, self._layout(cell, entry.summary), None)
 
-        for start in range(first, end, SPAN):
+        for start in range(begin, end, SPAN):
             await asyncio.to_thread(note, await self._reads.windows(cell, start, min(start + SPAN, end)))
 
     def views(self) -> Views:

@@ -3,13 +3,11 @@
 import hashlib
 from functools import cached_property
 
-import numpy as np
-
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Stored
 from vicinal.core.arrays import Ints
 from vicinal.replication.store import FOREVER, Claim, digest_of
-from vicinal.results.block import Block, Overlay, SensorRows, Summary, View
+from vicinal.results.block import Block, SensorRows, Summary, View
 from vicinal.results.codec import decode, decode_sensors, decode_summary
 from vicinal.results.index import Index
 from vicinal.results.selection import Selection
@@ -75,12 +73,6 @@ class Entry:
         if scope == "place":
             return place_values(layout, self.places, selection.confidence, rows, likely=likely)
         return sensor_values(layout, self.sensors(view), selection.confidence, rows, likely=likely)
-
-    def first_screened(self) -> SensorRows:
-        """The screened view before late data. Only a suspect's stand-in may have been revised since."""
-        first = self.sensors(View.FIRST)
-        suspects = np.flatnonzero(first.suspect)
-        return Overlay(suspects, self.sensors(View.SCREENED).take(suspects)).over(first)
 
     def sensors(self, view: View) -> SensorRows:
         if view not in self._sensors:

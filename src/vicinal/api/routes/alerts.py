@@ -29,7 +29,7 @@ from vicinal.alerts.views import (
 from vicinal.api.http.params import PARTIAL, confidence_of
 from vicinal.api.http.routing import JSON, Param, Route, choice, json_response
 from vicinal.api.node import ReadNode
-from vicinal.api.query.alerts import AlertReader, Corrected, reader_of
+from vicinal.api.query.alerts import AlertReader, Corrected, Hindsight, reader_of
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.rules import AT, DARK, SUSPECT
 from vicinal.core.timing import FOREVER
@@ -143,25 +143,25 @@ def _alerts(
 
 
 async def verdicts(node: ReadNode, request: web.Request) -> web.Response:
+    if (at := request.query.get("at")) is not None:
+        return await verdicts_at(node, request, at, Hindsight.VERDICTS)
     reader = reader_of(node)
-    if (at := request.query.get("at")) is None:
-        status = await reader.status()
-    else:
-        window = node.site.settings.timing.window_at(time_s(at, "at")) - 1
-        if not (status := await reader.status_at(window)).heads:
-            raise NotPublished(f"no verdicts were published at {reader.views().time(window).isoformat()}")
+    status = await reader.status()
+    chosen = _Chosen.of(node, request, status)
+    key = "verdicts", status.edition, chosen
+    return _shared(node, key, JSON, lambda: encode(_verdicts(reader, status, chosen, Corrected())))
+
+
+async def verdicts_at(node: ReadNode, request: web.Request, at: str, hindsight: Hindsight) -> web.Response:
+    reader, window = reader_of(node), node.site.settings.timing.window_at(time_s(at, "at")) - 1
+    if not (status := await reader.status_at(window, hindsight)).heads:
+        raise NotPublished(f"no verdicts were published at {reader.views().time(window).isoformat()}")
     chosen, corrected = _Chosen.of(node, request, status), Corrected()
-    for head in () if at is None else _heads(status, chosen):
-        corrected |= await reader.corrected(head)
-    stopped = [] if at is None else await reader.stoppages.alerts(status)
-
-    def make() -> bytes:
-        answer = _verdicts(reader, status, chosen, corrected)
-        if at is not None:
-            answer.open = _open_at(reader, status, stopped, chosen, window)
-        return encode(answer)
-
-    return _shared(node, ("verdicts", status.edition, chosen), JSON, make)
+    for head in _heads(status, chosen):
+        corrected |= await reader.corrected(head, hindsight)
+    answer = _verdicts(reader, status, chosen, corrected)
+    answer.open = _open_at(reader, status, await reader.stoppages.alerts(status), chosen, window)
+    return json_response(answer)
 
 
 def _open_at(

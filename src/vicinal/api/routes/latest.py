@@ -14,11 +14,13 @@ from vicinal.api.http.params import KIND, PARTIAL, SELECTION, flag_of, format_of
 from vicinal.api.http.routing import CSV, JSON, Param, Route, json_response
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
+from vicinal.api.query import first
 from vicinal.api.query.entry import Entry
 from vicinal.api.query.partial import Omissions
 from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment, format_param, in_part
+from vicinal.core.estimates import Reason
 from vicinal.core.timing import time_text
-from vicinal.results.block import Cause
+from vicinal.results.block import Cause, View
 from vicinal.results.selection import Selection
 from vicinal.results.table import Values
 from vicinal.schema.errors import NotPublished
@@ -99,7 +101,8 @@ async def owner(scope: str, node: ReadNode, request: web.Request) -> web.StreamR
         return await send(request, *assemble(form, fragments, selection.likely))
     body = b'{"results":[%b]' % rows.joined(owner_fragment(node, e, scope, name, selection) for e in entries)
     if flag_of(request, "explain"):
-        why = _neighbours(entries, name), [s for each in entries for s in suspects_in(each) if s.id == name]
+        listed = (s for each in entries for s in suspects_in(each, selection.view, scope != "district"))
+        why = _neighbours(entries, name, selection.view), [each for each in listed if each.id == name]
         body += b',"evidence":%b,"suspects":%b' % tuple(map(msgspec.json.encode, why))
     return web.Response(body=body + b"}", content_type=JSON)
 
@@ -185,12 +188,14 @@ def _values(node: ReadNode, entry: Entry, scope: str, selection: Selection, plac
     return Values(*columns)
 
 
-def _neighbours(entries: list[Entry], name: str) -> Neighbours | None:
+def _neighbours(entries: list[Entry], name: str, view: View) -> Neighbours | None:
     sensors, gateways, estimated = set[str](), set[str](), False
     for entry in entries:
         layout, block = entry.index.layout, entry.block
         city, own = layout.city, entry.index.rows_of("sensor", name)
-        silent = [row for row in own if row < layout.owned and not block.sensors.count[row]]
+        shown = block.view(view) if view == View.FIRST else block.sensors
+        silent = [row for row in own if row < layout.owned and not shown.count[row]]
+        silent = [row for row in silent if view != View.FIRST or shown.reason[row] != Reason.OVERLOADED]
         for group in (group for group in block.evidence if np.isin(silent, group.targets).any()):
             sensors.update(city.sensor_ids[sensor] for sensor in group.sensors.tolist())
             gateways.update(city.gateway_ids[gateway] for gateway in group.gateways.tolist())
@@ -198,8 +203,8 @@ def _neighbours(entries: list[Entry], name: str) -> Neighbours | None:
     return Neighbours(sorted(sensors), sorted(gateways)) if estimated else None
 
 
-def suspects_in(entry: Entry) -> list[Suspect]:
-    layout, listed = entry.index.layout, entry.summary.suspects
+def suspects_in(entry: Entry, view: View = View.READ, detail: bool = False) -> list[Suspect]:
+    layout, listed = entry.index.layout, first.summary_in(entry, view, detail).suspects
     city, columns = layout.city, (listed.row, listed.cause, listed.since, listed.read, listed.estimate)
     return [
         Suspect(

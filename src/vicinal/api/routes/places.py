@@ -28,10 +28,7 @@ class Exposures(msgspec.Struct):
 
 async def point(node: ReadNode, request: web.Request) -> web.StreamResponse:
     format_of(request, ("json",))
-    spot, selection = (
-        (_degrees(request, "lat"), _degrees(request, "lon")),
-        selection_of(request, node.catalog.kinds),
-    )
+    spot, selection = spot_of(request), selection_of(request, node.catalog.kinds)
     window, plans = _when(node, request)
     for plan in plans:
         cell = await node.points.cell_of([cell.id for cell in plan.cells], spot)
@@ -60,6 +57,10 @@ async def exposure(node: ReadNode, request: web.Request) -> web.StreamResponse:
         rules = [rule for rule in settings.rules if rule.kind in kinds or not kinds]
         found += exposures(entry.index, entry.window, entry.places, rules, confidence)
     return json_response(Exposures([each for each in found if district in (None, each.district)]))
+
+
+def spot_of(request: web.Request) -> tuple[float, float]:
+    return _degrees(request, "lat"), _degrees(request, "lon")
 
 
 def _degrees(request: web.Request, name: str) -> float:

@@ -6,6 +6,9 @@ const OPTIONS = { mode: ["value", "status", "truth"], span: ["short", "long", "d
 // `at` is where the map looks. `time` is the Unix time whose last window is on show, or null for the newest.
 export const state = { choice: null, kind: null, mode: "value", span: "short", known: "then", at: null, time: null, evidence: null, repairs: null };
 
+/** Whether the page may show only what had been published at the time on show. */
+export const isThen = () => state.time !== null && state.known === "then";
+
 /** A spot's id is its latitude and longitude, to about a metre. */
 export const spotId = (degrees) => degrees.map((each) => Number(each.toFixed(5))).join();
 export const spotOf = (id) => id.split(",").map(Number);

@@ -22,6 +22,7 @@ const detail = new Detail(nodes, city, draw);
 const timeControl = new TimeControl(city);
 let frame = 0, suggesting = true, opened = false;
 let unrevealed = null; // a choice that the map is to go to, once its position is known
+let covered = null; // a choice that a phone's sheet may lie over
 
 /** However often it is called, the page is drawn once a frame. */
 function draw() {
@@ -43,6 +44,7 @@ function draw() {
     showDistricts(city, state.kind);
     writeAddress();
     tick();
+    if (covered && covered === state.choice && view.uncover(covered)) covered = null;
   });
 }
 
@@ -65,7 +67,7 @@ function showControls() {
 /** Until the reader chooses, the panel shows the district that is heard least, among those at risk if any is. */
 function suggest() {
   const rows = city.rows(state.kind), shown = rows.get(state.choice?.id);
-  const hazards = city.risk?.lines.filter((line) => isHazard(line) && line.terms.kind === state.kind) ?? [];
+  const hazards = city.risk?.lines.filter((line) => isHazard(line) && !line.place && line.terms.kind === state.kind) ?? [];
   const [least] = [...rows.values()].sort((a, b) => a.observed - b.observed);
   const [worst] = hazards.sort((a, b) => a.known.observed - b.known.observed);
   const candidate = worst ? rows.get(worst.district) : least, eligible = !worst || hazards.some(({ district }) => district === shown?.id);
@@ -81,6 +83,7 @@ function open(reveal) {
   detail.open();
   if (!state.choice || !reveal) return;
   state.choice.linked = true;
+  if (["point", "place"].includes(state.choice.scope)) covered = state.choice;
   if (["district", "sensor", "gateway"].includes(state.choice.scope)) locate();
   else unrevealed = state.choice;
 }
@@ -95,6 +98,7 @@ function chooseOnMap(scope, id, kind) {
   const { at } = state;
   readAddress();
   state.at = at;
+  covered = state.choice;
   detail.open();
   draw();
 }

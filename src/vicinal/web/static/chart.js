@@ -1,7 +1,7 @@
 // Draws a History: the value, its bound, what late data replaced, and in the demo the truth.
 
 import { ACCENT, ALARM } from "./scale.js";
-import { bound, byId, clock, element, figure, fill, plural, statusOf } from "./text.js";
+import { bound, byId, clock, element, figure, fill, lowEnd, plural, statusOf } from "./text.js";
 
 const [TIME, OLD_HI, OLD_LO, HI, LO, MEAN, REVISED, TRUTH] = [0, 1, 2, 3, 4, 5, 6, 7];
 const HEIGHT_PX = 190;
@@ -11,21 +11,35 @@ const NEAR = 8; // the first rule's threshold is drawn, even if calm, within thi
 export class Chart {
   #plot = null;
   #history = null;
-  #thresholds = [];
+  #lines = [];
+  #thresholds = []; // those that the axis is stretched to hold
 
-  /** `lines` are those of the rules whose thresholds apply, most pressing first. */
-  show(history, lines) {
+  show(history) {
     this.#history = history;
+    this.#draw();
+  }
+
+  /** `lines` are those of the rules whose thresholds apply, most pressing first. They may come after the history. */
+  mark(lines) {
+    const gist = (all) => JSON.stringify(all.map(({ rule, stage, terms }) => [rule, stage, terms.threshold]));
+    if (gist(lines) === gist(this.#lines)) return;
+    this.#lines = lines;
+    if (this.#history) this.#draw();
+  }
+
+  #draw() {
+    const history = this.#history, lines = this.#lines;
     const starts = [], { rows, replaced, truth } = history, revised = new Set(history.revised);
     const firstS = history.hourly ? history.startS : Math.max(history.startS, Math.min(...rows.keys(), history.endS - STEPS_MIN * history.stepS));
     for (let s = firstS; s < history.endS; s += history.stepS) starts.push(s);
     const column = (held, field) => starts.map((s) => held.get(s)?.[field] ?? null);
+    const lows = (held) => starts.map((s) => (held.get(s)?.lo == null ? null : lowEnd(held.get(s), history.kind)));
     const data = [
       starts.map((s) => s + history.stepS),
       column(replaced, "hi"),
-      column(replaced, "lo"),
+      lows(replaced),
       column(rows, "hi"),
-      column(rows, "lo"),
+      lows(rows),
       column(rows, "mean"),
       starts.map((s) => (revised.has(s) ? rows.get(s).mean : null)),
       starts.map((s) => truth.get(s) ?? null),
@@ -34,6 +48,8 @@ export class Chart {
     const gap = ({ terms: { threshold } }) => Math.max(threshold - high, low - threshold);
     const near = (line) => line.stage !== "under" || gap(line) < (line === lines[0] ? NEAR : 0.2) * (high - low);
     this.#thresholds = lines.filter(near).map(({ terms }) => terms.threshold);
+    const [least, most] = this.#range(...(values.length ? [low, high] : [null, null]));
+    const isOn = ({ terms: { threshold } }) => least <= threshold && threshold <= most;
     (this.#plot ??= this.#make()).setData(data);
     const key = (name, label) => element("span", element(`i.${name}`), label);
     fill(
@@ -43,13 +59,14 @@ export class Chart {
       revised.size && element("span", "● late data"),
       replaced.size && key("replaced", "bound it replaced"),
       truth.size && key("truth", "truth"),
-      lines.map((line) => key("threshold", `${line.rule} ${line.terms.threshold}${near(line) ? "" : ", off the chart"}`)),
+      lines.map((line) => key("threshold", `${line.rule} ${line.terms.threshold}${isOn(line) ? "" : ", off the chart"}`)),
     );
     this.#describe();
   }
 
   clear(note) {
     this.#history = null;
+    this.#lines = [];
     this.#thresholds = [];
     this.#plot?.setData(this.#plot.data.map(() => []));
     fill("key");
@@ -116,7 +133,8 @@ export class Chart {
 
   #drawThresholds(plot) {
     plot.ctx.fillStyle = ALARM;
-    for (const threshold of this.#thresholds) {
+    const { min, max } = plot.scales.y;
+    for (const threshold of this.#lines.map(({ terms }) => terms.threshold).filter((each) => min <= each && each <= max)) {
       plot.ctx.fillRect(plot.bbox.left, plot.valToPos(threshold, "y", true) - uPlot.pxRatio / 2, plot.bbox.width, 1.5 * uPlot.pxRatio);
     }
   }

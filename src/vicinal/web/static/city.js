@@ -1,6 +1,6 @@
 // What the page knows of the city: its cells, and the window on show of each.
 
-import { state } from "./address.js";
+import { isThen, state } from "./address.js";
 import { isUnanswered, paced } from "./nodes.js";
 import { Scale } from "./scale.js";
 import { KINDS, seconds } from "./text.js";
@@ -9,6 +9,7 @@ import { assess, assessPast } from "./verdicts.js";
 // A sensor's flags. The low two bits are its status.
 export const STATUS = 3, EXACT = 0, PARTIAL = 1, SUSPECT = 4, MISSED = 8;
 const SENSORS_MAX = 150000; // with more in view, only districts are loaded
+const SPOT_DEGREES = 2e-5;
 const PROMISED_S = 15;
 const CLOCK_STEP_MS = 2000;
 const PAST = { spanS: 86400, limit: 200 };
@@ -19,7 +20,25 @@ function decode(base64, Type) {
   return new Type(bytes.buffer);
 }
 
-const NO_PAST = { records: [], failed: false, unavailable: [], more: false }, NO_OUTAGES = { open: [], past: [], failed: false };
+/** A frame's arrays, in which only the estimated sensors have bounds. */
+function decodeValues(values) {
+  const flags = decode(values.flags, Uint8Array), mean = decode(values.mean, Float32Array), bounds = decode(values.bounds, Float32Array);
+  const lo = mean.slice(), hi = mean.slice();
+  for (let i = 0, next = 0; i < flags.length; i++) {
+    if ((flags[i] & STATUS) === PARTIAL) [lo[i], hi[i]] = [bounds[next++], bounds[next++]];
+  }
+  return { flags, mean, lo, hi, truth: values.truth && decode(values.truth, Float32Array) };
+}
+
+const NO_PAST = { records: [], failed: false, unavailable: [], more: false }, NO_OUTAGES = { open: [], past: [], failed: false, unavailable: [] };
+
+/** Adds the open outages that were last seen in districts which cannot be read now. */
+function withUnconfirmed(answer, before) {
+  const unread = new Set(answer.unavailable), listed = new Set([...answer.open, ...answer.past].map(({ id }) => id));
+  const isUnread = ({ districts }) => districts.some((id) => unread.has(id));
+  const open = [...answer.open, ...before.open.filter((each) => !listed.has(each.id) && isUnread(each))];
+  return { ...answer, open: open.map((each) => ({ ...each, unconfirmed: isUnread(each) })) };
+}
 
 /** What is asked of the time control. An answer to any other is dropped. */
 const wanted = () => (state.time === null ? "live" : `${state.time} ${state.known}`);
@@ -36,21 +55,20 @@ function encloses(rings, [lat, lon]) {
 
 const isBefore = (a, b) => Boolean(b) && (a.start_s - b.start_s || a.serial - b.serial) < 0;
 
-const isHindsight = ({ frame }) => state.time !== null && state.known === "then" && Boolean(frame?.filled_in);
-
 class Cell {
   #pointer = null; // the newest that has been shown, so that the page never steps back
   announced = null; // the newest that the feed has told of
-  shapes = null; // {sensors: how many, kinds, districts: [{id, name, centre, rings, traced}], gateways: {id: [lat, lon]}, own_gateways: [id]}
+  shapes = null; // {sensors: how many, kinds, districts: [{id, name, centre, rings, traced}], gateways: {id: [lat, lon]}, own_gateways: [id], watched: {id: [lat, lon]}}
   bounds = null;
   names = new Map(); // of its districts, by id
-  frame = null; // {start_s, configuration, districts: [row], silent_gateways: [id], suspects, places, filled_in}
+  frame = null; // {start_s, configuration, districts: [row], silent_gateways: [id], suspects, lacks_suspects, places}
+  filledIn = false; // whether it has no frame because the window on show was published only later
   lapsed = false; // whether its frame is overdue, or cannot be read, while others go on
   unread = false; // whether the nodes could not say which frame it has
   #listed = null; // the configuration of its shapes and sensors
   detailed = false; // whether its sensors are wanted
   sensors = null; // columns: {id, gateway, district, kind, lat, lon}
-  values = null; // typed arrays in the same order: {flags, mean, truth}
+  values = null; // typed arrays in the same order: {flags, mean, lo, hi, truth}
 
   constructor(id, nodes, changed) {
     this.id = id;
@@ -60,7 +78,7 @@ class Cell {
   /** Call it when another time is chosen. */
   forget() {
     this.#pointer = this.announced = this.frame = this.values = null;
-    this.unread = false;
+    this.unread = this.filledIn = false;
   }
 
   #takeShapes(shapes, configuration) {
@@ -83,24 +101,20 @@ class Cell {
   /** Rows are positions, so shapes and sensors must be those of the frame's own configuration. */
   async #load(nodes) {
     const path = `/map/cells/${encodeURIComponent(this.id)}`, detailed = this.detailed, asked = wanted();
-    const view = state.time !== null && state.known === "then" && { first: true };
+    const first = isThen();
     const pointer = await nodes.get(`${path}/newest`, timed()).catch(unlessUnpublished).catch((error) => this.#outline(nodes, path, error));
     if (pointer && isBefore(pointer, this.#pointer)) throw new Error("a cache gave an old pointer");
-    const { sensors: values, ...frame } = pointer ? await nodes.get(`${path}/frames/${pointer.name}`, { sensors: detailed, ...view }) : {};
+    const { sensors: values, ...frame } = pointer ? await nodes.get(`${path}/frames/${pointer.name}`, { sensors: detailed, first }) : {};
     const named = frame.configuration ? { configuration: frame.configuration } : {};
     const known = this.shapes && (!pointer || frame.configuration === this.#listed);
     const shapes = known ? this.shapes : await nodes.get(`${path}/shapes`, named);
     const sensors = detailed && ((known && this.sensors) || (await nodes.get(path.replace("/map", "/v1"), named)).sensors);
     if (asked !== wanted()) return;
     if (!known) this.#takeShapes(shapes, frame.configuration);
-    Object.assign(this, { sensors, frame: frame.districts && frame, unread: false });
+    Object.assign(this, { sensors, frame: frame.districts && frame, filledIn: Boolean(frame.filled_in), unread: false });
     this.#pointer = pointer;
     if (pointer && isBefore(pointer, this.announced)) this.refresh();
-    this.values = values && {
-      flags: decode(values.flags, Uint8Array),
-      mean: decode(values.mean, Float32Array),
-      truth: values.truth && decode(values.truth, Float32Array),
-    };
+    this.values = values && decodeValues(values);
   }
 }
 
@@ -143,7 +157,7 @@ export class City {
       const asked = wanted(), from = Math.max(0, Math.floor((state.time ?? this.nowS) - PAST.spanS));
       try {
         const answer = this.site.outages && (await nodes.get("/v1/outages", { from, ...timed() }).catch(unlessUnpublished));
-        if (asked === wanted()) this.outages = answer || NO_OUTAGES;
+        if (asked === wanted()) this.outages = answer ? withUnconfirmed(answer, this.outages) : NO_OUTAGES;
       } catch (error) {
         this.outages = { ...this.outages, failed: true };
         throw error;
@@ -168,10 +182,10 @@ export class City {
   }
 
   async #readRisk() {
-    const nodes = this.#nodes, trial = this.site?.simulated, revised = state.known === "now";
+    const nodes = this.#nodes, trial = this.site?.simulated;
     if (state.time === null) return assess(...(await Promise.all([nodes.get("/v1/alerts", { state: "open" }), nodes.get("/v1/alerts/verdicts")])), trial);
-    const verdicts = await nodes.get("/v1/alerts/verdicts", timed()).catch(unlessUnpublished);
-    return verdicts ? assessPast(verdicts, revised, trial) : null;
+    const first = isThen(), verdicts = await nodes.get("/map/verdicts", { ...timed(), first }).catch(unlessUnpublished);
+    return verdicts ? assessPast(verdicts, !first, trial) : null;
   }
 
   /** Call it when the time control may have changed. Nothing of one time is ever shown as another's. */
@@ -254,12 +268,22 @@ export class City {
 
   /** Whether some window on show says if that gateway reported. */
   knowsOf(gateway) {
-    return this.cells.some((cell) => cell.frame && !cell.lapsed && !isHindsight(cell) && cell.shapes.own_gateways?.includes(gateway));
+    return this.cells.some((cell) => cell.frame && !cell.lapsed && cell.shapes.own_gateways?.includes(gateway));
   }
 
-  /** The districts whose window is shown as known then, but was published only afterwards. */
-  get hindsight() {
-    return this.cells.filter(isHindsight).flatMap((cell) => cell.shapes.districts);
+  /** The districts of which nothing was known then, as their window was published only afterwards. */
+  get filledIn() {
+    return this.cells.flatMap((cell) => (cell.filledIn ? cell.shapes.districts : []));
+  }
+
+  /** How many districts have an unknown result, of any kind. */
+  get unknownDistricts() {
+    return new Set(this.#frames.flatMap((frame) => frame.districts).filter((row) => row.status === "unknown").map((row) => row.id)).size;
+  }
+
+  /** Whether late data may have taken the place of some suspects that were listed then. */
+  get lacksSuspects() {
+    return this.#frames.some((frame) => frame.lacks_suspects);
   }
 
   get suspects() {
@@ -281,13 +305,25 @@ export class City {
     return this.#frames.flatMap((frame) => frame.places).filter((place) => place.kind === kind);
   }
 
+  /** Undefined unless a rule watches it, or its cell's sensors are loaded. */
+  placeAt(id) {
+    const watched = this.cells.find((cell) => cell.shapes && Object.hasOwn(cell.shapes.watched, id))?.shapes.watched[id];
+    return watched ?? this.#frames.flatMap((frame) => frame.places).find((place) => place.id === id)?.at;
+  }
+
+  /** The loaded sensors that stand at a spot, as {id, kind}. */
+  sensorsAt([lat, lon]) {
+    const isHere = (sensors, i) => Math.abs(sensors.lat[i] - lat) < SPOT_DEGREES && Math.abs(sensors.lon[i] - lon) < SPOT_DEGREES;
+    return this.shown.flatMap(({ sensors }) => [...sensors.id.keys()].filter((i) => isHere(sensors, i)).map((i) => ({ id: sensors.id[i], kind: sensors.kind[i] })));
+  }
+
   districtAt(spot) {
     return this.cells.filter((cell) => cell.bounds?.contains(spot)).flatMap((cell) => cell.shapes.districts).find(({ rings }) => encloses(rings, spot))?.id;
   }
 
   /** The parameters that give one id's results at the time on show. */
   get moment() {
-    return state.time === null ? {} : { at: state.time - this.site.window_s };
+    return state.time === null ? {} : { at: state.time - this.site.window_s, ...(isThen() && { view: "first" }) };
   }
 
   /** Each district's row of one kind, by id. */
@@ -321,9 +357,9 @@ export class City {
     return (await this.#nodes.get("/map/find", { id, scope, ...(kind && { kind }), ...timed() })).found;
   }
 
-  /** {found, matches}: as `find`, or else those with a name or label that has the text in it. */
+  /** {found, matches, more}: as `find`, or else those with a name or label that has the text in it. */
   search(text) {
-    return this.#nodes.get("/map/find", { id: text, ...timed() });
+    return this.#nodes.get("/map/find", { id: text, kind: state.kind ?? "", ...timed() });
   }
 
   nameOf(district) {
@@ -338,7 +374,12 @@ export class City {
   /** Takes an event of /v1/changes. */
   note({ cell: id, window_start, serial }) {
     const cell = this.#cell(id), startS = seconds(window_start);
-    if (state.time !== null) return startS === cell?.frame?.start_s && cell.refresh();
+    if (state.time !== null) {
+      if (startS === cell?.frame?.start_s) cell.refresh();
+      // A verdict's average reaches back over earlier windows.
+      if (!isThen() && startS < state.time) this.refreshAlerts();
+      return;
+    }
     if (startS < (cell ? (cell.frame?.start_s ?? 0) : this.closeS)) return;
     if (!cell) return this.reload();
     cell.announced = { start_s: startS, serial };

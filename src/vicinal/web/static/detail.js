@@ -1,12 +1,12 @@
 // The panel of the chosen district, sensor, place, spot, gateway or outage.
 
-import { addressOf, spotOf, state } from "./address.js";
+import { addressOf, isThen, spotId, spotOf, state } from "./address.js";
 import { Chart } from "./chart.js";
 import { showGateway } from "./gateway.js";
 import { History, spanS } from "./history.js";
 import { isUnanswered, paced } from "./nodes.js";
 import { peakS, showOutage } from "./outages.js";
-import { judgements } from "./risk.js";
+import { judgements, surroundings } from "./risk.js";
 import { SPOT_REASONS, showSpot } from "./spot.js";
 import { givesLongMeans, lastHour, traits } from "./traits.js";
 import { nearest } from "./verdicts.js";
@@ -71,7 +71,7 @@ export class Detail {
   async #read() {
     const { choice, kind, span, time, known } = state;
     if (!choice || !this.#city.site) return;
-    const when = this.#city.moment, view = time !== null && known === "then" && { view: "first" };
+    const when = this.#city.moment, view = when.view && { view: when.view };
     const current = () => state.choice === choice && state.kind === kind && state.span === span && state.known === known;
     const show = (found) => {
       if (!current()) return false;
@@ -85,11 +85,11 @@ export class Detail {
       if (choice.scope === "outage") return show(await this.#outage(choice));
       if (choice.scope === "point") {
         const [lat, lon] = spotOf(choice.id);
-        return show({ spot: (await this.#nodes.get("/v1/point", { lat, lon, stat: "avg", likely: true, ...when, ...view })).results });
+        return show({ spot: (await this.#nodes.get("/map/point", { lat, lon, stat: "avg", likely: true, ...when })).results });
       }
       const stat = choice.scope === "district" ? this.#city.statOf(kind) : "avg";
       const params = choice.scope === "sensor" ? { explain: true } : { kind };
-      const { results, ...why } = await this.#nodes.get(`/map/${choice.scope}s`, { id: choice.id, stat, likely: true, ...params, ...when, ...view });
+      const { results, ...why } = await this.#nodes.get(`/map/${choice.scope}s`, { id: choice.id, stat, likely: true, ...params, ...when });
       const row = results.find((each) => each.kind === kind) ?? results[0];
       if (!row) return show({ problem: `It has no ${kindName(kind)} sensors.` });
       const retired = time === null && choice.scope !== "place" && this.#city.hasPassed(seconds(row.window_end)) && !(await this.#city.find(choice.id, choice.scope))?.kinds.includes(row.kind);
@@ -99,8 +99,9 @@ export class Detail {
       if (choice.scope === "sensor" && found.listed?.kind !== row.kind) found.listed = await this.#listed("sensors", { id: choice.id, kind: row.kind });
       found.lastHour = !view && givesLongMeans(found.listed, this.#city.site.window_s) && (await lastHour(this.#nodes, row));
       await history.update(this.#nodes, seconds(row.window_end), this.#city.site.truth && stat === "avg");
-      if (show(found)) this.#chart.show(history, this.#thresholds(choice, row));
+      if (show(found)) this.#chart.show(history);
     } catch (error) {
+      if (error.code === "not_published") return show({ problem: `Nothing ${time === null ? "has been published for it yet" : "was published for it at that time"}.` });
       if ([400, 404].includes(error.status)) return show({ problem: `Nothing to show: ${error.message}.` });
       if (isUnanswered(error) && !this.#found?.row) show(UNANSWERED);
       fill("chart-note", element("span.problem", "This panel could not be updated. Trying again."));
@@ -120,10 +121,13 @@ export class Detail {
     return (await this.#nodes.get(`/v1/${list}`, params))[list][0] ?? { ...params, labels: {} };
   }
 
-  /** A link to one that has since ended opens at its own time. Before it began, it is shown as it is known now. */
+  /** A link to one that has since ended opens at its own time. */
   async #outage(choice) {
-    const read = (params) => this.#nodes.get(`/v1/outages/${encodeURIComponent(choice.id)}`, params), { time, known } = state;
-    const outage = await (time !== null && known === "then" ? read({ at: time }).catch(() => read()) : read());
+    const { time } = state, then = isThen();
+    const outage = await this.#nodes.get(`/v1/outages/${encodeURIComponent(choice.id)}`, then ? { at: time } : {}).catch((error) => {
+      if (!then || error.status !== 404) throw error;
+    });
+    if (!outage) return { problem: "No such outage was known at that time." };
     if (choice.linked && outage.end && time === null && state.choice === choice) location.replace(addressOf("outage", choice.id, null, peakS(outage)));
     choice.linked = false;
     return { outage };
@@ -139,7 +143,7 @@ export class Detail {
   }
 
   #thresholds({ scope, id }, { kind, stat }) {
-    const lines = (scope === "district" && this.#city.risk?.byDistrict.get(id)) || [];
+    const { byDistrict, byPlace } = this.#city.risk ?? {}, lines = { district: byDistrict, place: byPlace }[scope]?.get(id) ?? [];
     const own = lines.filter(({ terms }) => terms?.kind === kind && terms.stat === stat), first = own[0]?.stage === "under" ? nearest(own) : own[0];
     return own.sort((a, b) => (b === first) - (a === first));
   }
@@ -152,11 +156,15 @@ export class Detail {
     if (found?.outage) return showOutage(city, found.outage);
     if (found?.spot) return showSpot(city, choice.id, found.spot);
     const district = choice.scope === "district", judged = district && judgements(city, choice.id);
+    const around = choice.scope === "place" && found?.row && surroundings(city, city.placeAt(choice.id), choice.id);
+    if (found?.row) this.#chart.mark(this.#thresholds(choice, found.row));
     fill(
       "reading",
       element("h2", district ? city.nameOf(choice.id) : ({ outage: "Outage", point: "This spot" }[choice.scope] ?? choice.id)),
       judged.before,
+      around?.caution,
       found?.row ? this.#reading(found) : element("p", found?.problem ?? "Loading…"),
+      around?.verdicts,
     );
     const more = found?.row && (district ? this.#gateways(choice.id) : choice.scope === "sensor" && this.#evidence(found));
     fill("evidence", judged.after, traits(found, city.site?.window_s), facts(found?.listed?.labels ?? {}), more);
@@ -181,11 +189,12 @@ export class Detail {
       element(
         "div.quiet",
         `${kindName(row.kind)}, ${duration(this.#city.site.window_s)} ${what} to ${clock(seconds(row.window_end))}`,
-        home && [" · ", link("district", home.district, null, this.#city.nameOf(home.district)), " · ", link("gateway", home.gateway)],
+        home && [" · ", link("district", home.district, null, this.#city.nameOf(home.district)), " · ", link("gateway", home.gateway), " · ", link("point", spotId(home.at), null, "all kinds here")],
       ),
       element("p", row.mean !== null && element("span.figure", amount(row.mean, row.kind)), tag(statusOf(row), row.status), " ", category(row)),
       likelyRange(row),
       element("p", notes.filter(Boolean).join(" · ")),
+      row.scope === "place" && state.time !== null && !isThen() && element("p.quiet", "This is the estimate of the time. Late data does not revise a place's."),
       row.reason && element("p", (row.scope === "place" ? SPOT_REASONS : REASONS)[row.reason] ?? row.reason),
       suspect && element("p.problem", `Suspect since ${moment(seconds(suspect.since))}. ${CAUSES[suspect.cause] ?? ""}`),
       suspect?.estimate != null && element("p", `Alerts count it as ${amount(suspect.estimate, row.kind)}.`),
@@ -206,8 +215,8 @@ export class Detail {
   #evidence({ row, retired, evidence }) {
     state.evidence = null;
     if (retired || row.status !== "partial") return null;
-    // Late data takes away the evidence of the estimate that it replaces.
-    const none = state.time !== null && state.known === "then" ? "It is not known which neighbours it was estimated from." : "Estimated without live neighbours.";
+    // Up to release 0.4.0.dev2, late data took away the evidence of the estimate that it replaced.
+    const none = isThen() ? "It is not known which neighbours it was estimated from." : "Estimated without live neighbours.";
     if (!evidence) return element("p", row.observed ? "Its gateway filled in the missing readings." : none);
     const city = this.#city, here = city.sensor(row.id, row.kind)?.at;
     const used = [

@@ -92,8 +92,8 @@ export class Dots {
     for (const exact of [true, false]) {
       for (const { x, y, i, cell, status } of this.#placed) {
         if ((status === "exact") !== exact) continue;
-        const value = mode === "truth" ? cell.values.truth?.[i] : cell.values.mean[i];
-        const colour = mode === "status" ? STATUS_COLOURS[status] : scale.colour(value);
+        const { truth, mean, lo, hi } = cell.values;
+        const colour = mode === "status" ? STATUS_COLOURS[status] : scale.colour(mode === "truth" ? { mean: truth?.[i] } : { mean: mean[i], lo: lo[i], hi: hi[i] });
         if (mode !== "truth") MARKS[status](pen, x, y, r, colour);
         else if (colour) MARKS.exact(pen, x, y, r, colour);
         if (cell.values.flags[i] & SUSPECT) MARKS.suspect(pen, x, y, r);
@@ -101,7 +101,7 @@ export class Dots {
       }
     }
     this.#places = mode === "value" ? city.places(kind).map((place) => ({ place, ...this.#map.latLngToContainerPoint(place.at) })) : [];
-    for (const { x, y, place } of this.#places) MARKS.place(pen, x, y, r, scale.colour(place.mean ?? NaN));
+    for (const { x, y, place } of this.#places) MARKS.place(pen, x, y, r, scale.colour(place));
     tally.places = this.#places.length;
     this.#gateways = city.silentGateways.map((id) => ({ id, ...this.#map.latLngToContainerPoint(city.gatewayAt(id)) }));
     for (const { x, y } of this.#gateways) MARKS.silent(pen, x, y, Math.max(r, 2));

@@ -1,7 +1,7 @@
 // The search box, and the button for the reader's own position.
 
 import { addressOf, spotId, state } from "./address.js";
-import { byId, element, fill, link } from "./text.js";
+import { byId, element, fill, kindName, link } from "./text.js";
 
 const DEGREES = String.raw`([-+−]?\d+(?:[.,]\d+)?)\s*°?\s*`;
 const COORDINATES = new RegExp(String.raw`^\s*\(?${DEGREES}([NS])?(?:\s*[,;]\s*|\s+)${DEGREES}([EW])?\)?\s*$`, "i");
@@ -15,15 +15,28 @@ function coordinates(text) {
 
 const say = (words) => fill("matches", element("li.problem", words));
 
+/** A label such as an address leads to the kind on show: to the sensor that has it, or else to its spot. */
+const targetOf = ({ scope, id, kind, at }) => (scope === "sensor" && kind !== state.kind ? ["point", spotId(at)] : [scope, id]);
+
+function matchItem(match) {
+  const { scope, id, kind, text } = match, [target, targetId] = targetOf(match);
+  const what = target === "point" ? `${kindName(state.kind)} at this spot` : scope === "sensor" ? `${kindName(kind)} sensor ${id}` : scope;
+  return element(
+    "li",
+    link(target, targetId, null, [text, element("span.quiet", ` ${what}`)]),
+    target === "point" && link("sensor", id, kind, element("span.quiet", `or its ${kindName(kind)} sensor ${id}`)),
+  );
+}
+
 async function find(city, text) {
-  const { found, matches } = await city.search(text), spot = coordinates(text);
+  const { found, matches, more } = await city.search(text), spot = coordinates(text);
   fill("matches");
   if (found) location.hash = addressOf(found.scope, found.id, found.kinds.includes(state.kind) ? null : found.kinds[0]);
   else if (spot && (Math.abs(spot[0]) > 90 || Math.abs(spot[1]) > 180)) say("Give the latitude and then the longitude, in degrees.");
   else if (spot) location.hash = addressOf("point", spotId(spot));
-  else if (matches.length === 1) location.hash = addressOf(matches[0].scope, matches[0].id);
+  else if (matches.length === 1) location.hash = addressOf(...targetOf(matches[0]));
   else if (!matches.length) say("Nothing has that name. Try a part of it, or click the map.");
-  else fill("matches", matches.map(({ scope, id, text: name }) => element("li", link(scope, id, null, [name, element("span.quiet", scope === "sensor" ? ` sensor ${id}` : ` ${scope}`)]))));
+  else fill("matches", matches.map(matchItem), more && element("li.quiet", "There are more. Type more of the name."));
 }
 
 export function offerSearch(city) {
@@ -39,7 +52,7 @@ export function offerSearch(city) {
     event.stopPropagation();
     navigator.geolocation.getCurrentPosition(
       ({ coords }) => (location.hash = addressOf("point", spotId([coords.latitude, coords.longitude]))),
-      () => say("Your browser gave no location. Click your spot on the map."),
+      () => say(`Your browser gave no location. Search for an address, a district or coordinates${city.site?.streets.tiles ? ", or click your spot on the map" : ""}.`),
       { timeout: 15000 },
     );
   });

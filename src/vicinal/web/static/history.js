@@ -27,6 +27,8 @@ export class History {
   /** Reads what is in doubt, within the span that ends at `endS`. */
   async update(nodes, endS, withTruth) {
     const [fromS, toS] = this.#due, { scope, id, kind } = this;
+    // As first published, the hour that was still running would be read to its end.
+    if (this.view) endS = Math.floor(endS / this.stepS) * this.stepS;
     this.endS = Math.ceil(endS / this.stepS) * this.stepS;
     this.startS = this.endS - this.spanS;
     const range = { id, kind, from: Math.max(fromS, this.startS), to: Math.min(toS, endS) };

@@ -2,6 +2,7 @@
 
 import { state } from "./address.js";
 import { duration, element, facts, fill, link, listed, moment, percent, plural, seconds, tag } from "./text.js";
+import { ruleAndPlace } from "./verdicts.js";
 
 const OUTAGES_SHOWN = 3, FIRST_SHOWN = 3, GATEWAYS_SHOWN = 20, VERDICTS_SHOWN = 6;
 export const LINKS = {
@@ -24,13 +25,14 @@ export function peakS(outage) {
 }
 
 export function showOutages(city) {
-  const { open, failed } = city.outages;
+  const { open, failed, unavailable } = city.outages;
   const item = (outage) => {
     const silent = outage.gateways.filter(({ end }) => !end), first = silent.filter(({ rank }) => rank).slice(0, FIRST_SHOWN);
     const states = Object.entries(Object.groupBy(outage.gateways, (each) => (each.end ? "back" : LINKS[each.link].words)));
     return element(
-      "li",
+      failed || outage.unconfirmed ? "li.unconfirmed" : "li",
       link("outage", outage.id, null, element("b", title(outage))),
+      (failed || outage.unconfirmed) && [" ", tag("as last seen", "old")],
       element("span.quiet", ` since ${moment(seconds(outage.start))}`),
       element("div.quiet", [shared(outage), ...states.map(([words, own]) => `${own.length} ${words}`)].filter(Boolean).join(" · ")),
       first.length && element("div.chips", "Repair first:", first.map(({ id }) => link("gateway", id))),
@@ -38,9 +40,10 @@ export function showOutages(city) {
   };
   fill(
     "outages",
-    (open.length || failed) && [
+    (open.length || failed || unavailable.length) && [
       element("h2", open.length ? plural(open.length, "outage") : "Outages"),
       failed && element("p.problem", "Outages cannot be read just now. Trying again."),
+      !failed && unavailable.length && element("p.problem", `The outages of ${plural(unavailable.length, "district")} cannot be read${state.time === null ? " just now" : ""}.`),
       element("ul", listed("outages", open, OUTAGES_SHOWN, item)),
     ],
   );
@@ -63,7 +66,10 @@ export function showOutage(city, outage) {
     !outage.complete && element("p.problem", "It may reach into districts that cannot be read just now."),
     facts({ ...outage.labels, In: element("span.chips", outage.districts.map(district)) }),
   );
-  const verdict = ({ rule, district: id }) => `${rule} in ${city.nameOf(id)}`;
+  const verdict = (each) => {
+    const { rule, place } = ruleAndPlace(each.rule);
+    return place ? `${rule} at ${place}` : `${rule} in ${city.nameOf(each.district)}`;
+  };
   const gateway = (each) => {
     const own = Object.entries(each.labels).filter(([name]) => !Object.hasOwn(outage.labels, name));
     const status = each.end ? element("span.quiet", `back at ${moment(seconds(each.end))}`) : tag(LINKS[each.link].words, each.link);

@@ -1,14 +1,14 @@
 // The lists beside the map, and the notice that what is shown is out of date.
 
 import { state } from "./address.js";
-import { KINDS, amount, bound, byId, category, chips, clock, count, duration, element, figure, fill, kindName } from "./text.js";
+import { KINDS, PHONE, amount, bound, byId, category, chips, clock, count, duration, element, figure, fill, kindName } from "./text.js";
 import { link, listed, moment, percent, plural, tag } from "./text.js";
 
-const GATEWAYS_SHOWN = 12, SUSPECTS_SHOWN = 6, DISTRICTS_SHOWN = 16, ESTIMATED_SHOWN = 5, LAPSED_NAMED = 3;
+const GATEWAYS_SHOWN = 12, SUSPECTS_SHOWN = 6, DISTRICTS_SHOWN = 16, ESTIMATED_SHOWN = 5, ESTIMATED_ON_PHONE = 2, LAPSED_NAMED = 3;
 
 export function showFreshness(city, nodes) {
-  const closeS = city.closeS, waiting = city.cells.filter((cell) => !cell.frame).length;
-  const live = state.time === null, { lapsedDistricts: lapsed, hindsight } = city;
+  const closeS = city.closeS, waiting = city.cells.filter((cell) => !cell.frame && !cell.filledIn).length;
+  const live = state.time === null, { lapsedDistricts: lapsed, filledIn } = city;
   const since = closeS === null || !live ? "" : ` The oldest values are from ${moment(closeS)}, ${duration(city.nowS - closeS)} ago.`;
   let problem = "";
   if (!nodes.connected) problem = `Not live: no central node answers for the whole city.${since} Still trying.`;
@@ -21,7 +21,7 @@ export function showFreshness(city, nodes) {
   const names = (districts) => `${districts.slice(0, LAPSED_NAMED).map(({ name }) => name).join(", ")}${districts.length > LAPSED_NAMED ? " and others" : ""}`;
   const notices = [
     lapsed.length && `Nothing is known of ${plural(lapsed.length, "district")}, whose nodes do not answer: ${names(lapsed)}.${live ? " The rest is live." : ""}`,
-    hindsight.length && `Nothing was known then of ${plural(hindsight.length, "district")}, whose values were published later: ${names(hindsight)}.`,
+    filledIn.length && `Nothing was known then of ${plural(filledIn.length, "district")}: ${names(filledIn)}. "Known now" has the values that were published later.`,
   ].filter(Boolean);
   byId("stale").hidden = !stale && !notices.length;
   fill("stale", problem || notices.join(" "));
@@ -52,7 +52,8 @@ export function showSuspects(city) {
       element("td.quiet", cause),
     );
   const suspects = city.suspects, rows = listed("suspects", suspects, SUSPECTS_SHOWN, line);
-  fill("suspects", suspects.length && [element("h2", plural(suspects.length, "suspect sensor")), ...table(rows)]);
+  const lack = city.lacksSuspects && element("p.quiet", "Where late data has come, not all of that time's suspects were recorded.");
+  fill("suspects", (suspects.length || lack) && [element("h2", suspects.length ? plural(suspects.length, "suspect sensor") : "Suspect sensors"), lack, ...table(rows)]);
 }
 
 /** How sure each district is that is not exact. */
@@ -65,7 +66,7 @@ export function showEstimated(city, kind) {
     made.classList.add("estimate");
     return made;
   };
-  fill("estimated", rows.length && [element("h3", "estimated", element("span.quiet", " with the 95% bound")), ...listed("estimated", rows, ESTIMATED_SHOWN, line)]);
+  fill("estimated", rows.length && [element("h3", "estimated", element("span.quiet", " with the 95% bound")), ...listed("estimated", rows, PHONE.matches ? ESTIMATED_ON_PHONE : ESTIMATED_SHOWN, line)]);
 }
 
 /** Unknown ones first, and then the highest. */

@@ -2,7 +2,7 @@
 
 import { addressOf } from "./address.js";
 
-/** The kinds that the site has results of, by name: {unit, derived, digits, scale}. */
+/** The kinds that the site has results of, by name: {unit, derived, digits, floor, scale}. */
 export const KINDS = new Map();
 const NAMES = new Map([["pm25", "PM2.5"], ["pm10", "PM10"], ["no2", "NO₂"]]);
 export const REASONS = {
@@ -23,6 +23,8 @@ export const CAUSES = {
   stuck: "It repeats one value.",
   sentinel: "It sends a number that stands for no reading.",
 };
+
+export const PHONE = matchMedia("(max-width: 760px)"); // as in map.css
 
 export const byId = (id) => document.getElementById(id);
 const present = (children) => children.flat().filter(Boolean);
@@ -87,23 +89,29 @@ export const statusOf = (row) => (row.status !== "partial" ? row.status : row.ob
 export const percent = (share) =>
   `${share > 0 && share < 1 ? Math.min(99, Math.max(1, Math.round(100 * share))) : 100 * share}%`;
 
-/** Rounded outwards, so that it claims no more than was published. */
-export function bound({ lo, hi }, kind) {
-  const scale = 10 ** digits(kind);
-  return `${figure(Math.floor(lo * scale) / scale, kind)} to ${figure(Math.ceil(hi * scale) / scale, kind)}`;
+/** A bound's lower end. An estimate is not shown to reach below what air can hold, though a sensor may read so. */
+export function lowEnd({ mean, lo }, kind) {
+  const floor = KINDS.get(kind)?.floor ?? -Infinity;
+  return mean >= floor ? Math.max(lo, floor) : lo;
 }
 
-/** The words for a value, beside its colour on the map. */
-export function category({ mean, kind }) {
-  const { scale } = KINDS.get(kind) ?? {}, swatch = element("i");
-  if (!scale || mean === null) return null;
-  swatch.style.background = scale.colour(mean);
-  return element("span.category", swatch, scale.band(mean).words);
+/** Rounded outwards, so that it claims no more than was published. */
+export function bound(row, kind) {
+  const scale = 10 ** digits(kind);
+  return `${figure(Math.floor(lowEnd(row, kind) * scale) / scale, kind)} to ${figure(Math.ceil(row.hi * scale) / scale, kind)}`;
+}
+
+/** The words for a result, beside its colour on the map. */
+export function category(row) {
+  const { scale } = KINDS.get(row.kind) ?? {}, swatch = element("i");
+  if (!scale || row.mean === null) return null;
+  swatch.style.background = scale.colour(row);
+  return element("span.category", swatch, scale.words(row));
 }
 
 /** Nothing if it would only repeat the bound. */
 export function likelyRange(row) {
-  const likely = row.likely_lo != null && bound({ lo: row.likely_lo, hi: row.likely_hi }, row.kind);
+  const likely = row.likely_lo != null && bound({ mean: row.mean, lo: row.likely_lo, hi: row.likely_hi }, row.kind);
   return likely && likely !== bound(row, row.kind) && element("p", `Likely ${likely}, if nothing unseen is happening`);
 }
 

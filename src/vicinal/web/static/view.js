@@ -2,12 +2,13 @@
 
 import { spotId, spotOf, state } from "./address.js";
 import { Dots, MARKS } from "./dots.js";
-import { ACCENT, ALARM, CAUTION, EXERCISE, INK, RAMP, STATUS_COLOURS } from "./scale.js";
-import { KINDS, amount, byId, count, element, figure, kindName } from "./text.js";
+import { ACCENT, ALARM, CAUTION, DOUBT, EXERCISE, INK, RAMP, STATUS_COLOURS } from "./scale.js";
+import { KINDS, PHONE, amount, byId, count, element, exactDuration, figure, kindName } from "./text.js";
 import { look, urgency } from "./verdicts.js";
 
 const LABEL_PX = { x: 66, y: 34 };
 const SENSOR_ZOOM = 15;
+const ABOVE_SHEET = 0.2; // of a phone's height, from its top
 const BORDERS = { alert: ALARM, clearing: ALARM, pending: CAUTION, warning: CAUTION, undecided: CAUTION, dark: INK };
 const SIGNS = { alert: "▲", clearing: "▲", pending: "△", warning: "△", undecided: "?", dark: "■" };
 const STATUSES = { exact: "exact", partial: "estimated", unknown: "unknown" };
@@ -41,8 +42,8 @@ export class View {
     this.map.on("mousemove", ({ containerPoint }) => this.#hover(containerPoint));
     this.map.on("mouseout", () => this.#hover(null));
     this.map.on("click", ({ containerPoint, latlng }) => {
-      const district = this.#labelAt(containerPoint), dot = this.#dots.nearest(containerPoint), { lat, lng } = latlng.wrap();
-      if (district !== undefined) choose("district", district);
+      const label = this.#labelAt(containerPoint), dot = this.#dots.nearest(containerPoint), { lat, lng } = latlng.wrap();
+      if (label) choose(label.scope, label.id);
       else if (dot?.cell) choose("sensor", dot.cell.sensors.id[dot.i], dot.cell.sensors.kind[dot.i]);
       else if (dot?.place) choose("place", dot.place.id);
       else if (dot) choose("gateway", dot.id);
@@ -104,10 +105,18 @@ export class View {
     return true;
   }
 
+  /** On a phone, scrolls the page so that the choice's sheet does not cover it. Returns false while it is not known where that is. */
+  uncover(choice) {
+    if (!PHONE.matches || ["district", "outage"].includes(choice.scope)) return true;
+    const at = this.#whole && this.#positionOf(choice);
+    if (!at || !this.map.getBounds().contains(at)) return false;
+    scrollBy(0, byId("map").getBoundingClientRect().top + this.map.latLngToContainerPoint(at).y - ABOVE_SHEET * innerHeight);
+    return true;
+  }
+
   /** A district's most pressing line, if it is one that the map marks. */
   #worst(district) {
-    const [line] = this.#city.risk?.byDistrict.get(district) ?? [];
-    return line && line.stage in BORDERS ? line : null;
+    return marked(this.#city.risk?.byDistrict.get(district));
   }
 
   #drawDistricts(rows, scale) {
@@ -123,7 +132,7 @@ export class View {
       const { ground, border } = this.#outlines.get(district);
       const row = rows.get(district.id), status = row?.status ?? "unknown";
       const chosen = choice?.scope === "district" && choice.id === district.id, { stage, exercise } = this.#worst(district.id) ?? {};
-      const colour = mode === "status" || status === "unknown" ? STATUS_COLOURS[status] : scale.colour(row.mean);
+      const colour = mode === "status" || status === "unknown" ? STATUS_COLOURS[status] : scale.colour(row);
       ground.setStyle({
         fillColor: row && mode !== "truth" ? colour : "#fff",
         fillOpacity: faint || status === "unknown" ? 0.16 : 0.85,
@@ -146,22 +155,24 @@ export class View {
     };
   }
 
-  /** A marked district's label says what for, whatever kind is on show. Where labels overlap, the pressing win. */
+  /** A marked district's or place's label says what for, whatever kind is on show. Where labels overlap, the pressing win. */
   #drawLabels(rows) {
-    const { kind, mode, choice } = state, view = this.map.getBounds(), made = [];
-    const claim = ({ id }) => 4 * urgency(this.#worst(id) ?? { stage: "under" }) + 2 * (id === choice?.id) + 1 - (rows.get(id)?.observed ?? 0);
+    const city = this.#city, { kind, mode, choice } = state, view = this.map.getBounds(), made = [];
+    const districts = city.districts.map((each) => ({ ...each, scope: "district", row: rows.get(each.id), line: this.#worst(each.id) }));
+    const places = [...(city.risk?.byPlace ?? [])].map(([id, lines]) => ({ scope: "place", id, name: id, centre: city.placeAt(id), line: marked(lines) }));
+    const claim = ({ id, line, row }) => 4 * urgency(line ?? { stage: "under" }) + 2 * (id === choice?.id) + 1 - (row?.observed ?? 0);
+    const labelled = [...districts, ...places.filter(({ line, centre }) => line && centre)].sort((a, b) => claim(b) - claim(a));
     this.#labels.clearLayers();
-    for (const { id, name, centre } of this.#city.districts.sort((a, b) => claim(b) - claim(a))) {
-      const at = this.map.latLngToContainerPoint(centre), row = rows.get(id), line = this.#worst(id);
+    for (const { scope, id, name, centre, row, line } of labelled) {
+      const at = this.map.latLngToContainerPoint(centre);
       if (!view.contains(centre) || made.some((each) => Math.abs(each.at.x - at.x) < LABEL_PX.x && Math.abs(each.at.y - at.y) < LABEL_PX.y)) continue;
-      const judged = line?.known?.mean != null && element("b", line.known.lo < line.known.hi && "≈ ", amount(line.known.mean, line.terms.kind));
-      const dark = line?.known && this.#city.risk.byDistrict.get(id).some(({ stage }) => stage === "dark");
+      const dark = scope === "district" && line?.known && city.risk.byDistrict.get(id).some(({ stage, old }) => stage === "dark" && !old);
       const html = line
-        ? element(`div.marked.${look(line)}`, line.exercise && element("i", "exercise"), element("span", `${SIGNS[line.stage]} ${name}`), ` ${line.rule}`, judged, dark && element("i", `${SIGNS.dark} dark`))
+        ? markedLabel(name, line, dark, city.site.window_s)
         : element("div", element("span", name), row && mode === "value" && element("b", reading(row.status, row.mean, kind)));
-      const icon = L.divIcon({ className: "label", html, iconSize: [0, 0] });
+      const icon = L.divIcon({ className: `label ${scope}`, html, iconSize: [0, 0] });
       this.#labels.addLayer(L.marker(centre, { icon, interactive: false, keyboard: false }));
-      made.push({ id, at, html });
+      made.push({ scope, id, at, html });
     }
     // A long name takes more room than was guessed. All are measured before any goes, so the page is laid out once.
     const overlap = (a, b) => a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom;
@@ -176,7 +187,7 @@ export class View {
   #labelAt(point) {
     const corner = byId("map").getBoundingClientRect(), x = corner.left + point.x, y = corner.top + point.y;
     const holds = ({ left, right, top, bottom }) => left <= x && x <= right && top <= y && y <= bottom;
-    return this.#named.find(({ html }) => holds(html.getBoundingClientRect()))?.id;
+    return this.#named.find(({ html }) => holds(html.getBoundingClientRect()));
   }
 
   /** Tile servers ask to know the site that calls them. They are told only its origin. */
@@ -189,7 +200,7 @@ export class View {
   #positionOf({ scope, id }) {
     const city = this.#city, spot = scope === "point" && spotOf(id);
     if (spot) return spot.length === 2 && spot.every(Number.isFinite) && spot;
-    if (scope === "place") return city.places(state.kind).find((place) => place.id === id)?.at;
+    if (scope === "place") return city.placeAt(id);
     return scope === "gateway" ? city.gatewayAt(id) : scope === "sensor" && city.sensor(id, state.kind)?.at;
   }
 
@@ -229,6 +240,22 @@ export class View {
   }
 }
 
+const marked = (lines) => (lines?.[0].stage in BORDERS ? lines[0] : null);
+
+/** Other labels give one window's value, so this says what its own is an average of. */
+function markedLabel(name, line, dark, windowS) {
+  const { stage, rule, known, terms, exercise, old } = line, judged = known?.mean != null;
+  const span = judged && (terms.daily ? "daily" : terms.average_s > windowS && `${exactDuration(terms.average_s)} average`);
+  return element(
+    `div.marked.${look(line)}`,
+    exercise && element("i", "exercise"),
+    element("span", `${SIGNS[stage]} ${name}`),
+    ` ${rule}`,
+    judged && element("b", known.lo < known.hi && "≈ ", amount(known.mean, terms.kind)),
+    [span, old && "at the time", dark && `${SIGNS.dark} dark`].filter(Boolean).map((words) => element("i", words)),
+  );
+}
+
 /** Irons out the zigzag of a ring that was traced between sensors. A short ring would only shrink. */
 function smoothed(ring) {
   if (ring.length < 24) return ring;
@@ -252,12 +279,16 @@ function legend(city, kind, mode, scale, tally) {
     swatch.style.borderImage = `linear-gradient(90deg, ${colours[0]}, ${colours.at(-1)}) 1`;
     return swatch;
   });
+  const doubt = element("span.category", element("i"), "estimate that may be far worse");
+  doubt.firstChild.style.background = DOUBT;
   const name = kindName(kind), { unit, derived } = KINDS.get(kind), shown = city.shown.length;
   const statuses = Object.entries(STATUSES).map(([status, label]) => entry(status, tally[status], label));
   const missed = entry("missed", tally.missed, `of ${count(tally.partial)} bounds miss the truth`);
   return [
     element("b", mode === "status" ? "All kinds" : `${name}${mode === "truth" ? " in truth" : ""}, ${unit}`),
+    mode !== "status" && element("span.quiet", `${exactDuration(city.site.window_s)} average`),
     mode !== "status" && element("div.ramp", swatches),
+    mode === "value" && doubt,
     derived && mode !== "status" && element("span.quiet", "From each district's temperature and humidity."),
     ...(!shown || (derived && mode !== "status") ? [] : mode === "truth" ? [missed] : statuses),
     tally.suspect && entry("suspect", tally.suspect, "suspect"),
