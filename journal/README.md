@@ -115,6 +115,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [The read port under a storm](read-port.md)
 - [What the map reads, and how it survives its node](map.md)
 - [A map for a duty officer and a resident](map-for-people.md)
+- [What was known then, and what may reassure](known-then.md)
 
 ## Speed and scale
 
