@@ -125,17 +125,18 @@ def _files(kernel, folder):
             stat(f"/proc/self/fd/{descriptor}")
 
     def flock(file, operation):
-        if isinstance(file, int):  # A draft folder's lock, which no simulated process dies with.
-            real_flock(file, operation)
-            return
-        held = weakref.ref(file)
+        """A process that dies loses its locks, although its descriptors stay open here."""
+        held = partial(still_open, file, os.fstat(file)) if isinstance(file, int) else weakref.ref(file)
 
         def unlock():
-            with suppress(TypeError, ValueError):  # It is closed already.
+            with suppress(TypeError, ValueError, OSError):  # It is closed already.
                 real_flock(held(), fcntl.LOCK_UN)
 
         real_flock(file, operation)
         kernel.process.at_exit[unlock] = None
+
+    def still_open(descriptor, opened):
+        return descriptor if os.path.samestat(opened, os.fstat(descriptor)) else None
 
     def disk_usage(_):
         disk = kernel.process.machine.disk
