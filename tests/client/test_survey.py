@@ -86,6 +86,22 @@ def test_any_problem_of_a_node_or_a_gateway_makes_it_exit_1(tmp_path, monkeypatc
         assert "The site is not healthy" in said and words in said
 
 
+def test_a_gateways_guess_is_shown_and_leaves_the_site_healthy(tmp_path, monkeypatch):
+    sound, line = Protocol.status, 'fields.temperature.unit = "°C"'
+
+    async def guessing(self):
+        return replace(
+            await sound(self),
+            gateways=[GatewayStatus("g0", 0.0, 0, [], guesses=[f"It is °C. To declare it: {line}"])],
+        )
+
+    monkeypatch.setattr(Protocol, "status", guessing)
+    with Rig(tmp_path / "site") as rig:
+        rig.publish(now_window() + 60)
+        said = vicinal("status", rig.site.path)
+        assert "The site is healthy" in said and said.count(f"\n    {line}") == 1
+
+
 def test_a_node_with_no_cell_is_not_ready_while_it_cannot_read(tmp_path):
     with Rig(tmp_path / "site", nodes=4) as rig:
         rig.publish(W)

@@ -6,6 +6,7 @@ import random
 import msgspec
 import pytest
 
+from tests.gateway.parsing import parse, receiver_of, values_in
 from tests.gateway.pole import ROSTER, START, Pole
 from tests.gateway.test_payloads import EUI, NOW, read
 from tests.gateway.test_refusals import dropped, receiver, uplink
@@ -14,9 +15,7 @@ from vicinal.core.headings import unit_in_name
 from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
 from vicinal.core.timing import Timing
 from vicinal.core.units import conversion_of
-from vicinal.gateway.inputs.documents import leaves_of
 from vicinal.gateway.inputs.readings import Message
-from vicinal.gateway.inputs.stated_units import StatedUnits
 
 __all__ = ["receiver"]
 FORMATS = pytest.mark.parametrize("format_", ["json", "chirpstack", "tts"])
@@ -126,7 +125,6 @@ def test_a_value_in_a_foreign_or_doubtful_unit_is_refused(receiver, format_, sta
 @pytest.mark.parametrize(
     ("path", "values"),
     [
-        ("temperature", {"temperature": 5, "temperatureDisplayUnits": "F", "cpu_temp_unit": "K"}),
         ("channel_f.value", {"channel_f": {"value": 5}}),
         ("temp_c", {"temp_c": 5, "settings": {"temperature_unit": "F"}}),
         ("tmp.tC", {"tmp": {"value": 41, "units": "F", "tC": 5}}),
@@ -208,7 +206,8 @@ def test_a_time_under_a_usual_name_dates_the_reading(receiver, stamp):
 def test_a_reading_with_a_time_that_cannot_be_used_is_withheld_and_named(receiver, stamp):
     taker, document = receiver(format="json"), {"id": "pier:dust", "pm25": 8} | stamp
     parsed = taker.parse(Message(json.dumps(document).encode(), NOW))
-    assert not parsed.readings and len(parsed.undated) == 1 and next(iter(stamp)) in dropped(taker)
+    assert not (parsed.readings or parsed.undated) and list(parsed.unsettled) == ["pier:dust/pm25"]
+    assert next(iter(stamp)) in dropped(taker)
     assert read(receiver(format="json", ignore=list(stamp)), document) == ([("pier:dust", "pm25", 0, 8)], "")
 
 
@@ -413,19 +412,15 @@ def test_only_the_time_of_its_measurement_casts_doubt_on_a_dated_value(receiver,
         ("temperature.C", {"temperature": {"F": 122, "C": 50}}, 50),
         ("probes.F", {"probes": {"E": 49, "F": 50}}, 50),
         ("temperature.v", {"temperature": {"v": 50, "u": "degF"}}, 10),
-        ("temperature.v", {"temperature": {"v": 50}, "dew": {"v": 40, "u": "degF"}}, 50),
         ("temperature.0", {"temperature": [50, "°F"]}, 10),
-        *(
-            ("temp", {"temp": 50, "other": {"value": 5, key: text}}, 50)
-            for key in ("unit", "units")
-            for text in ("us", "uS", "US", "imperial")
-        ),
+        *(("temp", {"temp": 50, "other": {"value": 5, "unit": text}}, 50) for text in ("us", "uS", "US")),
+        ("temp", {"temp": 50, "other": {"value": 5, "units": "uS"}}, 50),
         ("temp.1", {"temp": ["°F", 50]}, 10),
         ("temp.0", {"temp": [50, "°F", "ok"]}, 10),
         ("temp.0", {"temp": [50, "/"]}, 50),
-        ("temp", {"temp": 50, "display": {"units": "US"}}, 50),
         ("temp", {"temp": 50, "unit_system": "us_customary"}, 10),
         ("metric.temp", {"metric": {"temp": 50}, "units": "english"}, 50),
+        ("metric.value", {"metric": {"value": 50, "unit": "F"}}, 10),
         ("temp.value", {"temp": {"value": 50, "unit": "C"}, "units": "imperial"}, 50),
         ("temp", {"temp": 50, "units": "metric", "wind": {"speed": 3, "units": "imperial"}}, 50),
         ("temp", {"temp": 50, "units": "metric", "pulse": {"width": 3, "units": "us"}}, 50),
@@ -438,7 +433,7 @@ def test_only_the_time_of_its_measurement_casts_doubt_on_a_dated_value(receiver,
         ("temp", {"temp": 50, "stations": [{"name": "Quay", "units": "imperial"}]}, 10),
         ("temp", {"temp": 50, "flags": {"units": "us", "nearest-station": 1.8}}, 10),
         ("temp_probe_f", {"temp_probe_f": 50}, 10),
-        ("temperature.0", {"temperature": [50, "ok"], "dew": [40, "°F"], "grades": ["F"]}, 50),
+        ("temperature.0", {"temperature": [50, "ok"], "grades": ["F"]}, 50),
     ],
 )
 def test_fahrenheit_is_heeded_however_a_message_says_it(receiver, path, values, wanted):
@@ -472,8 +467,8 @@ def test_a_pair_with_a_foreign_unit_is_refused_and_one_with_a_flag_is_not(receiv
     ("more", "label"),
     [
         ({"time": NOW - 900}, "'t'"),
-        ({"unit": "degF"}, "'u'"),
-        *((more, "") for more in ({"time": NOW}, {"ts": 77}, {"unit": "Cel"}, {"unit": "A7"}, {"x": "degF"})),
+        *((more, "'u'") for more in ({"unit": "degF"}, {"x": "degF"}, {"usUnits": 1}, {"metric": False})),
+        *((more, "") for more in ({"time": NOW}, {"ts": 77}, {"unit": "Cel"}, {"unit": "A7"})),
         ({"t": NOW, "time": NOW - 900, "u": "Cel", "unit": "degF"}, ""),
     ],
 )
@@ -491,18 +486,19 @@ def test_a_system_of_units_that_may_be_the_values_is_not_passed_over(receiver, k
 @pytest.mark.parametrize("stated", [{"units": "imperial"}, {"unit": "°F"}, {"config": {"units": "imperial"}}])
 @pytest.mark.parametrize("numbers", [{}, {"level": 3}])
 @pytest.mark.parametrize(
-    ("name", "counts"),
-    [
-        *((name, True) for name in ("anemometer", "gps", "visibility", "display", "cpu", "station_pressure")),
-        *((name, True) for name in ("ui", "lamp", "thresholds", "address")),
-        *((name, False) for name in ("probe", "preferences", "devices", "logger", "channel", "user")),
-    ],
+    "name", ["anemometer", "gps", "display", "cpu", "station_pressure", "probe", "location"]
 )
-def test_the_unit_of_another_part_changes_no_temperature(receiver, stated, numbers, name, counts):
+def test_the_unit_of_another_part_holds_a_temperature_back_until_its_own_is_declared(
+    receiver, stated, numbers, name
+):
     document = {"id": "pier:air", "temperature": 10, name: stated | numbers}
     found, problems = read(receiver(format="json"), document)
-    assert found == [("pier:air", "temperature", 0, 10)] * counts
-    assert (f"under '{name}." in problems) != counts
+    assert not found and f"under '{name}." in problems
+    for settings in {"fields": {"temperature": {"unit": "°C"}}}, {"ignore": [name]}:
+        assert read(receiver(format="json", **settings), document) == (
+            [("pier:air", "temperature", 0, 10)],
+            "",
+        )
 
 
 @pytest.mark.parametrize(
@@ -511,13 +507,13 @@ def test_the_unit_of_another_part_changes_no_temperature(receiver, stated, numbe
         ("out.t.v", {"out": {"t": {"v": 10, "unit": "C"}}, "in": {"t": {"v": 70, "unit": "F"}}}, [10]),
         ("out.t", {"out": {"t": 10, "unit": "C"}, "in": {"t": 70, "t_unit": "F"}}, [10]),
         ("out.t", {"out": {"t": 10}, "in": {"t": 70, "t_unit": "F"}}, []),
-        ("t", {"t": 10, "display": {"t_unit": "F"}}, [10]),
+        ("t", {"t": 10, "display": {"t_unit": "F"}}, []),
         ("t", {"t": 50, "status": {"battery": 90, "t_unit": "F"}}, [10]),
         ("t", {"t": 50, "station": {"name": "Quay", "unit": "F"}}, [10]),
         ("t", {"t": 10, "params": [{"name": "t"}, {"name": "gust", "units": "imperial"}]}, []),
-        ("t", {"t": 10, "units": {"distance": "imperial"}}, [10]),
+        ("t", {"t": 10, "units": {"distance": "imperial"}}, []),
         ("t", {"t": 50, "temperature_sensor": {"unit": "F"}}, [10]),
-        ("t", {"t": 10, "temperature_probe": {"value": 70, "unit": "F"}}, [10]),
+        ("t", {"t": 10, "temperature_probe": {"value": 70, "unit": "F"}}, []),
         ("t", {"t": 10, "data": {"meta": {"unit": "0.1 °C"}}}, []),
         ("t", {"t": 50, "request": {"unit": "f", "language": None}}, [10]),
         ("temperature", {"temperature": 50, "temp_unit": "F", "alarms": {"temp": None}}, [10]),
@@ -539,26 +535,22 @@ def test_a_unit_counts_only_where_it_is_known_to_be_the_values(receiver, path, v
 
 
 @pytest.mark.parametrize(
-    ("kind", "others"),
+    ("kind", "others", "counts"),
     [
-        *((kind, {"no": {"value": None, "unit": "ppb"}}) for kind in ("no2", "noise")),
-        ("no2", {"no_unit": "ppb"}),
-        ("no2", {"no": None, "units": {"no": "ppb", "no2": "ug/m3"}}),
-        ("pm25", {"hcho": None, "hcho_unit": "mg/m3"}),
-        ("pm25", {"hcho": {"value": None, "unit": "mg/m3"}}),
+        ("noise", {"no": {"value": None, "unit": "ppb"}}, True),
+        ("no2", {"no": {"value": None, "unit": "ppb"}}, False),
+        ("no2", {"no_unit": "ppb"}, False),
+        ("no2", {"no": None, "units": {"no": "ppb", "no2": "ug/m3"}}, True),
+        ("no2", {"co2": {"value": 420, "unit": "ppm"}, "tvoc_ppb": 3}, True),
+        ("pm25", {"hcho": None, "hcho_unit": "mg/m3"}, True),
+        ("pm25", {"hcho": {"value": None, "unit": "mg/m3"}}, True),
+        ("pm25", {"aqi": {"value": 40, "unit": "AQI"}, "speed_unit": "km/h"}, True),
         *(
-            ("temperature", {"linkquality": 80, f"temperature_{word}": "fahrenheit"})
+            ("temperature", {"linkquality": 80, f"temperature_{word}": "fahrenheit"}, False)
             for word in ("unit", "units", "scale")
         ),
     ],
 )
-def test_the_unit_of_a_missing_value_or_of_a_screen_is_no_other_values(kind, others):
-    units = StatedUnits(leaves_of({kind: 20} | others), "pier")
-    assert units.conversion((kind,), DEFAULT_KINDS.named(kind), []) == (1, 0)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a probe's own unit looks the same")
-def test_a_value_is_read_beside_the_unit_of_an_unknown_part(receiver):
-    message = {"id": "pier:air", "t": 10, "location": {"units": "imperial"}}
-    found, _ = read(receiver(format="json", fields={"t": "temperature"}), message)
-    assert [each[3] for each in found] == [10]
+def test_the_unit_of_another_value_or_of_a_screen_converts_nothing(tmp_path, kind, others, counts):
+    parsed = parse(receiver_of(tmp_path, kind), {kind: 20} | others)
+    assert values_in(parsed) == ({kind: (20, 0)} if counts else {}) and bool(parsed.unsettled) != counts

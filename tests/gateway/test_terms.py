@@ -16,7 +16,7 @@ from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
 from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
-from vicinal.core.kinds import Kind
+from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.report import FORMAT, Batch, Outcome, Receipt, decode_report, received_counts
 from vicinal.core.timing import DAY_S
 from vicinal.gateway import datagram
@@ -27,7 +27,7 @@ from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.inputs.mapping import MappedParser
 from vicinal.gateway.inputs.readings import Message, Sensors
 from vicinal.gateway.inputs.receiver import Receiver
-from vicinal.gateway.inputs.senml import parse_senml
+from vicinal.gateway.inputs.senml import SenmlParser
 from vicinal.gateway.inputs.settings import PayloadSettings
 from vicinal.gateway.inputs.strangers import Strangers
 from vicinal.gateway.intake import Intake
@@ -403,7 +403,7 @@ def test_a_name_means_what_it_did_in_the_window_of_its_reading(pole, senml):
     pole.ask(START + 100)
     file, found = pole.core.file, []
     parse = (
-        parse_senml
+        SenmlParser(PayloadSettings(), Kinds())
         if senml
         else MappedParser(PayloadSettings(format="json"), file.kind_table, Frames(pole.data))
     )

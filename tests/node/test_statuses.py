@@ -44,3 +44,16 @@ def test_a_steady_clock_that_is_really_behind_is_named_by_its_gateway(said):
 def test_an_old_request_does_not_replace_a_newer_status(said, age_s):
     assert said(1, steady=True, backlog=2) == [(2, [])]
     assert said(age_s, steady=True, backlog=342, notices=["reports are waiting"]) == [(2, [])]
+
+
+def test_a_guess_that_many_gateways_make_is_listed_once_and_for_as_long_as_any_makes_it(monkeypatch):
+    monkeypatch.setattr(submission, "monotonic_s", lambda: 0.0)
+    statuses = GatewayStatuses(SimpleNamespace(plan_to_know=lambda: 1))
+
+    def listed(now_s, **guesses):
+        batches = [Batch(name, now_s, [], plan=1, guesses=each) for name, each in guesses.items()]
+        statuses.note([Submission(each, print, [], True, 0) for each in batches], now_s)
+        return {each.gateway: each.guesses for each in statuses.recent(now_s) if not each.is_quiet()}
+
+    assert listed(NOW_S, a=["°C"], b=["°C"], c=["°C", "°F"]) == {"a": ["°C"], "c": ["°F"]}
+    assert listed(NOW_S + 70, a=[], b=["°C"], c=[]) == {"b": ["°C"]}

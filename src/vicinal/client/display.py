@@ -8,6 +8,7 @@ from rich.table import Table
 from rich.text import Text
 
 from vicinal.client.survey import CellView, NodeView, Survey
+from vicinal.core.report import TO_DECLARE
 from vicinal.core.timing import time_text
 from vicinal.schema.health import Status
 from vicinal.schema.whatif import Bound, WhatIf
@@ -48,6 +49,10 @@ def display(survey: Survey) -> Iterator[RenderableType]:
     yield from _section(f"Backlog: {survey.backlog:,} reports on {len(behind):,} gateways", behind)
     if notices := [f"{each.gateway}: {notice}" for each in survey.gateways for notice in each.notices]:
         yield from _section("Notices from gateways", notices)
+    if guesses := {text: None for each in survey.gateways for text in each.guesses}:
+        yield Text("Guesses by gateways, each with a line for inputs.toml that declares it", "bold")
+        for guess, _, line in (text.partition(TO_DECLARE) for text in list(guesses)[:LINES_MAX]):
+            yield from (_plain(f"  {guess}"), _plain(f"    {line}"))
     problems = [f"{n.name}: {text}" for n in survey.nodes if n.status for text in n.status.problems]
     problems += [f"{each.gateway}: {text}" for each in survey.gateways for text in each.problems()]
     if problems:

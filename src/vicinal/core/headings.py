@@ -30,7 +30,7 @@ KIND_NAMES = {
 }
 """What a name may have in it that stands for each. A site's own kind may be any other quantity."""
 _UNSHIPPED = re.compile(
-    r"pressure|co2|tvoc|illum|monoxide|sul(f|ph)ur|dew_?p|wind_?(speed|dir|gust)"
+    r"pressure|co2|tvoc|hcho|formaldehyde|illum|monoxide|sul(f|ph)ur|dew_?p|wind_?(speed|dir|gust)"
     r"|(?<![a-z])((air|atm|abs|rel)?press|baro|b?voc|lux|wind(?!ow)|([a-z]+ly)?rain|dew|motion|(?<!street_)light(?!_?po))"
     r"|(?<![a-z])(uv|co|so2|nox|pm_?[14]([._]0)?)(?![a-z0-9])"
 )
@@ -95,7 +95,12 @@ class UnitColumn(NamedTuple):
 
 
 def words_of(name: str) -> list[str]:
-    return re.findall(r"[^\W_]+", folded(re.sub(r"(?<=[a-z0-9])(?=[A-Z][a-z])", " ", name)))
+    return list(_words_of(name))
+
+
+@lru_cache(maxsize=1024)
+def _words_of(name: str) -> tuple[str, ...]:
+    return tuple(re.findall(r"[^\W_]+", folded(re.sub(r"(?<=[a-z0-9])(?=[A-Z][a-z])", " ", name))))
 
 
 def is_value_name(name: str) -> bool:

@@ -30,6 +30,8 @@ BATCH_REPORTS_MAX = 64
 BATCH_BYTES_MAX = 1 << 20
 REPORT_BYTES_MAX = BATCH_BYTES_MAX - (1 << 14)
 """The room for reports in a batch, beside its notices and other fields, and one report's last two arrays."""
+TO_DECLARE = "To declare it: "
+"""In each of `Batch.guesses`, it comes before the setting."""
 DROPPED_S = 3600.0
 """How long a gateway's refusal of a reading keeps the site unhealthy."""
 WITHHELD_PERIODS_MAX = 32
@@ -251,6 +253,8 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """That receipt's `plan_made_s`, which tells a lost change from another that has taken its number."""
     proof: ChainProof | None = None
     """Unless its last request had a receipt that named the same `plan`."""
+    guesses: list[str] = []
+    """What it takes its inputs' units and times to be, with the settings that would declare that."""
 
 
 class Outcome(StrEnum):

@@ -4,6 +4,7 @@ A sign is weaker than a statement: it need not say whose unit it is, or which. A
 published until a setting says what the value means. This module adds no words to the parsers' own.
 """
 
+import math
 import re
 from configparser import ConfigParser
 from contextlib import suppress
@@ -48,13 +49,20 @@ def is_sign(key: str, value: object, kind: KindSpec | None) -> bool:
         return False
     units = units_in_value(value)
     if headings.is_key_heading("_".join(headings.words_of(key))):  # Imperial is a county, and F a site.
-        units = tuple(unit for unit in units if len(unit) > 1 and unit in headings.units_in_text(value))
+        units = tuple(unit for unit in units if unit in headings.units_in_text(value))
     return any(_changes(kind, unit) or (unit == value and _is_rival(kind, unit)) for unit in units)
+
+
+def may_be_sign(key: str, value: object) -> bool:
+    """A quick test for any kind, which passes all that `is_sign` does for this key or an end of it."""
+    if isinstance(value, bool) or (isinstance(value, str) and units_in_value(value)):
+        return True
+    return bool(units_in_key(key)) or is_telling(key)
 
 
 def coded_system(key: str, value: object) -> str | None:
     """The system of units that WeeWX's `usUnits` gives by its number."""
-    if "".join(headings.words_of(key)) == "usunits" and isinstance(value, int | float | str):
+    if key.lower().replace("_", "") == "usunits" and isinstance(value, int | float | str):
         with suppress(ValueError, OverflowError):
             return _WEEWX_SYSTEMS.get(float(value))
     return None
@@ -65,7 +73,9 @@ def is_code(key: str, value: object) -> bool:
     if value is None or headings.unit_subject(key) is None:
         return False
     if isinstance(value, str):
-        return bool(re.fullmatch(r"-?\d{1,4}(\.0*)?", value.strip())) or _state_of(value) is not None
+        with suppress(ValueError):
+            return math.isfinite(float(value))
+        return _state_of(value) is not None
     return True
 
 
@@ -113,11 +123,13 @@ def _is_other_quantitys(kind: KindSpec, key: str) -> bool:
     return not fits(kind, "°F") and headings.is_unshipped(key) and not headings.stands_for(kind.name, key)
 
 
+@lru_cache(maxsize=1024)
 def _is_only_a_unit(key: str) -> bool:
     """As `is_celsius` and `metric` are, and `temp_c` and `metric_count` are not."""
     words = headings.words_of(key)
-    is_quantity = headings.is_quantity(key) or headings.letters_in_name(key)
-    return bool(words and units_in_key(words[-1])) and not is_quantity
+    if not (words and units_in_key(words[-1])):
+        return False
+    return not (headings.is_quantity(key) or headings.letters_in_name(key))
 
 
 def _state_of(text: str) -> bool | None:

@@ -76,6 +76,7 @@ def folded(text: str) -> str:
     return unicodedata.normalize("NFKC", text.replace("º", "°")).casefold().replace("−", "-")
 
 
+@lru_cache(maxsize=1024)
 def _plain(text: str) -> str:
     text = folded(text).replace("μ", "u").strip("[]() ")
     for pattern, short in _SHORTENINGS:

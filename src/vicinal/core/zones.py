@@ -10,7 +10,7 @@ if TYPE_CHECKING:
 
 def zone_of(text: str, name: str = "tz") -> "ZoneInfo":
     """`name` is that of the setting, for the message."""
-    from zoneinfo import ZoneInfo, ZoneInfoNotFoundError  # Gateways import this module, and need no zones.
+    from zoneinfo import ZoneInfo, ZoneInfoNotFoundError  # Most gateways need no zones.
 
     try:
         return ZoneInfo(text)

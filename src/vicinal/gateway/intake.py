@@ -25,11 +25,12 @@ from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.settings import UdpSettings
 from vicinal.gateway.inputs.strangers import Held, Strangers
+from vicinal.gateway.inputs.unsettled import Record, Unsettled
 from vicinal.gateway.spool.disk import sync
 from vicinal.gateway.spool.forgotten import PREFIXES_MAX
 from vicinal.gateway.spool.message_log import LogFile, Logged, MessageLog, Prefix, RawDatagram, Readings
 from vicinal.gateway.stamper import BY_SETTING, Stamper
-from vicinal.gateway.windowing.fair_queue import BYTES_MAX, MESSAGE_BYTES, Job
+from vicinal.gateway.windowing.fair_queue import BYTES_MAX, MESSAGE_BYTES, TURN_GAP_S, Job
 from vicinal.site.gateway_file import GatewayFile
 
 TIDY_S = 10.0
@@ -75,6 +76,7 @@ class Intake:
         core.filing.on_refusal, self._kept = self._hold_refused, list[Taken]()
         self.held: list[Strangers[Any]] = [self._strangers, self._refused]
         """Those that `save` saves."""
+        self.unsettled = Unsettled(core, self._file_settled)
         self.save_terms: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
         """Comes before each confirmation, or a restart would file the log by older terms."""
         self._log = MessageLog(core.spool.data_dir, core.site, core.notices)
@@ -127,9 +129,23 @@ class Intake:
 
     def take_late(self, message: Logged, held: Held[Any], now_s: float) -> None:
         """Files what has been made of a held message, under the clock that timed it."""
+        self._log_later(self._take_timed(message, held, now_s))
+
+    def _take_timed(self, message: Logged, held: Held[Any] | Record, now_s: float) -> Taken:
         if held.proved:
             self._proved.add(held.basis)
-        self._log_later(self.take_again(Taken(self._job(message, kept=True), message, held.basis, 0), now_s))
+        return self.take_again(Taken(self._job(message, kept=True), message, held.basis, 0), now_s)
+
+    async def _file_settled(self, messages: list[tuple[Readings, Record]]) -> None:
+        """Returns once the log has them, or raises `OSError`."""
+        self._check_room()
+        taken = []
+        for message, record in messages:
+            while not self.core.filing.has_room(message.sender()):
+                await asyncio.sleep(TURN_GAP_S)
+            taken.append(self._take_timed(message, record, time.time()))
+            await asyncio.sleep(0)
+        await self.confirm(taken)
 
     def keep_now(self, messages: list[Readings]) -> None:
         """Logs them before it returns, as far as the disk allows. They wait for `file_kept`."""
@@ -436,3 +452,4 @@ class Intake:
                 await self.confirm(unlogged)
         for strangers in self.held:
             await strangers.save(stopping)
+        await self.unsettled.save()

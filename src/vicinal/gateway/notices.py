@@ -8,6 +8,7 @@ from vicinal.gateway.losses import Losses, sendable
 
 LIFE_S = 600.0
 NAMES_MAX = 3
+GUESSES_MAX = 8
 NAME_CHARACTERS_MAX = 48
 
 _TROUBLES = {
@@ -46,6 +47,13 @@ class Notices:
         self._gateway = gateway
         self._texts: dict[str, str] = {}
         self._heard_s: dict[str, float] = {}
+        self.guesses: list[str] = []
+        """What its inputs take for granted. Each lasts until a restart, by which settings change."""
+
+    def guess(self, text: str) -> None:
+        if len(self.guesses) < GUESSES_MAX and (text := sendable(text)) not in self.guesses:
+            log.info("gateway %r: %s", self._gateway, text)
+            self.guesses.append(text)
 
     def tell(self, topic: str, text: str) -> None:
         if topic not in self._texts:

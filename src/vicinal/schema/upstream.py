@@ -45,9 +45,11 @@ class GatewayStatus(msgspec.Struct, frozen=True):
     """Reports that it keeps back until the operator acts."""
     dropped: list[str] = []
     """What it has refused or dropped in the last hour, with a text for each cause."""
+    guesses: list[str] = []
+    """What it takes its inputs' units and times to be. One that many gateways make is listed for one."""
 
     def is_quiet(self) -> bool:
-        return not (self.backlog or self.notices or self.problems())
+        return not (self.backlog or self.notices or self.guesses or self.problems())
 
     def problems(self) -> list[str]:
         """What keeps readings that the gateway received from being published."""

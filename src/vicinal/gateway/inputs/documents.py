@@ -1,7 +1,9 @@
 """Finds things in a JSON document."""
 
-from collections.abc import Collection
+import json
+import re
 from contextlib import suppress
+from datetime import datetime
 from typing import Any
 
 from vicinal.core.errors import InputError
@@ -14,12 +16,22 @@ KEY_CHARACTERS_MAX = 200
 Keys = tuple[str | int, ...]
 """The way to a value. A number is a place in an array."""
 Leaves = dict[Keys, Any]
+USUAL_TIME = re.compile(
+    r"\d{4}-\d\d-\d\d[T ]([01]\d|2[0-3]):\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:[0-5]\d)?", re.ASCII
+)
+"""RFC 3339, which Python reads rightly, and the same with no zone."""
+_SLASHES = re.compile(r"^(\d{4})/(\d\d)/(\d\d)")
+_UTC = re.compile(r"(?<=\d)(z| ?UTC| ?GMT)$")
 
 
 def find(document: Any, path: str) -> tuple[Keys, Any] | None:
     """The value at a dotted path. Any key may itself hold dots, and a number picks from an array."""
     if not path:
         return (), document
+    if isinstance(document, dict) and path in document:
+        return (path,), document[path]
+    if "." not in path and not isinstance(document, list):
+        return None
     parts = path.split(".")
     for count in range(len(parts), 0, -1):
         text = ".".join(parts[:count])
@@ -36,17 +48,52 @@ def value_at(document: Any, path: str) -> Any:
     return found[1] if (found := find(document, path)) else None
 
 
-def leaves_of(document: Any, start: Keys = (), without: Collection[Keys] = ()) -> Leaves:
-    """Its numbers, texts and nulls, at any depth. `start` is the way to the document itself."""
-    if not isinstance(document, dict | list):
+def leaves_of(document: Any, start: Keys = (), skip: object = None) -> Leaves:
+    """Its numbers, texts and nulls, at any depth. `start` is the way to the document itself.
+
+    The array or object `skip` counts as one leaf.
+    """
+    if not isinstance(document, dict | list) or document is skip:
         return {start: document}
     if len(start) > DEPTH_MAX:
         raise InputError(f"the message has over {DEPTH_MAX} levels")
     found: Leaves = {}
     for key, inner in document.items() if isinstance(document, dict) else enumerate(document):
-        if (keys := (*start, key[:KEY_CHARACTERS_MAX] if isinstance(key, str) else key)) not in without:
-            found |= leaves_of(inner, keys, without)
+        found |= leaves_of(inner, (*start, key), skip)
     return found
+
+
+def flatten(document: Any, skip: object, layout: list[Any], leaves: list[Any], depth: int = 0) -> None:
+    """Appends the values of `leaves_of`, and a `layout` that is equal only where their keys are."""
+    if depth > DEPTH_MAX:
+        raise InputError(f"the message has over {DEPTH_MAX} levels")
+    if type(document) is dict:
+        layout += len(leaves), tuple(document)
+        document = document.values()
+    elif type(document) is list:
+        layout += len(leaves), len(document)
+    else:
+        document = (document,)
+    for each in document:
+        if (type(each) is dict or type(each) is list) and each is not skip:
+            flatten(each, skip, layout, leaves, depth + 1)
+        else:
+            leaves.append(each)
+
+
+def at_keys(document: Any, keys: Keys) -> Any:
+    for key in keys:
+        document = document[key]
+    return document
+
+
+def is_within(keys: Keys, outer: Keys) -> bool:
+    return keys[: len(outer)] == outer
+
+
+def toml_text(value: object) -> str:
+    """TOML writes a text, a number or an array of numbers as JSON does."""
+    return json.dumps(value, ensure_ascii=False)
 
 
 def path_of(keys: Keys) -> str:
@@ -62,7 +109,16 @@ def time_in(stamp: Any) -> float | None:
     """Parses Unix seconds or milliseconds, whose ranges do not overlap, or ISO 8601 with a zone."""
     if (number := number_in(stamp)) is not None and 0 < number < 1000 * TIME_S_MAX:
         return number if number < TIME_S_MAX else number / 1000
-    with suppress(ValueError, TypeError, OverflowError):
-        if (moment := parse_iso(stamp)).tzinfo and 0 < moment.timestamp() < TIME_S_MAX:
-            return moment.timestamp()
+    if (moment := moment_in(stamp)) and moment.tzinfo and 0 < (time_s := moment.timestamp()) < TIME_S_MAX:
+        return time_s
+    return None
+
+
+def moment_in(stamp: Any) -> datetime | None:
+    """Parses ISO 8601, with or without a zone, also with slashes in the date or a zone of `z` or `UTC`."""
+    if isinstance(stamp, str):
+        with suppress(ValueError, OverflowError):
+            if USUAL_TIME.fullmatch(stamp):
+                return datetime.fromisoformat(stamp)
+            return parse_iso(_UTC.sub("Z", _SLASHES.sub(r"\1-\2-\3", stamp)))
     return None

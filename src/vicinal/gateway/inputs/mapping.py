@@ -1,38 +1,32 @@
 """Reads one device's JSON message by a mapping of its fields, with presets for LoRaWAN network servers."""
 
 import re
-from collections.abc import Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from itertools import islice
+from functools import lru_cache
 from typing import Any, NamedTuple
 
+from vicinal.core import headings, signs
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import KIND_NAME, Kinds, KindSpec
-from vicinal.core.units import SAME, Conversion
+from vicinal.core.kinds import Kinds, KindSpec
 from vicinal.gateway.inputs import unread
-from vicinal.gateway.inputs.documents import (
-    KEY_CHARACTERS_MAX,
-    Keys,
-    Leaves,
-    find,
-    leaves_of,
-    names_in,
-    path_of,
-    time_in,
-    value_at,
-)
+from vicinal.gateway.inputs.dating import Dater, Dating
+from vicinal.gateway.inputs.documents import Keys, at_keys, find, is_within, path_of, time_in, value_at
 from vicinal.gateway.inputs.frames import Doubt, Frame, Frames
 from vicinal.gateway.inputs.missing_kinds import NAMES_MAX, Contents
-from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, number_in
-from vicinal.gateway.inputs.settings import Field, PayloadSettings
-from vicinal.gateway.inputs.stated_units import StatedUnits
+from vicinal.gateway.inputs.plans import OR_IGNORE, Plan, Planner, Step, doubt_by, sign_in
+from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number, number_in
+from vicinal.gateway.inputs.settings import PayloadSettings
+from vicinal.gateway.inputs.shapes import Part, Shape, Shapes
 
-ARRIVAL_SLACK_S, NETWORK_SLACK_S = 3.0, 60.0
-"""Another time in a message casts no doubt on its arrival, or on its network's time, if it is this close."""
+TWIN_GAP_MAX = 1.0
+"""Between two fields that give one temperature, each of which may be rounded to a whole degree."""
+FAILED_DUST = -1.0
+"""AirGradient's mark of a failed sensor. It is also a reading that a reference instrument can give."""
+_DUST = "pm25", "pm10"
+_UNIT_NEEDED: tuple[str, object] = "unit", "?"
+_MISSING_NEEDED: tuple[str, object] = "missing", [-1]
 _TOPIC_LEVEL = re.compile(r"topic\[(-?\d+)\]")
-_OR_IGNORE = "in inputs.toml, or list it under `ignore`"
-_ALIASES = {"pm2_5": "pm25", "pm2.5": "pm25", "o3": "ozone"}
 
 
 @dataclass(frozen=True)
@@ -50,6 +44,8 @@ class _Paths:
     """Whether the network writes every id so, however the sensor list has it."""
     frame: tuple[str, ...] = ()
     """The bytes, the counter and the session, by which a frame that returns under a new stamp is known."""
+    about: str = ""
+    """What the network's users have noted of the device, which may be a sign of its units."""
 
 
 _PRESETS = {
@@ -74,6 +70,7 @@ _PRESETS = {
             "integrationName",
         ),
         frame=("data", "fCnt", "devAddr"),
+        about="deviceInfo.tags",
     ),
     "tts": _Paths(
         ("end_device_ids.device_id", "end_device_ids.dev_eui"),
@@ -110,20 +107,23 @@ class _Entry(NamedTuple):
     """The values that a message gives for one time."""
 
     keys: Keys
+    """All stored readings have the keys of the first, so that they share a shape."""
     values: Any
-    leaves: Leaves
-    """Those of the present values include the rest of the message."""
-    units: StatedUnits
-    stamp: Any
-    other_time: str = ""
-    """The path of a time that may be theirs, and by which they cannot be dated."""
+    shape: Shape
+    dating: Dating
+    stamp_keys: Keys = ()
+    """Those of the time that the settings name."""
 
 
-class _Value(NamedTuple):
-    keys: Keys
-    given: Any
-    field: Field
-    kind: KindSpec
+class _Sent(NamedTuple):
+    """What a message has of one device."""
+
+    device: str
+    message: Message
+    shapes: list[Shape]
+    """Of all its parts."""
+    signs: dict[str, str]
+    """By kind, once it is asked for: why any of those, or the topic, casts doubt on an assumed unit."""
 
 
 class MappedParser:
@@ -141,23 +141,24 @@ class MappedParser:
         }
         if settings.id:
             given["ids"] = (settings.id,)
-        self._paths = replace(_PRESETS[settings.format], **given)
-        self._needs_time = settings.format != "json" or bool(settings.time)
-        self._names_time, starts = bool(settings.time), ("", f"{self._paths.values}.")
-        self._ignored = tuple(f"{start}{path}." for path in settings.ignore for start in starts)
-        self._counters = counters or unread.Counters({})
-        self._fields = {
-            path: Field(each) if isinstance(each, str) else each
-            for path, each in (settings.fields or {}).items()
-        }
-        for each in self._fields.values():
-            kind_table.named(each.kind)
+        paths = self._paths = replace(_PRESETS[settings.format], **given)
+        self.shapes = Shapes(
+            [f"{start}{path}" for path in settings.ignore for start in ("", f"{paths.values}.")]
+        )
+        if settings.history is None and paths.history in settings.ignore:
+            self._paths = replace(paths, history="")
+        self._names_time, self._ignores_time = bool(settings.time), paths.time in settings.ignore
+        self._planner = Planner(
+            settings, kind_table, self.shapes, {paths.time, paths.history_time, *paths.ids}
+        )
+        self._dater = Dater(settings, period_s, counters or unread.Counters({}))
         self._frames, self._period_s = frames if settings.deduplicate else None, period_s
-        self._all_fields = self._fields_for({each.name: each for each in kind_table if not each.derived})
 
     def __call__(self, message: Message, sensors: Sensors) -> Parsed:
         """Parses a message. Raises `InputError` if it is wrong as a whole."""
         document, parsed = message.json(), Parsed()
+        if is_number(document) and message.topic and not self._paths.values:
+            document = {self._field_in(message.topic): document}
         for each in document if isinstance(document, list) else [document]:
             try:
                 self._add_device(parsed, each, message, sensors)
@@ -165,46 +166,54 @@ class MappedParser:
                 parsed.lose(str(error))
         return parsed
 
+    def _field_in(self, topic: str) -> str:
+        """The field of a bare number: the end of its topic, before or after a level such as `state`."""
+        levels = topic.split("/")
+        ends = [levels, levels[:-1]] if len(levels) > 1 and headings.is_value_name(levels[-1]) else [levels]
+        paths = (".".join(each[at:]) for each in ends for at in range(len(each)))
+        return next((path for path in paths if path in self._planner.fields), ends[-1][-1])
+
     def _add_device(self, parsed: Parsed, document: Any, message: Message, sensors: Sensors) -> None:
         paths = self._paths
-        names = [
-            str(name) for path in paths.ids if (name := _id_at(document, path, message.topic)) is not None
-        ]
-        if not names:
+        ids = [found for path in paths.ids if (found := _id_at(document, path, message.topic))]
+        if not ids:
             parsed.cannot_read(f"the message has no {paths.ids[0]!r} to name its device")
             return
-        if self._is_network_event(document):
+        if paths.port and self._is_network_event(document):
             return
-        if (
-            device := next(filter(None, (sensors.device(each, paths.lower_case) for each in names)), None)
-        ) is None:
-            parsed.unknown.append(names[0])
+        for _, name in ids:
+            if device := sensors.device(name, paths.lower_case):
+                break
+        else:
+            parsed.unknown.append(ids[0][1])
             return
         if value_at(document, "simulated") is True:
             parsed.problems.append(f"{device!r} sent a simulated message")
             return
-        if not isinstance(values := value_at(document, paths.values), dict):
+        start, values = find(document, paths.values) or ((), None)
+        if not isinstance(values, dict):
             raise InputError(
                 f"{device!r} sent no {paths.values!r}: its decoder is missing or failed, "
                 "or the network's filter drops it"
             )
-        before = len(parsed.readings), len(parsed.problems), len(parsed.unknown), len(parsed.undated)
-        present, stored = self._entries(parsed, device, document, message)
-        kinds = self._add_entries(parsed, device, "", [present], message, sensors)
+        before = _progress(parsed)
+        sent = _Sent(device, message, [], {})
+        present, stored = self._entries(parsed, sent, document, start, tuple([k for k, _ in ids if k]))
+        kinds = self._add_entries(parsed, sent, "", [present], sensors)
         if stored:
-            kinds |= self._add_entries(parsed, device, paths.history, stored, message, sensors)
+            kinds |= self._add_entries(parsed, sent, paths.history, stored, sensors)
         if not kinds:
             parsed.unknown += [device] * (device not in parsed.unknown)
-        elif before == (len(parsed.readings), len(parsed.problems), len(parsed.unknown), len(parsed.undated)):
+        elif before == _progress(parsed):
             parsed.problems.append(
-                f"{device!r} sent a number for none of its kinds ({', '.join(kinds)}), "
+                f"{device!r} sent a number for none of its kinds ({', '.join(sorted(kinds))}), "
                 f"only {list(values)!r:.80}"
             )
 
     def _is_network_event(self, document: Any) -> bool:
         """A join, a status or an uplink on port 0. A missing port does not say so, as filters drop it too."""
         paths = self._paths
-        if not paths.port or (port := value_at(document, paths.port)) or value_at(document, paths.values):
+        if (port := value_at(document, paths.port)) or value_at(document, paths.values):
             return False
         if port is None and value_at(document, paths.frame[0]):
             return False
@@ -227,206 +236,183 @@ class MappedParser:
         return first_s
 
     def _entries(
-        self, parsed: Parsed, device: str, document: Any, message: Message
+        self, parsed: Parsed, sent: _Sent, document: Any, start: Keys, ids: tuple[Keys, ...]
     ) -> tuple[_Entry, list[_Entry]]:
-        """The present values, and the stored ones."""
-        paths = self._paths
-        start, values = find(document, paths.values) or ((), {})
+        """The present values, which are at `start`, and the stored ones."""
+        paths, device, came_s = self._paths, sent.device, sent.message.received_s
+        values, root = at_keys(document, start), Keys()
         inner, history = (paths.history and find(values, paths.history)) or ((), None)
-        ids = [found[0] for path in paths.ids if (found := find(document, path))]
-        # The rest of a network's message is about its radios.
-        scope = (values, start) if paths.port else (document, ())
-        leaves = self._heeded(leaves_of(*scope, without=[(*start, *inner), *ids] if inner else ids))
-        units = StatedUnits(leaves, device)
-        present = _Entry(start, values, leaves, units, self._stamp(parsed, device, document, message))
-        places: Leaves = {(*start, *inner): history} if isinstance(history, dict) else {}
+        if paths.port:  # The rest of a network's message is about its radios.
+            root = next((start[:at] for at, key in enumerate(start) if isinstance(key, int)), start)
+        without = (*ids, (*start, *inner)) if inner else ids
+        part = self.shapes.part(at_keys(document, root), root, device, came_s, without, history)
+        sent.shapes.append(part.shape)
+        if paths.about and (about := find(document, paths.about)):
+            sent.shapes.append(self.shapes.part(about[1], about[0], device, came_s).shape)
+        present = _Entry(start, values, part.shape, *self._dating(parsed, sent, document, start, part))
+        keys, stored = (*start, *inner), []
         if isinstance(history, list):
-            places = {(*start, *inner, at): each for at, each in enumerate(history)}
-        stored = []
-        for keys, each in places.items():
-            own = self._heeded(leaves_of(each, keys))
+            keys = (*keys, 0)
+        for each in history if isinstance(history, list) else [history] if isinstance(history, dict) else ():
+            shape = self.shapes.part(each, keys, device, came_s, outer=part.shape).shape
             stamp = value_at(each, paths.history_time)
-            stored.append(_Entry(keys, each, own, StatedUnits(own, device, units), stamp))
-        return self._by_other_times(device, present, message.received_s), stored
+            dating = self._dater.by_stamp(device, paths.history_time, stamp, sent.message, is_present=False)
+            stored.append(_Entry(keys, each, shape, dating))
+        sent.shapes.extend(dict.fromkeys(each.shape for each in stored))
+        return present, stored
 
-    def _heeded(self, leaves: Leaves) -> Leaves:
-        if not self._ignored:
-            return leaves
-        paths = {keys: ".".join(names_in(keys)) + "." for keys in leaves}
-        return {keys: leaves[keys] for keys, path in paths.items() if not path.startswith(self._ignored)}
-
-    def _by_other_times(self, device: str, entry: _Entry, came_s: float) -> _Entry:
-        """Unless the settings say where the time is, one in another place is either used or a doubt."""
-        if self._names_time:
-            return entry
-        if entry.stamp is not None and not self._paths.port:
-            return self._by_own_times(entry, came_s)
-        times = unread.times_in(self._counters.without(device, entry.leaves), came_s)
-        times = {keys: each for keys, each in times.items() if not self._dates_other_values(entry, keys)}
-        times_s = {keys: unread.recent_time(each, came_s) for keys, each in times.items()}
-        stamps_s = {times_s[k] for k in times if k[:-1] in ((), entry.keys) and unread.is_stamp_name(k[-1])}
-        if self._paths.port:
-            due_s, slack_s = time_in(entry.stamp), max(self._period_s, NETWORK_SLACK_S)
-        elif len(stamps_s) == 1 and None not in stamps_s:
-            return self._by_own_times(entry._replace(stamp=stamps_s.pop()), came_s)
-        else:
-            due_s, slack_s = came_s, ARRIVAL_SLACK_S
-        others = (
-            keys for keys, each in times.items() if not unread.agrees(keys[-1], each, due_s or 0, slack_s)
-        )
-        return entry._replace(other_time=path_of(next(others, ())))
-
-    def _by_own_times(self, entry: _Entry, came_s: float) -> _Entry:
-        """The stamp may be that of the sending, if a value has an earlier time of its own."""
-        fields = filter(None, (find(entry.values, path) for path in self._fields))
-        objects = {entry.keys, *((*entry.keys, *keys[:-1]) for keys, _ in fields)} - {()}
-        near = {k: each for k, each in entry.leaves.items() if unread.says_measured(k[-1], k[:-1] in objects)}
-        sent_s = (time_in(entry.stamp) or 0) - max(self._period_s, NETWORK_SLACK_S)
-        for keys, each in unread.times_in(near, came_s).items():
-            if unread.latest_time(each) < sent_s and not self._dates_other_values(entry, keys):
-                return entry._replace(other_time=path_of(keys))
-        return entry
-
-    def _dates_other_values(self, entry: _Entry, keys: Keys) -> bool:
-        """Whether this time is in an array, or beside a kind's field, apart from the present values."""
-        if keys[: len(entry.keys)] != entry.keys or not (inner := keys[len(entry.keys) : -1]):
-            return False
-        if any(path.startswith(f"{path_of(inner)}.") for path in self._all_fields):
-            return False
-        beside = value_at(entry.values, path_of(inner))
-        in_array = isinstance(beside, list) or len(names_in(inner)) < len(inner)
-        return in_array or any(find(beside, path) for path in self._all_fields)
+    def _dating(
+        self, parsed: Parsed, sent: _Sent, document: Any, start: Keys, part: Part
+    ) -> tuple[Dating, Keys]:
+        """That of the present values, and the keys of the time that the settings name."""
+        paths, device, message = self._paths, sent.device, sent.message
+        values = at_keys(document, start)
+        if self._names_time or paths.port:
+            stamp = self._stamp(parsed, device, document, message)
+            dating = self._dater.by_stamp(device, paths.time, stamp, message, is_present=True)
+            if self._names_time:
+                return dating, (find(document, paths.time) or ((),))[0]
+        if (read := part.shape.known.get(key := ("read", start))) is None:
+            read = part.shape.known[key] = tuple(self._planner.places_in(start, values).values())
+        if paths.port:
+            return self._dater.by_network(device, part, start, read, dating), ()
+        found = find(document, paths.time)
+        # A path under `ignore` may be meant for the time among the values, and not the message's own.
+        if not found or found[1] is None or (self._ignores_time and not (start and find(values, paths.time))):
+            found = None
+        return self._dater.by_guess(device, part, start, read, found, message), ()
 
     def _add_entries(
-        self,
-        parsed: Parsed,
-        device: str,
-        part: str,
-        entries: list[_Entry],
-        message: Message,
-        sensors: Sensors,
-    ) -> dict[str, KindSpec]:
+        self, parsed: Parsed, sent: _Sent, part: str, entries: list[_Entry], sensors: Sensors
+    ) -> frozenset[str]:
         """Adds the present values or, with the path of a `part`, the stored ones. Returns their kinds."""
-        paths, listed, found, others = self._paths, dict[str, KindSpec](), set[str](), dict[str, None]()
-        time_path = paths.history_time if part else paths.time
+        device, came_s = sent.device, sent.message.received_s
+        listed = found = frozenset[str]()
+        others: tuple[str, ...] = ()
         for entry in entries:
-            dated = bool(part) or self._needs_time or entry.stamp is not None
-            time_s = time_in(entry.stamp) if dated else message.received_s
-            listed |= (kinds := sensors.kinds_at(device, time_s or message.received_s))
-            self._note_unlisted(parsed, device, entry.values, kinds, time_s or message.received_s, sensors)
-            parsed.other_field |= self._has_other_field(entry.values, kinds, time_path)
-            fields = self._fields_for(kinds)
-            if len(others) < NAMES_MAX:
-                known = {*fields, *self._all_fields, time_path, *paths.ids}
-                others |= dict.fromkeys(islice(_other_numbers(entry, known), NAMES_MAX))
-            fields = {path: field for path, field in fields.items() if field.kind in kinds}
-            values = [
-                _Value((*entry.keys, *at[0]), at[1], field, kinds[field.kind])
-                for path, field in fields.items()
-                if (at := find(entry.values, path))
-            ]
-            found.update(each.kind.name for each in values)
-            _name_unread(parsed, device, entry, fields, values, message.received_s)
-            for kind, number in _converted(parsed, device, entry, values):
-                if time_s is None:
-                    parsed.lose(
-                        f"{device!r} sent {time_path!r} as {entry.stamp!r:.40}, "
-                        "and not a time since 1970, as Unix time or ISO 8601 with a zone"
-                    )
-                elif entry.other_time:
-                    parsed.lose(
-                        f"{device!r} sent a time under {entry.other_time!r:.60}; if it is Unix time or "
-                        f"ISO 8601 with a zone, name it as `time` {_OR_IGNORE}"
-                    )
-                    reading = Reading(device, kind, message.received_s, number)
-                    parsed.add(reading, message._replace(replayed=True), dated=False)
-                else:
-                    parsed.add(Reading(device, kind, time_s, number), message, dated)
-        parsed.contents.append(Contents(device, part, frozenset(listed), frozenset(found), tuple(others)))
+            time_s = entry.dating.time_s or came_s
+            kinds = sensors.kinds_at(device, time_s)
+            plan = self._planner.plan(entry.shape, entry.keys, entry.values, kinds, came_s)
+            listed, found = listed | plan.listed, found | plan.found
+            if plan.others is not others:
+                others = tuple(dict.fromkeys(others + plan.others))[:NAMES_MAX] if others else plan.others
+            parsed.other_field |= plan.has_other_field
+            if plan.unlisted:
+                _note_unlisted(parsed, device, entry, plan, time_s, sensors)
+            if plan.unread:
+                (parsed.lose if plan.is_unread_stored else parsed.problems.append)(
+                    f"{device!r} sent readings in {plan.unread!r:.60} that nothing reads; "
+                    f"name it as `history` {OR_IGNORE}"
+                )
+            for step in plan.steps:
+                if (value := self._value(parsed, sent, entry, step)) is not None:
+                    self._add_reading(parsed, sent, self._dating_of(sent, entry, plan, step), step, value)
+        parsed.contents.append(Contents(device, part, listed, found, others))
         return listed
 
-    def _note_unlisted(
-        self, parsed: Parsed, device: str, entry: Any, kinds: Collection[str], time_s: float, sensors: Sensors
-    ) -> None:
-        for path, field in self._all_fields.items():
-            if field.kind not in kinds and value_at(entry, path) is not None:
-                if (name := f"{device}/{field.kind}") not in parsed.unlisted_kinds:
-                    parsed.unlisted_kinds.append(name)
-                name = name if kinds else device
-                if (
-                    not kinds or sensors.gains_later(device, field.kind, time_s)
-                ) and name not in parsed.unknown:
-                    parsed.unknown.append(name)
-
-    def _has_other_field(self, entry: Any, kinds: dict[str, KindSpec], time_path: str) -> bool:
-        """Without `fields` in the settings, a field is read as the kind of its name."""
-        if self._fields or not isinstance(entry, dict):
-            return False
-        others = entry.keys() - kinds.keys() - self._all_fields.keys() - {time_path, *self._paths.ids}
-        return any(KIND_NAME.fullmatch(name) and number_in(entry[name]) is not None for name in others)
-
-    def _fields_for(self, kinds: dict[str, KindSpec]) -> dict[str, Field]:
-        return self._fields or {
-            path: Field(kind) for path, kind in (_ALIASES | {k: k for k in kinds}).items()
-        }
-
-
-def _converted(
-    parsed: Parsed, device: str, entry: _Entry, values: list[_Value]
-) -> Iterator[tuple[str, float]]:
-    """Each value in its kind's unit, by the settings' conversion or else by what the message states."""
-    for keys, given, field, kind in values:
+    def _value(self, parsed: Parsed, sent: _Sent, entry: _Entry, step: Step) -> float | None:
+        """In its kind's unit. None if there is none, or it has been named as a problem."""
+        device, given = sent.device, at_keys(entry.values, step.keys)
         if (number := number_in(given)) is None:
             if given is not None:
-                path = path_of(keys[len(entry.keys) :])
-                parsed.lose(f"{device!r} sent {path!r} as {given!r:.40}, which is not a number")
-            continue
-        try:
-            if (conversion := Conversion(field.scale, field.offset)) == SAME and keys:
-                conversion = entry.units.conversion(keys, kind, [each.kind for each in values])
-        except InputError as error:
-            parsed.lose(f"{device!r} sent {path_of(keys)!r:.60}, but {error}; see `ignore` in inputs.toml")
+                parsed.lose(f"{device!r} sent {step.path!r} as {given!r:.40}, which is not a number")
+            return None
+        if step.missing and number in step.missing:
+            parsed.missing |= {f"{device}/{step.kind.name}"}
+            return None
+        if step.fault:
+            parsed.lose(f"{device!r} sent {step.path!r:.60}, but {step.fault}; see `ignore` in inputs.toml")
+            return None
+        doubt, needed = step.doubt, _UNIT_NEEDED
+        if step.twins and _twins_agree(entry.values, step, number):
+            doubt = ""
+        elif step.is_assumed:
+            if step.kind.name not in sent.signs:
+                sent.signs[step.kind.name] = _doubt_elsewhere(sent, entry.shape, step.kind)
+            doubt = sent.signs[step.kind.name]
+        if number == FAILED_DUST and not doubt and step.missing is None and step.kind.name in _DUST:
+            doubt, needed = "its -1 may mark a failure; if it is a reading, give []", _MISSING_NEEDED
+        if doubt:
+            setting = self._planner.setting(step.path, *needed)
+            problem = f"inputs.toml needs {setting}: {device!r} sent {step.path!r:.60}, but {doubt}"
+            parsed.doubt(device, step.kind.name, problem)
+            parsed.lacks_time |= entry.dating.time_s is None
+            return None
+        if step.guess and step.guess not in parsed.guesses:
+            parsed.guesses += (step.guess,)
+        return number * step.conversion.scale + step.conversion.offset
+
+    def _dating_of(self, sent: _Sent, entry: _Entry, plan: Plan, step: Step) -> Dating:
+        """If the settings name one value's own time, each other value goes by its own in the same place."""
+        if len(step.keys) > 1 and is_within(entry.stamp_keys, entry.keys):
+            stamp_keys = entry.stamp_keys[len(entry.keys) :]
+            for owner in (each.keys[:-1] for each in plan.steps if len(each.keys) > 1):
+                if owner != step.keys[:-1] and is_within(stamp_keys, owner):
+                    path = path_of((*step.keys[:-1], *stamp_keys[len(owner) :]))
+                    if (stamp := value_at(entry.values, path)) is not None:
+                        return self._dater.by_stamp(sent.device, path, stamp, sent.message, is_present=True)
+        return entry.dating
+
+    def _add_reading(self, parsed: Parsed, sent: _Sent, dating: Dating, step: Step, value: float) -> None:
+        device, message, kind = sent.device, sent.message, step.kind.name
+        if dating.doubt:
+            parsed.doubt(device, kind, dating.doubt)
+            parsed.lacks_time = True
+        elif dating.fault:
+            parsed.lose(dating.fault)
+            if dating.is_ambiguous:
+                reading = Reading(device, kind, message.received_s, value)
+                parsed.add(reading, message._replace(replayed=True), dated=False)
         else:
-            yield kind.name, number * conversion.scale + conversion.offset
+            reading = Reading(device, kind, dating.time_s or message.received_s, value)
+            parsed.add(reading, message, dated=dating.time_s is not None)
+            if dating.guess and dating.guess not in parsed.guesses:
+                parsed.guesses += (dating.guess,)
 
 
-def _name_unread(
-    parsed: Parsed, device: str, entry: _Entry, fields: Collection[str], read: list[_Value], now_s: float
+def _progress(parsed: Parsed) -> tuple[int, ...]:
+    return len(parsed.readings), len(parsed.problems), len(parsed.unknown), len(parsed.undated)
+
+
+def _twins_agree(values: Any, step: Step, number: float) -> bool:
+    return all(
+        abs((number_in(at_keys(values, keys)) or 0.0) * scale + offset - number) <= TWIN_GAP_MAX
+        for keys, (scale, offset) in step.twins
+    )
+
+
+def _doubt_elsewhere(sent: _Sent, own: Shape, kind: KindSpec) -> str:
+    """By a sign in another part of the message, or in a level of its topic that is not the device's id."""
+    for shape in sent.shapes:
+        if shape is not own and (sign := sign_in(shape, kind)) is not None:
+            return doubt_by(sign)
+    for level in sent.message.topic.split("/"):
+        if level != sent.device and signs.units_in_key(level) and _is_topic_sign(level, kind):
+            return f"it may be in another unit, as its topic has {level!r:.60}"
+    return ""
+
+
+@lru_cache(maxsize=256)
+def _is_topic_sign(level: str, kind: KindSpec) -> bool:
+    return signs.is_sign(level, None, kind)
+
+
+def _note_unlisted(
+    parsed: Parsed, device: str, entry: _Entry, plan: Plan, time_s: float, sensors: Sensors
 ) -> None:
-    """Readings may come under another name than `history` gives, or in another layout."""
-    taken = {each.keys for each in read}
-    # The other places of an array that is read by place hold other quantities.
-    arrays = {
-        keys[:at] for keys in taken for at in range(len(entry.keys), len(keys)) if isinstance(keys[at], int)
-    }
-    rest = {
-        keys: value
-        for keys, value in entry.leaves.items()
-        if keys not in taken and not any(keys[: len(each)] == each for each in arrays)
-    }
-    found = dict(unread.readings_in(rest, len(entry.keys), fields, now_s))
-    if not (read or isinstance(entry.values, dict)):
-        found = {keys: True for keys, value in rest.items() if number_in(value) is not None}
-    if found and fields:
-        keys = max(found, key=found.__getitem__)
-        where = ".".join(names_in(keys[:-1])).removeprefix(f"{path_of(entry.keys)}.") or keys[-1]
-        (parsed.lose if found[keys] else parsed.problems.append)(
-            f"{device!r} sent readings in {where!r:.60} that nothing reads; name it as `history` {_OR_IGNORE}"
-        )
+    for keys, kind in plan.unlisted:
+        if at_keys(entry.values, keys) is not None:
+            if (name := f"{device}/{kind}") not in parsed.unlisted_kinds:
+                parsed.unlisted_kinds.append(name)
+            name = name if plan.listed else device
+            if (not plan.listed or sensors.gains_later(device, kind, time_s)) and name not in parsed.unknown:
+                parsed.unknown.append(name)
 
 
-def _other_numbers(entry: _Entry, known: Collection[str]) -> Iterator[str]:
-    """The paths of its numbers, apart from those at or under a known path."""
-    starts, depth = tuple(f"{path}." for path in known), len(entry.keys)
-    for keys, value in entry.leaves.items():
-        path = path_of(keys[depth:])
-        if keys[:depth] == entry.keys and number_in(value) is not None and not f"{path}.".startswith(starts):
-            yield path[:KEY_CHARACTERS_MAX]
-
-
-def _id_at(document: Any, path: str, topic: str) -> str | int | None:
-    if level := _TOPIC_LEVEL.fullmatch(path):
+def _id_at(document: Any, path: str, topic: str) -> tuple[Keys, str] | None:
+    """With its keys, unless it is a level of the topic."""
+    if path.startswith("topic[") and (level := _TOPIC_LEVEL.fullmatch(path)):
         with suppress(IndexError):
-            return topic.split("/")[int(level[1])]
-    name = value_at(document, path)
-    return name if isinstance(name, str | int) else None
+            return (), topic.split("/")[int(level[1])]
+    keys, name = find(document, path) or ((), None)
+    return (keys, str(name)) if isinstance(name, (str, int)) else None

@@ -155,7 +155,7 @@ class Subscriber:
         self._settings, self._tasks = settings, tasks
         self._former, self._heard = bool(later), asyncio.Event()
         may_lack_time = settings.format == "senml" or (settings.format == "json" and not settings.time)
-        self._probes = may_lack_time or bool(subscriptions.beside[session])
+        self._probes = may_lack_time or bool(settings.time_zone or subscriptions.beside[session])
         readers = settings, *map(subscriptions.settings_of, (session, *(each._own for each in later)))
         self._checks = self._probes and any(each.undated == "check" for each in readers)
         if not self._former:
@@ -432,7 +432,7 @@ class Subscriber:
         if parsed.lacks_time and not copy and "check" in (self._settings.undated, settings.undated):
             self._copies.note(topic, payload, retained, came_s, self._receiver.period_s(parsed))
         self._receiver.hold(content, parsed)
-        if found := parsed.readings or parsed.undated:
+        if (found := parsed.readings or parsed.undated) or parsed.unsettled:
             self._heard.set()
             if not message.retain:
                 self._subscriptions.expect_twins(self._own, topic, payload, came_s)

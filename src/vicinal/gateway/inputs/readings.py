@@ -4,11 +4,12 @@ import json
 import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from copy import copy
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, NamedTuple, TypeGuard
+
+import msgspec
 
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import KindSpec
@@ -43,6 +44,12 @@ class Message(NamedTuple):
         """Reads it as firmware writes it: a failed probe's bare NaN is null, and a C string's end is cut."""
         if len(self.payload) > MESSAGE_BYTES_MAX:
             raise InputError(f"a message has {MESSAGE_BYTES_MAX:,} bytes at most, not {len(self.payload):,}")
+        try:
+            return msgspec.json.decode(self.payload)
+        except (ValueError, msgspec.DecodeError, RecursionError):
+            return self._lenient_json()
+
+    def _lenient_json(self) -> Any:
         text = self.payload.decode("utf-8-sig", "replace").rstrip("\0")
         text = _ESCAPE.sub(lambda found: found[1] or "\N{REPLACEMENT CHARACTER}", text)
         try:
@@ -84,6 +91,12 @@ class Parsed:
 
     lacks_time: bool = False
     """Whether any reading came with no time, whatever then became of it."""
+    unsettled: dict[str, str] = field(default_factory=dict)
+    """By `ID/KIND`, the problems that hold a value back until a setting says what it means."""
+    missing: frozenset[str] = frozenset()
+    """Each `ID/KIND` that sent one of its field's `missing` numbers."""
+    guesses: tuple[str, ...] = ()
+    """What was taken for granted, each with the setting that would declare it."""
 
     def add(self, reading: Reading, message: Message, dated: bool) -> None:
         self.lacks_time |= not dated
@@ -98,6 +111,12 @@ class Parsed:
     def lose(self, problem: str) -> None:
         self.problems.append(problem)
         self.lost.append(problem)
+
+    def doubt(self, sensor: str, kind: str, problem: str) -> None:
+        if (name := f"{sensor}/{kind}") not in self.unsettled:
+            self.unsettled[name] = problem
+            if problem not in self.problems[-1:]:
+                self.problems.append(problem)
 
     def cannot_read(self, problem: str) -> None:
         self.problems.append(problem)
@@ -218,10 +237,17 @@ def _spellings(ids: Iterable[str], spell: Callable[[str], str]) -> dict[str, str
 
 def number_in(value: Any) -> float | None:
     """Many devices send their numbers as text."""
-    with suppress(ValueError):
-        value = float(value) if isinstance(value, str) else value
+    if type(value) is float:
+        return value if -1e300 < value < 1e300 else None
+    if isinstance(value, str):
+        if ":" in value:  # A time, for which `float` would be slow to fail.
+            return None
+        try:
+            value = float(value)
+        except ValueError:
+            return None
     return float(value) if is_number(value) else None
 
 
 def is_number(value: object) -> TypeGuard[float]:
-    return isinstance(value, int | float) and not isinstance(value, bool) and abs(value) < 1e300
+    return isinstance(value, (int, float)) and not isinstance(value, bool) and abs(value) < 1e300

@@ -9,16 +9,18 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from vicinal.core.errors import InputError
+from vicinal.gateway.clock import TimeBase
 from vicinal.gateway.inputs.mapping import MappedParser
 from vicinal.gateway.inputs.missing_kinds import Harmless, MissingKinds
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors
-from vicinal.gateway.inputs.senml import parse_senml
-from vicinal.gateway.inputs.settings import PayloadSettings
+from vicinal.gateway.inputs.senml import SenmlParser
+from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, topic_of, unfolded
 from vicinal.gateway.inputs.strangers import Held, Strangers
 from vicinal.gateway.inputs.unread import Counters
+from vicinal.gateway.inputs.unsettled import WAITING, Record, Settled
 from vicinal.gateway.intake import Intake, Taken
 from vicinal.gateway.memo import Memo
-from vicinal.gateway.notices import DROPS
+from vicinal.gateway.notices import DROPS, GUESSES_MAX
 from vicinal.gateway.spool.message_log import Readings
 from vicinal.gateway.stamper import BY_SETTING, Stamper
 
@@ -39,6 +41,7 @@ class Receiver:
         self, intake: Intake, settings: PayloadSettings, protocol: str = "mqtt", source: str = ""
     ) -> None:
         self.intake, self.core, self._source = intake, intake.core, source
+        self._protocol, self._heading = protocol, f"[sources.{source}]" if source else f"[{protocol}]"
         self._file, self._sensors = self.core.file, Sensors(self.core.file)
         self._sizes: Memo[dict[str, float]] = Memo(
             self.core.spool.data_dir / self.own(f"fields-{protocol}-counters"),
@@ -47,7 +50,7 @@ class Receiver:
         )
         self._counters = Counters(self._sizes.read() or {})
         self.settings = settings
-        self._parsers = {id(settings): (settings, self._parser_of(settings))}
+        self._parsers = {id(settings): (settings, self._parser_of(settings, self._counters))}
         """By the id of their settings, which are kept so that it stays theirs."""
         self._harmless: Memo[Harmless] = Memo(
             self.core.spool.data_dir / self.own(f"fields-{protocol}"), Harmless, self.core.notices
@@ -62,17 +65,24 @@ class Receiver:
         self.leaves_out: Callable[[Message, Parsed], bool] = lambda *_: False
         """Whether a retained message, which has been held, may have counted under other settings."""
         intake.held += [self.strangers, self._unread]
+        self._guesses: set[str] = set()
+        self._settler = self._parser_of(settings, Counters(dict(self._counters.sizes)))
+        """For messages that have waited, whose old numbers would look like counters that were reset."""
+        intake.unsettled.add_reader(self.own(protocol), self)
         self.core.tally.losses.retract(UNLISTED, lambda name: bool(self._sensors.owner(name)))
 
-    def _parser_of(self, settings: PayloadSettings) -> Callable[[Message, Sensors], Parsed]:
+    def _parser_of(
+        self, settings: PayloadSettings, counters: Counters
+    ) -> Callable[[Message, Sensors], Parsed]:
         if settings.format == "senml":
-            return parse_senml
+            return SenmlParser(settings, self._file.kind_table)
         period_s = self.core.timing.period_s
-        return MappedParser(settings, self._file.kind_table, self.intake.frames, period_s, self._counters)
+        return MappedParser(settings, self._file.kind_table, self.intake.frames, period_s, counters)
 
     def _parse(self, message: Message, sensors: Sensors) -> Parsed:
         if id(settings := message.settings or self.settings) not in self._parsers:
-            self._parsers[id(settings)] = settings, self._parser_of(settings)
+            meant = unfolded(settings) if type(settings) is PayloadSettings else settings
+            self._parsers[id(settings)] = settings, self._parser_of(meant, self._counters)
         parsed = self._parsers[id(settings)][1](message, sensors)
         parsed.settings = settings
         self.intake.save_frames()
@@ -105,6 +115,8 @@ class Receiver:
                 core.tally.losses.retract(UNREADABLE)
         self._check_kinds(parsed)
         self.count_problems(message, parsed, shared)
+        if not self._guesses.issuperset(parsed.guesses) and parsed.settings is self.settings:
+            self._tell_guesses(parsed.guesses)
         if parsed.undated:
             core.tally.add("undated", message.topic or "/v1/readings", len(parsed.undated))
             if message.retained:  # It was counted when it was new, and comes again with every subscription.
@@ -117,6 +129,12 @@ class Receiver:
         for name in parsed.unlisted_kinds:
             core.tally.add("unlisted_kind", name)
         return parsed
+
+    def _tell_guesses(self, guesses: Iterable[str]) -> None:
+        for text in guesses:
+            self.core.notices.guess(f"{self._heading} {text}")
+        if len(self._guesses) < GUESSES_MAX:
+            self._guesses.update(guesses)
 
     def counts_otherwise(self, message: Message, parsed: Parsed, settings: PayloadSettings) -> bool:
         """Whether by these settings, had it come live, one of its readings had another value or time."""
@@ -143,11 +161,16 @@ class Receiver:
         core.counters["bad_messages"] += 1
         self._bad, worst = self._bad + 1, (parsed.lost or parsed.problems)[0]
         self.tell("message", f"{self._bad:,} bad messages, the last{where}: {worst}")
+        for problem in list(parsed.unsettled.values())[:1]:
+            core.tally.losses.add(WAITING if self._protocol == "mqtt" else REFUSED, self._placed(problem))
         if parsed.lost:
             core.tally.losses.add(REFUSED, worst)
         # Without a digit it held no reading. Many devices publish words such as `online`.
         elif parsed.unreadable and _DIGIT.search(message.payload) and not (shared and self._heard_own):
             core.tally.losses.add(UNREADABLE, parsed.unreadable[0] + where)
+
+    def _placed(self, problem: str) -> str:
+        return f"{self._heading} {problem}"
 
     def unlisted(self, parsed: Parsed, shared: bool) -> list[str]:
         """Says which of its names were not on the list, apart from other gateways' on a `shared` input."""
@@ -168,27 +191,93 @@ class Receiver:
             self.core.tally.losses.retract(UNLISTED, lambda name: bool(self._sensors.owner(name)))
 
     def hold(self, message: Message, parsed: Parsed, told: bool = False) -> None:
-        """Keeps a message that a change of sensors may make more of.
+        """Keeps a message that a change of sensors, or over MQTT one of settings, may make more of.
 
         A sender that is `told` of unknown sensors may send their readings again, so those are left out.
         """
         message = message._replace(settings=parsed.settings)
-        taken = (_name(each) for each, stamper in self._all_stamped(parsed) if stamper in _TIMELESS)
+        taken = {_name(each) for each, stamper in self._all_stamped(parsed) if stamper in _TIMELESS}
+        if parsed.unsettled and self._protocol == "mqtt":
+            nudge_s = max(self._nudge_s(f"{name} waits", message.received_s) for name in parsed.unsettled)
+            apart = message._replace(received_s=message.received_s + nudge_s)
+            self._hold_unsettled(apart, parsed.unsettled, taken, self.core.clock.basis)
+        taken |= parsed.unsettled.keys()
         if not told and (parsed.unknown or parsed.unlisted_kinds):
             self.strangers.hold(message, self._sensors, taken=taken)
         elif parsed.unlisted_kinds or parsed.other_field:
             self._unread.hold(message, self._sensors, taken=taken)
 
+    def _hold_unsettled(
+        self,
+        message: Message,
+        problems: dict[str, str],
+        taken: set[str],
+        basis: TimeBase,
+        proved: bool = False,
+    ) -> None:
+        record = Record(
+            self.core.site,
+            self.own(self._protocol),
+            message.topic,
+            message.payload,
+            message.received_s,
+            message.replayed,
+            message.retained,
+            message.waited,
+            basis,
+            proved or self.core.spool.trusts(basis.name),
+            {name: self._placed(problem) for name, problem in problems.items()},
+            frozenset(taken),
+        )
+        self.intake.unsettled.hold(record, is_stale=message.settings is not self.settings)
+
+    def has_topic(self, topic: str) -> bool:
+        if not (topic and isinstance(self.settings, MqttSettings)):
+            return False
+        from paho.mqtt.client import topic_matches_sub  # A gateway with only HTTP does not load it.
+
+        return topic_matches_sub(topic_of(self.settings, self.core.gateway), topic)
+
+    def settle(self, record: Record) -> Settled:
+        """Reads a message that has waited by the present settings, but only for what was in doubt."""
+        self._follow_file()
+        flags = record.replayed, record.retained, record.waited
+        message = Message(record.payload, record.received_s, record.topic, *flags, self.settings)
+        try:
+            parsed = self._settler(message, self._sensors if record.proved else self._sensors.at_any_time)
+        except InputError:
+            return Settled(None, record)
+        self.intake.save_frames()
+        if record.retained and self.leaves_out(message, parsed):
+            return Settled(None, None)
+        pairs = [
+            (each, stamper)
+            for each, stamper in (self._stamped if record.retained else self._all_stamped)(parsed)
+            if _name(each) in record.problems and not (stamper in _TIMELESS and _name(each) in record.taken)
+        ]
+        # A mistyped setting must not use a message up. It is done with once it yields a reading, or has none.
+        done = set(map(_name, (*parsed.readings, *parsed.undated))) | parsed.missing
+        problems = {
+            name: self._placed(parsed.unsettled[name]) if name in parsed.unsettled else problem
+            for name, problem in record.problems.items()
+            if name in parsed.unsettled or name not in done
+        }
+        taken = record.taken | {_name(each) for each, stamper in pairs if stamper in _TIMELESS}
+        rest = replace(record, problems=problems, taken=taken) if problems else None
+        return Settled(self._logged(message, pairs, record.waited) if pairs else None, rest)
+
     async def save_held(self) -> bool:
-        """Call it before a message is confirmed. Returns False if the disk takes no unknown sensor's."""
+        """Call it before a message is confirmed. Returns False if the disk takes none that must wait."""
         await self._unread.save()
-        return await self.strangers.save()
+        return await self.intake.unsettled.save() and await self.strangers.save()
 
     async def keep_taking_held(self) -> None:
         try:
             while True:
                 await asyncio.sleep(HELD_GAP_S if self.take_held(time.time()) else 1.0)
                 await self.strangers.save()
+                await self.intake.unsettled.save()
+                await self.intake.unsettled.review()
                 self.keep_names()
         finally:
             self.keep_names()
@@ -223,6 +312,13 @@ class Receiver:
         parsed, known = self._parse(message, self._sensors), held.known
         if message.retained and self.leaves_out(message, parsed):
             return set()
+        if problems := {
+            name: problem
+            for name, problem in parsed.unsettled.items()
+            if name not in held.taken and (stranger or self._sensors.has_gained(*name.rsplit("/", 1)))
+        }:
+            self._hold_unsettled(message, problems, held.taken, held.basis, held.proved)
+            held.taken.update(problems)
         pairs = [
             (r, stamper)
             for r, stamper in (self._stamped if message.retained else self._all_stamped)(parsed)
@@ -233,7 +329,7 @@ class Receiver:
         ]
         if pairs:
             held.taken.update(_name(each) for each, stamper in pairs if stamper in _TIMELESS)
-            pairs = self._kept_apart(pairs, round(1000 * message.received_s))
+            pairs = self._kept_apart(pairs, message.received_s)
             self.intake.take_late(self._logged(message, pairs, message.waited), held, now_s)
             self.core.tally.retract("unknown_sensor", self.core.notices)
         return {each.kind for each in (*parsed.readings, *parsed.undated)}
@@ -245,18 +341,15 @@ class Receiver:
         """
         pairs = self._all_stamped(parsed)
         if parsed.lacks_time:
-            pairs = self._kept_apart(pairs, round(1000 * parsed.received_s))
+            pairs = self._kept_apart(pairs, parsed.received_s)
         return self.intake.take(self._logged(parsed, pairs, parsed.waited), now_s, kept)
 
     def _kept_apart(
-        self, pairs: list[tuple[Reading, Stamper]], came_ms: int
+        self, pairs: list[tuple[Reading, Stamper]], came_s: float
     ) -> list[tuple[Reading, Stamper]]:
         """Messages that waited come together. Under one stamp, all but a sensor's first would be refused."""
-        nudges_s = {}
-        for sensor in {each.sensor for each, stamper in pairs if stamper in _TIMELESS}:
-            nudge_ms = self._came_ms.get(sensor, 0) + 1 - came_ms
-            nudge_ms *= 0 < nudge_ms <= NUDGE_MS_MAX
-            self._came_ms[sensor], nudges_s[sensor] = came_ms + nudge_ms, nudge_ms / 1000
+        sensors = {each.sensor for each, stamper in pairs if stamper in _TIMELESS}
+        nudges_s = {sensor: self._nudge_s(sensor, came_s) for sensor in sensors}
         return [
             (
                 each._replace(time_s=each.time_s + nudges_s[each.sensor]) if stamper in _TIMELESS else each,
@@ -264,6 +357,13 @@ class Receiver:
             )
             for each, stamper in pairs
         ]
+
+    def _nudge_s(self, name: str, came_s: float) -> float:
+        nudge_ms = self._came_ms.get(name, 0) + 1 - round(1000 * came_s)
+        if not 0 < nudge_ms <= NUDGE_MS_MAX:
+            nudge_ms = 0
+        self._came_ms[name] = round(1000 * came_s) + nudge_ms
+        return nudge_ms / 1000
 
     def readings_of(self, parsed: Parsed) -> Readings:
         """Without those of unknown age."""

@@ -1,21 +1,25 @@
 """Reads a SenML pack in JSON (RFC 8428), with the secondary units of RFC 8798."""
 
+from collections.abc import Iterable
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 from vicinal.core.errors import InputError
 from vicinal.core.headings import is_any_unit, unit_subject
-from vicinal.core.kinds import KindSpec
+from vicinal.core.kinds import Kinds, KindSpec
+from vicinal.core.signs import is_sign
 from vicinal.core.timing import TIME_S_MAX
-from vicinal.core.units import SAME, conversion_of, fits
+from vicinal.core.units import SAME, Conversion, conversion_of, fits
 from vicinal.gateway.inputs.missing_kinds import Contents
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number, number_in
-from vicinal.gateway.inputs.unread import agrees, is_stamp_name, times_in
+from vicinal.gateway.inputs.settings import Field, PayloadSettings
+from vicinal.gateway.inputs.unread import agrees, is_stamp_name, is_time
 
 RELATIVE_S = 2**28
 """A time under this counts from now."""
 AHEAD_S_MAX = 60.0
 VERSION = 10
+REMARKS_MAX = 32
 SECONDARY_UNITS = 1 << 4
 """The one feature of RFC 9100 that a version may add."""
 _TEXTS, _NUMBERS = ("bn", "bu", "n", "u"), ("bt", "bv", "t", "v")
@@ -24,8 +28,19 @@ _BASES = {"bn", "bt", "bu", "bv", "bs", "bver"}
 _VALUES = {"v", "vs", "vb", "vd", "s"}
 
 
-def parse_senml(message: Message, sensors: Sensors) -> Parsed:
-    """Parses a SenML pack. Raises `InputError` if it is wrong as a whole."""
+class SenmlParser:
+    """A field of the settings that has a kind's name says what that kind's records with no unit mean."""
+
+    def __init__(self, settings: PayloadSettings, kinds: Kinds) -> None:
+        fields = settings.fields_of(kinds)
+        self._declared = {fields[path].kind: fields[path] for path in settings.fields or ()}
+
+    def __call__(self, message: Message, sensors: Sensors) -> Parsed:
+        """Raises `InputError` if the pack is wrong as a whole."""
+        return _parse(message, sensors, self._declared)
+
+
+def _parse(message: Message, sensors: Sensors, declared: dict[str, Field]) -> Parsed:
     pack, parsed = message.json(), Parsed()
     if not isinstance(pack, list) or (
         pack and not any(isinstance(record, dict) and _LABELS & record.keys() for record in pack)
@@ -36,6 +51,7 @@ def parse_senml(message: Message, sensors: Sensors) -> Parsed:
     bases: dict[str, Any] = {"bn": "", "bt": 0}
     found: dict[str, dict[str, float]] = {}
     valueless, only_bases = [], []
+    meanings = _Meanings(declared, _remarks(pack, sensors))
     for record in pack:
         if not isinstance(record, dict):
             parsed.cannot_read(f"{record!r:.40} is not a record")
@@ -50,7 +66,7 @@ def parse_senml(message: Message, sensors: Sensors) -> Parsed:
                 record["v"] = whole["v"] = 0  # RFC 8428, 4.5.4
         try:
             if "v" in record:
-                _add_record(parsed, name, whole, message, sensors)
+                _add_record(parsed, name, whole, message, sensors, meanings)
             elif record.keys() - _BASES and sensors.owner(name):
                 _check_valueless(name, whole, message, sensors)
                 valueless.append(name)
@@ -64,6 +80,26 @@ def parse_senml(message: Message, sensors: Sensors) -> Parsed:
         parsed.problems.append(f"{valueless[0]!r:.60} sent no number under the label 'v'")
     parsed.contents = [_contents(device, names, sensors) for device, names in found.items()]
     return parsed
+
+
+class _Meanings(NamedTuple):
+    declared: dict[str, Field]
+    """By kind."""
+    remarks: dict[str, list[tuple[str, Any]]]
+    """By device: the names and values of its records that are no readings, such as one of its unit."""
+
+
+def _remarks(pack: list[Any], sensors: Sensors) -> dict[str, list[tuple[str, Any]]]:
+    remarks: dict[str, list[tuple[str, Any]]] = {}
+    base = ""
+    for record in pack:
+        if isinstance(record, dict):
+            base = record.get("bn", base)
+            if "v" not in record and (device := sensors.owner(name := f"{base}{record.get('n', '')}")):
+                own = remarks.setdefault(device, [])
+                if len(own) < REMARKS_MAX:
+                    own.append((name[len(device) :][:40], record.get("vs", record.get("vb"))))
+    return remarks
 
 
 def _check_bases(
@@ -120,7 +156,7 @@ def _check_type(record: dict[str, Any], name: str, *labels: str) -> None:
 
 
 def _add_record(
-    parsed: Parsed, name: str, record: dict[str, Any], message: Message, sensors: Sensors
+    parsed: Parsed, name: str, record: dict[str, Any], message: Message, sensors: Sensors, meanings: _Meanings
 ) -> None:
     """`record` includes its bases, so a bad base spoils the records that it applies to."""
     _check_type(record, name, "bn", "n")
@@ -131,35 +167,58 @@ def _add_record(
     _check_type(record, name, "bu", "u", *_NUMBERS)
     sensor, kind = found
     if not record.keys() <= _LABELS:
-        _check_unknown_labels(name, record, kind, message.received_s)
-    value = _converted(record.get("bv", 0) + record["v"], record.get("u", record.get("bu")), name, kind)
+        _check_unknown_times(name, record, message.received_s)
     if time_s >= TIME_S_MAX:
         raise InputError(f"{name!r} has the time {time_s:.0f}, but SenML times are in seconds")
     if AHEAD_S_MAX < time_s < RELATIVE_S:
         raise InputError(f"{name!r} has the time {time_s:.0f}, which SenML reads as that long from now")
     if time_s + message.received_s < 0:
         raise InputError(f"{name!r} has the time {time_s:.3g}, which is before 1970")
-    parsed.add(Reading(sensor, kind.name, stamp_s, value), message, dated=time_s >= RELATIVE_S)
-
-
-def _check_unknown_labels(name: str, record: dict[str, Any], kind: KindSpec, now_s: float) -> None:
-    """SenML ignores them. But one may give another time or unit than would be assumed for want of any."""
-    others = {label: record[label] for label in record.keys() - _LABELS}
-    for label, value in others.items():
-        is_time = not _time_s(record) and is_stamp_name(label) and times_in({(label,): value}, now_s)
-        if is_time and not agrees(label, value, now_s, AHEAD_S_MAX):
-            raise InputError(f"{name!r:.60} sent its time under the label {label!r:.40}, and not 't'")
-        is_sole_unit = record.keys().isdisjoint(("u", "bu")) and unit_subject(label[:40]) == []
-        unit = value if is_sole_unit and isinstance(value, str) else ""
-        if unit and (conversion_of(kind, unit) != SAME if fits(kind, unit) else is_any_unit(unit)):
-            raise InputError(f"{name!r:.60} sent its unit under the label {label!r:.40}, and not 'u'")
-
-
-def _converted(value: float, unit: str | None, name: str, kind: KindSpec) -> float:
-    if unit == "%" and kind.name == "humidity" and 0 < value <= 1:
-        raise InputError(f"{name!r} sent {value:g} in '%', which in SenML may be a ratio; send '%RH' or '/'")
+    number, field = record.get("bv", 0) + record["v"], meanings.declared.get(kind.name)
+    if field and number in (field.missing or ()):
+        parsed.missing |= {f"{sensor}/{kind.name}"}
+        return
     try:
-        scale, offset = conversion_of(kind, unit or "")
-    except InputError:
-        raise InputError(f"{name!r} measures {kind.name}, which has no unit {unit!r:.40}") from None
-    return value * scale + offset
+        scale, offset = _conversion(name, record, number, kind, field, meanings.remarks.get(sensor, ()))
+    except InputError as error:
+        parsed.doubt(sensor, kind.name, f'inputs.toml needs fields.{kind.name}.unit = "?": {error}')
+        parsed.lacks_time |= time_s < RELATIVE_S
+        return
+    reading = Reading(sensor, kind.name, stamp_s, number * scale + offset)
+    parsed.add(reading, message, dated=time_s >= RELATIVE_S)
+
+
+def _check_unknown_times(name: str, record: dict[str, Any], now_s: float) -> None:
+    """SenML ignores unknown labels. But one may give another time than would be assumed for want of any."""
+    for label in record.keys() - _LABELS:
+        is_only_time = (
+            not _time_s(record) and is_stamp_name(label) and is_time((label,), record[label], now_s)
+        )
+        if is_only_time and not agrees(label, record[label], now_s, AHEAD_S_MAX):
+            raise InputError(f"{name!r:.60} sent its time under the label {label!r:.40}, and not 't'")
+
+
+def _conversion(
+    name: str,
+    record: dict[str, Any],
+    number: float,
+    kind: KindSpec,
+    field: Field | None,
+    remarks: Iterable[tuple[str, Any]],
+) -> Conversion:
+    """By the record's own unit, or else the declared one. Raises `InputError` if it is in doubt."""
+    unit = record.get("u", record.get("bu", "")).strip()
+    may_be_ratio = unit == "%" and kind.name == "humidity" and 0 < number <= 1
+    if unit and fits(kind, unit) and not may_be_ratio:
+        return conversion_of(kind, unit)
+    if field and (declared := field.conversion(kind)):
+        return declared
+    if may_be_ratio:
+        raise InputError(f"{name!r} sent {number:g} in '%', which in SenML may be a ratio; send '%RH' or '/'")
+    if unit:
+        raise InputError(f"{name!r} measures {kind.name}, which has no unit {unit!r:.40}")
+    for label, value in (*((each[:40], record[each]) for each in record.keys() - _LABELS), *remarks):
+        is_foreign = unit_subject(label) == [] and is_any_unit(str(value)) and not fits(kind, str(value))
+        if is_foreign or (not isinstance(value, dict | list) and is_sign(label, value, kind)):
+            raise InputError(f"{name!r:.60} may have sent its unit under {label!r:.40}, and not 'u'")
+    return SAME

@@ -1,5 +1,6 @@
 """`inputs.toml`: where gateways listen for readings, and how they read JSON. docs/connect.md describes it."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any, Literal, NamedTuple, TypeVar
 from urllib.parse import unquote, urlsplit
@@ -7,6 +8,9 @@ from urllib.parse import unquote, urlsplit
 import msgspec
 
 from vicinal.core.errors import InputError
+from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSpec
+from vicinal.core.units import SAME, Conversion, conversion_of
+from vicinal.core.zones import zone_of
 from vicinal.site import paths
 from vicinal.site.input_secrets import (
     FILE_KEYS,
@@ -20,6 +24,10 @@ from vicinal.site.input_secrets import (
 from vicinal.site.settings import is_loopback
 
 SECRET_CHARACTERS_MIN = 16
+ALIASES = {"pm2_5": "pm25", "pm2.5": "pm25", "o3": "ozone"}
+"""The default names of fields, besides those of the kinds themselves."""
+_FOLDED = "\0"
+"""Begins the entry of a stored `ignore` that has the settings which level 3 lacks. No path begins so."""
 Port = Annotated[int, msgspec.Meta(gt=0, lt=65536)]
 
 
@@ -27,12 +35,29 @@ class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     pass
 
 
-class Field(_Table, frozen=True):
-    """Maps a message's field to a kind. The reading is its number times `scale`, plus `offset`."""
+class Field(_Table, frozen=True, omit_defaults=True):
+    """Says what a message's field means. Its number times `scale`, plus `offset`, is in `unit`.
 
-    kind: str
-    scale: float = 1.0
-    offset: float = 0.0
+    With any of those three, nothing that a message says of units is heeded.
+    """
+
+    kind: str = ""
+    """Without it, the field has one of the default names, and the other default names stay in use."""
+    scale: float | None = None
+    offset: float | None = None
+    unit: str | None = None
+    """By default, the kind's."""
+    missing: tuple[float, ...] | None = None
+    """The numbers by which the device says that it has no reading."""
+
+    def conversion(self, kind: KindSpec) -> Conversion | None:
+        """To the kind's unit, or None if it declares none. Raises `InputError`."""
+        if self.scale is None and self.offset is None and self.unit is None:
+            return None
+        scale, offset = conversion_of(kind, self.unit or "")
+        return Conversion(
+            scale * (1.0 if self.scale is None else self.scale), scale * (self.offset or 0) + offset
+        )
 
 
 class TimeSettings(_Table, frozen=True, kw_only=True):
@@ -66,11 +91,33 @@ class PayloadSettings(TimeSettings, frozen=True):
     far as the gateway can see. `live` says that no bridge lies on its way, and `withhold` that one may."""
     shared_secret: bool = False
     """Whether all gateways' bundles may have the same token or password."""
+    time_zone: str | msgspec.UnsetType = msgspec.UNSET
+    """The IANA zone of times that give none."""
 
     def __post_init__(self) -> None:
-        mapping = self.id, self.time, self.values, self.fields, self.history, self.history_time
-        if self.format == "senml" and (self.ignore or any(each is not None for each in mapping)):
+        if self.time_zone is not msgspec.UNSET:
+            zone_of(self.time_zone, "time_zone")
+        paths = self.id, self.time, self.values, self.history, self.history_time
+        is_mapped = self.names_fields or self.ignore or self.time_zone or any(p is not None for p in paths)
+        if self.format == "senml" and is_mapped:
             raise InputError('SenML takes no mapping; for other JSON, set format = "json"')
+
+    @property
+    def names_fields(self) -> bool:
+        """Whether `fields` takes the place of the default names."""
+        return any(isinstance(each, str) or each.kind for each in (self.fields or {}).values())
+
+    def fields_of(self, kinds: Kinds) -> dict[str, Field]:
+        """All that it reads, by path, each with its kind. Raises `InputError` for a wrong kind or unit."""
+        usual = ALIASES | {each.name: each.name for each in kinds if not each.derived}
+        found = {} if self.names_fields else {path: Field(kind) for path, kind in usual.items()}
+        for path, each in (self.fields or {}).items():
+            field = Field(each) if isinstance(each, str) else each
+            if not (kind := field.kind or usual.get(path)):
+                raise InputError(f"in inputs.toml, the field {path!r} needs a `kind`")
+            found[path] = msgspec.structs.replace(field, kind=kind)
+            field.conversion(kinds.named(kind))
+        return found
 
 
 class MqttSettings(PayloadSettings, frozen=True):
@@ -190,8 +237,68 @@ class Broker(NamedTuple):
 
 
 def payload_settings(settings: PayloadSettings) -> PayloadSettings:
-    """Those alone, without an input's address and secrets."""
-    return PayloadSettings(**{key: getattr(settings, key) for key in PayloadSettings.__struct_fields__})
+    """Those alone, without an input's address and secrets, as they are stored. `unfolded` reads them.
+
+    A gateway that is taken back to level 3 must read its queues by them, and refuses keys that it does not
+    know. So each unit becomes a scale and an offset, and what was really set is folded into `ignore`.
+    """
+    if type(settings) is PayloadSettings:
+        return settings
+    own = PayloadSettings(**{key: getattr(settings, key) for key in PayloadSettings.__struct_fields__})
+    if own.format == "senml":
+        return own
+    fields = own.fields
+    if fields and not own.names_fields:
+        fields = {**ALIASES, **{each.name: each.name for each in DEFAULT_KINDS}, **fields}
+    plain = msgspec.structs.replace(
+        own,
+        fields=fields and {path: _at_level_3(path, each) for path, each in fields.items()},
+        time_zone=msgspec.UNSET,
+    )
+    if _meaning(unfolded(plain)) == _meaning(own):
+        return plain
+    folded = _FOLDED + msgspec.json.encode((own.fields, own.time_zone or None)).decode()
+    return msgspec.structs.replace(plain, ignore=(*own.ignore, folded))
+
+
+def _meaning(settings: PayloadSettings) -> object:
+    return settings.time_zone, {
+        path: (each, None)
+        if isinstance(each, str)
+        else (each.kind, each.unit, each.missing, each.scale is None and each.offset is None)
+        for path, each in (settings.fields or {}).items()
+    }
+
+
+def _at_level_3(path: str, field: str | Field) -> str | Field:
+    if isinstance(field, str):
+        return field
+    kind, conversion = field.kind or ALIASES.get(path, path), None
+    with suppress(InputError):  # The unit of a site's own kind is not known here.
+        conversion = field.conversion(DEFAULT_KINDS.named(kind)) if field.unit else None
+    own = Conversion(1.0 if field.scale is None else field.scale, field.offset or 0.0)
+    return Field(kind, *(conversion or own))
+
+
+def unfolded(stored: PayloadSettings) -> PayloadSettings:
+    """What `payload_settings` was given. Level 3 stored a scale of 1 for a field that had none."""
+    if stored.ignore and stored.ignore[-1].startswith(_FOLDED):
+        fields, zone = msgspec.json.decode(
+            stored.ignore[-1][1:], type=tuple[dict[str, str | Field] | None, str | None]
+        )
+        ignore = stored.ignore[:-1]
+        return msgspec.structs.replace(stored, fields=fields, time_zone=zone or msgspec.UNSET, ignore=ignore)
+    fields = stored.fields and {
+        path: Field(each.kind)
+        if isinstance(each, Field) and each == Field(each.kind, *SAME) and each.kind
+        else each
+        for path, each in stored.fields.items()
+    }
+    return msgspec.structs.replace(stored, fields=fields)
+
+
+def topic_of(settings: MqttSettings, gateway: str) -> str:
+    return settings.url.partition("://")[2].partition("/")[2].replace(GATEWAY, gateway)
 
 
 def broker_of(settings: MqttSettings, gateway: str) -> Broker:
@@ -211,7 +318,7 @@ def broker_of(settings: MqttSettings, gateway: str) -> Broker:
         )
     if scheme == "mqtt" and (settings.ca_file or settings.cert_file):
         raise InputError("the broker has certificates, so its address must begin with mqtts://")
-    topic = topic.replace(GATEWAY, gateway)
+    topic = topic_of(settings, gateway)
     *levels, last = topic.split("/")
     if any(level != "+" and {"+", "#"} & set(level) for level in [*levels, last.replace("#", "+")]):
         raise InputError(f"in the topic {topic!r}, + and # must each be a whole level, and # the last")

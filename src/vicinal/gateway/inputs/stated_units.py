@@ -3,14 +3,14 @@
 import re
 from collections.abc import Sequence
 from enum import Enum, IntEnum, auto
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from itertools import pairwise
 from typing import NamedTuple
 
-from vicinal.core import headings
+from vicinal.core import headings, signs
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
-from vicinal.core.units import SAME, Conversion, conversion_of, fits, is_unit
+from vicinal.core.units import SAME, conversion_of, fits, is_unit
 from vicinal.gateway.inputs.documents import KEY_CHARACTERS_MAX, Keys, Leaves, names_in, path_of
 from vicinal.gateway.inputs.readings import number_in
 
@@ -27,10 +27,6 @@ _VAGUE = frozenset({"name", "code", "label", "type", "sensor", "engineering", "e
 """Words that may stand beside "unit" without saying whose it is. The text may then be no unit at all."""
 _DURATION = re.compile(r"m?s|h|(sec|second|min|minute|hour|day)s?", re.I)
 _NOT_MEASURED = re.compile(r"display|convert|cpu|chip|board")
-_OF_NO_KIND = re.compile(
-    r"gps|gnss|anemo|visib|distance|speed|altitude|elevation|length|depth|precip|snow"
-    r"|^(lamp|thresholds?|address|formaldehyde|hcho|aqi|ui)$"
-)
 _US_CUSTOMARY = re.compile(r"(?i:=(imperial|english|(us[ _-]?)?customary))$|(?i:units|system)=(us|U\.?S\.?)$")
 """In `key=text`. As one value's unit, `us` is a time."""
 _NAMES_A_SYSTEM = re.compile(r"(measur\w*system|systemofmeasur\w*)=.*|(system|measure\w*)=imperial", re.I)
@@ -96,13 +92,14 @@ def _in_names(kind: KindSpec, *names: str) -> str:
 class StatedUnits:
     """What one part of a message states. `outer` is the rest of the message, for a stored reading."""
 
-    def __init__(self, leaves: Leaves, device: str, outer: "StatedUnits | None" = None) -> None:
+    def __init__(self, leaves: Leaves, outer: "StatedUnits | None" = None) -> None:
         self._leaves, self._outer = leaves, outer
-        texts = {keys: text for keys, text in leaves.items() if isinstance(text, str) and text != device}
-        stated = (_statement(keys, text) for keys, text in texts.items() if not self._is_of_screen(keys))
-        self._texts, self._units = texts, list(filter(None, stated))
+        texts = {keys: text for keys, text in leaves.items() if isinstance(text, str)}
+        stated = (_statement(keys, value) for keys, value in leaves.items())
+        self._texts, self._stated = texts, {each.keys: each for each in stated if each}
+        self._units = [each for keys, each in self._stated.items() if not self._is_of_screen(keys)]
         if len(self._units) > STATEMENTS_MAX:
-            raise InputError(f"{device!r} states over {STATEMENTS_MAX} units; name its array as `history`")
+            raise InputError(f"the message states over {STATEMENTS_MAX} units; name its array as `history`")
         # A failed probe's `"value": null` keeps its unit to itself, as its number would.
         numbers = [
             keys
@@ -124,12 +121,62 @@ class StatedUnits:
         ]
 
     def _is_of_screen(self, keys: Keys) -> bool:
-        """Zigbee2MQTT, which adds `linkquality`, gives °C whatever a device is set to show."""
+        """Zigbee2MQTT, which adds `linkquality`, mostly gives °C whatever a device is set to show."""
         return self._leaves[keys] == "fahrenheit" and (*keys[:-1], "linkquality") in self._leaves
 
-    def conversion(self, keys: Keys, kind: KindSpec, beside: Sequence[KindSpec]) -> Conversion:
-        """That of the value at `keys`, which came `beside` values of those kinds. Raises `InputError`."""
-        self._check_quantity(keys, kind)
+    @cached_property
+    def _suspects(self) -> Leaves:
+        """The leaves that may be a sign for some kind."""
+        return {
+            keys: value
+            for keys, value in self._leaves.items()
+            if keys in self._stated or signs.may_be_sign("_".join(names_in(keys)), value)
+        }
+
+    def sign_against(self, keys: Keys, kind: KindSpec, is_stated: bool = False) -> Keys | None:
+        """Where anything hints that the value at `keys` is not in its kind's own unit.
+
+        If it `is_stated` to be, only a text or a switch beside or above it counts that is no statement.
+        """
+        is_metric = "metric" in map(_squashed, keys)
+        for at, value in self._suspects.items():
+            shared = max(end for end in range(len(at) or 1) if at[:end] == keys[:-1][:end])
+            name = "_".join(names_in(at[shared:]) or names_in(at)[-1:])
+            if unit := self._stated.get(at):
+                is_sign = not (is_stated or (is_metric and unit.is_system)) and self._is_sign(
+                    unit, keys, kind
+                )
+            elif is_stated:
+                is_remark = (
+                    isinstance(value, bool | str) and number_in(value) is None and len(at) == shared + 1
+                )
+                is_sign = is_remark and signs.is_sign(name, value, kind)
+            elif is_metric and "imperial" in map(_squashed, at[shared:-1]):
+                is_sign = False
+            elif isinstance(value, str) and len(value) == 1 and at and isinstance(at[-1], int):
+                is_sign = False  # A letter in an array is a flag, unless `_paired_with` has taken it.
+            else:
+                is_sign = signs.is_sign(name, None if at == keys else value, kind)
+            if is_sign:
+                return at
+        return None
+
+    def _is_sign(self, unit: _Statement, keys: Keys, kind: KindSpec) -> bool:
+        """For a statement that is not known to be about the value at `keys`."""
+        if unit.is_system:
+            return unit.text == "°F" and signs.is_sign("", "imperial", kind)
+        name = "_".join(names_in(unit.keys[max(0, unit.depth - 1) :]))
+        if fits(kind, unit.text):
+            return signs.is_sign(f"{name}_unit", unit.text, kind)
+        is_above = unit.keys[: unit.depth] == keys[:-1][: unit.depth]
+        is_unknown = not (unit.subject or unit.sure or is_unit(unit.text))
+        return is_above and is_unknown and not headings.is_key_heading("_".join(headings.words_of(name)))
+
+    def unit_of(self, keys: Keys, kind: KindSpec, beside: Sequence[KindSpec]) -> tuple[str, Keys] | None:
+        """That of the value at `keys`, which came `beside` values of those kinds, and where it is stated.
+
+        None if none is. Raises `InputError` if it is in doubt, or cannot be converted.
+        """
         parts = [self, self._outer] if self._outer else [self]
         beside = [*beside, *(each for part in parts for each in part._shipped)]
         claims = [
@@ -145,7 +192,7 @@ class StatedUnits:
             claims = [((_Claim.NAMED, 0), each) for _, each in claims if each.subject == _squashed(keys[-1])]
             claims.append(((_Claim.NAMED, 0), _Statement(keys, own, 0, "", sure=True)))
         if not claims:
-            return SAME
+            return None
         best = min(claim for claim, _ in claims)
         first, *others = (each for claim, each in claims if claim == best)
         where = f"which it states under {path_of(first.keys)!r:.60}"
@@ -155,7 +202,7 @@ class StatedUnits:
             raise InputError(f"{error}, {where}") from None
         if best[0] is _Claim.NEARBY or any(conversion_of(kind, each.text) != found for each in others):
             raise InputError(f"it may or may not be in {first.text!r:.40}, {where}")
-        return found
+        return first.text, first.keys
 
     def _paired_with(self, keys: Keys, kind: KindSpec) -> str:
         """The unit beside a value, where the two begin an array. A letter may also be a flag."""
@@ -216,7 +263,7 @@ class StatedUnits:
             is_others = unit.subject in self._fields
         else:
             is_others = holder in self._valued or (name.isdecimal() and not unit.is_system)
-        if is_others or _OF_NO_KIND.search(name) or headings.is_other_quantity(kind.name, name):
+        if is_others or headings.is_other_quantity(kind.name, name):
             return _Whose.OTHERS
         return _Whose.UNKNOWN
 
@@ -251,19 +298,39 @@ class StatedUnits:
         is_whole = headings.is_quantity(subject) and not headings.stands_for(kind.name, subject)
         return not (is_whole or subject in self._fields) and (bool(begins(kind.name) or begins(own[-1])))
 
-    def _check_quantity(self, keys: Keys, kind: KindSpec) -> None:
-        """A field such as `value` may hold another quantity in each message."""
-        if not headings.is_value_name(str(keys[-1])):
-            return
+    def other_quantity(self, keys: Keys, kind: KindSpec) -> str:
+        """Says so, if a field such as `value` holds another quantity in this message."""
         for at, text in self._texts.items():
             name = path_of(at[len(keys) - 1 :]) if at[: len(keys) - 1] == keys[:-1] else ""
             if name and headings.is_other_quantity(
                 kind.name, headings.stated_quantity(name, text[:KEY_CHARACTERS_MAX])
             ):
-                raise InputError(f"its {path_of(at)!r:.60} is {text!r:.40}, and not {kind.name}")
+                return f"its {path_of(at)!r:.60} is {text!r:.40}, and not {kind.name}"
+        return ""
 
 
-def _statement(keys: Keys, text: str) -> _Statement | None:
+def is_description(name: str) -> bool:
+    """Whether an object of this name describes the values beside it, as `meta` does."""
+    return bool(_DESCRIPTION.match(_squashed(name)))
+
+
+def heeds_any_text(keys: Keys) -> bool:
+    """Whether a text at this place may matter although `signs.units_in_value` finds nothing in it."""
+    return not keys or keys[-1] in (0, 1) or _is_telling(*names_in(keys))
+
+
+@lru_cache(maxsize=1024)
+def _is_telling(*names: str) -> bool:
+    return any(map(signs.is_telling, names)) or bool(
+        names and re.search("system|measure", _squashed(names[-1]))
+    )
+
+
+def _statement(keys: Keys, text: object) -> _Statement | None:
+    if keys and isinstance(keys[-1], str) and (system := signs.coded_system(keys[-1], text)):
+        return _Statement(keys, signs.SYSTEMS[system], len(keys) - 1, "", sure=True, is_system=True)
+    if not isinstance(text, str) or not (text or _is_telling(*names_in(keys))):
+        return None
     for depth, key in enumerate(keys):
         is_other_word = (key == "u" or str(key).endswith("cale")) and is_unit(text)
         name = re.sub("(?i)scale$|^u$", "_unit", str(key)) if is_other_word else key
@@ -278,7 +345,7 @@ def _statement(keys: Keys, text: str) -> _Statement | None:
             if text.lower() == "metric":
                 return _Statement(keys, "°C", depth, whose, sure=True, is_system=True)
             text = _COMMON_CODES.get(text, text) if "code" in words else text
-            if _NO_UNIT.fullmatch(text[:KEY_CHARACTERS_MAX].strip()):
+            if _NO_UNIT.fullmatch(text[:KEY_CHARACTERS_MAX].strip()) or signs.is_code(name, text):
                 return None
             return _Statement(keys, text, depth, about, sure=_VAGUE.isdisjoint(words))
     return None

@@ -3,14 +3,13 @@
 import math
 import re
 from collections.abc import Collection, Iterator
-from datetime import UTC
+from datetime import UTC, tzinfo
 from functools import lru_cache
 from typing import Any
 
 from vicinal.core.headings import VALUE_WORDS, is_unshipped, words_of
-from vicinal.core.iso_time import parse_iso
 from vicinal.core.timing import DAY_S
-from vicinal.gateway.inputs.documents import Keys, Leaves, names_in, path_of, time_in
+from vicinal.gateway.inputs.documents import Keys, Leaves, moment_in, names_in, path_of, time_in
 from vicinal.gateway.inputs.readings import number_in
 
 RECENT_S = 40 * DAY_S
@@ -34,7 +33,6 @@ _NOT_THIS_ONE = re.compile(
     r"prev|prior|since|first|earliest|oldest|start|begin|reset|error|fail|peak|highest|lowest|chang|clean|zero"
     r"|(?<![a-z])((max|min)(imum)?|high|low|from|span)(?![a-z])"
 )
-_UPDATED = re.compile(r"(last_)?(seen|updated?)(_at)?")
 _OTHER_EVENT = re.compile(
     r"boot|uptime|runtime|time_?zone|started|maint|servic|manufact|install|calibr|firmware|build|version|expir|next|sunrise|sunset|sync|serial"
     r"|(?<![a-z])(id|sn|fw|bytes|count|counter|offset)(?![a-z])"
@@ -51,31 +49,46 @@ def is_stamp_name(key: str | int) -> bool:
     return bool(_STAMP.fullmatch(_plain(str(key)).replace("_", "")))
 
 
-def says_measured(key: str | int, in_own_object: bool = False) -> bool:
+def speaks_of_time(keys: Keys) -> bool:
+    return _naming(keys)[0] or any(map(says_measured, names_in(keys)))
+
+
+def says_measured(name: str) -> bool:
     """Whether a time under this name is that of a measurement, and not of its sending."""
-    name = _plain(str(key))
-    if _MEASURED.search(name):
-        return not (_NOT_THIS_ONE.search(name) or is_unshipped(name))
-    return in_own_object and (is_stamp_name(key) or bool(_UPDATED.fullmatch(name)))
+    return bool(_MEASURED.search(_plain(name)))
 
 
-def latest_time(value: Any) -> float:
-    """The latest that a field can mean, in whichever zone."""
-    try:
-        return time_in(value) or parse_iso(value).replace(tzinfo=UTC).timestamp() + DAY_S / 2
-    except (ValueError, TypeError, OverflowError):
-        return math.inf
+def is_other_event(name: str) -> bool:
+    """Whether it says that its time is not the present reading's, as `previous_reading_at` does."""
+    return bool(_NOT_THIS_ONE.search(_plain(name))) or is_unshipped(name)
 
 
-def _is_time(name: str, value: Any, now_s: float) -> bool:
+def looks_dated(text: str) -> bool:
+    """Whether a text that is no number could be a time, under any name."""
+    return bool(_DATE_OR_HOUR.search(text[:40]))
+
+
+@lru_cache(maxsize=1024)
+def _naming(keys: Keys) -> tuple[bool, bool]:
+    """Whether the names on the way speak of a time, and whether of another event than a reading."""
+    name = "_".join(map(_plain, names_in(keys)))
+    return bool(_TIMELY.search(name)), bool(_OTHER_EVENT.search(name))
+
+
+def is_time(keys: Keys, value: Any, now_s: float) -> bool:
+    """Whether it may say when a reading was taken, in whatever form."""
+    is_timely, is_other = _naming(keys)
+    if is_other:
+        return False
     if (number := number_in(value)) is None:
-        pattern = _DATE_OR_HOUR if _TIMELY.search(name) else _DATE_AND_HOUR
+        pattern = _DATE_OR_HOUR if is_timely else _DATE_AND_HOUR
         return isinstance(value, str) and bool(pattern.search(value[:40]))
     if number < MODERN_S[0]:
         return False
-    low_s, high_s = MODERN_S if _TIMELY.search(name) else (now_s - RECENT_S, now_s + DAY_S)
-    run_together = _TIMELY.search(name) and _RUN_TOGETHER.fullmatch(f"{number:.0f}")
-    return bool(run_together) or any(low_s <= number / per_s <= high_s for per_s in _PER_S)
+    low_s, high_s = MODERN_S if is_timely else (now_s - RECENT_S, now_s + DAY_S)
+    if low_s <= number <= high_s or any(low_s <= number / per_s <= high_s for per_s in _PER_S):
+        return True
+    return is_timely and bool(_RUN_TOGETHER.fullmatch(f"{number:.0f}"))
 
 
 def recent_time(value: Any, now_s: float) -> float | None:
@@ -85,17 +98,16 @@ def recent_time(value: Any, now_s: float) -> float | None:
     return next((number / each for each in _PER_S if -RECENT_S <= number / each - now_s <= DAY_S), None)
 
 
-def agrees(key: str | int, value: Any, due_s: float, slack_s: float) -> bool:
-    """Whether a field gives just that time. One with no zone must do so in UTC, as must a date alone."""
+def agrees(key: str | int, value: Any, due_s: float, slack_s: float, zone: tzinfo | None = None) -> bool:
+    """Whether a field gives just that time. One with no zone must do so in `zone` or UTC, as must a date."""
     if (time_s := recent_time(value, due_s)) is not None:
         return abs(time_s - due_s) <= slack_s
-    try:
-        ahead_s = parse_iso(value).replace(tzinfo=UTC).timestamp() - due_s
-    except (ValueError, TypeError, OverflowError):
+    if not (moment := moment_in(value)) or moment.tzinfo or not 1970 < moment.year < 9999:
         return False
+    aheads_s = [moment.replace(tzinfo=zone or UTC, fold=fold).timestamp() - due_s for fold in (0, 1)]
     if len(value) == len("2000-01-01"):  # That of a measurement has its hour elsewhere, or is a whole day's.
-        return -DAY_S < ahead_s <= 0 and not says_measured(key)
-    return abs(ahead_s) <= slack_s
+        return -DAY_S < aheads_s[0] <= 0 and not says_measured(str(key))
+    return min(map(abs, aheads_s)) <= slack_s
 
 
 class Counters:
@@ -120,32 +132,21 @@ class Counters:
         return others
 
 
-def times_in(leaves: Leaves, now_s: float) -> Leaves:
-    """Those that may say when a reading was taken, in whatever form."""
-    names = {keys: "_".join(map(_plain, names_in(keys))) for keys in leaves}
-    return {
-        keys: leaves[keys]
-        for keys, name in names.items()
-        if _is_time(name, leaves[keys], now_s) and not _OTHER_EVENT.search(name)
-    }
-
-
 def readings_in(
-    leaves: Leaves, depth: int, fields: Collection[str], now_s: float
+    leaves: Leaves, times: Collection[Keys], depth: int, fields: Collection[str], now_s: float
 ) -> Iterator[tuple[Keys, bool]]:
     """Those of these unread leaves that look like values of the `fields`, which are read at `depth`.
 
     Each comes with whether it is surely a stored reading: it is in an array, or has a time of its own.
     """
     deeper = {keys: value for keys, value in leaves.items() if len(keys) != depth + 1}
-    times = times_in(deeper, now_s)
-    dated = {keys[:-1] for keys in times if len(keys) > depth + 1}
+    dated = {keys[:-1] for keys in times if len(keys) > depth + 1 and keys in leaves}
     for keys, value in deeper.items():
         if keys in times or number_in(value) is None:
             continue
         names = names_in(keys)
         has_time = any(keys[:end] in dated for end in range(len(keys))) or any(
-            _is_time("", name, now_s) for name in names
+            is_time((), name, now_s) for name in names
         )
         nameless = isinstance(keys[-1], int) or _plain(keys[-1]) in VALUE_WORDS
         path = f".{path_of(keys)}."

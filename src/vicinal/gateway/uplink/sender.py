@@ -248,6 +248,7 @@ class Uplink:
                 steady=core.clock_check.steady,
                 jumped_s=core.clock_check.jumped_s(),
                 dropped=core.dropped(),
+                guesses=core.notices.guesses,
                 periods=list(core.clock_check.periods().values())
                 if time.monotonic() < self._listing_until_s
                 else None,

@@ -10,6 +10,7 @@ from vicinal.schema.upstream import GatewayStatus
 NOTICES_MAX = 8
 NOTICE_CHARACTERS_MAX = 300
 MEMORY_S = 120.0
+GUESSES_MAX = 256
 
 
 class GatewayStatuses:
@@ -20,6 +21,8 @@ class GatewayStatuses:
         """The gateways whose last status was not quiet."""
         self._sent_s: dict[str, float] = {}
         """When each status was sent, by its gateway's clock. An older one may come later."""
+        self._guessers: dict[str, tuple[str, float]] = {}
+        """By each guess: the one gateway that is listed for it, and when that last made it."""
         self._noted_s, self._stall = math.inf, (0.0, 0.0)
 
     def recent(self, now_s: float) -> list[GatewayStatus]:
@@ -42,18 +45,31 @@ class GatewayStatuses:
                 ours = f"a report was refused: {submission.refusal}"
             else:
                 ours = self._routes.trouble(batch) if batch.plan < plan else ""
-            news = ours or batch.notices or batch.dropped or batch.backlog or batch.withheld
+            guesses = self._own_guesses(batch, now_s) if batch.guesses else []
+            news = ours or batch.notices or batch.dropped or batch.backlog or batch.withheld or guesses
             if news or batch.gateway in self._troubled:
-                self._keep(batch, ours, now_s)
+                self._keep(batch, ours, guesses, now_s)
 
-    def _keep(self, batch: Batch, ours: str, now_s: float) -> None:
+    def _own_guesses(self, batch: Batch, now_s: float) -> list[str]:
+        """Gateways that share their settings all make the same guesses, which would swell every status."""
+        own = []
+        for text in (each[:NOTICE_CHARACTERS_MAX] for each in batch.guesses[:NOTICES_MAX]):
+            gateway, made_s = self._guessers.get(text, (batch.gateway, now_s))
+            if gateway == batch.gateway or now_s - made_s > MEMORY_S / 2:
+                self._guessers[text] = batch.gateway, now_s
+                own.append(text)
+        while len(self._guessers) > GUESSES_MAX:
+            del self._guessers[next(iter(self._guessers))]
+        return own
+
+    def _keep(self, batch: Batch, ours: str, guesses: list[str], now_s: float) -> None:
         if batch.steady and batch.sent_s < self._sent_s.get(batch.gateway, -math.inf) <= now_s + TOLERANCE_S:
             return
         self._sent_s[batch.gateway] = batch.sent_s
         notices = [each[:NOTICE_CHARACTERS_MAX] for each in (ours, *batch.notices[:NOTICES_MAX]) if each]
         dropped = [each[:NOTICE_CHARACTERS_MAX] for each in batch.dropped[:NOTICES_MAX]]
         backlog, withheld = max(batch.backlog, 0), max(batch.withheld, 0)
-        status = GatewayStatus(batch.gateway, now_s, backlog, notices, withheld, dropped)
+        status = GatewayStatus(batch.gateway, now_s, backlog, notices, withheld, dropped, guesses)
         if not status.is_quiet():
             self._statuses[batch.gateway] = status
             self._troubled.add(batch.gateway)
