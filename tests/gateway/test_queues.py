@@ -311,6 +311,29 @@ def test_a_message_of_two_sessions_has_one_meaning_after_a_restart(
         assert [mqtt.TWO_MEANINGS in each for each in dropped] == [True]
 
 
+@pytest.mark.parametrize(("scale", "read", "is_named"), [(0.5, [21, 21], False), (1, [21], True)])
+def test_a_message_that_is_sent_again_after_a_change_of_settings_gets_no_second_meaning(
+    broker, centre, monkeypatch, values, scale, read, is_named
+):
+    """It was counted, and the gateway died before it could acknowledge that."""
+    time_s = int(time.time()) - 600
+    monkeypatch.setattr(mqtt, "CLOSING_S", 0.1)
+
+    async def story():
+        with monkeypatch.context() as patch:
+            patch.setattr(Client, "ack", lambda *_: None)
+            async with gateway_of(centre, SOURCE.format("a", broker.port, "a", 0.5)):
+                await until(lambda: values.subscribed)
+                broker.publish("city/a", {"id": "s000", "time": time_s, "x": 42})
+                await until(lambda: values)
+        async with gateway_of(centre, SOURCE.format("a", broker.port, "a", scale)) as core:
+            await until(lambda: core.dropped() or len(values[time_s]) > 1)
+            return core.dropped()
+
+    assert [mqtt.TWO_MEANINGS in each for each in uvloop.run(story())] == ([True] if is_named else [])
+    assert values[time_s] == read
+
+
 def test_more_twins_than_can_be_remembered_leave_a_doubt_that_outlasts_a_restart(tmp_path, monkeypatch):
     monkeypatch.setattr(twins, "TWINS_MAX", 3)
     record = twins.Twins(tmp_path, [], is_needed=True)

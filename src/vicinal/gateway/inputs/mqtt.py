@@ -425,7 +425,7 @@ class Subscriber:
             self._subscriptions.note_time(now_s)
         if message.retain and self._leaves_out(content, parsed):
             return None
-        if self._may_have_counted(connection, content, parsed):
+        if self._may_have_counted(connection, content, parsed, bool(message.dup)):
             self._ambiguous += parsed.readings
             return None
         self._has_undated |= parsed.lacks_time
@@ -445,13 +445,16 @@ class Subscriber:
             own = self._subscriptions.latest_for(own, message.topic)
         return self._subscriptions.settings_of(own)
 
-    def _may_have_counted(self, connection: _Connection, message: Message, parsed: Parsed) -> bool:
-        """Whether a later session may have read it otherwise, though no twin of it is remembered."""
-        return not (self._subscriptions.twins.is_whole or connection.is_live) and any(
-            each._own.matches(message.topic)
-            and self._receiver.counts_otherwise(message, parsed, self._subscriptions.settings_of(each._own))
-            for each in self._later
-        )
+    def _may_have_counted(self, connection: _Connection, message: Message, parsed: Parsed, dup: bool) -> bool:
+        """Whether a later session's settings, or this one's earlier ones, may have read it otherwise."""
+        known, others = self._subscriptions, list[PayloadSettings]()
+        if self._later and not (known.twins.is_whole or connection.is_live):
+            others += [
+                known.settings_of(each._own) for each in self._later if each._own.matches(message.topic)
+            ]
+        if dup and parsed.readings:
+            others += known.own_earlier_settings(self._own, max(each.time_s for each in parsed.readings))
+        return any(self._receiver.counts_otherwise(message, parsed, each) for each in others)
 
     async def _save_rest(self) -> bool:
         """Saves all but the readings that count. Returns False if the disk does not take that."""

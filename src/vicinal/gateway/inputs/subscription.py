@@ -117,6 +117,11 @@ class Subscriptions:
             if each.broker == self._uses[session].broker and _matches(each.topic, published_on)
         ]
 
+    def own_earlier_settings(self, session: Session, stamp_s: float) -> list[PayloadSettings]:
+        """Those by which its topic may have been read when a message of that time first came."""
+        own = self._uses[session].broker, session.topic
+        return [each.settings for each in self.past.since(stamp_s) if each.settings and each[:2] == own]
+
     def note_time(self, now_s: float) -> None:
         """Call it often, with a proved clock."""
         if not self._are_ends_noted:
