@@ -10,5 +10,8 @@
 - **Test:** `tests/partners/test_readings.py`: `test_a_running_mean_is_refused_though_the_sites_period_is_as_long`, and the two after it.
 - **Scripts:** `running-mean-is-taken-for-the-final-one.py` and `unproved-clock-takes-an-unended-mean.py`.
 - **Then:** A second tester polled for hours with no uplink. The waiting means filled the queue, and the broker dropped other sensors' readings. Now only a period's latest value waits, and none once 2,000 do or the queue is half full (`test_means_that_wait_for_a_clocks_verdict_never_fill_the_queue`, `waiting-means-block-other-sensors.py`).
-- **Still open:** A running mean counts if its clock ends before any node has judged it, or if it has no room to wait. That clock may have been slow, and the mean final, so refusing it could lose it. It has an expected failure.
+- **Still open:** A running mean counts if its clock ends before any node has judged it, or if it has no room to wait. That clock may have been slow, and the mean final, so refusing it could lose it.
 - **Then:** A third tester's burst of polls reached that limit before the earlier values had left. With no room, a period's further value is now refused (`test_no_running_mean_of_a_burst_counts`).
+- **Then:** A mean that came before its period's end now gives way to one that comes after, and is kept in `uncounted.csv`. The nodes needed no change, since
+  they already take the report with the higher `received_counts`. The arrival is spooled from level 4 on, in sheets of format 5. Where no later value comes, the inputs are those of a
+  fast sender or a slow clock, and two tests show that in place of the expected failures. In a window with several means, two early values leave the row partial even after the final one.
