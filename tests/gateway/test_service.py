@@ -18,7 +18,7 @@ from tests.gateway.street import make_file, make_readings, make_roster
 from tests.site.cities import vicinal
 from vicinal.aio import Background, first_good
 from vicinal.core.errors import Damaged, InputError
-from vicinal.core.report import Assignment, ChainProof, Outcome, decode_report
+from vicinal.core.report import HOLD_WINDOWS, Assignment, ChainProof, Outcome, decode_report
 from vicinal.core.schedule import Schedule
 from vicinal.core.timing import Timing
 from vicinal.gateway import control, service
@@ -500,6 +500,32 @@ def test_a_backlog_that_is_never_settled_is_still_offered_whole(play, monkeypatc
 
         async with gateway_of(centre):
             await until(lambda: all(offered(replica) >= set(old) for replica in centre.replicas))
+
+    play(story)
+
+
+def test_after_a_gap_its_newest_reports_go_first_even_around_a_close(play, monkeypatch):
+    monkeypatch.setattr(sender, "until_quiet_s", lambda *_: 60.0)
+
+    async def story(centre):
+        file, now = centre.file, int(true_time())
+        spool = Spool(centre.data, Notices("g"))
+        closer = Aggregator(file.roster, file.timing, file.kind_table)
+        spool.trust(7)
+        for window in (missed := range(now - 400, now - 13)):
+            spool.add(window, 7, closer.close(window, make_readings(file.roster, 1)), b"")
+        for replica in centre.replicas:
+            replica.outcome = Outcome.RETRY
+        async with gateway_of(centre):
+            await until(lambda: all(any(b.reports for _, b in each.batches) for each in centre.replicas))
+            await asyncio.sleep(0.1)
+            for replica in centre.replicas:
+                replica.outcome = Outcome.STORED
+            await until(lambda: missed[-1] in centre.windows())
+        sent = [
+            report.window for each in centre.replicas for _, report in each.stored if report.window in missed
+        ]
+        assert sent == list(missed[::-1][: len(sent)]) and 1 < len(sent) <= HOLD_WINDOWS
 
     play(story)
 

@@ -1,7 +1,7 @@
 """What a replica concludes once a stall is over."""
 
 import asyncio
-from itertools import count, product
+from itertools import count, cycle, product
 
 import pytest
 
@@ -10,11 +10,11 @@ from tests.replication.test_recovery import play
 from tests.replication.test_silence import Fleet
 from tests.replication.test_slow_replicas import deliver
 from verification.simulation.world import NAMES, TIMING, Host, true_s
-from vicinal.aio import monotonic_s
+from vicinal.aio import monotonic_s, outcome
 from vicinal.gateway.uplink.http import LIVE_S
 from vicinal.replication.messages import AskValues
 from vicinal.replication.recovery import anti_entropy
-from vicinal.replication.scheduling.gathering import RECONNECT_S
+from vicinal.replication.scheduling.gathering import MISSED_UNTIL_S, RECONNECT_S
 from vicinal.replication.scheduling.pace import MEMORY_S
 from vicinal.replication.scheduling.redelivery import REDELIVERY_S
 from vicinal.replication.store import StoredReport
@@ -210,6 +210,27 @@ def test_a_window_that_gateways_send_as_backlog_waits_for_it_though_its_15_secon
             await asyncio.sleep(backlog_s)
         await asyncio.sleep(15)
         assert {fleet.first[window][1] for window in range(first, end)} == {12}
+
+    play(story)
+
+
+@pytest.mark.parametrize("backlog_s, waits_s", [(0.1, 0), (2.5, 2.5), (None, MISSED_UNTIL_S)])
+def test_the_first_window_after_a_gap_waits_briefly_for_the_reports_that_a_hold_needs(backlog_s, waits_s):
+    """The backlog comes `backlog_s` after the close, or never."""
+
+    async def story(world, *hosts):
+        fleet = Fleet(world, 12)
+        await asyncio.sleep(31)
+        first, fleet.silent = TIMING.window_at(true_s()), set(fleet.names)
+        asyncio.get_running_loop().select(TIMING.close_s(first + 9) - 1.8 - true_s())
+        window, fleet.silent = first + 9, set()
+        await asyncio.sleep(1.8 + (backlog_s or 0))
+        for name, host in zip(fleet.names, cycle(hosts)) if backlog_s else ():
+            assert not host.replica.backlog_pause_s() and window not in fleet.first
+            missed = [(StoredReport.of(w, f"{name} {w}".encode()), name) for w in range(first, window)]
+            world.tasks.spawn(outcome(host.replica.take(missed)))
+        await asyncio.sleep(15)
+        assert fleet.first[window][0] < max(waits_s, RECONNECT_S - 1.8) + 0.6 and fleet.first[window][1] == 12
 
     play(story)
 

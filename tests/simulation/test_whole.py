@@ -34,6 +34,10 @@ def test_every_due_alert_is_told_on_time_and_corrected_while_the_majority_comes_
     assert evidence["alerts due at the webhook"] > 3 and evidence["corrections"] > 3
 
 
+def test_nodes_that_are_back_just_before_a_close_keep_every_promise():
+    passed(Schedule(1, Shape(windows=10), ("back-at-a-close",) * 2))
+
+
 def test_a_site_replaces_a_node_and_loses_its_store_with_history_evicted():
     passed(Schedule(3, Shape(spares=1, archive=True, windows=14), ("replace", "store-down")))
 

@@ -84,6 +84,18 @@ def long_outage(s):
     )(s)
 
 
+def back_at_a_close(s):
+    """All nodes miss two windows, and are back just before the next closes, which may complete a hold."""
+    cluster = s.cluster
+    s.await_phase(s.window_s - 1)
+    cluster.supervisor.signal(cluster.nodes, signal.SIGKILL)
+    s.length_s = 2 * s.window_s + 1 - s.random.uniform(1, 5)
+    fault = s.last(cluster.nodes, majority=False)
+    for node in cluster.nodes:
+        cluster.start_node(node)
+    return fault
+
+
 def second_restarts(s):
     """One replica is dead or cut off for long. Meanwhile a second crashes or stops cleanly, and returns."""
     cluster, chance, began_s = s.cluster, s.random, time.time()
@@ -221,6 +233,7 @@ class Overlap:
 STRIKES = catalog.STRIKES | {
     "long-outage": long_outage,
     "add-spare": add_spare,
+    "back-at-a-close": back_at_a_close,
     "second-restarts": second_restarts,
     "finish-upgrade": finish_upgrade,
     "overlap": lambda s: Overlap(s).run(),

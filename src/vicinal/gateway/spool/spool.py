@@ -297,6 +297,11 @@ class Spool:
                 entries.append(entry)
         return entries
 
+    def due_in(self, windows: range, busy: Collection[tuple[int, int]]) -> list[Entry]:
+        """The reports of these windows that wait to be delivered, newest first."""
+        entries = [entry for entry in self._pending(busy, windows.start) if entry.window in windows]
+        return sorted(entries, key=lambda entry: -entry.window)
+
     def settle(self, outcomes: list[tuple[Entry, Outcome]], now_s: float) -> None:
         by_file = defaultdict(list)
         for entry, outcome in outcomes:
@@ -612,8 +617,11 @@ class Spool:
             if answer := self.unsaved.drop(offset):
                 self._segment(record.window // SEGMENT_WINDOWS).mark([OutcomeRecord(saved, *answer)])
 
-    def _pending(self, busy: Collection[tuple[int, int]]) -> Iterator[Entry]:
+    def _pending(self, busy: Collection[tuple[int, int]], first: int | None = None) -> Iterator[Entry]:
+        """Reports from before the `first` window are not read from the disk."""
         for number in sorted(self._segments):
+            if first is not None and number < first // SEGMENT_WINDOWS:
+                continue
             if not any(map(self.trusts, +self._segments[number].pending)):
                 continue
             segment = self._segment(number)
@@ -624,7 +632,7 @@ class Spool:
                     i for i in segment.items.values() if self._is_due(i) and (i.window, i.offset) not in busy
                 ]
                 for item in sorted(items, key=lambda item: item.window):
-                    if record := self._read_due(segment, item):
+                    if (first is None or item.window >= first) and (record := self._read_due(segment, item)):
                         yield Entry(item.window, record.report, origin=item.origin, offset=item.offset)
             if segment.error:
                 self._tell_damage(segment)

@@ -5,17 +5,34 @@ import random
 import time
 from collections.abc import Callable
 from functools import partial
+from itertools import accumulate
 
 from vicinal.aio import Background, Signal, first_good
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import BATCH_REPORTS_MAX, FORMAT, SKEW_S_MAX, Batch, Outcome, Receipt, without_parts
+from vicinal.core.report import (
+    BATCH_REPORTS_MAX,
+    FORMAT,
+    HOLD_WINDOWS,
+    REPORT_BYTES_MAX,
+    SKEW_S_MAX,
+    Batch,
+    Outcome,
+    Receipt,
+    without_parts,
+)
 from vicinal.core.roster import MEANS_FORMAT
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.uplink.backlog_order import BacklogOrder
 from vicinal.gateway.uplink.http import LARGE_BYTES, LIVE_S, REQUEST_S_MAX, Link, TurnedAway
-from vicinal.gateway.uplink.replica_selection import RETRY_S_MAX, Router, retry_s, until_quiet_s
+from vicinal.gateway.uplink.replica_selection import (
+    QUIET_AFTER_S_MAX,
+    RETRY_S_MAX,
+    Router,
+    retry_s,
+    until_quiet_s,
+)
 
 LIVE_AT_ONCE_MAX = 4
 RETRY_AFTER_S_MAX = 60.0
@@ -45,6 +62,8 @@ class Uplink:
         self._live: set[tuple[int, int]] = set()
         self._uploading: set[tuple[int, tuple[int, int]]] = set()
         """The large live reports that are on their way, each with its replica. A copy would slow them."""
+        self._recent: set[tuple[int, int]] = set()
+        """The reports that `_send_recent` has on their way."""
         self._probing: set[int] = set()
         self._wake = asyncio.Event()
         self._not_before_s = 0.0
@@ -122,7 +141,9 @@ class Uplink:
     async def _drain(self) -> bool:
         """Sends one batch. It is never hedged, since nobody is waiting for it."""
         backlog = self._backlog
-        entries = self._core.outbox.due(self._batch_size, time.time(), backlog.stuck.keys() | self._live)
+        entries = self._core.outbox.due(
+            self._batch_size, time.time(), backlog.stuck.keys() | self._live | self._recent
+        )
         if not entries:
             if not backlog.stuck:
                 await asyncio.sleep(1.0)
@@ -175,6 +196,24 @@ class Uplink:
         if self._live_failed:
             self._live_failed, self._backlog = False, BacklogOrder()
             self._recovered.fire()
+            self._tasks.spawn(self._send_recent())
+
+    async def _send_recent(self) -> None:
+        """Offers a gap's newest reports once, even around a close, as the live window's alerts need them.
+
+        Nodes that are crowded, or slow to publish, have no time for that.
+        """
+        core, router = self._core, self.router
+        if self._recent or self.link.sparing or router.patience_s > QUIET_AFTER_S_MAX:
+            return
+        end = core.timing.window_at(time.time())
+        due = core.spool.due_in(range(end - 1 - HOLD_WINDOWS, end), self._live | core.outbox.withdrawn)
+        sizes = accumulate(len(entry.report) for entry in due[: self._batch_size])
+        if entries := due[: sum(size <= REPORT_BYTES_MAX for size in sizes)]:
+            self._recent = {entry.key for entry in entries}
+            await self._offer(router.order()[0], entries, urgent=False)
+            self._recent = set()
+            self.wake()
 
     async def _race(self, entries: list[Entry]) -> bool:
         """A hedged request. The losers run on, because cancelling one would close its connection."""

@@ -36,6 +36,8 @@ RECENT_WINDOWS = 6
 WAITING_REPORTS_MAX = 600_000
 """Room for a day of 60 gateways, so that each window is revised once and not for each few of them."""
 PRESSED_REPORTS_MIN = 256
+MISSED_REPORTS_MAX = 10_000
+"""Just after a break, a node takes so many late reports even while it publishes: about a second's work."""
 RUSH_PAUSE_S = 2.0
 """Short, so that a gateway does not come back at another close."""
 SHIFT_S = 0.6
@@ -123,7 +125,10 @@ class Backfill:
         if gatherer.backlog_taken >= share and (pause_s := self._pause_s()):
             return pause_s
         full = self._state.waiting_reports >= WAITING_REPORTS_MAX // intake.cells
-        return float(intake.cells) if full else min(intake.cells, RUSH_PAUSE_S) * self._scheduler.rush()
+        if full:
+            return float(intake.cells)
+        needed = gatherer.awaits_missed() and gatherer.backlog_taken < MISSED_REPORTS_MAX // intake.cells
+        return min(intake.cells, RUSH_PAUSE_S) if self._scheduler.rush() and not needed else 0.0
 
     def _pause_s(self) -> float:
         return min(PRESSED_S_A_CELL * self._intake.cells, PRESSED_PAUSE_S_MAX) * self._gatherer.pressed()

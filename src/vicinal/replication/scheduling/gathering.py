@@ -14,6 +14,7 @@ from typing import Any
 
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
+from vicinal.core.report import HOLD_WINDOWS
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import Intake, ReplicaConfig
@@ -39,6 +40,9 @@ RECONNECT_UNTIL_S = 12.0
 """After a close. The rest of the time is for a build without estimates."""
 LAST_CALL_S = 14.0
 """After a close. A break that ended before this delays the window no further, if nearly all are back."""
+MISSED_UNTIL_S, MISSED_S = 4.0, 1.0
+"""After a break, a live window waits for missed windows' reports until the first after its close, or for the
+second if its own came later. Gateways before 0.4.0.dev3 keep their backlog for up to 2.5 s after a close."""
 PRESSED_UNTIL_S = 7.0
 """The same under overload, when breaks keep coming, and building, voting and reading take seconds."""
 SLOW_PEER_S = 1.5
@@ -177,6 +181,32 @@ class Gatherer:
     async def gather(self, window: int, draft: bool) -> None:
         """Returns when a block is worth building. For a `draft`, that is as soon as reports stop coming."""
         await self._gather(window, self._lull_s if draft else self._due_s)
+        await self._await_missed(window)
+
+    def awaits_missed(self) -> bool:
+        """Whether a break has just ended, so that live windows need the reports of those that it missed."""
+        return self.taking_s() < RECONNECT_S + MISSED_UNTIL_S and not self.pressed()
+
+    async def _await_missed(self, window: int) -> None:
+        """Waits briefly for the reports of missed windows, without which an alert's hold would begin anew."""
+        age_s = self.age_s(window)
+        until_s = min(max(MISSED_UNTIL_S, age_s + MISSED_S), RECONNECT_UNTIL_S + MISSED_S)
+        if age_s < ESTIMATES_BY_S:
+            until_s = min(until_s, ESTIMATES_BY_S - MISSED_S)
+        while self.awaits_missed() and self.age_s(window) < until_s and await self._lacks_missed(window):
+            await asyncio.sleep(POLL_S)
+
+    async def _lacks_missed(self, window: int) -> bool:
+        """Whether a window that a hold can reach has no block, and fewer reports than this window has."""
+        state = self._state
+        first = min(max(window - HOLD_WINDOWS, self._config.first_window, state.oldest_window), window)
+        published = await state.read(state.store.serials(first, window + 1))
+        heard = len(self._reports[window].keys() & self._intake.gateways(window)[0])
+        return window not in published and any(
+            (len(state.waiting[each].ids) if each in state.waiting else 0) < heard
+            for each in range(first, window)
+            if each not in published
+        )
 
     async def conclude(self, window: int) -> None:
         """Returns once a majority lack the reports that this replica lacks, or time has run out."""
