@@ -2,6 +2,7 @@
 
 import csv
 import shutil
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from tests.admin.copies import NOW_S, Operator, edit
 from vicinal.admin import staleness
 from vicinal.admin.dating import empty_edit
+from vicinal.admin.request import Request
 from vicinal.core import levels
 from vicinal.core.configuration import District, Mute
 from vicinal.core.errors import InputError
@@ -202,6 +204,14 @@ def test_a_folder_of_the_last_release_goes_on_editing_but_puts_nothing_back(tmp_
     site.refuses(site.second, *earlier, again, {"s0": {"lat": 50.0007}})
     site.edit(site.first)
     assert site.has()
+
+
+def test_the_first_list_is_refused_in_a_folder_that_the_last_release_has_edited(tmp_path):
+    shutil.unpack_archive(Path(__file__).parents[1] / "formats" / "released" / "ec1130d2.tar.xz", tmp_path)
+    site = Site.open(tmp_path / "site")
+    first = Contents(site.plans[0].city, calibrations=())
+    with pytest.raises(InputError, match=rf"{STALE}.*\(g0-0, g7-5\)"):
+        staleness.check_current(site, Request(sensors=lambda _: first), first)
 
 
 def places(**lat):

@@ -26,6 +26,7 @@ from vicinal.node.messages.cluster import Learn, Propose
 from vicinal.replication.reconfiguration.messages import Poll
 from vicinal.site import sensor_file
 from vicinal.site.plan import Contents, pack_configuration
+from vicinal.site.pool import Pool
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
 from vicinal.site.soundness import check_usable
@@ -71,6 +72,8 @@ HEADERS = {
     "a new cell in an edit": lambda header, _: cell_of(header, id="p9-c1"),
     "old cells in a recut": lambda header, _: replace(header, edit=False),
     "no replicas": lambda header, _: cell_of(header, replicas=()),
+    "an unknown replica": lambda header, _: cell_of(header, replicas=("n1", "n2", "n9")),
+    "an unknown registrar": lambda header, _: replace(header, pool=Pool(registrars=("n1", "n8", "n9"))),
     "no heirs": lambda header, _: replace(header, reassigned={header.cells[0].id: ()}),
     "a district twice": lambda header, _: cell_of(header, districts=header.cells[1].districts),
     "an unlisted gateway": lambda header, _: cell_of(header, gateways=(*header.cells[0].gateways, "x")),

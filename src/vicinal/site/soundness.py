@@ -12,6 +12,8 @@ import numpy as np
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import InputError, TooNew
 from vicinal.core.kinds import Kinds
+from vicinal.core.rules import check_timing
+from vicinal.core.timing import Timing
 from vicinal.core.traits import Traits
 from vicinal.site.cells import layout_of
 from vicinal.site.chain import Chain
@@ -24,10 +26,11 @@ def check_usable(packed: bytes, chain: Chain, follows: int) -> None:
     try:
         old, new = earlier[-1], Configuration.unpack(packed, earlier[-1])
         _check_cells(old, new)
+        _check_nodes(new, chain)
         Chain([*earlier, new], lambda: chain.founding)
         _check_parts(old, new)
         if new.signed_settings:
-            _check_rules(new.signed_settings)
+            _check_rules(new.signed_settings, new.timing)
         _check_sensors(old, new)
     except TooNew:
         raise
@@ -51,6 +54,13 @@ def _check_cells(old: Configuration, new: Configuration) -> None:
     _require(all(each and len(set(each)) == len(each) for each in replicas), "a cell lacks a replica")
 
 
+def _check_nodes(new: Configuration, chain: Chain) -> None:
+    """One that lists no nodes leaves that to `site.toml`."""
+    named = set(new.registrars).union(*(cell.replicas for cell in new.signed_cells), *new.reassigned.values())
+    known = chain.epochs.nodes.union(node.name for node in new.nodes)
+    _require(not new.nodes or named <= known, "it gives work to a node with no address")
+
+
 def _check_parts(old: Configuration, new: Configuration) -> None:
     """Decodes those that it replaces, but for the sensor list."""
     own = {name: part.value for name, part in new.parts.items() if name != "city" and new.replaces(name, old)}
@@ -68,7 +78,8 @@ def _check_parts(old: Configuration, new: Configuration) -> None:
             labels.of_gateways([district])
 
 
-def _check_rules(settings: SharedSettings) -> None:
+def _check_rules(settings: SharedSettings, timing: Timing) -> None:
+    check_timing(settings.rules, timing)
     for rule in settings.rules:
         settings.kinds.deriving([rule.kind]).named(rule.kind)
 
