@@ -98,11 +98,23 @@ class RowChecks:
         # Only late readings overturn a flag. They show if the window's first and last versions were read.
         both = np.intersect1d(*(rows["start_s"][asks[rows["read"]]] for asks in (self._first, self._final)))
         idle = (gain <= 0) & ~(flagged & (late | ~np.isin(after["start_s"], both)))
-        idle &= ~first_estimate(before, after)
+        estimated = revised & first_estimate(before, after)
+        idle &= ~estimated & ~self._follows_a_source(before, after, after[estimated])
         idle &= (gain < 0) | ~np.isin(after["thing"], corrected)
         self._report(Promise.REVISED_FOR_CAUSE, after, revised & np.where(window, idle, falls), before)
         self._findings.evidence["revisions"] += int(revised.sum())
         self._findings.evidence["estimates read twice"] += int((repeat & (after["lo"] < after["hi"])).sum())
+
+    def _follows_a_source(self, before: Rows, after: Rows, estimated: Rows) -> Bools:
+        """Whether a derived result stays unknown, and gains one version as a source of it is `estimated`."""
+        things, follows = self._things, np.zeros(len(after), bool)
+        for start_s in np.unique(estimated["start_s"]).tolist():
+            has_one = np.isin(things.sources, estimated["thing"][estimated["start_s"] == start_s]).any(axis=0)
+            derived = [each[has_one] for each in things.derived.values()]
+            follows |= (after["start_s"] == start_s) & np.isin(after["thing"], derived)
+        follows &= (before["status"] == UNKNOWN) & (after["status"] == UNKNOWN)
+        follows &= (after["observed"] == before["observed"]) & (after["version"] == before["version"] + 1)
+        return follows
 
     def _never_back(
         self, rows: Rows, result: Ints, done_s: Floats, asked_s: Floats, promise: Promise
