@@ -89,6 +89,20 @@ def test_sudden_smoke_at_a_gateway_with_no_others_near_opens_an_alert_at_once(be
     assert "opened" in fleet.story("d1")
 
 
+@pytest.mark.parametrize("elsewhere", [False, True], ids=["alone", "beside a gateway in doubt"])
+def test_smoke_that_has_passed_a_remote_gateway_stays_over_although_a_sensor_there_is_odd(elsewhere):
+    fleet, level = village(edit(HAZE, duration_s=60))
+    inside = fleet.gateway == 23
+    if elsewhere:
+        level[fleet.gateway == 0] = 400
+        fleet.run(8, level)
+        assert Doubt.REWIRED in fleet.publisher.screen.memory.doubt
+    fleet.run(4, np.where(inside, 400, level))
+    assert Doubt.REMOTE in fleet.publisher.screen.memory.doubt
+    level[np.flatnonzero(inside)[0]] = 50
+    assert verdicts(fleet.run(4, level), 1) == ["over"] * 4 and fleet.story("d1") == ["warned", "opened"]
+
+
 def test_no_doubt_begins_on_the_word_of_a_few_neighbours_while_the_rest_are_late():
     """The late ones smell the same source."""
     fleet = Fleet(SMOKE, gateways=16, each=6)

@@ -19,6 +19,8 @@ STANDS_S_MAX = 2400
 
 Older ones lag so far behind a rise that they would call a district under when it is over.
 """
+OWN_SHARE_MIN = 0.75
+"""With fewer of its sensors heard, a row's estimates may follow a gateway of another district."""
 
 
 def heard_in(block: Block, received: Received, memory: Memory, trial: bool, level: int) -> Heard:
@@ -58,6 +60,11 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool, leve
         believed = _narrowest(block.summary.view(View.SCREENED), _levels(indices, current_mean))
         odd = np.maximum(odd, _doubted(indices, believed, used | held, linear, doubted, value, instead))
         remote = _doubted(indices, believed, used | held, linear, doubt == Doubt.REMOTE, value, instead)
+    # Only a doubt about a gateway's leap may call back the room that earlier windows kept as `remote`.
+    rewired = (doubt == Doubt.REWIRED)[sensor]
+    recalls = layout.total_sums(rewired) > 0
+    recalls |= rewired.any() & (current < OWN_SHARE_MIN * layout.total_size)
+    remote = np.where(recalls[:, None], remote, np.maximum(remote, odd))
     slow = _slow(
         indices, used, np.where(oddest | doubted[sensor], 0, memory.stands_for(window)[sensor]), linear
     )

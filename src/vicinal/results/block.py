@@ -247,7 +247,8 @@ class Heard:
     tainted: Bools | None = None
     """Whether the result of a row that is not `simulated` may owe something to made-up readings."""
     remote: Floats | None = None
-    """As `odd`, for the sensors that are `Doubt.REMOTE`. It counts only if they come to be doubted."""
+    """As `odd`, for the sensors that are `Doubt.REMOTE`. It counts only if they come to be doubted, which
+    a later window shows by an `odd` above its `remote`. Where no gateway is doubted, it is at least `odd`."""
 
 
 @dataclass(frozen=True)

@@ -34,8 +34,9 @@ SEEN, GLIMPSED, SIMULATED, READ_KNOWN, READ_TOTAL = range(rollup.TERMS, rollup.T
 """A window is *seen* if its value can be relied on, and *glimpsed* if it has one from too few sensors."""
 HEARD, HEARD_TOTAL, HELD = range(READ_TOTAL + 1, READ_TOTAL + 4)
 """The sound sensors that gave a reading, the sum of those, and the slow ones whose last reading stands in."""
-ODD, REMOTE = slice(HELD + 1, HELD + 3), slice(HELD + 3, HELD + 5)
-PULL, FRESH_PULL = slice(REMOTE.stop, REMOTE.stop + 2), slice(REMOTE.stop + 2, REMOTE.stop + 4)
+ODD, REMOTE, REWIRED = (slice(HELD + at, HELD + at + 2) for at in (1, 3, 5))
+"""`Heard.odd`; the room for remote gateways' leaps; and whether the window doubts a gateway's leap."""
+PULL, FRESH_PULL = slice(REWIRED.stop, REWIRED.stop + 2), slice(REWIRED.stop + 2, REWIRED.stop + 4)
 """How far the suspects would lower and raise the sum of the row's sensors; and those that gave a reading."""
 SUSPECTS_HEARD = FRESH_PULL.stop
 SUSPECTS = slice(PULL.start, SUSPECTS_HEARD + 1)
@@ -235,7 +236,8 @@ def _terms(
     terms[:, HELD] = current - sensors
     terms[:, SUSPECTS] = 0
     terms[:, ODD] = 0 if heard.odd is None else heard.odd[rows]
-    terms[:, REMOTE] = 0 if heard.remote is None else heard.remote[rows]
+    remote = 0 if heard.remote is None else heard.remote[rows]
+    terms[:, REMOTE], terms[:, REWIRED] = np.where(remote == terms[:, ODD], 0, remote), terms[:, ODD] > remote
     terms[:, POLL] = _poll_terms(sensors, np.nan_to_num(heard.mean[rows].astype(np.float64)), 1.0)
     return terms, samples
 
@@ -271,7 +273,7 @@ def _suspects(
 
 def with_remote(sums: Floats, last: Floats) -> None:
     """Once the `last` window doubts a remote gateway's leap, all that it has read since is doubted."""
-    sums[:, ODD] += sums[:, REMOTE] * (last[:, ODD] > last[:, REMOTE])
+    sums[:, ODD] += np.where(last[:, REWIRED] > 0, sums[:, REMOTE], 0)
 
 
 def suspects_pull(sums: Floats, size: Floats) -> Floats:
