@@ -18,7 +18,8 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace as edit
 
-from tests.alerts.site import NOW_S, Reads, just_after, make_site, replan
+from tests.alerts.senders import INTERVALS, Nodes, until
+from tests.alerts.site import NOW_S, replan
 from tests.alerts.town import HEAT, NORTH, UNKNOWN, WARY, broken, open_alerts
 from tests.storage.contract import BASE, value_of
 from tests.storage.test_disk import use
@@ -26,7 +27,6 @@ from vicinal.aio import monotonic_s
 from vicinal.alerts.notify import dispatcher, webhook
 from vicinal.alerts.notify.alertmanager import post_of, post_to
 from vicinal.alerts.notify.context import Intervals
-from vicinal.alerts.notify.dispatcher import Dispatcher, Host
 from vicinal.alerts.notify.progress import SILENCE
 from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, proxy_for
 from vicinal.alerts.notify.test_message import send_test
@@ -36,17 +36,9 @@ from vicinal.site.alerts_file import AlertSettings
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.storage.datadir import claim
 from vicinal.storage.maintenance.backup import back_up
-from vicinal.storage.maintenance.restoration import backed_up_s, restored_s
 from vicinal.storage.maintenance.restore import restore
 
-INTERVALS = Intervals(resend_s=0.3, rank_s=0.5, retry_s=0.02, retry_s_max=0.1, post_s_max=5)
 ALERTMANAGER = shutil.which("prometheus-alertmanager") or shutil.which("alertmanager")
-
-
-async def until(condition, timeout_s=30):
-    async with asyncio.timeout(timeout_s):
-        while not (await result if asyncio.iscoroutine(result := condition()) else result):
-            await asyncio.sleep(0.02)
 
 
 class Hook:
@@ -76,59 +68,6 @@ class Hook:
 
     def events(self, rule="heat"):
         return [message["event"] for message in self.accepted if message.get("alert", {}).get("rule") == rule]
-
-
-class Nodes:
-    """Three nodes' dispatchers over one cell. Their clock is `late_s` after its newest window."""
-
-    def __init__(self, path, rule=HEAT, windows_ago=100, districts=("north", "south"), **settings):
-        self.path, self.settings = path, AlertSettings(**{"webhook_watchdog_s": 0} | settings)
-        now_s = time.time() if self.settings.alertmanagers else NOW_S  # Alertmanager goes by the real time.
-        self.site, self.cells = make_site(path, districts, (rule,), windows_ago, now_s=now_s)
-        [(self.name, self.cell)] = self.cells.items()
-        self.names, self.running, self.late_s = self.site.cell(self.name).replicas, {}, 0
-        self.intervals = INTERVALS
-        self.claimed = set()
-        """The keys that a peer which is not run here says that it has delivered."""
-        self.cell.on_commit = lambda: [each.wake() for each, _ in self.running.values()]
-
-    def start(self, *ranks, **fields):
-        async def ask(peer, receiver, keys):
-            found = self.running.get(self.names.index(peer))
-            return (
-                found[0].progress(receiver, keys)
-                if found
-                else SILENCE._replace(keys=list(self.claimed.intersection(keys)))
-            )
-
-        for rank in ranks:
-            (data_dir := self.path / str(rank)).mkdir(exist_ok=True)
-            host = Host(
-                self.site, self.names[rank], data_dir, Reads(self.cells), self.now_s, ask, self.newest
-            )
-            host = replace(host, lost_s=(backed_up_s(data_dir), restored_s(data_dir)), **fields)
-            each = Dispatcher(host, self.settings, self.intervals)
-            self.running[rank] = each, asyncio.create_task(each.run())
-
-    def now_s(self):
-        return just_after(self.cell) + self.late_s
-
-    def newest(self):
-        return {self.name: self.cell.window - 1}
-
-    async def stop(self, *ranks):
-        for rank in ranks or list(self.running):
-            (task := self.running.pop(rank)[1]).cancel()
-            with contextlib.suppress(asyncio.CancelledError):
-                await task
-
-    async def all_know(self, hook, count):
-        def know():
-            keys = [message["key"] for message in hook.accepted]
-            known = (each.progress(each.receivers[0].id, keys)[0] for each, _ in self.running.values())
-            return all(len(found) == count for found in known)
-
-        await until(know)
 
 
 def with_webhook(story):
@@ -608,7 +547,9 @@ def test_an_ending_is_dated_by_the_clock_of_an_alertmanager_that_is_behind(behin
     held, now_s = {}, 1_800_000_000
     ends = {"open": now_s + 86_400, "cleared": now_s - 1}
     posts = [post_of({"id": state}, {"state": state}, now_s - 60, at_s, "") for state, at_s in ends.items()]
-    asyncio.run(post_to(SimpleNamespace(post=post, clock_s=now_s - behind_s), None, posts))
+    receiver = Receiver("alertmanager", "http://manager")
+    receiver.post, receiver.clock_s = post, now_s - behind_s
+    asyncio.run(post_to(receiver, None, posts))
     assert held == ends | {"cleared": now_s - max(behind_s, 1)}
 
 

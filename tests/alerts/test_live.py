@@ -6,7 +6,8 @@ import time
 import aiohttp
 import pytest
 
-from tests.alerts.test_delivery import Hook, until
+from tests.alerts.senders import until
+from tests.alerts.test_delivery import Hook
 from vicinal.alerts.notify.receiver import recall
 from vicinal.alerts.notify.webhook import Receipts
 from vicinal.core.timing import Timing

@@ -6,10 +6,10 @@ from dataclasses import replace
 import pytest
 from msgspec.structs import replace as edit
 
+from tests.alerts.senders import Nodes, play
 from tests.alerts.site import Reader, just_after, make_site
 from tests.alerts.test_api import ask
-from tests.alerts.test_delivery import Nodes
-from tests.alerts.test_returns import inbox, play, publish  # noqa: F401
+from tests.alerts.test_returns import inbox, publish  # noqa: F401
 from tests.alerts.town import HEAT
 from vicinal.admin.clocks import header_of
 from vicinal.alerts.notify.snapshot import Snapshot

@@ -9,10 +9,10 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace as edit
 
+from tests.alerts.senders import Nodes, play
 from tests.alerts.site import Reads
-from tests.alerts.test_delivery import Nodes, alertmanagers, all_firing
+from tests.alerts.test_delivery import alertmanagers, all_firing
 from tests.alerts.town import WARY, open_alerts
-from verification.simulation.loop import VirtualLoop
 from vicinal.aio import monotonic_s
 from vicinal.alerts.notify import alertmanager, webhook
 from vicinal.alerts.notify.context import Intervals
@@ -50,11 +50,6 @@ def inbox(monkeypatch):
     for module in (alertmanager, webhook):
         monkeypatch.setattr(module, "remember", Path.write_bytes)
     return found
-
-
-def play(story):
-    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-        runner.run(story)
 
 
 async def publish(cell, windows, **values):

@@ -17,9 +17,10 @@ import aiohttp
 import msgspec
 from cachetools import LRUCache
 
+from vicinal.alerts.notify.batches import post_in_batches
 from vicinal.alerts.notify.context import SenderContext
-from vicinal.alerts.notify.receiver import About, Receiver, recall, remember
-from vicinal.alerts.notify.snapshot import RECENT_MAX, RECENT_S, Snapshot, is_behind
+from vicinal.alerts.notify.receiver import About, Receiver, is_too_large, recall, remember
+from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, is_behind
 from vicinal.alerts.state import Alert, Correction, Level, Link
 from vicinal.alerts.status import Head
 from vicinal.alerts.views import AlertView, NoticeView, WarningView
@@ -29,7 +30,7 @@ RESOLVED_RESEND_S = 300
 CORRECTION_SHOWN_S = 3600
 FORGET_S = 30 * RECENT_S
 """What was posted for a district that has moved to other nodes is dropped after this long."""
-LOGGED_MAX = 8 * RECENT_MAX
+LOGGED_MAX = 200_000
 _REPLACED = "This has been replaced by another. It is not an all-clear."
 
 Due = dict[str | None, Head | None]
@@ -91,17 +92,35 @@ def under_former_senders(posts: Iterable[Post], former: Mapping[str, float]) -> 
 
 
 async def post_to(receiver: Receiver, session: aiohttp.ClientSession, posts: list[Post]) -> str | None:
-    """Alertmanager ignores an end that is ahead of its own clock, so that goes again, dated back."""
-    if error := await receiver.post(session, posts):
-        return error
-    ended = (each for each in posts if each.annotations.get("state", "open") != "open")
-    if not (early := [each for each in ended if each.ends_at.timestamp() > receiver.clock_s]):
+    """Returns what went wrong, if anything did with any of them."""
+    return next(filter(None, await post_each(receiver, session, posts)), None)
+
+
+async def post_each(
+    receiver: Receiver, session: aiohttp.ClientSession, posts: list[Post]
+) -> list[str | None]:
+    """Returns what went wrong with each."""
+    errors = await post_in_batches(receiver, session, posts)
+    amended = {at: new for at, post in enumerate(posts) if (new := _amended(post, errors[at], receiver))}
+    again = await post_in_batches(receiver, session, list(amended.values()))
+    for at, error in zip(amended, again, strict=True):
+        errors[at] = error
+    return errors
+
+
+def _amended(post: Post, error: str | None, receiver: Receiver) -> Post | None:
+    """The post as it must go again, if it must.
+
+    One that is too large by itself leaves out its advice. Alertmanager ignores an end that is ahead of its
+    own clock, so that is dated back.
+    """
+    notes = post.annotations
+    if is_too_large(error) and "advice" in notes:
+        return msgspec.structs.replace(post, annotations={k: v for k, v in notes.items() if k != "advice"})
+    if error or notes.get("state", "open") == "open" or post.ends_at.timestamp() <= receiver.clock_s:
         return None
     then = datetime.fromtimestamp(receiver.clock_s, UTC)
-    dated = [
-        msgspec.structs.replace(each, starts_at=min(each.starts_at, then), ends_at=then) for each in early
-    ]
-    return await receiver.post(session, dated)
+    return msgspec.structs.replace(post, starts_at=min(post.starts_at, then), ends_at=then)
 
 
 def _labels(sender: str, simulated: bool, **labels: str) -> dict[str, str]:
@@ -122,6 +141,8 @@ class AlertmanagerSender:
         """For each district, the number of the head that was last accepted, and when."""
         self._logged: LRUCache[str, str | None] = LRUCache(LOGGED_MAX)
         """The outcome of each recent message."""
+        self._accepted_s: LRUCache[str, float] = LRUCache(LOGGED_MAX)
+        """When each was last accepted. If a round cannot take all, news goes first, and then the stalest."""
 
     async def adopt(self, lost_s: float) -> None:
         """After a restore or rebuild at that time, takes over what is firing, as no node may know of it."""
@@ -154,20 +175,23 @@ class AlertmanagerSender:
         posts: dict[str, tuple[Post, About]] = {}
         for post, about in self._posts(snapshot, due, firing):
             posts.setdefault(post.identity, (post, about))
-        body = [post for post, _ in posts.values()]
+        queue = sorted(posts.values(), key=lambda each: self._accepted_s.get(each[1][0], 0.0))
+        body = [post for post, _ in queue]
         if None in due:
             summary = "Vicinal is publishing. If this alert stops, silence is not an all-clear."
             labels = _labels(self._sender, snapshot.views.simulated, alertname=WATCHDOG, severity="none")
             until_s, link = snapshot.publishing_until_s, snapshot.views.link()
-            body.append(post_of(labels, {"summary": summary}, snapshot.now_s - 60, until_s, link))
+            body.insert(0, post_of(labels, {"summary": summary}, snapshot.now_s - 60, until_s, link))
         self._firing |= firing  # The post may arrive, even if it fails or the node stops.
-        error = await post_to(self.receiver, self._context.session, body) if body else None
-        for post, about in posts.values():
+        errors = await post_each(self.receiver, self._context.session, body)
+        for (post, about), error in zip(queue, errors[len(body) - len(queue) :], strict=True):
+            if not error:
+                self._accepted_s[about[0]] = snapshot.now_s
             if about[0] not in self._logged or (self._logged[about[0]] and not error):
                 self._context.log.add(self.receiver, about, post.annotations["summary"], error)
                 self._logged[about[0]] = error
-        self.receiver.pending = len(body) if error else 0
-        if error:
+        self.receiver.pending = len(errors) - errors.count(None)
+        if error := next(filter(None, errors), None):
             self.receiver.fail(error)
             await self._keep()
             return None

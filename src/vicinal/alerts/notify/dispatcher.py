@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import sys
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass, replace
@@ -16,7 +17,7 @@ from vicinal.alerts.notify.outages import OutageAlertmanagerSender, OutageWebhoo
 from vicinal.alerts.notify.progress import Progress
 from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, receivers_of
 from vicinal.alerts.notify.snapshot import RECENT_MAX, RECENT_S, Snapshot
-from vicinal.alerts.notify.webhook import WebhookSender
+from vicinal.alerts.notify.webhook import BACKLOG_S, WebhookSender
 from vicinal.alerts.records import RecordReader
 from vicinal.alerts.state import Alert, Link
 from vicinal.alerts.status import STALE_AFTER_S, Reads, Status, StatusReader
@@ -177,8 +178,16 @@ class Dispatcher:
             return replace(self._snapshot, now_s=now_s, publishing_until_s=self._publishing_until_s())
 
     async def _read_recent(self, status: Status, now_s: float) -> list[Link]:
-        """A record that cannot be read is left out, and looked for again with the next block."""
-        first = self._host.site.settings.timing.window_at(now_s // 3600 * 3600 - RECENT_S)
+        """The newest records, and all that a receiver may still lack.
+
+        One that cannot be read is left out, and looked for again with the next block.
+        """
+        webhooks = (each for each in self._webhooks.values() if isinstance(each, WebhookSender))
+        caught_up_s = min((each.caught_up_s for each in webhooks), default=now_s)
+        first, owed = (
+            self._host.site.settings.timing.window_at(time_s // 3600 * 3600)
+            for time_s in (now_s - RECENT_S, caught_up_s - BACKLOG_S)
+        )
         tracks = (*status.tracks.values(), *status.ended)
         starts = (
             first,
@@ -188,6 +197,8 @@ class Dispatcher:
         )
         if starts != self._recent[0]:
             page = await self._past.page(status, lambda rule, district: True, first, None, RECENT_MAX)
+            if page.following is not None and page.following > owed:
+                page = await self._past.page(status, lambda *_: True, max(first, owed), None, sys.maxsize)
             self._recent = (None if page.unread else starts), page.links
         return self._recent[1]
 

@@ -28,7 +28,15 @@ from vicinal.alerts.notify.alertmanager import (
 from vicinal.alerts.notify.context import OutageList, OutageNews, SenderContext
 from vicinal.alerts.notify.receiver import About, Receiver, recall, remember
 from vicinal.alerts.notify.snapshot import RECENT_S
-from vicinal.alerts.notify.webhook import BACKLOG_S, FINISH_S, OLD_CONNECTIONS_MAX, Message, Receipts
+from vicinal.alerts.notify.webhook import (
+    BACKLOG_S,
+    FINISH_S,
+    OLD_CONNECTIONS_MAX,
+    Message,
+    Receipts,
+    named,
+    post_message,
+)
 from vicinal.site import paths
 from vicinal.site.alerts_file import former_senders
 
@@ -232,7 +240,7 @@ class OutageWebhookSender:
         """An outage stays among them until the webhook has its end."""
         ids = sorted(each.id for each in found.news if self._key(each, ENDED) not in self._receipts.keys)
         text = (
-            f"The nodes were restored or rebuilt. Open outages: {', '.join(ids) or 'none'}. "
+            f"The nodes were restored or rebuilt. Open outages: {named(ids) or 'none'}. "
             "Any other from before is withdrawn. If a gateway is still silent, it will be in a new one."
         )
         head = key, RESTORED, self._context.settings.sender, found.simulated
@@ -240,7 +248,7 @@ class OutageWebhookSender:
 
     async def _post(self, message: Message) -> bool:
         context, key = self._context, message.key
-        error = await self.receiver.post(context.session, message, key)
+        error = await post_message(self.receiver, context.session, message)
         if not (error and key in self._failed):
             context.log.add(self.receiver, (key, message.event, OUTAGE, ""), message.text, error)
         if error:

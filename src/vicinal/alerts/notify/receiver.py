@@ -44,6 +44,8 @@ class Receiver:
         self.pending = 0
         self.clock_s = math.inf
         """The `Date` of its last answer, if that had one."""
+        self.refusal = 0, -math.inf
+        """The most bytes to put in a request since it last refused one, and when that was."""
         self._headers = {"Content-Type": "application/json"}
         if parts.username is not None:
             # As curl does. aiohttp would refuse a password that is not Latin-1.
@@ -67,9 +69,9 @@ class Receiver:
                     self.clock_s = parsedate_to_datetime(answer.headers["Date"]).timestamp()
         except (aiohttp.ClientError, TimeoutError, ValueError) as failure:
             error = f"it cannot be reached: {type(failure).__name__}"
-        if error is None:
+        if body and error is None:
             self.accepted_s = time.time()
-        elif self._proxy:
+        elif error and self._proxy:
             error += (
                 f" (through the proxy that the environment names; to go direct, add {self.host} to no_proxy)"
             )
@@ -88,6 +90,11 @@ class Receiver:
         if error != self.error:
             log.warning("retrying the %s at %s: %s", self.kind, self.host, error)
         self.error = error
+
+
+def is_too_large(error: str | None) -> bool:
+    """Whether that outcome of a post says that the request was too large."""
+    return error is not None and error.startswith("it answered 413")
 
 
 def proxy_for(url: str) -> str | None:

@@ -18,6 +18,7 @@ from vicinal.alerts.views import AlertView, Verdicts, Views
 
 RECENT_S = 86_400
 RECENT_MAX = 5_000
+"""Past so many records, those that every receiver has had for an hour are no longer read."""
 POST_S = 1
 FRESH_S = 10
 """A block is fresh until the next one is this long overdue."""

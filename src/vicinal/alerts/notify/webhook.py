@@ -19,13 +19,14 @@ from itertools import takewhile
 from typing import Any, Literal, NamedTuple
 from urllib.parse import quote
 
+import aiohttp
 import msgspec
 from msgspec.structs import replace
 
 from vicinal.aio import monotonic_s
 from vicinal.alerts.notify.context import SenderContext
 from vicinal.alerts.notify.progress import SILENCE
-from vicinal.alerts.notify.receiver import Receiver, recall, remember
+from vicinal.alerts.notify.receiver import Receiver, is_too_large, recall, remember
 from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, as_withdrawn, is_behind
 from vicinal.alerts.state import ENDINGS, Alert, Correction, Event, Key, Link, public_rule
 from vicinal.alerts.views import AlertView, CorrectionView
@@ -43,6 +44,7 @@ ROUND_S = 1.0
 FINISH_S = 3.0
 PROBES = 3
 """While a webhook refuses everything, a round tries only this many tracks again."""
+NAMED_MAX = 10
 RESTORED = "restored"
 _HEARTBEAT: Key = (WATCHDOG, "")
 _ENDING_KEY = re.compile(rf"(.+)\.(?:{'|'.join(ENDINGS)})\.(\d+)")
@@ -65,6 +67,26 @@ class Message(msgspec.Struct, omit_defaults=True):
     open: list[str] | None = None
     """With `RESTORED`, the district's open ids. Any other that began by `time` is no longer followed."""
     outage: dict[str, Any] | None = None
+
+
+async def post_message(receiver: Receiver, session: aiohttp.ClientSession, message: Message) -> str | None:
+    """Returns what went wrong. One that is too large goes again without advice, or with short lists."""
+    if not is_too_large(error := await receiver.post(session, message, message.key)):
+        return error
+    short = replace(message)
+    if (alert := message.alert) and alert.advice:
+        short.alert, short.text = replace(alert, advice=msgspec.UNSET), f"{alert.text} {alert.link}"
+    if message.outage:
+        lists = {name: each[:NAMED_MAX] for name, each in message.outage.items() if isinstance(each, list)}
+        short.outage = message.outage | lists
+        short.outage |= {} if short.outage == message.outage else {"complete": False}
+    return error if short == message else await receiver.post(session, short, short.key)
+
+
+def named(ids: list[str]) -> str:
+    """The first few, for a text beside the whole list."""
+    more = f" and {len(ids) - NAMED_MAX:,} more" if len(ids) > NAMED_MAX else ""
+    return ", ".join(ids[:NAMED_MAX]) + more
 
 
 class Receipts(msgspec.Struct):
@@ -170,6 +192,8 @@ class WebhookSender:
         self._accepts, self._surveyed = True, False
         self._changes = self._saved_changes = 0
         self._finishing = False
+        self.caught_up_s = 0.0
+        """When it last owed nothing."""
 
     def close(self) -> None:
         for task in self._sending.values():
@@ -232,6 +256,8 @@ class WebhookSender:
             self._saved_changes = changes
         waiting = [at_s for key, at_s in self._ours_s.items() if key not in self._receipts.keys]
         self.receiver.pending = len(waiting)
+        if self._surveyed and not waiting:
+            self.caught_up_s = snapshot.now_s
         if not any(key not in self._receipts.keys for key in self._failures):
             self.receiver.error = None
         if progressed:  # A receipt can release messages that were held back for it.
@@ -413,7 +439,7 @@ class WebhookSender:
         message = _message(item, snapshot, context, unended)
         if self._is_restated(item, snapshot):
             message.key, message.restated = f"{item.key}.restored.{_resumed(item, snapshot)}", True
-        error = await self.receiver.post(context.session, message, message.key)
+        error = await post_message(self.receiver, context.session, message)
         if item.track[1] and not (error and self._failures[item.key]):
             about = (message.key, item.event, public_rule(item.track[0]), item.track[1])
             context.log.add(self.receiver, about, message.text, error)
@@ -507,7 +533,7 @@ def _message(item: _Item, snapshot: Snapshot, context: SenderContext, unended: I
         ids = sorted({alert.id for alert in alerts if alert.district == name}.union(unended))
         place = views.name(name, views.timing.window_at(item.time_s))
         text = (
-            f"The nodes were restored or rebuilt. Open in {place}: {', '.join(ids) or 'nothing'}. "
+            f"The nodes were restored or rebuilt. Open in {place}: {named(ids) or 'nothing'}. "
             "Any other warning or alert from before is withdrawn. This is not an all-clear."
         )
         return Message(*head, views.simulated, at, text, views.link(), district=name, open=ids)

@@ -1,0 +1,150 @@
+"""Thousands of alerts at once, and receivers that limit the size of a request, on a virtual clock."""
+
+import asyncio
+from datetime import UTC, datetime
+
+import msgspec
+import pytest
+from msgspec.structs import replace as edit
+
+from tests.alerts.senders import Nodes, play
+from tests.alerts.town import HEAT
+from vicinal.aio import monotonic_s
+from vicinal.alerts.notify import dispatcher
+from vicinal.alerts.notify.alertmanager import post_of, post_to
+from vicinal.alerts.notify.context import Intervals
+from vicinal.alerts.notify.receiver import Receiver
+from vicinal.alerts.notify.webhook import Message, post_message
+from vicinal.alerts.views import Views
+
+TOO_LARGE = "it answered 413"
+
+
+class Proxy:
+    """Stands before every receiver. It takes `answer_s` for each request, and refuses those over `limit`."""
+
+    def __init__(self):
+        self.limit, self.refusal, self.answer_s, self.requests = 10**6, TOO_LARGE, 0.05, 0
+        self.accepted = []
+        """Each message or alert, with the time."""
+
+    async def post(self, session, body, key=None):
+        self.requests += 1
+        await asyncio.sleep(self.answer_s)
+        if len(msgspec.json.encode(body)) > self.limit:
+            return self.refusal
+        self.accepted += ((monotonic_s(), each) for each in (body if isinstance(body, list) else [body]))
+        return None
+
+
+@pytest.fixture
+def proxy(monkeypatch):
+    async def at_once(work, *arguments):
+        work(*arguments)
+
+    monkeypatch.setattr(Receiver, "post", (made := Proxy()).post)
+    monkeypatch.setattr(asyncio, "to_thread", at_once)
+    return made
+
+
+def hazard_everywhere(tmp_path, rules, wait_s, **receivers):
+    """Opens an alert for each rule in each of 100 districts. Returns the time of that."""
+    nodes, began_s = Nodes(tmp_path, districts=[f"d{at}" for at in range(100)], **receivers), []
+    cell, nodes.intervals = nodes.cell, Intervals()
+    cell.evaluator = cell.replica([edit(HEAT, name=f"heat-{at}", duration_s=0) for at in range(rules)])
+
+    async def story():
+        cell.run(3)
+        nodes.start(0)
+        await asyncio.sleep(1)
+        began_s.append(monotonic_s())
+        cell.run(1, mean=40, only=None)
+        await asyncio.sleep(wait_s)
+        await nodes.stop()
+
+    play(story())
+    return began_s[0]
+
+
+def firing(proxy, since_s):
+    posts = (post for at_s, post in proxy.accepted if at_s > since_s)
+    return {(post.labels["alertname"], post.labels.get("district")) for post in posts}
+
+
+@pytest.mark.parametrize(
+    ("limit", "refusal"),
+    [(10**6, TOO_LARGE), (4096, TOO_LARGE), (8192, "it cannot be reached")],
+)
+def test_alertmanager_gets_3200_alerts_and_the_watchdog_within_15_s(tmp_path, proxy, limit, refusal):
+    proxy.limit, proxy.refusal = limit, refusal
+    began_s = hazard_everywhere(tmp_path, 32, 15, alertmanagers=("http://manager",))
+    assert len(found := firing(proxy, began_s)) == 3201 and ("watchdog", None) in found
+
+
+def test_an_alertmanager_that_is_too_slow_for_one_round_gets_the_rest_in_the_next(tmp_path, proxy):
+    proxy.limit, proxy.answer_s = 4096, 0.5
+    assert len(firing(proxy, hazard_everywhere(tmp_path, 16, 30, alertmanagers=("http://manager",)))) == 1601
+
+
+def test_a_webhook_gets_3200_openings_within_15_s_and_each_once(tmp_path, proxy):
+    began_s = hazard_everywhere(tmp_path, 32, 15, webhooks=("http://hook",))
+    keys = [message.key for at_s, message in proxy.accepted if at_s > began_s]
+    assert len(keys) == len(set(keys)) == 3200
+
+
+def test_a_webhook_that_was_down_gets_every_alert_however_many_have_ended_since(tmp_path, proxy, monkeypatch):
+    monkeypatch.setattr(dispatcher, "RECENT_MAX", 2)
+    nodes, proxy.limit = Nodes(tmp_path, webhooks=("http://hook",)), 0
+
+    async def story():
+        nodes.start(0)
+        for mean in [40, 20] * 5:
+            await asyncio.sleep(5)
+            nodes.cell.run(5 if mean == 40 else 90, mean=mean)
+        await asyncio.sleep(5)
+        proxy.limit = 10**6
+        await asyncio.sleep(30)
+        await nodes.stop()
+
+    play(story())
+    assert [message.event for _, message in proxy.accepted] == ["opened", "cleared"] * 5
+
+
+def post_all(notes):
+    errors, posts = [], [post_of({"n": str(at)}, each, 0, 1, "") for at, each in enumerate(notes)]
+
+    async def story():
+        errors.append(await post_to(Receiver("alertmanager", "http://manager"), None, posts))
+
+    play(story())
+    return errors[0]
+
+
+def test_an_alertmanager_that_is_down_is_not_tried_with_ever_smaller_batches(proxy):
+    proxy.limit, proxy.refusal = 0, "it answered 502"
+    assert post_all([{}] * 20_000) == proxy.refusal and proxy.requests <= 32
+
+
+@pytest.mark.parametrize("refusal", [TOO_LARGE, "it answered 400"])
+def test_an_alert_that_is_refused_by_itself_keeps_no_other_back(proxy, refusal):
+    proxy.limit, proxy.refusal = 1000, refusal
+    assert post_all([{"summary": "long" * 500}, *[{}] * 100]) == refusal and len(proxy.accepted) == 100
+
+
+def test_an_alert_that_is_too_large_for_alertmanager_goes_without_its_advice(proxy):
+    proxy.limit = 1000
+    assert post_all([{"summary": "Hot.", "advice": "Drink. " * 200}]) is None
+    assert [post.annotations for _, post in proxy.accepted] == [{"summary": "Hot."}]
+
+
+def test_a_message_that_is_too_large_for_a_webhook_goes_without_advice_or_with_short_lists(tmp_path, proxy):
+    cell, proxy.limit = Nodes(tmp_path).cell, 3000
+    [track] = (each for each in cell.run(5, mean=40).tracks if each.alert)
+    alert = edit(Views(cell.layout.timing, "http://map").alert(track.alert), advice="Drink. " * 280)
+    outage = {"id": "cut", "complete": True, "gateways": [f"gateway-{at}" for at in range(5000)]}
+    message = Message("key", "opened", "town", False, datetime.now(UTC), "Text.", "")
+    for each in edit(message, alert=alert, text=alert.advice), edit(message, outage=outage):
+        play(post_message(Receiver("webhook", "http://hook"), None, each))
+    hot, cut = (each for _, each in proxy.accepted)
+    assert (hot.alert.id, hot.alert.advice) == (alert.id, msgspec.UNSET) and hot.text.startswith(alert.text)
+    assert cut.outage == outage | {"gateways": outage["gateways"][:10], "complete": False}
