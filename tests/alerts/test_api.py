@@ -332,6 +332,39 @@ def test_a_stopped_cells_districts_are_dark_and_the_others_alerts_are_still_in_c
     )
 
 
+def test_a_district_that_is_dark_when_its_cell_stops_keeps_its_one_alert(tmp_path):
+    site, cells = make_site(tmp_path, windows_ago=40)
+    [(name, cell)] = cells.items()
+    last = cell.run(10, **UNKNOWN).window
+    known, seen = [Stoppage(name, last, ("north", "south"), raised=last + 7)], []
+
+    async def story(get):
+        answer = await get("/v1/alerts")
+        seen.append({each["id"]: each for each in answer["open"] + answer["past"] if each["rule"] == "dark"})
+
+    def look():
+        ask((site, cells, None), story, now_s=lambda: just_after(cell), stoppages=known)
+
+    cell.window += 8
+    look()
+    cell.run(1, **UNKNOWN)
+    known[0] = edit(known[0], ended=cell.window - 1)
+    look()
+    cell.run(20)
+    look()
+    [own], (north, south) = (
+        seen[0].keys() - {each.id for each in known[0].alerts(site.id)},
+        known[0].alerts(site.id),
+    )
+    stories = {key: [(at[key]["state"], at[key]["replaced_by"]) for at in seen] for key in seen[-1]}
+    assert stories == {
+        own: [("open", None), ("open", None), ("cleared", None)],
+        north.id: [("open", own), ("replaced", own), ("replaced", own)],
+        south.id: [("open", None), ("cleared", None), ("cleared", None)],
+    }
+    assert seen[0][north.id]["version"] < seen[1][north.id]["version"] == seen[2][north.id]["version"]
+
+
 def test_stoppages_are_asked_for_while_a_cell_is_overdue_and_not_in_calm_times(tmp_path, monkeypatch):
     monkeypatch.setattr("vicinal.api.query.stoppages.SETTLE_S", 0)
     site, cells = make_site(tmp_path, windows_ago=9)

@@ -1,4 +1,4 @@
-"""Late data for a district that has gone. A recut keeps that in a cell, or else the status names it."""
+"""Late data for a district that has gone. A recut keeps that in a cell, or else its old replicas tell."""
 
 import asyncio
 from dataclasses import replace
@@ -6,49 +6,137 @@ from dataclasses import replace
 import pytest
 
 from tests.admin.editing import decide
-from tests.alerts.site import Reader, heir, just_after, make_site, replan
+from tests.alerts.senders import Nodes, play
+from tests.alerts.site import Reader, heir, just_after, make_site
 from tests.alerts.town import Cell, Disk, events, town
-from vicinal.core import levels
+from vicinal.alerts.notify.receiver import Receiver
+from vicinal.core.errors import InputError
 from vicinal.node.alerting import departed, disk
 from vicinal.node.alerting.departed import Departed
 
 VAGUE = {"mean": 30, "sd": 9, "observed": 0.5}
 
 
+class Dropped:
+    """The north has a vague window, and then a recut drops its whole cell, with all its gateways."""
+
+    def __init__(self, path, monkeypatch, first=VAGUE, before=lambda old, window: None, **receivers):
+        async def at_once(work, *arguments):
+            return work(*arguments)
+
+        async def post(receiver, session, body, key=None):
+            self.accepted += body if isinstance(body, list) else [body]
+
+        self.nodes, self._path, self.accepted = Nodes(path, **receivers), path, []
+        self.old = old = self.nodes.cell
+        old.run(2)
+        self.window = old.run(1, **first).window
+        old.run(2)
+        before(old, self.window)
+        self.nodes.cell = recut(self.nodes.site, self.nodes.cells, ("upper",), keeps_gateways=False)
+        assert self.nodes.cell.districts == ("upper",)
+        self.nodes.cell.run(5)
+        monkeypatch.setattr(Disk, "close", lambda self: None, raising=False)
+        monkeypatch.setattr(disk, "LocalHistory", lambda *_: Disk(old))
+        monkeypatch.setattr(asyncio, "to_thread", at_once)
+        monkeypatch.setattr(Receiver, "post", post)
+
+    def replica(self, rank=0):
+        def wake():
+            if rank in self.nodes.running:
+                self.nodes.running[rank][0].wake()
+
+        return Departed(self.nodes.site, self._path / str(rank), self.nodes.now_s, wake)
+
+    async def revise(self, replicas, wait_s=60, **late):
+        self.old.revise(self.window, **late)
+        for each in replicas:
+            each.revised(self.nodes.name, self.window)
+        await run_for(replicas, wait_s)
+
+
+async def run_for(replicas, wait_s):
+    tasks = [asyncio.create_task(each.run()) for each in replicas]
+    done, _ = await asyncio.wait(tasks, timeout=wait_s)
+    for task in tasks:
+        task.cancel()
+    assert not done
+
+
+def said(replica):
+    return [(link.record.district, link.record.now.label) for link in replica.links]
+
+
 @pytest.mark.parametrize(
-    ("first", "late", "named"),
+    ("first", "late", "now"),
     [
-        (VAGUE, {"mean": 100}, True),
-        ({"mean": 60, "sd": 1, "observed": 0.9}, {"mean": 20}, True),
-        (VAGUE, {"mean": 20}, False),
-        (VAGUE, {"mean": 100, "only": "south"}, False),
+        (VAGUE, {"mean": 100}, ["over"]),
+        ({"mean": 60, "sd": 1, "observed": 0.9}, {"mean": 20}, ["under"]),
+        (VAGUE, {"mean": 20}, []),
     ],
 )
-def test_a_late_spell_in_a_district_that_has_been_renamed_is_named_for_a_day(
-    tmp_path, monkeypatch, first, late, named
+def test_a_late_spell_in_a_dropped_district_is_corrected_across_restarts_and_named_for_a_day(
+    tmp_path, monkeypatch, first, late, now
 ):
-    site, cells = make_site(tmp_path, start=180_000_000)
-    [old] = cells.values()
-    old.run(2)
-    window = old.run(1, **first).window
-    old.run(2)
-    site, new = replan(site, cells, ("upper", "south"), old)
-    new.run(5)
-    old.revise(window, **late)
-    monkeypatch.setattr(Disk, "close", lambda self: None, raising=False)
-    monkeypatch.setattr(disk, "LocalHistory", lambda *_: Disk(old))
-    # A node's clock can be read only on its event loop.
-    node = Departed(site, tmp_path, lambda: asyncio.get_running_loop() and just_after(new))
+    case = Dropped(tmp_path, monkeypatch, first)
 
-    async def commit():
-        node.revised(next(iter(cells)), window)
-        await node.review()
+    async def story():
+        await case.revise([case.replica()], wait_s=5, **late)
+        await run_for([case.replica()], 60)
+        restarted, period = case.replica(), "07:43:40Z to 2027-01-15T07:43:50Z"
+        assert said(restarted) == [("north", each) for each in now]
+        assert ["district north " in each and period in each for each in restarted.problems()] == [
+            True
+        ] * len(now)
+        case.nodes.late_s = departed.SHOWN_S
+        assert not restarted.problems()
 
-    asyncio.run(commit())
-    restarted, period = Departed(site, tmp_path, lambda: just_after(new)), "08:00:20Z to 2027-01-15T08:00:30Z"
-    assert ["district north " in each and period in each for each in restarted.problems()] == [True] * named
-    new.window += departed.SHOWN_S // 10
-    assert not restarted.problems()
+    play(story())
+
+
+def test_every_receiver_gets_the_correction_of_a_dropped_district_and_a_webhook_once(tmp_path, monkeypatch):
+    case = Dropped(tmp_path, monkeypatch, webhooks=("http://hook",), alertmanagers=("http://manager",))
+
+    async def story():
+        replicas = [case.replica(rank) for rank in range(3)]
+        for rank, each in enumerate(replicas):
+            case.nodes.start(rank, departed=lambda each=each: each.links)
+        await case.revise(replicas, mean=100)
+        await case.nodes.stop()
+
+    play(story())
+    [message] = (each for each in case.accepted if hasattr(each, "correction"))
+    assert (message.correction.district, message.correction.now) == ("north", "over")
+    labels = [each.labels for each in case.accepted if hasattr(each, "labels")]
+    assert {each.get("id") for each in labels if each["alertname"] != "watchdog"} == {message.key}
+
+
+def test_a_dropped_district_is_corrected_once_for_each_change_of_its_verdict(tmp_path, monkeypatch):
+    case = Dropped(tmp_path, monkeypatch, first={"mean": 20, "sd": 1, "observed": 0.9})
+
+    async def story():
+        replica = case.replica()
+        for mean in (100, 90, 20, 21, 100):
+            await case.revise([replica], mean=mean)
+        assert said(replica) == [("north", "over"), ("north", "under"), ("north", "over")]
+        assert len({link.record.id for link in replica.links}) == 3
+
+    play(story())
+
+
+def test_a_correction_that_a_block_carried_before_the_recut_is_not_issued_again(tmp_path, monkeypatch):
+    def corrected(old, window):
+        old.revise(window, mean=100)
+        old.run(6)
+        assert len(old.records()) == 1
+
+    case = Dropped(tmp_path, monkeypatch, before=corrected)
+
+    async def story():
+        await case.revise([replica := case.replica()], mean=100)
+        assert not replica.links
+
+    play(story())
 
 
 def recut(site, cells, districts, keeps_gateways=True):
@@ -65,16 +153,16 @@ def recut(site, cells, districts, keeps_gateways=True):
     return new
 
 
-def late_spell_after(tmp_path, recuts, level=levels.NEWEST, **options):
+def late_spell_after(tmp_path, recuts):
     """The records of the north, where an alert is open at the first recut and a hazard then comes late."""
-    site, cells = make_site(tmp_path, start=180_000_000, level=level)
+    site, cells = make_site(tmp_path, start=180_000_000)
     [old] = cells.values()
     old.run(5)
     window = old.run(1, **VAGUE).window
     old.run(5)
     old.run(5, mean=36)
     for districts in recuts:
-        new = recut(site, cells, districts, **options)
+        new = recut(site, cells, districts)
         assert new.run(1).is_checkpoint
         new.run(40)
     old.revise(window, mean=100)
@@ -92,14 +180,11 @@ def test_after_recuts_a_renamed_district_is_corrected_and_keeps_its_past_alerts(
     assert events(alert) == ["opened", "withdrawn"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier release would lose its past alerts")
-def test_below_level_3_it_is_corrected_too(tmp_path):
-    assert len(late_spell_after(tmp_path, [("upper", "south")], level=2)[1]) == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cell that took it would wait for a stranger")
-def test_it_is_corrected_too_if_its_cell_has_gone_with_all_its_gateways(tmp_path):
-    assert len(late_spell_after(tmp_path, [("upper",)], keeps_gateways=False)[1]) == 2
+def test_below_level_3_a_recut_that_would_drop_a_district_is_refused(tmp_path):
+    site, cells = make_site(tmp_path, start=180_000_000, level=2)
+    with pytest.raises(InputError, match="leaves out district north needs level 3"):
+        recut(site, cells, ("upper", "south"))
+    assert recut(site, cells, ("north", "south", "east")).districts == ("east", "north", "south")
 
 
 def test_no_cell_waits_for_one_that_has_gone_with_all_its_gateways(tmp_path):

@@ -15,8 +15,9 @@ from tests.storage.contract import BASE, value_of
 from tests.storage.test_disk import use
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background, monotonic_s
+from vicinal.alerts.notify.alertmanager import post_of
 from vicinal.alerts.notify.receiver import Receiver
-from vicinal.alerts.stoppages import Stoppage, read_stoppages, write_stoppages
+from vicinal.alerts.stoppages import OwnDark, Stoppage, read_stoppages, write_stoppages
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import Timing
 from vicinal.node.alerting.stoppages import StoppageWatch
@@ -44,7 +45,7 @@ class Nodes:
         self.cell = self.site.newest.cells[1]
         assert self.cell.replicas == ("n4", "n5", "n6")
         self._path, self._runner, self._watches, self._tasks, self._newest = path, runner, {}, {}, {}
-        self.behind_s, self.settings = {}, SETTINGS
+        self.behind_s, self.settings, self.dark, self.listed = {}, SETTINGS, OwnDark([], set()), []
         self.apart, self.refusing, self.hook, self.manager = set(), False, [], []
         self.start(*(node.name for node in self.site.settings.nodes))
         self.wait(30)
@@ -60,8 +61,12 @@ class Nodes:
                 *self._wiring(name),
                 lambda: self.settings,
                 Background(),
+                self._own_dark,
             )
             self._tasks[name] = self._runner.get_loop().create_task(watch.run())
+
+    async def _own_dark(self, cell, window, receiver):
+        return self.dark if self._watches.keys() & set(self.cell.replicas) else OwnDark([], set())
 
     def _wiring(self, name):
         def newest():
@@ -112,10 +117,14 @@ def nodes(tmp_path, monkeypatch, request):
         (made.hook if receiver.kind == "webhook" else made.manager).append(msgspec.to_builtins(body))
         return None
 
+    async def get(receiver, session):
+        return msgspec.json.encode(made.listed)
+
     async def at_once(work, *arguments):
         work(*arguments)
 
     monkeypatch.setattr(Receiver, "post", post)
+    monkeypatch.setattr(Receiver, "get", get)
     monkeypatch.setattr(asyncio, "to_thread", at_once)
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
         yield (made := Nodes(tmp_path, runner, **getattr(request, "param", {})))
@@ -251,14 +260,50 @@ def test_a_returning_cell_opens_no_second_dark_alert_at_the_time_of_its_stoppage
     assert list(open_alerts(cell.run(1, mean=math.nan, observed=0.0))) == [("dark", "north")]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="other nodes cannot read a stopped cell's alerts"
+def dark_already(nodes, accepted):
+    """The cell has its own `dark` open. Returns that."""
+    [district], cell = nodes.cell.districts, Cell(window=START_S // 10 - 20)
+    alert = open_alerts(cell.run(10, mean=math.nan, observed=0.0, only=district))["dark", district]
+    nodes.dark = OwnDark([alert], {district} if accepted else set())
+    return alert
+
+
+def test_a_webhook_that_holds_a_district_to_be_dark_is_told_nothing_of_its_cells_stop(nodes):
+    dark_already(nodes, accepted=True)
+    nodes.kill("n4", "n5")
+    nodes.wait(120)
+    assert nodes.read("n2") == [(nodes.cell.id, False)]
+    nodes.kill("n1")
+    nodes.dark = OwnDark([], set())
+    nodes.start("n4")
+    nodes.wait(120)
+    assert nodes.read("n2") == [(nodes.cell.id, True)] and not nodes.hook
+
+
+@pytest.mark.parametrize(
+    ("accepted", "killed"),
+    [(False, ("n4", "n5")), (True, ("n4", "n5", "n6"))],
+    ids=["never told", "no replica can say"],
 )
-def test_a_district_that_is_dark_when_its_cell_stops_keeps_its_one_alert():
-    cell = Cell()
-    last = cell.run(10, mean=math.nan, observed=0.0)
-    [stopped] = Stoppage("cell", last.window, ("north",), raised=last.window + 6).alerts("site")
-    assert stopped.id == open_alerts(last)["dark", "north"].id
+def test_a_stop_that_is_told_of_a_dark_district_ends_as_replaced_and_not_as_cleared(nodes, accepted, killed):
+    own = dark_already(nodes, accepted)
+    nodes.kill(*killed)
+    nodes.wait(120)
+    nodes.start(*killed)
+    nodes.wait(30)
+    assert nodes.told() == steps(nodes, "opened", "replaced")
+    assert nodes.hook[-1]["alert"]["replaced_by"] == own.id
+
+
+def test_a_stop_fires_at_alertmanager_only_while_the_cells_own_dark_does_not(nodes):
+    labels = {"alertname": "dark", "district": nodes.cell.districts[0], "sender": SETTINGS.sender}
+    nodes.listed = [post_of(labels, {}, START_S, START_S + 3600, "")]
+    nodes.kill("n4", "n5", "n6")
+    nodes.wait(120)
+    assert {each["annotations"]["state"] for body in nodes.manager for each in body} == {"replaced"}
+    nodes.listed = []
+    nodes.wait(20)
+    assert nodes.manager[-1][0]["annotations"]["state"] == "open"
 
 
 def test_a_backup_keeps_the_alerts_of_stopped_cells(tmp_path):

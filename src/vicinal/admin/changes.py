@@ -136,7 +136,7 @@ def work_out(
     fresh = partial(
         cut_cells, node_names=holders, number=old.number + 1, sensors_max=sensors_max, zones=pool.zones
     )
-    cut = cache(lambda: with_departed(fresh(city()), old.cells, is_owed))
+    cut = cache(lambda: with_departed(fresh(city()), old.cells if site.level >= 3 else (), is_owed))
     if of_nodes := node_changes.recut_because(site, request, holders, pool):
         because = of_nodes
     elif not request.mute and site.plans[-1].made_in_a_leap(now_s):
@@ -155,6 +155,7 @@ def work_out(
     places, because = _placed_in_cells(site, places, city, cells, because)
     if because:
         cells = cut()
+        _keep_corrections(site, cells, now_s, can_wait=not (of_nodes or site.plans[-1].made_in_a_leap(now_s)))
         lines.append(f"Cells: {len(cells):,}, on {', '.join(sorted({n for c in cells for n in c.replicas}))}")
         pool = node_changes.after_recut(site, request, nodes, pool, cells)
     else:
@@ -192,13 +193,21 @@ def work_out(
     )
 
 
+def _keep_corrections(site: Site, cells: Sequence[Cell], now_s: float, can_wait: bool) -> None:
+    """Below level 3 no cell keeps a district that has gone, and its old nodes may send no correction."""
+    had, kept = ({name for cell in each for name in cell.districts} for each in (site.newest.cells, cells))
+    for name in sorted(had - kept) if can_wait else ():
+        if _may_be_corrected(site, name, now_s):
+            levels.require(site.level, 3, f"a recut that leaves out district {name}")
+
+
 def _may_be_corrected(site: Site, district: str, now_s: float) -> bool:
     """Whether late data can still reach a time before that district lost its sensors."""
     then = site.due(site.timing.window_at(now_s - site.longest_lateness_days * DAY_S))
     had_gone = (
         any(district in cell.districts for cell in then.cells) and district not in then.sensors.district_ids
     )
-    return site.level >= 3 and not had_gone
+    return not had_gone
 
 
 def _given_list(site: Site, request: Request, settings: SharedSettings) -> Contents:

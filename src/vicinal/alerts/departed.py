@@ -1,39 +1,30 @@
 """What late data has changed for districts that a recut has since left out.
 
-A correction rides on a later block that has its district, so these can get none.
+No later block has these districts, so none can carry their corrections.
 """
 
-from collections.abc import Collection, Iterator
-from itertools import groupby
+from collections.abc import Collection, Sequence
 
 from vicinal.alerts.history import History
-from vicinal.alerts.judging.corrections import corrected_verdicts
+from vicinal.alerts.judging.corrections import Reviewer
+from vicinal.alerts.judging.recent import Recent
 from vicinal.alerts.judging.verdicts import Judge
-from vicinal.alerts.state import SeriesIndex, Terms, Verdict, decode
+from vicinal.alerts.merge import LOOK_BACK_WINDOWS, merged
+from vicinal.alerts.state import Correction, decode
+from vicinal.core.rules import SPAN_S_MAX
 
 
-def changed_hazards(history: History, revised: range, gone: Collection[str]) -> Iterator[tuple[str, int]]:
-    """Each district and window that is now over and was not told to be, or the reverse."""
-    judges: dict[tuple[tuple[Terms, ...], SeriesIndex], Judge] = {}
-    for summary, layout in history.summaries(revised.start, revised.stop):
-        state = decode(summary.alerts)
-        if state and state.index and (state.rules, state.index) not in judges:
-            judges[state.rules, state.index] = Judge(layout, state.rules, state.index)
-    for question, judge in judges.items():
-        stored = history.summaries(revised.start - judge.reach, revised.stop + judge.reach)
-        for window, found in groupby(stored, lambda each: each[0].window):
-            states = []
-            for summary, layout in found:
-                judge.note(window, judge.sampler.sample(summary, layout))
-                states.append(decode(summary.alerts))
-            for state in states if window >= revised.start else ():
-                if state is None or (state.rules, state.index) != question:
-                    continue
-                changes = corrected_verdicts(judge, state)
-                for key, series in judge.series_of.items():
-                    if series in judge.daily:
-                        continue
-                    first = Verdict(state.judged["verdict"][series])
-                    now = changes[key][0] if key in changes else first
-                    if key[1] in gone and (now == Verdict.OVER) != (state.live and first == Verdict.OVER):
-                        yield key[1], window
+def owed_corrections(
+    history: History, revised: Collection[int], end: int, gone: Collection[str], told: Sequence[Correction]
+) -> list[Correction]:
+    """Reviews these windows of a cell that stopped before `end`. No block holds the `told`, oldest first."""
+    newest = max(history.serials(min(revised), end), default=-1)
+    stored = history.summaries(newest - LOOK_BACK_WINDOWS, newest + 1)
+    last = [(state, layout) for summary, layout in stored if (state := decode(summary.alerts))]
+    judges = (Judge(layout, state.rules, state.index) for state, layout in reversed(last) if state.index)
+    if (judge := next(judges, None)) is None:
+        return []
+    tracks = merged(state for state, _ in last)
+    reviewer = Reviewer(Recent(judge, 1, history), history, tracks, range(SPAN_S_MAX + 1), told)
+    found = reviewer.review_past(revised, newest + 1)
+    return [each for each in found if each.district in gone and each.is_news]

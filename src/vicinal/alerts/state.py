@@ -262,6 +262,9 @@ class Alert(msgspec.Struct, frozen=True, array_like=True, tag=0):
 class StoppageAlert(Alert, frozen=True, tag=2):
     """A district is dark because its cell has stopped. No block holds one: see `vicinal.alerts.stoppages`."""
 
+    seen: int = 0
+    """The cell's newest window, by which an open one's `replaced_by` was found."""
+
 
 def version_at(window: int) -> int:
     """The version of an open alert that a checkpoint of this window has changed."""

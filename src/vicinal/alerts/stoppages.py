@@ -10,13 +10,13 @@ Decisions only: `vicinal.node.alerting.stoppages` does the asking.
 
 from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from vicinal.alerts.lifecycle import identity
-from vicinal.alerts.state import Event, Known, Step, StoppageAlert
+from vicinal.alerts.state import Alert, Event, Known, Step, StoppageAlert
 from vicinal.core.rules import DARK
 from vicinal.core.timing import DAY_S
 from vicinal.site.files import write_atomic
@@ -40,7 +40,7 @@ class Stoppage(msgspec.Struct, frozen=True):
     withdrawn: bool = False
     """Whether it ended because a recut gave the districts to other cells."""
     told: tuple[str, ...] = ()
-    """Which of its steps which receivers have accepted."""
+    """Which of its steps which receivers have accepted, and of which districts a webhook needs none."""
 
     @property
     def key(self) -> tuple[str, int]:
@@ -57,16 +57,38 @@ class Stoppage(msgspec.Struct, frozen=True):
             told=tuple(sorted({*self.told, *other.told})),
         )
 
-    def alerts(self, site_id: str) -> list[StoppageAlert]:
-        steps = [Step(0, Event.OPENED, Known(self.raised), True)]
-        if self.ended:
-            steps.append(
-                Step(1, Event.WITHDRAWN if self.withdrawn else Event.CLEARED, Known(self.ended), False)
-            )
-        return [
-            StoppageAlert(identity(DARK, site_id, *self.key, name), DARK, name, None, tuple(steps))
-            for name in self.districts
-        ]
+    def twins(self, alerts: Iterable[Alert]) -> dict[str, str]:
+        """By district, the id of any `dark` among these that the cell had open when it stopped."""
+        return {
+            each.district: each.id
+            for each in sorted(alerts, key=lambda each: not each.replaced)
+            if each.rule == DARK and each.district in self.districts and each.raised_at < self.raised
+            if each.is_open or each.steps[-1].window > self.last
+        }
+
+    def alerts(self, site_id: str, twins: Mapping[str, str] | None = None) -> list[StoppageAlert]:
+        """A district that was dark already goes on under the id of its twin, and so is not cleared."""
+        found = []
+        for name in self.districts:
+            twin = twins.get(name) if twins and not self.withdrawn else None
+            steps = [Step(0, Event.OPENED, Known(self.raised), True)]
+            if self.ended:
+                steps.append(Step(1, Event.REPLACED if twin else self.last_event, Known(self.ended), False))
+            alert_id = identity(DARK, site_id, *self.key, name)
+            found.append(StoppageAlert(alert_id, DARK, name, None, tuple(steps), replaced_by=twin))
+        return found
+
+    @property
+    def last_event(self) -> Event:
+        """That of each district with no twin."""
+        return Event.WITHDRAWN if self.withdrawn else Event.CLEARED if self.ended else Event.OPENED
+
+
+class OwnDark(NamedTuple):
+    """The `dark` alerts in one of a cell's blocks, and the districts of those that a webhook has accepted."""
+
+    alerts: list[Alert]
+    accepted: set[str]
 
 
 class Findings(msgspec.Struct, frozen=True):

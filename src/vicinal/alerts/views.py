@@ -270,9 +270,12 @@ class Views:
         last, opening = alert.steps[-1], alert.opening
         view = NoticeView if alert.is_notice else AlertView if opening else WarningView
         steps = [StepView(*self._numbers(step.known), step.event) for step in alert.steps]
+        version = version_at(last.window)
+        if isinstance(alert, StoppageAlert):
+            version = version_at(max(last.window, alert.seen)) + bool(alert.replaced_by)
         return view(
             id=alert.id,
-            version=self.lift(alert) + version_at(last.window) + ENDED * (not alert.is_open),
+            version=self.lift(alert) + version + ENDED * (not alert.is_open),
             rule=public_rule(alert.rule),
             district=alert.district,
             severity="minor" if alert.is_notice else alert.terms.severity if alert.terms else "moderate",

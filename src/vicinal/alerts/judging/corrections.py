@@ -108,9 +108,20 @@ class _Told:
 
 class Reviewer:
     def __init__(
-        self, recent: Recent, history: History, tracks: Mapping[Key, Track], averages_s: range
+        self,
+        recent: Recent,
+        history: History,
+        tracks: Mapping[Key, Track],
+        averages_s: range,
+        unlinked: Iterable[Correction] = (),
     ) -> None:
-        """Reviews the rules with these averages. The evaluator keeps `recent` and `tracks` up to date."""
+        """Reviews the rules with these averages. The evaluator keeps `recent` and `tracks` up to date.
+
+        The `unlinked` were told, in this order, after all that blocks hold.
+        """
+        self._unlinked: dict[Key, list[Correction]] = {}
+        for each in unlinked:
+            self._unlinked.setdefault((each.rule, each.district), []).append(each)
         self._history, self._averages_s = history, averages_s
         self._retracted: dict[Key, list[tuple[Gap, Verdict]]] = {}
         for key, windows, verdict in (run for each in history.retracted() for run in each.verdicts):
@@ -221,6 +232,16 @@ class Reviewer:
                     return
             self._under_way, budget = None, budget - 1
 
+    def review_past(self, windows: Iterable[int], end: int) -> list[Correction]:
+        """Reviews these windows at once, in a cell that has no block from `end` on and will have none."""
+        for window in sorted(windows):
+            self.touch(window, window, end)
+        while self._runs or self._under_way:
+            for run in self._runs:
+                run.since = run.latest = end - self._wait_max
+            self.work(end)
+        return [each.correction for each in self.findings]
+
     def _begin(self, newest: int) -> bool:
         due = [run for run in self._runs if self._is_due(run, newest)]
         if not due:
@@ -294,7 +315,8 @@ class Reviewer:
             terms, district = judge.keys[series]
             track = self._tracks.get((terms.name, district)) or Track(terms.name, district)
             try:
-                told = _told(table, series, terms, track, records, self._retracted.get(track.key, ()))
+                known = self._retracted.get(track.key, ()), self._unlinked.get(track.key, ())
+                told = _told(table, series, terms, track, records, *known)
             except Unavailable:
                 self._add(_Run(run.first, run.last, run.since, newest, run.urgent, tried=newest), newest)
                 continue
@@ -363,6 +385,8 @@ class Reviewer:
         for series, (terms, district) in enumerate(table.judge.keys):
             if not self._reviews(terms):
                 chosen[series] = over[series] = False
+            elif (terms.name, district) in self._unlinked:
+                chosen[series] = True
             elif track := self._tracks.get((terms.name, district)):
                 raised = table.filled.any() and (track.alert or track.last_ending >= table.first)
                 chosen[series] |= bool(raised) or (track.last_correction or -1) >= table.first
@@ -377,7 +401,8 @@ class Reviewer:
         was = Verdict(told.verdict[spell].min() if now == Verdict.OVER else told.verdict[spell].max())
         first, last = table.first + spell.start, table.first + spell.stop - 1
         furthest = int(np.nan_to_num(np.abs(final["mean"] - terms.threshold)).argmax())
-        name = identity("correction", *track.key, now, first, last, track.last_correction)
+        earlier = (e.id for e in self._unlinked.get(track.key, ()) if e.first <= last and first <= e.last)
+        name = identity("correction", *track.key, now, first, last, track.last_correction, *earlier)
         known, simulated = Known.of(first + furthest, final[furthest]), table.simulated[spell, series].any()
         was = Verdict.OVER if level == Level.ALERT else Verdict.UNDECIDED if was == now else was
         correction = Correction(name, *track.key, terms, was, now, first, last, known, level, bool(simulated))
@@ -395,6 +420,7 @@ def _told(
     track: Track,
     records: Records,
     retracted: Iterable[tuple[Gap, Verdict]],
+    unlinked: Iterable[Correction],
 ) -> _Told:
     """Works out what has been told, from the first verdicts and the track's alerts and corrections."""
     first, verdict = table.first, table.verdicts[:, series].copy()
@@ -414,7 +440,8 @@ def _told(
     for (start, stop), told in retracted:  # Unless it takes the place of a live block.
         windows = slice(max(start - first, 0), max(stop - first, 0))
         verdict[windows][filled[windows]] = told
-    for earlier in reversed(list(linked(track.key, track.correction_heads, Correction, first, records))):
+    carried = list(linked(track.key, track.correction_heads, Correction, first, records))
+    for earlier in (*reversed(carried), *unlinked):
         if earlier.terms.question == terms.question:
             windows = slice(max(earlier.first - first, 0), max(earlier.last + 1 - first, 0))
             verdict[windows] = np.where(verdict[windows] == ABSENT, ABSENT, earlier.now)

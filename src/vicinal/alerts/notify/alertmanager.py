@@ -86,9 +86,14 @@ def under_former_senders(posts: Iterable[Post], former: Mapping[str, float]) -> 
     for post in posts:
         for sender, until_s in former.items():
             if post.starts_at < (until := datetime.fromtimestamp(int(until_s), UTC)):
-                notes = post.annotations | {"summary": _REPLACED, "state": "replaced"}
-                labels = post.labels | {"sender": sender}
-                yield Post(labels, notes, post.starts_at, min(until, post.ends_at), post.generator_url)
+                yield as_replaced(
+                    msgspec.structs.replace(post, labels=post.labels | {"sender": sender}), until
+                )
+
+
+def as_replaced(post: Post, until: datetime) -> Post:
+    notes = post.annotations | {"summary": _REPLACED, "state": "replaced"}
+    return Post(post.labels, notes, post.starts_at, min(until, post.ends_at), post.generator_url)
 
 
 async def post_to(receiver: Receiver, session: aiohttp.ClientSession, posts: list[Post]) -> str | None:

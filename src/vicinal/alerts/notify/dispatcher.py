@@ -19,7 +19,7 @@ from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, receivers_of
 from vicinal.alerts.notify.snapshot import RECENT_MAX, RECENT_S, Snapshot
 from vicinal.alerts.notify.webhook import BACKLOG_S, WebhookSender
 from vicinal.alerts.records import RecordReader
-from vicinal.alerts.state import Alert, Link
+from vicinal.alerts.state import Alert, Link, Track
 from vicinal.alerts.status import STALE_AFTER_S, Reads, Status, StatusReader
 from vicinal.alerts.views import Views, map_url
 from vicinal.site.alerts_file import AlertSettings
@@ -51,6 +51,8 @@ class Host:
     """As `SenderContext.started_s`."""
     trusted_from: Callable[[], dict[str, int] | None] = lambda: None
     """As `SenderContext.trusted_from`."""
+    departed: Callable[[], list[Link]] = list
+    """The corrections of districts that no cell has any more, oldest first."""
 
 
 class Dispatcher:
@@ -160,7 +162,7 @@ class Dispatcher:
                 changes, status = self._changes, await self._statuses.status(now_s)
                 url = map_url(site, self._settings, self._host.name)
                 views = Views(site.timing, url, site, site.timing.window_at(now_s))
-                recent = await self._read_recent(status, now_s)
+                recent = self._with_departed(await self._read_recent(status, now_s), status, now_s)
                 alerts = [*(link.record for link in recent), *(alert for _, alert in status.open)]
                 first = site.settings.timing.window_at(now_s - RECENT_S)
                 dropped = {
@@ -176,6 +178,14 @@ class Dispatcher:
                 self._snapshot = Snapshot(now_s, status, recent, views, 0.0, dropped, rebuilt)
                 self._read_at = changes
             return replace(self._snapshot, now_s=now_s, publishing_until_s=self._publishing_until_s())
+
+    def _with_departed(self, recent: list[Link], status: Status, now_s: float) -> list[Link]:
+        """Adds the corrections that no block holds. Senders speak for a retired district by its tracks."""
+        first = self._host.site.timing.window_at(now_s - RECENT_S)
+        links = [link for link in reversed(self._host.departed()) if link.window >= first]
+        keys = {(link.record.rule, link.record.district) for link in links}
+        status.ended += (Track(*key) for key in sorted(keys) if key[1] not in status.heads)
+        return sorted([*links, *recent], key=lambda link: -link.window) if links else recent
 
     async def _read_recent(self, status: Status, now_s: float) -> list[Link]:
         """The newest records, and all that a receiver may still lack.

@@ -1,24 +1,36 @@
 """Tells a receiver of the districts that a stopped cell has left dark.
 
-The other senders speak for a district by its cell's blocks, which a stopped cell does not make.
+The other senders speak for a district by its cell's blocks, which a stopped cell does not make. A district
+that the receiver already holds to be dark is not told again.
 """
 
 import asyncio
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import suppress
 
 import aiohttp
+import msgspec
 from msgspec.structs import replace
 
 from vicinal.aio import monotonic_s
-from vicinal.alerts.notify.alertmanager import RESOLVED_RESEND_S, alert_post, post_to, under_former_senders
+from vicinal.alerts.notify.alertmanager import (
+    RESOLVED_RESEND_S,
+    Post,
+    alert_post,
+    as_replaced,
+    post_to,
+    under_former_senders,
+)
 from vicinal.alerts.notify.context import Intervals
 from vicinal.alerts.notify.receiver import DeliveryLog, Receiver
 from vicinal.alerts.notify.snapshot import RECENT_S
-from vicinal.alerts.notify.webhook import CONNECTIONS_MAX, Message
-from vicinal.alerts.stoppages import Stoppage
+from vicinal.alerts.notify.webhook import CONNECTIONS_MAX, Message, post_message
+from vicinal.alerts.stoppages import OwnDark, Stoppage
 from vicinal.alerts.views import AlertView, Views
+from vicinal.core.rules import DARK
 
+LIST_S = 2.0
 TURN_S = 8.0
 """How long a node leaves a step to the one before it. It must have time to hear that it was sent."""
 REFRESHERS = 3
@@ -35,13 +47,16 @@ class StoppageSender:
         views: Views,
         log: DeliveryLog,
         note_told: Callable[[list[Stoppage]], None],
+        own_dark: Callable[[Stoppage, str], Awaitable[OwnDark]],
     ) -> None:
-        self.receiver = receiver
+        self.receiver, self._own_dark = receiver, own_dark
         self._sender, self._site_id, self._views, self._log = sender, site_id, views, log
         self._note_told, self._former = note_told, former
         self._owed_since_s: dict[tuple[tuple[str, int], str], float] = {}
         self._outcomes: dict[str, str | None] = {}
         """For the key of each message that this node has tried, what went wrong."""
+        self._spared: set[tuple[tuple[str, int], str]] = set()
+        """The marks of `_spare` that this node has made, by stoppage. A round's own copy lacks them."""
         self._refreshed: tuple[list[Stoppage], float] = [], -math.inf
 
     async def send(self, stoppages: Sequence[Stoppage], rank: int, now_s: float) -> None:
@@ -52,7 +67,7 @@ class StoppageSender:
         marks = [(step.key, self._mark(step)) for step in owed]
         self._owed_since_s = {mark: self._owed_since_s.get(mark, monotonic_s()) for mark in marks}
         if not owed:
-            self.receiver.error, self._outcomes = None, {}
+            self.receiver.error, self._outcomes, self._spared = None, {}, set()
         for step, mark in zip(owed, marks, strict=True):
             if monotonic_s() < self._owed_since_s[mark] + rank * TURN_S or not await self._tell(step, now_s):
                 break
@@ -75,11 +90,12 @@ class StoppageSender:
         return f"{self.receiver.id}.{'ended' if step.ended else 'opened'}"
 
     async def _tell(self, step: Stoppage, now_s: float) -> bool:
-        views = {f"{view.id}.{view.steps[-1].event}": view for view in self._views_of(step)}
+        # Two nodes may differ on whether an alert has a twin. It still ends under one key.
+        views = {f"{view.id}.{step.last_event}": view for view in await self._owed(step)}
         views = {key: view for key, view in views.items() if self._outcomes.get(key, "") is not None}
         async with _session() as session:
             if self.receiver.kind == "webhook":
-                posts = (self.receiver.post(session, self._message(*each), each[0]) for each in views.items())
+                posts = (post_message(self.receiver, session, self._message(*each)) for each in views.items())
                 errors = await asyncio.gather(*posts)
             else:
                 errors = [await self._post(session, [step], now_s)] * len(views)
@@ -91,6 +107,24 @@ class StoppageSender:
         if failure := next(filter(None, errors), None):
             self.receiver.fail(failure)
         return not failure
+
+    async def _owed(self, step: Stoppage) -> list[AlertView]:
+        if self.receiver.kind != "webhook":
+            return self._views_of(step)
+        own = await self._own_dark(step, self.receiver.id)
+        twins = step.twins(own.alerts)
+        if not step.ended:
+            # One that this node has tried may have arrived, and then it must be ended.
+            tried = {view.district for view in self._views_of(step) if f"{view.id}.opened" in self._outcomes}
+            marks = tuple(map(self._spare, sorted(own.accepted.intersection(twins) - tried)))
+            self._spared |= {(step.key, mark) for mark in marks}
+            self._note_told([replace(step, told=marks)])
+        spared = {*step.told, *(mark for key, mark in self._spared if key == step.key)}
+        return [view for view in self._views_of(step, twins) if self._spare(view.district) not in spared]
+
+    def _spare(self, district: str) -> str:
+        """The mark which says that the webhook had the cell's own `dark` for it, and so gets neither step."""
+        return f"{self.receiver.id}.spared.{district}"
 
     async def _refresh(self, stoppages: list[Stoppage], now_s: float) -> None:
         """An Alertmanager that has restarted has forgotten its alerts."""
@@ -106,16 +140,28 @@ class StoppageSender:
         self, session: aiohttp.ClientSession, stoppages: list[Stoppage], now_s: float
     ) -> str | None:
         """The label `cell` keeps these apart from a `dark` that the cell had raised itself."""
-        posts = []
+        posts, twins = [], await self._firing_dark(session)
         for each in stoppages:
             ends_s = min(self._views.timing.close_s(each.ended), now_s) if each.ended else now_s + RECENT_S
             for view in self._views_of(each):
                 posts.append(alert_post(view, ends_s, self._sender))
                 posts[-1].labels["cell"] = each.cell
+                if view.district in twins:
+                    posts[-1] = as_replaced(posts[-1], view.opened)
         return await post_to(self.receiver, session, [*posts, *under_former_senders(posts, self._former)])
 
-    def _views_of(self, stoppage: Stoppage) -> list[AlertView]:
-        return [self._views.alert(alert) for alert in stoppage.alerts(self._site_id)]
+    async def _firing_dark(self, session: aiohttp.ClientSession) -> set[str]:
+        """The districts whose cell's own `dark` is firing, as far as the Alertmanager says so at once."""
+        listed: list[Post] = []
+        with suppress(TimeoutError, msgspec.DecodeError):
+            async with asyncio.timeout(LIST_S):
+                listed = msgspec.json.decode(await self.receiver.get(session) or b"", type=list[Post])
+        ours = {"alertname": DARK, "sender": self._sender}.items()
+        found = (each.labels for each in listed if ours <= each.labels.items())
+        return {labels.get("district", "") for labels in found if "cell" not in labels}
+
+    def _views_of(self, stoppage: Stoppage, twins: Mapping[str, str] | None = None) -> list[AlertView]:
+        return [self._views.alert(alert) for alert in stoppage.alerts(self._site_id, twins)]
 
     def _message(self, key: str, view: AlertView) -> Message:
         step, text = view.steps[-1], f"{view.text} {view.link}"

@@ -1,14 +1,14 @@
 """This node's committed summaries, as the evaluator and the dispatcher read them."""
 
 from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, TypeVar
 
 import msgspec
 
-from vicinal.alerts.state import LOADED, Edition, Part, Retracted, decode
+from vicinal.alerts.state import LOADED, Edition, Part, Retracted, State, decode
 from vicinal.alerts.tenure import since_by_district, tenures_by_cell
 from vicinal.core.errors import VicinalError
 from vicinal.core.layout import Layout
@@ -38,6 +38,12 @@ def readable(reader: BlockReader, first: int, end: int, loaded: bool = False) ->
     except VicinalError:
         for window in range(first, end) if end - first > 1 else ():
             yield from readable(reader, window, window + 1, loaded)
+
+
+def stored_state(data_dir: Path, cell: str, window: int) -> State | None:
+    with closing(BlockReader(data_dir, cell)) as reader, suppress(VicinalError):
+        return next((decode(each.alerts) for each in readable(reader, window, window + 1)), None)
+    return None
 
 
 class LocalHistory:

@@ -18,7 +18,10 @@ import msgspec
 
 from vicinal.aio import Background, monotonic_s, together
 from vicinal.alerts.notify.progress import SILENCE, Progress
-from vicinal.core.errors import InputError, Unavailable
+from vicinal.alerts.state import Event, decode
+from vicinal.alerts.stoppages import OwnDark
+from vicinal.core.errors import InputError, Unavailable, VicinalError
+from vicinal.core.rules import DARK
 from vicinal.node.alerting.departed import Departed
 from vicinal.node.alerting.stoppages import StoppageWatch
 from vicinal.node.messages.alerts import (
@@ -34,6 +37,7 @@ from vicinal.node.messages.alerts import (
 from vicinal.node.rpc.peers import SITE, AskInheritance, Inheritance
 from vicinal.replication.messages import Done
 from vicinal.replication.store import Value
+from vicinal.results.codec import decode_summary
 from vicinal.schema.upstream import ReceiverStatus
 from vicinal.site import alerts_file, paths
 from vicinal.site.site import Site
@@ -73,9 +77,9 @@ class Notifier:
             self._settings = alerts_file.keep(site.path, data_dir)
         except InputError as error:
             self._settings, self._mistake = alerts_file.load_kept(site.path, data_dir), str(error)
-        self._newest, self._departed = newest, Departed(site, data_dir, now_s)
+        self._newest, self._departed = newest, Departed(site, data_dir, now_s, self._wake)
         self.stoppages = StoppageWatch(
-            site, name, data_dir, now_s, newest, call, lambda: self._settings, background
+            site, name, data_dir, now_s, newest, call, lambda: self._settings, background, self._own_dark
         )
         self._own: dict[str, int] = {}
         self._theirs: dict[str, int] = {}
@@ -91,7 +95,11 @@ class Notifier:
         own, self._own = self._own, self._newest()
         if value.serial > 1 or value.window < max(self._own.values(), default=0) - 1:
             self._departed.revised(cell, value.window)
-        if (running := self._running) and (value.serial == 1 or own != self._own):
+        if value.serial == 1 or own != self._own:
+            self._wake()
+
+    def _wake(self) -> None:
+        if running := self._running:
             with suppress(RuntimeError):  # It has just stopped.
                 running[0].call_soon_threadsafe(running[1].wake)
 
@@ -200,6 +208,7 @@ class Notifier:
                     self._site, self._name, folder, reads, self._now_s, ask, self._heard, lost_s, outages
                 )
                 host = replace(host, started_s=monotonic_s(), trusted_from=lambda: self._trusted)
+                host = replace(host, departed=lambda: self._departed.links)
                 self._running = loop, Dispatcher(host, self._settings)
                 await self._running[1].run()
 
@@ -228,6 +237,22 @@ class Notifier:
                 answer: Delivered = await self._call(peer, SITE, AskDelivered(receiver, keys), ASK_S)
                 return Progress(*msgspec.structs.astuple(answer))
         return SILENCE
+
+    async def _own_dark(self, cell: str, window: int, receiver: str) -> OwnDark:
+        """Any one replica's block will do, so this may be known while the cell is stopped."""
+        from vicinal.node.alerting.disk import stored_state
+
+        state = await asyncio.to_thread(stored_state, self._data_dir, cell, window)
+        with suppress(VicinalError):
+            state = state or decode(decode_summary((await self.fetch(cell, window))[0]).alerts)
+        alerts = [
+            track.alert for track in (state.tracks if state else ()) if track.alert and track.rule == DARK
+        ]
+        keys = {f"{each.id}.{Event.OPENED}": each.district for each in alerts}
+        peers = set(self._site.cell(cell).replicas if keys else ()) - {self._name}
+        answers = await asyncio.gather(*(self._ask(peer, receiver, list(keys)) for peer in peers))
+        answers += [running[1].progress(receiver, list(keys))] if (running := self._running) else []
+        return OwnDark(alerts, {keys[key] for each in answers for key in each.keys})
 
     async def fetch(self, cell: str, window: int) -> list[bytes]:
         """A summary from the cell's replicas. If none answers, they are not waited for again for a while."""

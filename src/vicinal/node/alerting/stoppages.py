@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from vicinal.aio import Background, Batcher, outcome, surviving, until_tick_s
-from vicinal.alerts.stoppages import Detector, Stoppage, read_stoppages, write_stoppages
+from vicinal.alerts.stoppages import Detector, OwnDark, Stoppage, read_stoppages, write_stoppages
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages.alerts import AskFindings, Found
 from vicinal.node.rpc.peers import SITE
@@ -39,8 +39,13 @@ class StoppageWatch:
         call: Callable[[str, str, AskFindings, float], Awaitable[Any]],
         settings: Callable[[], AlertSettings],
         background: Background,
+        own_dark: Callable[[str, int, str], Awaitable[OwnDark]],
     ) -> None:
-        """`newest` gives the newest window of each cell on this disk."""
+        """`newest` gives the newest window of each cell on this disk.
+
+        `own_dark` takes a cell, a window and a receiver's id.
+        """
+        self._own_dark = own_dark
         self._site, self._name, self._data_dir, self._now_s = site, name, data_dir, now_s
         self._newest, self._call, self._settings = newest, call, settings
         self._saved = read_stoppages(data_dir)
@@ -128,10 +133,14 @@ class StoppageWatch:
             site, deliveries = self._site, DeliveryLog(self._data_dir, self._now_s)
             views = Views(site.settings.timing, map_url(site, settings, self._name), site)
             names = settings.sender, former_senders(self._data_dir)
-            shared = *names, site.id, views, deliveries, self._detector.merge
+            shared = *names, site.id, views, deliveries, self._detector.merge, self._newest_dark
             receivers = (each for each in receivers_of(settings) if not each.for_outages)
             self._senders = settings, [StoppageSender(each, *shared) for each in receivers]
         return self._senders[1]
+
+    async def _newest_dark(self, stoppage: Stoppage, receiver: str) -> OwnDark:
+        window = self._detector.findings.newest.get(stoppage.cell, stoppage.last)
+        return await self._own_dark(stoppage.cell, window, receiver)
 
     def _digest(self) -> bytes:
         return hashlib.blake2b(msgspec.msgpack.encode(self._detector.stoppages), digest_size=8).digest()
