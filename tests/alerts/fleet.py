@@ -37,7 +37,8 @@ class Fleet:
         self.layout = layout = Layout(city, len(city))
         self.publisher, self.window, self.states = Publisher(layout, [rule]), START, []
         self._closers = [Aggregator(city.roster(g), layout.timing, layout.kinds) for g in range(gateways)]
-        self._late = []
+        self._late, self.sent = [], []
+        """`sent` has every report that the nodes were given."""
 
     def set_simulated(self, simulated):
         settings = edit(self.publisher.configuration.settings, simulated=simulated)
@@ -80,6 +81,7 @@ class Fleet:
         ]
 
     def _commit(self, window, previous, reports):
+        self.sent += reports
         built = self.publisher.build(window, previous, reports, [])
         self.publisher.absorb(window, *built, [])
         assert not any(self.publisher.errors.values())

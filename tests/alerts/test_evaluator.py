@@ -23,12 +23,13 @@ from tests.alerts.town import (
 )
 from vicinal.alerts import loader
 from vicinal.alerts.evaluator import Evaluator
-from vicinal.alerts.state import Level, Verdict, decode
+from vicinal.alerts.state import Correction, Level, Verdict, decode
 from vicinal.core.errors import Damaged
 from vicinal.core.rules import DEFAULT_RULES, Rule
 from vicinal.core.timing import Timing
 from vicinal.publisher.publisher import Publisher
 from vicinal.results.block import Cause
+from vicinal.results.codec import encode_summary
 
 SLOW = edit(HEAT, average_s=600)
 DARK = ("dark", "north")
@@ -255,23 +256,34 @@ def test_a_fleet_whose_readings_all_come_late_alerts_and_clears(average_s, repor
     assert not any(DARK in each for each in seen)
 
 
-def verdicts_amid_a_backlog():
-    """Gateways have delivered a hazard's windows late, and have yet to deliver the next ones."""
-    cell = Cell([edit(HEAT, average_s=30)])
-    cell.run(5)
-    last = cell.run(3, **UNKNOWN).window
-    for window in range(last - 2, last + 1):
-        cell.revise(window, mean=60)
-    return [Verdict(cell.judged(cell.run(1, **UNKNOWN))["verdict"]).label for _ in range(4)]
+def amid_a_backlog(hazard_windows):
+    """Gateways are away for seven windows, and deliver the first three in the fourth. A hazard has the first.
+
+    Returns the cell's blocks and verdicts until the rest come, and its corrections afterwards.
+    """
+    cell, air = Cell([edit(HEAT, average_s=30)]), [60] * hazard_windows + [20] * (7 - hazard_windows)
+    first = cell.run(5).window + 1
+    cell.run(3, **UNKNOWN)
+    for at in range(3):
+        cell.revise(first + at, mean=air[at])
+    verdicts = [Verdict(cell.judged(cell.run(1, **UNKNOWN))["verdict"]).label for _ in range(4)]
+    held = [encode_summary(each) for each in cell.summaries.values()]
+    for at in range(3, 7):
+        cell.revise(first + at, mean=air[at])
+    cell.run(8, mean=air[-1])
+    corrections = (link.record for link in cell.records() if isinstance(link.record, Correction))
+    taken_back = [each for each in corrections if each.was == Verdict.OVER and each.now == Verdict.UNDER]
+    return held, verdicts, {at - first for each in taken_back for at in range(each.first, each.last + 1)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="readings that are always late look the same")
-def test_no_verdict_is_over_if_the_hazard_ended_with_the_last_window_that_has_arrived():
-    assert "over" not in verdicts_amid_a_backlog()
+def test_a_hazard_that_ended_amid_a_backlog_gives_the_same_blocks_as_one_that_goes_on():
+    assert amid_a_backlog(3)[0] == amid_a_backlog(7)[0]
 
 
-def test_a_hazard_that_goes_on_in_those_very_windows_is_over_for_30_s():
-    assert verdicts_amid_a_backlog() == ["over"] * 3 + ["undecided"]
+def test_a_verdict_that_outlasts_its_hazard_amid_a_backlog_does_so_for_30_s_and_is_corrected():
+    (_, verdicts, taken_back), (*_, of_a_lasting_one) = amid_a_backlog(3), amid_a_backlog(7)
+    assert verdicts == ["over"] * 3 + ["undecided"]
+    assert taken_back >= {4, 5} and not of_a_lasting_one
 
 
 def test_an_estimate_of_a_hazard_does_not_wait_for_readings_that_come_late():

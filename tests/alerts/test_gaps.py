@@ -95,17 +95,22 @@ def test_an_alert_that_was_cleared_in_the_gap_ends_and_a_spell_that_goes_on_is_t
     assert listed.pop(name) == fork.told[name] and [each.is_open for each in listed.values()] == [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to these nodes it is a plain outage")
 @pytest.mark.parametrize(("before", "then"), [(20, 36), (36, 20)], ids=["opening", "ending"])
-def test_an_alert_is_listed_as_told_while_every_copy_of_its_step_is_out_of_reach(tmp_path, before, then):
+def test_a_district_is_incomplete_until_a_step_that_was_out_of_reach_is_listed_again(tmp_path, before, then):
     fork = Fork(tmp_path, [then], before=before)
     [(name, told)] = fork.told.items()
-    fork.run([20], 1)
-    assert {key: each.is_open for key, each in fork.listed().items()}.get(name) == told.is_open
+    for windows in (1, 1, 8, 60):
+        fork.run([then], windows)
+        assert "north" in Reader(fork.site, fork.cells).read(just_after(fork.cell)).status.incomplete
+    fork.heal(restarted=False)
+    fork.run([then], 8)
+    assert not Reader(fork.site, fork.cells).read(just_after(fork.cell)).status.incomplete
+    assert fork.listed()[name].opening == told.opening
+    assert sum(each.is_open for each in fork.listed().values()) == told.is_open
 
 
 @pytest.mark.parametrize(("before", "then"), [(20, 36), (36, 20)], ids=["opening", "ending"])
-def test_the_nodes_that_run_hold_the_same_bytes_if_no_such_step_was_taken(tmp_path, before, then):
+def test_a_step_that_is_out_of_reach_leaves_the_same_blocks_as_an_outage_without_one(tmp_path, before, then):
     stepped = Fork(tmp_path / "a", [then], before=before)
     plain = Fork(tmp_path / "b", [before], before=before)
     held = [{at: encode_summary(its) for at, its in each.cell.summaries.items()} for each in (stepped, plain)]

@@ -6,6 +6,7 @@ from msgspec.structs import replace as edit
 from scipy.spatial import KDTree
 
 from tests.alerts.fleet import HAZE, Fleet, verdicts
+from vicinal.core.configuration import CellConfiguration, Mute
 from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.rules import DEFAULT_RULES
 from vicinal.results.block import Doubt
@@ -207,39 +208,70 @@ def test_most_of_the_few_gateways_that_send_in_one_window_are_not_most_of_the_to
     assert set(gateway[np.isfinite(instead)]) == {0, 1, 2, 5}
 
 
-def few_leap(remote):
-    """One remote gateway, or two of six, leap to 400. Nothing in their reports says whether that is true."""
+def grid_place(fleet):
+    """Each sensor's row and column on the grid of gateways, as fractions."""
+    return (fleet.layout.city.lat - 47) / 0.0026, (fleet.layout.city.lon - 15) / 0.0038
+
+
+def few_leap(remote, real):
+    """Smoke covers a village, or a small town's north. Or else the gateways there break."""
     fleet, level = village() if remote else (Fleet(SMOKE, gateways=6), 12)
+    north, east = grid_place(fleet)
+    smoke = np.hypot(north - 11, east - 1) < 2 if remote else north > 1.5
+    broken = np.isin(fleet.gateway, [23] if remote else [4, 5])
     fleet.run(3, level)
-    fleet.run(6, np.where(np.isin(fleet.gateway, [23] if remote else [4, 5]), 400, level))
-    return fleet
+    fleet.run(6, level := level + 388 * (smoke if real else broken))
+    return fleet, level
 
 
-def leap_in_turn():
+FEW = pytest.mark.parametrize("remote", [True, False], ids=["one remote gateway", "two of six"])
+
+
+@FEW
+def test_a_few_gateways_that_break_alike_send_the_same_reports_as_smoke_that_must_open_an_alert(remote):
+    (smoke, _), (fault, _) = few_leap(remote, real=True), few_leap(remote, real=False)
+    assert smoke.sent == fault.sent and smoke.story("d1") == ["warned", "opened"]
+
+
+@FEW
+def test_a_few_broken_gateways_are_no_longer_over_once_muted_and_their_alert_clears_once_mended(remote):
+    fleet, level = few_leap(remote, real=False)
+    mutes = [Mute("gateway", f"g{each:02}", "", 0, np.inf) for each in set(fleet.gateway[level > 100])]
+    settings = fleet.publisher.configuration.settings
+    fleet.publisher.configuration = CellConfiguration(fleet.layout, edit(settings, mutes=tuple(mutes)))
+    assert "over" not in verdicts(fleet.run(12, level), 1)[3:]
+    fleet.publisher.configuration = CellConfiguration(fleet.layout, settings)
+    fleet.run(16, np.minimum(level, 12))
+    assert fleet.story("d1")[-1] == "cleared"
+
+
+def test_a_remote_gateways_leap_is_no_longer_over_once_its_fault_reaches_another_gateway():
+    fleet, level = few_leap(remote=True, real=False)
+    assert verdicts(fleet.run(2, np.where(fleet.gateway == 0, 400, level)), 1) == ["undecided"] * 2
+
+
+def leap_in_turn(real):
+    """Smoke fills a corner, and moves north a row a window. Or else an update takes that course."""
     fleet = Fleet(SMOKE, gateways=16, each=6)
+    north, east = grid_place(fleet)
+    front = [(north < 0.5) & (east < 0.5), *(north < row + 0.5 for row in range(4))]
+    updated = [fleet.gateway < count for count in (1, 2, 4, 6, 8)]
     fleet.run(5, 12)
-    fleet.run(8, roll_out(fleet, [(0,), (1,), (2, 3), (4, 5), (6, 7)], 12, 400, windows=1))
+    for reached, windows in zip(front if real else updated, [1, 1, 1, 1, 9], strict=True):
+        fleet.run(windows, 12 + 388 * reached)
     return fleet
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the air can give the same readings")
-@pytest.mark.parametrize("remote", [True, False], ids=["one remote gateway", "two of six"])
-def test_under_four_gateways_that_fail_alike_open_nothing(remote):
-    assert "opened" not in few_leap(remote).story("d1")
+def test_a_front_that_follows_the_wiring_sends_the_same_reports_as_an_update_that_must_open_nothing():
+    update = leap_in_turn(real=False)
+    assert update.sent == leap_in_turn(real=True).sent and "opened" not in update.story()
 
 
-@pytest.mark.parametrize("remote", [True, False], ids=["a village", "one end of a small town"])
-def test_smoke_that_gives_those_very_readings_opens_an_alert(remote):
-    assert "opened" in few_leap(remote).story("d1")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an update gives the same readings")
-def test_a_front_that_takes_a_few_whole_gateways_in_each_window_opens_an_alert():
-    assert "opened" in leap_in_turn().story()
-
-
-def test_an_update_that_gives_those_very_readings_only_warns():
-    assert leap_in_turn().story() == ["warned"]
+def test_a_front_that_follows_the_wiring_warns_is_never_under_and_opens_once_it_leaves_the_wiring():
+    fleet = leap_in_turn(real=True)
+    assert fleet.story() == ["warned"] and "under" not in verdicts(fleet.states[6:])
+    fleet.run(6, 400)
+    assert fleet.story() == ["warned", "opened"]
 
 
 def test_a_broken_gateway_holds_back_no_alert_for_smoke_over_several_at_once():

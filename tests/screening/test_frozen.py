@@ -8,6 +8,7 @@ from tests.screening.town import Town, causes
 from vicinal.core.rules import Rule
 from vicinal.node.workers.publishers import Publishers
 from vicinal.publisher.publisher import Publisher
+from vicinal.results.block import Cause
 
 
 def in_hazard(kind, calm, peak, floor=None, skirt=0.0):
@@ -124,24 +125,34 @@ def test_other_kinds_that_rest_after_a_hazard_leave_no_suspect(kind, calm, peak,
     assert not causes(block)
 
 
-def suspects_at_a_floor(kind, calm, peak, floor):
-    """The hazard's own sensors all leap to a floor that is about as low as the town."""
-    town, park, air = in_hazard(kind, calm, peak)
-    return causes(town.run(12, lambda: np.where(park, floor, air())))
+def at_a_floor(kind, calm, peak, floor, frozen):
+    """The hazard's sensors freeze at their floor. Or else it ends, and their air falls below that.
+
+    Returns the town, those sensors, and the reports of the next 12 windows.
+    """
+    (town, park, air), sent = in_hazard(kind, calm, peak), []
+    for _ in range(12):
+        true = np.where(park & (not frozen), floor - 5, air())
+        read = np.where(park & frozen, floor, np.maximum(true, floor))
+        sent += town.reports(read, town.window + 1)
+        assert not causes(town.publish(read))
+    return town, park, sent
 
 
 AT_A_FLOOR = pytest.mark.parametrize("levels", [("noise", 42, 85, 35), ("co2", 420, 2500, 400)], ids=str)
 
 
 @AT_A_FLOOR
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hazard's end gives the same readings")
-def test_sensors_that_freeze_at_what_may_be_their_floor_are_suspect(levels):
-    assert suspects_at_a_floor(*levels)
+def test_sensors_that_freeze_at_their_floor_send_the_same_reports_as_the_end_of_their_hazard(levels):
+    assert at_a_floor(*levels, frozen=True)[2] == at_a_floor(*levels, frozen=False)[2]
 
 
 @AT_A_FLOOR
-def test_a_hazard_whose_end_gives_those_very_readings_leaves_no_suspect(levels):
-    assert not suspects_at_a_floor(*levels)
+def test_sensors_frozen_at_a_likely_floor_are_stuck_after_20_minutes_in_which_others_read_less(levels):
+    (town, park, _), floor = at_a_floor(*levels, frozen=True), levels[-1]
+    for level in np.linspace(levels[1], floor - 5, 8).tolist() + [floor - 5] * 120:
+        block = town.publish(np.where(park, floor, town.air(level)))
+    assert causes(block) == dict.fromkeys(np.flatnonzero(park).tolist(), Cause.STUCK)
 
 
 @pytest.mark.parametrize("fall", [1, 2])
