@@ -148,11 +148,11 @@ def test_sensors_that_freeze_at_their_floor_send_the_same_reports_as_the_end_of_
 
 
 @AT_A_FLOOR
-def test_sensors_frozen_at_a_likely_floor_are_stuck_after_20_minutes_in_which_others_read_less(levels):
-    (town, park, _), floor = at_a_floor(*levels, frozen=True), levels[-1]
-    for level in np.linspace(levels[1], floor - 5, 8).tolist() + [floor - 5] * 120:
-        block = town.publish(np.where(park, floor, town.air(level)))
-    assert causes(block) == dict.fromkeys(np.flatnonzero(park).tolist(), Cause.STUCK)
+def test_sensors_that_freeze_at_a_likely_floor_are_suspect_if_a_live_neighbour_is_still_in_the_hazard(levels):
+    kind, calm, peak, floor = levels
+    town, park, air = in_hazard(kind, calm, peak, skirt=1)
+    found = causes(town.run(12, lambda: np.where(park, floor, air())))
+    assert {found.get(at) for at in np.flatnonzero(park).tolist()} == {Cause.SENTINEL}
 
 
 @pytest.mark.parametrize("fall", [1, 2])
