@@ -11,14 +11,13 @@
 
 ## What stays open
 
-In each row, both cases send the same readings, so one of them must get the wrong answer. In `tests/alerts/test_updates.py`, each expected failure has a passing twin that calls the same
-function and asserts the opposite. The manual's promises side with the twins.
+In each row, both cases send the same readings, so one of them must get the wrong answer. [Tests](../checks/limits-alerts.md) find their reports equal. The manual's promises side with the twins.
 
-| Wrong today, with its expected failure | Its twin, which is right |
+| Wrong today | Its twin, which is right |
 |---|---|
-| A bad update of a remote gateway opens an alert: `test_under_four_gateways_that_fail_alike_open_nothing` | Sudden smoke in a village |
-| So does a fault of two or three gateways that make up one end of a small town: the same test | A flat hazard over that end |
-| A front that takes a few whole gateways in each window, and stops, only warns: `test_a_front_that_takes_a_few_whole_gateways_in_each_window_opens_an_alert` | An update in that order |
+| A bad update of a remote gateway opens an alert | Sudden smoke in a village |
+| So does a fault of two or three gateways that make up one end of a small town | A flat hazard over that end |
+| A front that takes a few whole gateways in each window, and stops, only warns | An update in that order |
 
 The attempt was to doubt any leap of under four whole gateways. These are the fewest adjacent gateways, of eight sensors each, that open an alert by leaping from 12 to 400 µg/m³:
 

@@ -16,12 +16,7 @@
 - **Tests:** In `tests/alerts/test_gaps.py`, `test_an_ending_whose_every_copy_is_out_of_reach_is_undone_until_one_returns`,
   `test_an_alert_is_unconfirmed_while_a_new_cell_lacks_the_old_ones_last_blocks` and `test_twins_from_a_sites_first_builders_are_merged_and_neither_is_withdrawn`.
 
-Each expected failure has a passing twin with the same inputs and the opposite right answer:
-
-| Expected failure | Its twin |
-|---|---|
-| `test_gaps.py::test_an_alert_is_listed_as_told_while_every_copy_of_its_step_is_out_of_reach` | The next test, in which no step was taken. It compares the two histories' blocks byte for byte |
-| `test_recut_gaps.py::test_it_does_not_end_an_alert_again_while_it_lacks_the_block_that_may_have`, after 35 windows | The next, in which the old cell died before those blocks |
-| `test_returns.py::test_a_node_whose_peers_are_dead_posts_an_open_alert_again_for_an_alertmanager_that_restarts` | The next, in which the peers resolved the alert out of the node's sight |
+The twins of the second and fourth rows are in [the list of limits](../checks/limits-alerts.md). The last row is a delay, and keeps its expected failure:
+`test_returns.py::test_a_node_whose_peers_are_dead_posts_an_open_alert_again_for_an_alertmanager_that_restarts`.
 
 Asking Alertmanager does not help the last. It has forgotten the resolution too, and peers that died after sending it post no watchdog.

@@ -11,6 +11,6 @@
 - **What failed:** A first trial only asked that sound be within two margins of the town. That leaves every level over 35 dB, and the other kinds.
 - **Cost:** Sensors that really leap to a floor far below the town, or beside a witness in the hazard, are suspect until they or those move.
 - **No fix is possible** where they freeze at their floor, in a town that is as quiet, and no live sensor is in the hazard. A concert's end gives those readings.
-  The expected failure `test_sensors_that_freeze_at_what_may_be_their_floor_are_suspect` has a passing twin that calls the same function and asserts the opposite.
+  A test [finds the two cases' reports equal](../checks/limits-alerts.md).
 - **Tests:** `tests/screening/test_frozen.py`, and the last test in `test_faults.py`.
 - **Script:** `frozen-microphones-clear-an-alert.py`.

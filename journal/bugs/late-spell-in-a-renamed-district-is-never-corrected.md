@@ -17,9 +17,11 @@
   On three real nodes the correction then came, also with an alert open, and with every district renamed.
 - **Cost:** `/v1/cells` lists the district for that long. If the old cell has stopped, the new one's endings wait for up to 30 windows.
 - **What failed:** Adopting the districts of a cell that goes with all its gateways too. A model tester killed that cell's nodes, and an unrelated district's all-clear waited for them.
-  So those are left out, and `test_it_is_corrected_too_if_its_cell_has_gone_with_all_its_gateways` is expected to fail.
-- **Open:** Below level 3 there is still no correction, since an earlier release's builder inherits nothing of a district with no sensors, and would drop its past alerts.
-  Each node that holds the old windows judges them again, and its status names the district and the period for a day. `test_below_level_3_it_is_corrected_too` is the expected failure.
+  So those are left out.
+- **For those:** Each replica of the old cell runs the usual reviewer on its own disk, keeps what it finds in `alerts/departed.json`, and gives that to its usual senders. The ids follow from the spell, so replicas agree on them.
+  Before, its status only named the district, and could name a spell that a block had already corrected.
+- **Below level 3:** An earlier release's builder inherits nothing of a district with no sensors, and its nodes send no such correction. So `apply` refuses a recut that would drop one, unless it replaces nodes or mends a leap.
+- **Open:** No block holds such a correction, so `/v1/alerts` and the CAP feed lack it. `status` names it for a day.
 - **Scripts:** `late-hazard-of-a-departed-district.py`, `late-hazard-when-all-districts-go.py`, `gone-cell-holds-anothers-all-clear.py`,
   `departed-cells-outage-delays-anothers-all-clear.py`.
 - **Test:** `tests/alerts/test_departed.py`, and
