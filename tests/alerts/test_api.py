@@ -339,6 +339,7 @@ def test_a_district_that_is_dark_when_its_cell_stops_keeps_its_one_alert(tmp_pat
     known, seen = [Stoppage(name, last, ("north", "south"), raised=last + 7)], []
 
     async def story(get):
+        assert not (await get("/v1/alerts/verdicts", at=str(10 * (last - 8))))["open"]
         answer = await get("/v1/alerts")
         seen.append({each["id"]: each for each in answer["open"] + answer["past"] if each["rule"] == "dark"})
 

@@ -341,8 +341,13 @@ def test_the_old_plan_is_not_served_while_the_next_cannot_be_confirmed(tmp_path)
 
 
 @pytest.mark.parametrize("level", [2, 3])
-def test_an_alert_stays_withdrawn_when_an_edit_brings_back_the_district_that_a_recut_removed(tmp_path, level):
+def test_an_alert_stays_withdrawn_when_an_edit_brings_back_the_district_that_a_recut_removed(
+    tmp_path, monkeypatch, level
+):
     """From level 3 the recut leaves the district in the cell, so it does not start afresh."""
+    monkeypatch.setattr(
+        "vicinal.admin.changes._keep_corrections", lambda *_, **__: None
+    )  # As older releases.
     site, cells = make_site(tmp_path, level=level)
     [old] = cells.values()
     old.run(5, mean=36)

@@ -17,6 +17,7 @@ from vicinal.alerts.status import Status
 from vicinal.alerts.stoppages import OVERDUE_S, Stoppage
 from vicinal.api.node import ReadNode
 from vicinal.core.rules import DARK
+from vicinal.core.timing import FOREVER
 
 SETTLE_S = 10.0
 """A survey that began before a cell returned can still raise its alerts for so long."""
@@ -37,7 +38,19 @@ class StoppageReader:
         self._resumed = 0
 
     async def alerts(self, status: Status) -> list[StoppageAlert]:
-        """The stoppages' alerts, both open and ended."""
+        """The stoppages' alerts, both open and ended. The `status` must be the present one."""
+        stoppages = await self._known(status)
+        alerts = await self._with_twins([e for e in stoppages if e.ended and e not in self._ended], status)
+        alerts += (alert for each in stoppages for alert in self._ended.get(each, ()))
+        return alerts + [alert for each in stoppages if not each.ended for alert in self._open(each, status)]
+
+    async def open_at(self, status: Status, window: int) -> list[StoppageAlert]:
+        """Those that were open at the close of that window, as they stood. The `status` is of that time."""
+        then = (each for each in await self._known(status) if each.raised <= window < (each.ended or FOREVER))
+        opened = (replace(each, ended=0, withdrawn=False) for each in then)
+        return [alert for each in opened for alert in self._open(each, status)]
+
+    async def _known(self, status: Status) -> list[Stoppage]:
         resumed = max((head.state.resumed for head in set(status.heads.values()) if head.state), default=0)
         now_s = monotonic_s()
         if resumed > self._resumed or self._is_any_cell_away(status):
@@ -47,10 +60,7 @@ class StoppageReader:
                 self._stoppages, self.edition = stoppages, self.edition + 1
                 self._ended = {each: self._ended[each] for each in stoppages if each in self._ended}
             self._asked_s = now_s
-        stoppages = self._stoppages
-        alerts = await self._with_twins([e for e in stoppages if e.ended and e not in self._ended], status)
-        alerts += (alert for each in stoppages for alert in self._ended.get(each, ()))
-        return alerts + [alert for each in stoppages if not each.ended for alert in self._open(each, status)]
+        return self._stoppages
 
     def _open(self, stoppage: Stoppage, status: Status) -> Iterator[StoppageAlert]:
         """While the cell's own `dark` is open in a district, the stoppage's is merging into it."""
@@ -73,7 +83,7 @@ class StoppageReader:
         own = [link.record for link in page.links if isinstance(link.record, Alert)]
         own += (alert for _, alert in status.open)
         unread, unsure = page.unread | status.unavailable, list[StoppageAlert]()
-        for each in ended:
+        for each in (each for each in ended if each not in self._ended):  # Another read may have been first.
             alerts = each.alerts(self._catalog.site.id, each.twins(own))
             if unread.union(status.incomplete).isdisjoint(each.districts):
                 self._ended[each], self.edition = alerts, self.edition + 1

@@ -160,19 +160,16 @@ async def verdicts_at(node: ReadNode, request: web.Request, at: str, hindsight: 
     for head in _heads(status, chosen):
         corrected |= await reader.corrected(head, hindsight)
     answer = _verdicts(reader, status, chosen, corrected)
-    answer.open = _open_at(reader, status, await reader.stoppages.alerts(status), chosen, window)
+    answer.open = _open_at(reader, status, await reader.stoppages.open_at(status, window), chosen)
     return json_response(answer)
 
 
 def _open_at(
-    reader: AlertReader, status: Status, stopped: Sequence[Alert], chosen: "_Chosen", window: int
+    reader: AlertReader, status: Status, dark: Sequence[Alert], chosen: "_Chosen"
 ) -> list[AlertView]:
     views = reader.views()
     found = [reader.view(views, status, *each) for each in status.open if chosen.has(*each[0].key)]
-    for alert in (each for each in stopped if chosen.has(DARK, each.district)):
-        if alert.steps[0].window <= window and (alert.is_open or window < alert.steps[-1].window):
-            found.append(views.alert(msgspec.structs.replace(alert, steps=alert.steps[:1])))
-    return found
+    return found + [views.alert(each) for each in dark if chosen.has(DARK, each.district)]
 
 
 def _verdicts(reader: AlertReader, status: Status, chosen: "_Chosen", corrected: Corrected) -> VerdictList:
