@@ -43,4 +43,5 @@ that this was all: an open page also never asked for the verdicts again when lat
 ## Ties in the order of repair
 
 A memory in the page would have held the order still, but "Known then" could not have repeated it. So gains within 5% of the best go by id,
-on the node. Two gateways whose gains differ by about 5% can still swap.
+on the node. Two gateways whose gains differ by about 5% can still swap. In six cities of 100 gateways (`benchmarks.outages.order`, seeds 11000 to
+11005), the first tenth of the repairs took away the same width in four, and more in two: 39% for 32%, and 57% for 53%.

@@ -181,7 +181,7 @@ export function surroundings(city, at, place) {
   const [worst] = [...own, ...around].filter((line) => line.stage !== "under" && !line.old && !line.exercise && line.terms);
   const reason = isDark(city, district)
     ? "This area is dark: most of its readings are missing."
-    : worst && `${worst.place ? "This place" : "Its district"} is ${HEADLINES.find(([stages]) => stages.includes(worst.stage))[1]} for ${worst.rule}.`;
+    : worst && `${worst.place ? "This place" : "Its district"} is ${HEADLINES.find(([stages]) => stages.includes(worst.stage))[1]}, by the rule "${worst.rule}".`;
   return {
     district,
     caution: reason && element("p.caution", `${reason} It cannot be called safe.`),
