@@ -1,7 +1,9 @@
 """A confirmed message whose meaning is in doubt waits until a setting is given, and then counts once."""
 
 import asyncio
+import contextlib
 import json
+import random
 import time
 
 import aiohttp
@@ -22,8 +24,11 @@ from vicinal.gateway.inputs import unsettled
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.settings import MqttSettings, payload_settings
+from vicinal.gateway.spool.disk import sync
+from vicinal.site.files import write_atomic
 
 IN_F = {"fields": {"temperature": {"unit": "°F"}}}
+BERLIN = {"time_zone": "Europe/Berlin"}
 DOUBTED = {"id": "s000", "temperature": 41, "symbol": "°F"}
 SOUND = {"id": "s001", "pm25": 8}
 
@@ -34,6 +39,12 @@ def settings_of(topic="city/#", **more):
 
 @pytest.fixture
 def pole(tmp_path, monkeypatch):
+    def replace(path, data):
+        """The rig knows a synced file by its name, which a rename changes."""
+        write_atomic(path, data)
+        sync([path])
+
+    monkeypatch.setattr(unsettled, "write_atomic", replace)
     pole = Pole(tmp_path, monkeypatch, Timing(10, 1))
     pole.prove()
     return pole
@@ -108,7 +119,7 @@ def test_a_power_cut_just_after_a_message_is_settled_loses_nothing(pole):
 def test_a_message_that_needs_two_settings_waits_for_both_and_goes_by_its_own_time(pole):
     local = {"time": clock(3600 - 600, LOCAL)}
     publish(pole, [DOUBTED | local, SOUND | local])
-    start(pole, time_zone="Europe/Berlin")
+    start(pole, **BERLIN)
     assert pole.result("s001", START - 600) == (1, 8) and "fields.temperature.unit" in troubles(pole)
     start(pole, ignore=["time"], **IN_F)
     assert pole.result("s000", START) == (1, 5) and not (pole.result("s001", START) or troubles(pole))
@@ -220,3 +231,32 @@ def test_a_running_gateway_keeps_a_brokers_message_and_publishes_it_after_the_ed
 
     with Mosquitto(tmp_path) as broker:
         uvloop.run(story(broker))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_every_confirmed_message_counts_once_through_random_faults_and_edits(pole, monkeypatch, seed):
+    monkeypatch.setattr(unsettled, "FILE_BYTES", 600)
+    rng, confirmed = random.Random(seed), {}
+    receiver = Receiver(pole.intake, settings_of())
+    for turn in range(60):
+        pole.run(10 - (pole.true_s - 3) % 10, online=rng.random() < 0.7)
+        stamp = rng.choice([{}, {"time": pole.true_s}, {"time": clock(pole.true_s - START + 3600, LOCAL)}])
+        pole.disk_full = rng.random() < 0.1
+        with contextlib.suppress(OSError):
+            if publish(pole, DOUBTED | stamp | {"temperature": 32 + 1.8 * turn}, receiver):
+                confirmed[pole.true_s] = turn
+        if rng.random() < 0.3:
+            asyncio.run(pole.intake.unsettled.review())
+        pole.disk_full = False
+        if rng.random() < 0.25:
+            settings = rng.choice([{}, IN_F, BERLIN, IN_F | BERLIN])
+            pole.cut_power()
+            pole.prove()
+            receiver = Receiver(pole.intake, settings_of(**settings))
+            pole.disk_full = rng.random() < 0.3
+            asyncio.run(pole.intake.unsettled.review())
+            pole.disk_full = False
+    start(pole, **IN_F | BERLIN)
+    found = {time_s: pole.result("s000", time_s) for time_s in confirmed}
+    assert found == {time_s: (1, pytest.approx(turn, abs=1e-4)) for time_s, turn in confirmed.items()}
+    assert len(found) > 40 and not list(pole.folder.glob("unsettled/*"))
