@@ -64,6 +64,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [Input is counted, or refused by name](input-accounting.md)
 - [Inputs are declared, and doubt waits](declared-inputs.md)
 - [Files are counted, or refused by name](reading-files.md)
+- [`import` searches a whole file for hints](import-hints.md)
 - [A site from an asset register](onboarding.md)
 - [Partners' sensors](partners.md)
 
