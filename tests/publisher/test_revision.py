@@ -159,7 +159,8 @@ def test_an_unknown_district_becomes_partial_and_then_exact():
         seen.append((row["status"], row["reason"], row["version"]))
         if gateway == 0:
             published, cautious = hole_widths(layout, codec.decode(*block), 1)
-            assert just_above(published, cautious)
+            whole_source = np.array([7, 300, 20]) / layout.total_size[:3]
+            assert just_above(published, cautious + whole_source)
     assert seen == [
         ("unknown", "no_neighbours", 2),
         ("partial", None, 3),
