@@ -34,3 +34,24 @@ def test_the_covariance_among_clusters_of_very_unequal_width_is_a_valid_one(monk
     monkeypatch.setattr(sensors, "_condition", checked)
     estimator.estimate(3, seen(values[-1], silent[-1]))
     assert min(least) > 0
+
+
+def test_sensors_that_take_turns_leave_the_inland_no_room_for_a_front():
+    layout, values, silent, _ = country(1000, 40, 10, rural=0.8)
+    estimates = taught(layout, values[:-1], silent).estimate(39, seen(values[-1], silent[-1]))
+    verdict, warm = (
+        judge(layout, estimates, values[-1]),
+        layout.row_channel[estimates.rows] == Kind.TEMPERATURE,
+    )
+    assert verdict.held[warm].mean() > 0.95
+    assert np.median(verdict.width[warm]) < 5
+
+
+def test_a_few_live_sensors_that_agree_by_chance_make_no_estimate_useless():
+    layout, values, silent, _ = country(300, 40, 10)
+    estimator, truth = taught(layout, values[:-1], silent), values[-1]
+    dust = layout.city.kind == Kind.PM25
+    unusual = dust & (np.abs(truth - np.median(truth[dust])) > 2.5)
+    estimates = estimator.estimate(39, seen(truth, silent[-1] | unusual))
+    assert 5 <= (dust & ~unusual & ~silent[-1]).sum() < 20
+    assert (estimates.reason > 0).mean() < 0.02

@@ -138,7 +138,7 @@ class KernelMethod:
         return None if field is None or field.failed.any() else field
 
     def publishable(self, field: PosteriorField, values: Floats) -> Ints:
-        ignorance = abstain.spread_of_live(self._geometry, field, values)
+        ignorance = abstain.spread_of_live(self._geometry, self.history, field, values)
         return abstain.reasons(self._geometry, field, values, ignorance)
 
 

@@ -9,6 +9,7 @@ from vicinal.core.estimates import Reason
 from vicinal.estimator.answers import RowEstimates
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.covariance.kernel import RESOLUTION
+from vicinal.estimator.history import History
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
 
@@ -18,7 +19,8 @@ CUT_OFF_DEPTH, DEPTH_MAX = 5.0, 20.0
 """In cluster spacings."""
 USELESS = 1.5
 """An estimate says nothing if its variance is this many times that of knowing nothing."""
-LIVE_MIN = 5
+LIVE_MIN, LIVE_FEW, BLOCKS = 5, 100, 24
+"""Few live sensors may agree by chance, so their spread is at least that of so many of the newest blocks."""
 FEW, BASELESS_MAX = 0.02, 0.1
 
 
@@ -34,15 +36,25 @@ def reasons(geometry: Geometry, field: PosteriorField, values: Floats, ignorance
     return np.where(field.age > FRESH, reason, Reason.KNOWN)
 
 
-def spread_of_live(geometry: Geometry, field: PosteriorField, values: Floats) -> Floats:
+def spread_of_live(geometry: Geometry, history: History, field: PosteriorField, values: Floats) -> Floats:
     """To a kernel, knowing nothing is knowing only how the live sensors are spread.
 
     A small network falls back on that instead, in `variance.peers`. Where most sit at a floor or a ceiling,
     as in clean air or fog, they have next to no spread, and it is no yardstick.
     """
     if len(heard := values[~np.isnan(values)]) >= LIVE_MIN and geometry.clustered and not _censored(heard):
-        return np.asarray(heard.var() + (field.mean - heard.mean()) ** 2)
+        spread = max(heard.var(), _spread_lately(history, values)) if len(heard) < LIVE_FEW else heard.var()
+        return np.asarray(spread + (field.mean - heard.mean()) ** 2)
     return np.full(len(field.mean), np.inf)
+
+
+def _spread_lately(history: History, values: Floats) -> float:
+    """The variance between sensors within each of the newest blocks."""
+    cells = history.rows[-BLOCKS:], slice(len(values))
+    count = history.count[cells]
+    means, heard = history.total[cells] / count.clip(1), count > 0
+    middle = means.sum(axis=1, keepdims=True) / heard.sum(axis=1, keepdims=True).clip(1)
+    return float(((means - middle)[heard] ** 2).sum() / max(heard.sum() - len(heard), 1))
 
 
 def _censored(values: Floats) -> bool:
