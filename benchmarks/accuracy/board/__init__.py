@@ -1,0 +1,1 @@
+"""One table of all that a change to bounds or screening can gain or cost."""
