@@ -23,15 +23,25 @@ QUICK = {"average_s": 30, "duration_s": 20, "clear_s": 30}
 RULES = Rule("smoke", "pm25", 55.5, **QUICK), Rule("air", "pm25", 55.5, places=PLACES.ids, **QUICK)
 
 
-@pytest.fixture(scope="module")
-def summaries():
+def smoky(layout):
     """Smoke that comes and goes around the school, and leaves its district's average under."""
-    away_m = np.hypot(TOWN.city.lat - DEGREES[0], TOWN.city.lon - DEGREES[0]) * METRES_PER_DEGREE
+    away_m = np.hypot(layout.city.lat - DEGREES[0], layout.city.lon - DEGREES[0]) * METRES_PER_DEGREE
     course = np.interp(np.arange(500), [60, 160, 260, 360], [0, 1, 1, 0])
     air = 10 + 70 * np.outer(np.exp(-0.5 * (away_m / 250) ** 2), course)
     air += np.random.default_rng(0).normal(size=air.shape)
-    replay = Replay(Memory(TOWN.city, air.astype(np.float32), []), TIMING, rules=RULES, places=PLACES)
+    replay = Replay(Memory(layout.city, air.astype(np.float32), []), TIMING, rules=RULES, places=PLACES)
     return [codec.decode_summary(each.summary) for each in replay]
+
+
+@pytest.fixture(scope="module")
+def summaries():
+    return smoky(TOWN)
+
+
+def test_a_places_alert_clears_in_a_network_too_small_to_rule_out_hot_spots():
+    states = [decode(each.alerts) for each in smoky(town(6, 3, kind=Kind.PM25))]
+    (alert,) = (link.record for state in states for link in state.records)
+    assert [step.event for step in alert.steps[-2:]] == [Event.OPENED, Event.CLEARED]
 
 
 def test_smoke_at_one_place_opens_and_clears_its_alert_alone(summaries):

@@ -17,6 +17,12 @@ BROKEN = 2
 MISSES = (1 - np.array(CONFIDENCES)) / 4 + 0.015
 """The share of spots that may lie beyond the room. Ordinary spots need most of the misses."""
 RANK_ERRORS, SLACK = 3, 1.2
+MAY_MISS = 1 - np.array(CONFIDENCES) + 0.02
+UNSEEN, NONE_SHOWN = 2 / 3, (3, 6)
+HOTTER, FEW_SHOWN = 2 / SLACK, (6, 12)
+"""A hot spot that no sensor shows may reach this share of the kind's `margin`, or this times the room for
+those that they show. Each counts in full if so few sensors would make a share that spoils a run, and not at
+all from the second figure. If k would, the chance that none stands at such a spot is about exp(−k)."""
 
 
 def reach(read: Floats, around: Floats) -> Floats:
@@ -35,3 +41,15 @@ def reach(read: Floats, around: Floats) -> Floats:
     spared = np.searchsorted((rank + RANK_ERRORS * np.sqrt(rank)) / len(read), MISSES, "right")
     ranked = -np.sort(np.append(far, 0) * [[1], [-1]], axis=1)
     return np.asarray(SLACK * ranked[:, spared].clip(0))
+
+
+def is_few(sensors: int) -> bool:
+    """Whether `unseen` can add anything."""
+    return bool(sensors * MAY_MISS[-1] < FEW_SHOWN[1])
+
+
+def unseen(shown: Floats, sensors: int, margin: float) -> Floats:
+    """(KNOTS,), in real units: room for spots that by chance are hotter than sensors have `shown`."""
+    spoiling = sensors * MAY_MISS
+    hotter = np.minimum(shown * np.interp(spoiling, FEW_SHOWN, (HOTTER, 1)), margin)
+    return np.asarray(np.maximum(hotter, margin * np.interp(spoiling, NONE_SHOWN, (UNSEEN, 0))))

@@ -78,9 +78,13 @@ class Interpolator:
             fields.append(Field(spec, network, sensors, surface))
         return fields
 
-    def rows(self, fields: list[Field], spots: Spots) -> SensorRows:
-        """Each spot's row for the first of `Layout.place_channels`, then for the second, and so on."""
-        parts = [_rows(field, spots[field.spec.code]) for field in fields]
+    def rows(self, fields: list[Field], spots: Spots, for_alerts: bool = False) -> SensorRows:
+        """Each spot's row for the first of `Layout.place_channels`, then for the second, and so on.
+
+        Rows `for_alerts` have no room for hot spots that no sensor shows. Alerts would screen out a lone
+        sensor that read so, and with that room no place of a small network could ever be all clear.
+        """
+        parts = [_rows(field, spots[field.spec.code], for_alerts) for field in fields]
         parts += derived_spots(self._layout, parts)
         return replace(SensorRows.joined(parts), limits=limits_of(self._layout.kinds))
 
@@ -99,7 +103,7 @@ def _apart(spec: KindSpec, read: Floats, values: Floats) -> Floats:
     return scale.forward(read.clip(usual - margin, usual + margin))
 
 
-def _rows(field: Field, spots: Neighbourhoods) -> SensorRows:
+def _rows(field: Field, spots: Neighbourhoods, for_alerts: bool) -> SensorRows:
     spec, surface, count = field.spec, field.surface, spots.near.shape[1]
     # Where the nearest sensor is unknown, the spot is so for the same reason.
     reason = field.sensors.reason.take(spots.near[0])
@@ -120,16 +124,28 @@ def _rows(field: Field, spots: Neighbourhoods) -> SensorRows:
         )
     # On the root scale, the curve leans upward by the deviation over the base of the root.
     lean = scale.relative(scaled, sd) if isinstance(scale, RootScale) else np.zeros(len(at))
-    least, sd = surface.least.max() / sd, rounded_up(sd * slope)
+    room = surface.least if for_alerts else _with_unseen_hot_spots(spec, surface)
+    least, sd = room.max() / sd, rounded_up(sd * slope)
     passed, source = _passed_on(field.sensors, spots, kriged.weights)
     away = spots.nearest[at] * field.network.spacing_m / spec.source_width_m
     bound, likely, shape = _curves(
-        field.sensors, surface, lean, skew, least, passed[at] / sd, source[at], away
+        field.sensors, surface, room, lean, skew, least, passed[at] / sd, source[at], away
     )
     grid = np.ldexp(1.0, np.frexp(sd / MEAN_STEPS)[1] - 1)
     rows.mean[at] = (np.rint(scale.backward(scaled) / grid) * grid).clip(spec.low, spec.high)
     rows.reason[at], rows.sd[at], rows.shape[at] = Reason.KNOWN, sd, shape
     return replace(rows, curves=rounded_up(bound), likely_curves=rounded_up(likely))
+
+
+def _with_unseen_hot_spots(spec: KindSpec, surface: Surface) -> Floats:
+    """The surface's room, with that above raised. It is on the model's scale too."""
+    if not hot_spots.is_few(surface.hidden):
+        return surface.least
+    scale, (down, up) = scale_of(spec), surface.least
+    usual = np.median(surface.values[surface.known]).astype(np.float64)
+    level = scale.backward(usual)
+    unseen = hot_spots.unseen(scale.backward(usual + up) - level, surface.hidden, spec.margin)
+    return np.array([down, np.maximum(up, scale.forward(level + unseen) - usual)])
 
 
 def _passed_on(sensors: SensorRows, spots: Neighbourhoods, weights: Floats) -> tuple[Floats, Ints]:
@@ -146,6 +162,7 @@ def _passed_on(sensors: SensorRows, spots: Neighbourhoods, weights: Floats) -> t
 def _curves(
     sensors: SensorRows,
     surface: Surface,
+    room: Floats,
     lean: Floats,
     skew: Ints,
     least: Floats,
@@ -156,7 +173,7 @@ def _curves(
     """The curves of the bound and of the likely range, and each spot's shape.
 
     `skew` is the steps by which the lower side is shorter than the upper.
-    `least` is the surface's greatest. It and `passed` are in units of the spot's sd.
+    `room` is the bound's for hot spots. Its greatest, `least`, and `passed` are in units of the spot's sd.
     `away` is from the nearest sensor, in widths of a source.
     """
     counted = passed > NEGLIGIBLE * _widths(surface.quantiles)
@@ -168,12 +185,12 @@ def _curves(
     leans, skews, leasts, amounts, halves, source = np.unravel_index(keys, sizes)
     lean, least, passed = (STEP ** (each[:, None, None] - float(STEPS)) for each in (leans, leasts, amounts))
     quantiles = surface.quantiles * STEP ** np.minimum(SIDES * (skews[:, None, None] - STEPS), 0)
-    quantiles = np.maximum(quantiles, least * surface.least / (surface.least.max() or 1))
-    own = np.abs((1 + SIDES * quantiles * lean).clip(0) ** (1 / ROOT) - 1) * ROOT / lean
+    quantiles = np.maximum(quantiles, least * np.array([room, surface.least])[:, None] / (room.max() or 1))
+    own, own_likely = np.abs((1 + SIDES * quantiles * lean).clip(0) ** (1 / ROOT) - 1) * ROOT / lean
     bound, likely = sensors.curves[source], sensors.likely().curves[source]
     passed *= ((amounts > 0) / _widths(bound).clip(1e-9))[:, None, None]
     bound = likely + (bound - likely) * halves[:, None, None] / 2
-    return np.hypot(own, passed * bound), np.hypot(own, passed * likely), shape
+    return np.hypot(own, passed * bound), np.hypot(own_likely, passed * likely), shape
 
 
 def _steps(values: Floats) -> Ints:

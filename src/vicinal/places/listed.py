@@ -4,6 +4,7 @@ from functools import cached_property
 
 from vicinal.core.layout import Layout
 from vicinal.core.places import NO_PLACES, Places
+from vicinal.places.hot_spots import is_few
 from vicinal.places.interpolator import Interpolator, Spots
 from vicinal.results.block import SensorRows, Suspects
 
@@ -18,8 +19,14 @@ class ListedPlaces:
     def _interpolator(self) -> Interpolator:
         return Interpolator(self._layout)
 
-    def rows(self, places: Places, screened: SensorRows, suspects: Suspects) -> SensorRows:
+    def rows(
+        self, places: Places, screened: SensorRows, suspects: Suspects, watched: bool
+    ) -> tuple[SensorRows, SensorRows]:
+        """The rows that are published, and those that alerts go by if any place is `watched`."""
         if places is not self._places and places != self._places:
             self._spots = self._interpolator.spots(places.xyz_m)
         self._places = places
-        return self._interpolator.rows(self._interpolator.fields(screened, suspects), self._spots)
+        fields = self._interpolator.fields(screened, suspects)
+        rows = self._interpolator.rows(fields, self._spots)
+        differ = watched and any(each.surface and is_few(each.surface.hidden) for each in fields)
+        return rows, self._interpolator.rows(fields, self._spots, for_alerts=True) if differ else rows
