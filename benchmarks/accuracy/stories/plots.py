@@ -116,15 +116,23 @@ def blaze(rng: Generator) -> Town:
             return town
 
 
-def stay(rng: Generator) -> Town:
+def stay(rng: Generator, small: bool = False) -> Town:
     """The town steps up or down within two minutes, and the sensors of an outage do not."""
     town = _town(rng, (4, 5, 7), (2, 6, 12), QUICK, _one_of(rng, 80, 120, 180))
     dark, from_s = town.patch(_one_of(rng, 1, 2, 4, 6)), rng.uniform(300, 450)
-    step = max(_one_of(rng, -1, 1) * rng.uniform(0.05, 1) * strength(town.spec), -town.truth.mean() / 2)
+    sizes = (
+        CALM[town.spec.name][2] * np.array([0.7, 4]) if small else strength(town.spec) * np.array([0.05, 1])
+    )
+    step = max(_one_of(rng, -1, 1) * rng.uniform(*sizes), -town.truth.mean() / 2)
     made = ((town.time_s - from_s - rng.uniform(10, 100)) / rng.uniform(1, 120)).clip(0, 1)
     town.truth[~dark] += step * made
     town.silence(dark, from_s)
     return town
+
+
+def nudge(rng: Generator) -> Town:
+    """The same, with a step of about the size of the weather, which can hide it."""
+    return stay(rng, small=True)
 
 
 def _one_of(rng: Generator, *choices):
@@ -137,5 +145,5 @@ def _town(rng: Generator, sides: tuple, each: tuple, timing: Timing, windows: in
 
 STORIES = {
     each.__name__: each
-    for each in (station, village, habit, interference, hotspots, stranger, narrow, blaze, stay)
+    for each in (station, village, habit, interference, hotspots, stranger, narrow, blaze, stay, nudge)
 }

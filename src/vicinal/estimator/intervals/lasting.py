@@ -11,8 +11,9 @@ from vicinal.core.spread import KNOT_Z
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import History
 from vicinal.estimator.intervals import steps, strangers
+from vicinal.estimator.intervals.edges import SLACK
 from vicinal.estimator.intervals.habits import BY_KNOT, Habits
-from vicinal.estimator.intervals.quantiles import DISTRICT
+from vicinal.estimator.intervals.quantiles import DISTRICT, SENSOR
 from vicinal.estimator.intervals.stations import Stations
 from vicinal.estimator.kriging.districts import DistrictTotals
 from vicinal.estimator.kriging.posterior import PosteriorField
@@ -61,19 +62,8 @@ class LastingErrors:
         least = np.maximum(
             likely, BY_KNOT * real(self.habits.reach(window, values, field, silent_s)[:, :, None])
         )
-        step, beyond, moved, own = steps.reach(
-            self._geometry, self._history, window, values, field, members.window_s
-        )
-        if step.any():
-            stayed = np.array([step + beyond] * 2)
-            if members.spec.transform == "root":
-                # Smoke rises unevenly, which swells the errors. Summed, they would hold back its alert.
-                stayed[DISTRICT, 0] = step[0]
-            least = np.maximum(least, real(stayed * sound))
-        if moved.any() and strength(members.spec):
-            districts = len(np.unique(members.district[field.targets])) / max(published, 1)
-            heeded = np.interp(districts, DISTRICTS_MATTER, (0, 1))
-            least = np.maximum(least, real(np.array([moved + own, heeded * moved]) * sound))
+        if stays := steps.reach(self._geometry, self._history, window, values, field, members.window_s):
+            least = np.maximum(least, real(self._stayed(stays, field, published) * sound))
         if (unheard & sound).any():
             error = np.nan_to_num(real(np.array([KNOT_Z[:, None] * np.sqrt(field.variance)] * 2)))
             room = strangers.reach(members, unheard & sound, estimate, error, read, published)
@@ -81,6 +71,23 @@ class LastingErrors:
         return replace(
             field, least=least if least.any() else None, likely_least=likely if likely.any() else None
         )
+
+    def _stayed(self, stays: steps.Stays, field: PosteriorField, published: int) -> Floats:
+        """(scopes, 2, KNOTS, targets), on the model's scale."""
+        members, error = self._members, SLACK * KNOT_Z[:, None] * np.sqrt(field.variance)
+        found = np.array([stays.step + stays.sure * error] * 2)
+        if members.spec.transform == "root":
+            # Smoke rises unevenly, which swells the errors. Summed, they would hold back its alert.
+            found[DISTRICT, 0] = stays.step[0]
+        if not strength(members.spec):
+            return found
+        districts = len(np.unique(members.district[field.targets])) / max(published, 1)
+        heeded = np.interp(districts, DISTRICTS_MATTER, (0, 1))
+        moved = np.where(stays.moved > 0, stays.moved + error, 0)
+        hidden = np.where(stays.hidden > 0, np.hypot(stays.hidden, error), 0)
+        found[SENSOR] = np.maximum.reduce([found[SENSOR], moved, hidden])
+        found[DISTRICT] = np.maximum(found[DISTRICT], np.maximum(heeded * stays.moved, stays.hidden))
+        return found
 
 
 def least(

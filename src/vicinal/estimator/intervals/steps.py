@@ -5,13 +5,17 @@ them, so this finds steps that `edges` cannot tell from the weather. A sensor th
 too, so a bound reaches back by the step and by that error.
 
 A step that is as small as the weather cannot be found. It is still part of a move that the clusters made, so
-their greatest is given too, up to the size at which a step would have been found.
+their greatest is given too, up to the size at which a step would have been found. Weather that goes the other
+way can even hide it. So a step of the whole cell may be as large as the cell has moved beyond its trend, plus
+that figure's error. A large cell's weather evens out, and hides little.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 
-from vicinal.core.arrays import Floats
-from vicinal.core.spread import KNOT_Z, KNOTS
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.spread import KNOT_Z
 from vicinal.estimator.columnwise import nanmedian
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import History
@@ -25,24 +29,36 @@ TOGETHER = 1.5
 """It must also be this many times as large as the clusters typically differ in it. A front is not."""
 UNFOUND = 3
 """Times the typical move: a greater step is found."""
+DOUBT, HIDDEN_MAX = 3.5, 2
+"""The margin for a hidden step, in deviations of the cell's move. It is at most so many unfound ones."""
 BEFORE_S = 600
 """The typical move is the greatest in so long before the outage, or in as long as that has lasted."""
+SAMPLE = 200
+"""So many clusters tell how the cell moves."""
+
+
+class Stays(NamedTuple):
+    """How far below and above its mean each target may have stayed. Each is (2, 1, targets)."""
+
+    step: Floats
+    sure: Floats
+    """From 0 to 1: how surely that was a step."""
+    moved: Floats
+    """A move of the clusters around, which may be a step."""
+    hidden: Floats
+    """The greatest step of the whole cell that nothing has ruled out."""
 
 
 def reach(
     geometry: Geometry, history: History, window: int, values: Floats, field: PosteriorField, window_s: int
-) -> Floats:
-    """How far below and above its mean each target may have stayed.
-
-    That is a step, the error on top of it, a move that may be a step, and the error on top of that.
-    Each of the four is (2, KNOTS, targets), on the model's scale.
-    """
-    found, present = np.zeros((4, 2, KNOTS, len(field.targets))), history.columns(values)[geometry.sensors :]
+) -> Stays | None:
+    """On the model's scale."""
+    present = history.columns(values)[geometry.sensors :]
     lit = np.flatnonzero(~np.isnan(present))
     dark = np.flatnonzero((field.home < len(field.covariance) - 1) & np.isfinite(field.age))
     # In longer windows, a step cannot be told from the course of the day.
     if len(lit) < LIVE_MIN or not len(dark) or window_s > SUDDEN_S:
-        return found
+        return None
     course = history.before(window, geometry.sensors + lit).with_newest(present[lit])
     begins, blocks = course.edges[:-1], np.arange(len(course.fullest))
     start = np.searchsorted(begins, field.age[dark]).clip(0, blocks[-1])
@@ -74,10 +90,28 @@ def reach(
     # A sensor that stayed through a step and its reversal is back with the town.
     net = SIDES * np.take_along_axis(level, start[None], axis=0)
     step = np.fmin(step, np.maximum(step - step[::-1], net).clip(0) + unfound)
-    error = KNOT_Z[:, None] * np.sqrt(field.variance[dark])
-    found[0][..., dark], found[1][..., dark] = step[:, None, case], share[:, None, case] * error
-    back = np.take_along_axis(level, np.minimum(older[:, None], start), axis=0) - level
-    moved = np.fmax.reduce(SIDES[..., None] * back * since, axis=1, initial=0)
-    moved = np.nan_to_num(np.minimum(moved, unfound))[:, None, case]
-    found[2][..., dark], found[3][..., dark] = moved, (moved > 0) * error
-    return SLACK * found
+    first = np.minimum(older[:, None], start)
+    back = np.take_along_axis(level, first, axis=0) - level
+    moved = np.minimum(np.fmax.reduce(SIDES[..., None] * back * since, axis=1, initial=0), unfound)
+    sample, lags = means[:, :: len(lit) // SAMPLE + 1], (course.edges[:-1] + course.edges[1:]) / 2
+    hidden = np.minimum(_hidden(sample, lags, older, first, since), HIDDEN_MAX * unfound)
+    found = np.zeros((len(Stays._fields), 2, 1, len(field.targets)))
+    found[:, :, 0, dark] = np.nan_to_num([SLACK * step, share, SLACK * moved, hidden])[:, :, case]
+    return Stays(*found)
+
+
+def _hidden(means: Floats, lags: Floats, older: Ints, first: Ints, since: Bools) -> Floats:
+    """(2, cases). A step in a block began no sooner than in its `older`, or for a case its `first`."""
+    blocks, span = np.arange(len(lags)), lags[older[0]] - lags[0]
+    trend, spread = 0.0, 0.0
+    # Smooth weather shows its spread over the whole span. But a short history holds few of those.
+    for back in older, (blocks + 1).clip(0, blocks[-1]):
+        moves, taken = nanmedian(means - means[back]), lags[back] - lags
+        if (usable := (taken > 0) & (taken <= 2 * span) & ~np.isnan(moves)).any():
+            moves, taken = moves[usable], taken[usable]
+            trend = np.median(moves / taken)
+            spread = max(spread, np.median(np.abs(moves - trend * taken) / np.sqrt(taken)) / KNOT_Z[0])
+    level = nanmedian(means - means[0]) + trend * lags
+    doubt = DOUBT * spread * np.sqrt((lags[first] - lags[:, None]).clip(0, span))
+    reach = SIDES[..., None] * (level[first] - level[:, None]) + doubt
+    return np.asarray(np.fmax.reduce(reach * since, axis=1, initial=0))
