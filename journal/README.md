@@ -77,6 +77,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [Room for a fire that nobody sees](estimator-unseen.md)
 - [Room at every confidence, spacing and pace](estimator-room.md)
 - [A cheaper promise, by the source's footprint](estimator-footprint.md)
+- [One search for what could be hiding](estimator-search.md)
 - [Bounds where little is known](bounds-where-little-is-known.md)
 - [Learned pairs for small networks](estimator-pairs.md)
 - [Small fleets that are slower than the window](estimator-slow-fleets.md)

@@ -74,6 +74,26 @@ If one spot in fifty is seen to be over, though, no other is under at 99%. A sen
 
 With `benchmarks.accuracy.places --direct`, the synthetic cities' scores and those of `dublin-noise` and `intel-lab` moved by 1% at most. That of `aqi36` rose from 1.17 to 1.31 of kriging's, on 18 hidings.
 
+## Hot spots that no sensor shows
+
+Those two stories in 1,200 broke the promise for a whole run. If k sensors would make a share that spoils a run (7% at 0.95, 3% at 0.99), then the chance that hot spots are that common and no sensor
+stands at one is about exp(−k). No statistic of the sensors can mend that, so the room must go by k alone. The rules were compared on a model of the story that has no kriging, and so misses about ten times as often as the real one.
+
+| Room for spots that no sensor shows | Of 60,000 modelled towns, miss |
+|---|---|
+| None | 1,141 |
+| The `margin` up to k = 3, fading out by 6 | 68 |
+| The same from 2 to 5 | 198 |
+| The same from 4 to 8 | 38 |
+| From 3 to 6, and twice the hottest sensor up to k = 6, fading out by 12 | 30 |
+| **The same, but with 0.7 of the `margin` in the first (two thirds were taken)** | 39 |
+
+Most of what is left are spots beyond the `margin`, where a sensor would be taken for broken.
+
+**The cost is large in a small network.** Among 40 thermometers that agree, a 95% bound reaches 6 to 7 °C above the mean, where it reached 1.7. From 86 sensors with no hot spot, nothing changes at 0.95, and from 200 nothing at 0.99.
+With this room in verdicts, no place among under about 130 dust sensors could ever be all clear. So verdicts leave it out, and are as they were. That agrees with districts, whose alerts also pass over a lone sensor that stands apart.
+The price is that a place's verdict can be `under` while its published bound is not.
+
 ## Alerts
 
 A track is a rule and a district, all through hand-overs, corrections and delivery. A second kind of subject would have touched all of those. So a rule at a

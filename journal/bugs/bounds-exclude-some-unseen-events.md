@@ -11,5 +11,5 @@
   | 200 µg/m³ at one of three places, among sensors over 1 km apart | What the nearest sensor would not see | From 68% to 100% | Every place's upper bound rose from about 33 to 337, with nothing broken. No place's alert could ever clear |
 
   A place cannot have less room for being one of many, since its result must not depend on the others.
-- **State:** Open. Both lie outside the fault model, and covering them would hold back real alerts, or all-clears, inside it.
-- **Test:** The first two expected failures in `tests/estimator/test_stories.py`.
+- **State:** Limits. Both lie outside the fault model, and covering them would hold back real alerts, or all-clears, inside it.
+- **Test:** `tests/estimator/test_limits.py` finds each one's inputs equal to a calm day's, and tests what is promised there.

@@ -7,9 +7,9 @@
   A smaller step is still part of a move that the clusters made. So sensors' bounds reach back over the greatest since they fell silent, up to three typical ones. Districts' do so only where they are enough of the estimates to spoil a run.
 - **Cost:** [Little](../bounds-where-little-is-known.md#what-each-fix-costs), except that thermometers' bounds are a fifth wider while a heat wave builds. Nothing in the likely range.
 - **Test:** The story `stay` in `tests/estimator/test_stories.py`.
-- **Left:** Weather that goes the other way can hide a small step, so that the live sensors show nothing. One of 0.4 °C (18053) holds 89% at 0.95, and is an expected failure.
-  4dece0a's fault model already left out steps of up to eight times the usual range. Windows of over two minutes keep that rule.
-- **Attempt:** These trials are on the 18 stories that still missed, of some 700. Scores are over those with neither room.
+- **Second fix:** Weather that went the other way could hide a small step, so that the live sensors showed nothing. One of 0.4 °C (18053) held 89% at 0.95, and 11 of 120 towns of the new story `nudge` missed.
+  Bounds now have [room for the greatest step that the whole cell's move has not ruled out](../estimator-search.md#a-step-that-the-weather-hides). Windows of over two minutes keep 4dece0a's rule of eight times the usual range.
+- **Earlier attempt:** These trials are on the 18 stories that still missed, of some 700. Scores are over those with neither room.
 
   | Room for a step that is not found | Stories that hold | Thermometers' score: heat wave, scattered gateways |
   |---|---|---|
