@@ -142,7 +142,7 @@ def _with_unseen_hot_spots(spec: KindSpec, surface: Surface) -> Floats:
     if not hot_spots.is_few(surface.hidden):
         return surface.least
     scale, (down, up) = scale_of(spec), surface.least
-    usual = np.median(surface.values[surface.known]).astype(np.float64)
+    usual = np.median(surface.values[surface.known], keepdims=True).astype(np.float64)
     level = scale.backward(usual)
     unseen = hot_spots.unseen(scale.backward(usual + up) - level, surface.hidden, spec.margin)
     return np.array([down, np.maximum(up, scale.forward(level + unseen) - usual)])
