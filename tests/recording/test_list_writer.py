@@ -36,7 +36,7 @@ def written_and_read(folder, rows, labels):
     return given, read_sensor_list(folder / "out.csv", form=form)
 
 
-@given(st.lists(SENSOR, max_size=5), st.lists(st.sampled_from(["note", "role", "gain"]), unique=True))
+@given(st.lists(SENSOR, max_size=5), st.lists(st.sampled_from(HEADINGS), unique=True))
 def test_sensors_calibrations_and_labels_come_back_unchanged(tmp_path_factory, sensors, labels):
     rows = [
         (f"{name}{at}", "g", "Nørrebro", kind, lat, 4, *stated, *terms, since, swapped, note)
@@ -46,6 +46,17 @@ def test_sensors_calibrations_and_labels_come_back_unchanged(tmp_path_factory, s
     given, read = written_and_read(tmp_path_factory.mktemp("list"), rows, labels)
     assert list(rows_of(read.city)) == list(rows_of(given.city))
     assert (read.calibrations, read.labels) == (given.calibrations, given.labels)
+
+
+def test_a_label_with_a_real_columns_name_keeps_its_own_values(tmp_path):
+    (tmp_path / "given.csv").write_text(
+        "sensor_id,gateway,district,type,kind,lat,lon\na,g,d,pm25,cheap,50,4\n"
+    )
+    labels = ["kind", "lat"]
+    given = read_sensor_list(tmp_path / "given.csv", form=ListFormat({"kind": "type"}, labels=labels))
+    write_sensor_list(tmp_path / "out.csv", given.city, (), given.labels, DEFAULT_KINDS)
+    read = read_sensor_list(tmp_path / "out.csv", form=ListFormat(labels=labels))
+    assert list(read.labels.of_sensors("d").values()) == [{"kind": "cheap", "lat": "50"}]
 
 
 @pytest.mark.parametrize("text", ["=1+1", "+44 20", "-x", "@home"])

@@ -30,6 +30,7 @@ _NAMES = {column: (column,) for column in ALL_COLUMNS} | {
     ),
 }
 """The headings that each column may have, the preferred one first."""
+_HEADINGS = {name for names in _NAMES.values() for name in names}
 _VAGUE_DATES = ("valid_from", "effective_from", "from", "since")
 _OPTIONS = dict(zip(COLUMNS, ("--id", "--gateway", "--district", "--kind", "--lat", "--lon"), strict=True))
 
@@ -57,12 +58,13 @@ class Columns(NamedTuple):
     chosen: list[str | None]
     """The list's name for each of `ALL_COLUMNS`. None if it may lack that, and does."""
     unused: list[str]
-    labels: Sequence[str] = ()
+    labels: Mapping[str, str] = {}
+    """The column of each label."""
 
     def with_traits(self, used: bool) -> "Columns":
         """Unless they are `used`, a copy in which the traits' columns are not chosen."""
         others, found = self.chosen[: -len(traits.COLUMNS)], self.chosen[-len(traits.COLUMNS) :]
-        unused = [name for name in found if name and name not in self.labels]
+        unused = [name for name in found if name and name not in self.labels.values()]
         return self if used else Columns(others + [None] * len(found), self.unused + unused, self.labels)
 
     def meanings(self) -> list[str]:
@@ -89,12 +91,21 @@ def choose_columns(path: Path, written: Sequence[str], form: ListFormat, calibra
     elif calibrated:
         _refuse_vague(path, names, chosen)
     labels = _chosen_labels(path, names, form.labels)
-    return Columns(list(chosen.values()), [n for n in names if n not in (*chosen.values(), *labels)], labels)
+    used = *chosen.values(), *labels.values()
+    return Columns(list(chosen.values()), [name for name in names if name not in used], labels)
 
 
-def _chosen_labels(path: Path, names: dict[str, str], wanted: Sequence[str]) -> list[str]:
-    labels = list(dict.fromkeys(filter(None, map(column_name, wanted))))
-    if missing := [name for name in labels if name not in names]:
+def label_heading(label: str) -> str:
+    """One under which the label's values cannot be taken for the sensors' own."""
+    return f"label_{label}" if label in _HEADINGS else label
+
+
+def _chosen_labels(path: Path, names: dict[str, str], wanted: Sequence[str]) -> dict[str, str]:
+    labels = {
+        name: label_heading(name) if label_heading(name) in names else name
+        for name in filter(None, map(column_name, wanted))
+    }
+    if missing := [name for name, column in labels.items() if column not in names]:
         raise InputError(
             f"{path} has no column for the label {missing[0]!r}; its columns are {', '.join(names)}. "
             "Name those to keep with --labels, or none with --labels ''"

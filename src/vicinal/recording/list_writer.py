@@ -9,7 +9,7 @@ from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration
 from vicinal.core.kinds import Kinds
 from vicinal.core.labels import Labels
-from vicinal.recording.list_columns import CALIBRATION, COLUMNS
+from vicinal.recording.list_columns import CALIBRATION, COLUMNS, label_heading
 from vicinal.recording.sensors import listed_rows
 from vicinal.recording.tables.table import write_rows
 from vicinal.recording.tables.times import format_time
@@ -22,23 +22,20 @@ def write_sensor_list(
 ) -> None:
     """A sensor has a row for each of its calibrations."""
     own = COLUMNS + traits.COLUMNS if city.traits.any() else COLUMNS
-    terms = [f"calibration_{n}" if n in ("gain", "offset") and n in labels.names else n for n in CALIBRATION]
-    columns = list(dict.fromkeys([*own, *(terms if calibrations else ()), *labels.names]))
-    dated = defaultdict[tuple[str, int], list[dict[str, object]]](list)
+    columns = [*own, *(CALIBRATION if calibrations else ()), *map(label_heading, labels.names)]
+    dated = defaultdict[tuple[str, int], list[Sequence[object]]](list)
     for each in calibrations:
         times = (format_time(time_s) if time_s else "" for time_s in (each.from_s, each.swapped_s))
-        cells = each.gain, each.offset, each.humidity_gain or "", *times
-        dated[each.sensor, each.kind].append(dict(zip(terms, cells, strict=True)))
+        dated[each.sensor, each.kind].append((each.gain, each.offset, each.humidity_gain or "", *times))
+    uncalibrated = [""] * len(CALIBRATION) if calibrations else []
     labelled = {key: values for name in labels.sensors for key, values in labels.of_sensors(name).items()}
-    as_written = set(traits.COLUMNS).intersection(labels.names)  # Their traits were read from these labels.
 
     def rows() -> Iterator[list[object]]:
         keys = zip(city.sensor_ids, city.kind.tolist(), strict=True)
         for key, row in zip(keys, listed_rows(city, kinds), strict=True):
-            listed = {name: cell for name, cell in zip(own, row, strict=True) if name not in as_written}
-            for calibration in dated.get(key) or [{}]:
-                cells = {**labelled.get(key, {}), **listed, **calibration}
-                yield [_as_text(cells.get(name, "")) for name in columns]
+            values = [labelled.get(key, {}).get(name, "") for name in labels.names]
+            for calibration in dated.get(key) or [uncalibrated]:
+                yield [_as_text(cell) for cell in (*row, *calibration, *values)]
 
     write_rows(path, columns, rows())
 

@@ -195,7 +195,7 @@ def _by_rows(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> Senso
     for row, cells in _for_each_kind(map(_with_blanks, cells_by_row), mistakes):
         try:
             if columns.labels:
-                labelled[row] = _take_labels(cells, columns.labels)
+                labelled[row] = _take_labels(cells, list(columns.labels))
             sensor = parse_sensor(cells[: len(COLUMNS)], kinds)
             key = sensor[0], sensor[3]
             if any(cells[_TRAITS]):
@@ -221,7 +221,7 @@ def _by_rows(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> Senso
     for place, problem in _problems(city, of_site):
         mistakes.add(rows[place], problem)
     mistakes.raise_any()
-    labels = Labels.of(city, columns.labels, map(labelled.__getitem__, rows))
+    labels = Labels.of(city, list(columns.labels), map(labelled.__getitem__, rows))
     return SensorList(
         city, _in_force([each for _, each in dated.values()]), columns.with_traits(parser.is_used), labels
     )
@@ -321,7 +321,7 @@ def _rows(path: Path, form: ListFormat, mistakes: Mistakes, of_site: bool) -> tu
     """The columns, and each row's cells in `ALL_COLUMNS` and the labels."""
     header = read_header(path, form.known_names(), form.encoding, enough=len(form.required()))
     columns = choose_columns(path, header.written, form, of_site)
-    return columns, read_rows(path, [*columns.chosen, *columns.labels], mistakes, header)
+    return columns, read_rows(path, [*columns.chosen, *columns.labels.values()], mistakes, header)
 
 
 def _features(
@@ -333,7 +333,7 @@ def _features(
     names = list(dict.fromkeys(name for _, cells in features for name in cells))
     columns = choose_columns(path, names, form, of_site)
     by_name = ((number, {column_name(k): v for k, v in cells.items()}) for number, cells in features)
-    wanted = [*columns.chosen, *columns.labels]
+    wanted = [*columns.chosen, *columns.labels.values()]
     return columns, ((number, [cells.get(n or "", "") for n in wanted]) for number, cells in by_name)
 
 
