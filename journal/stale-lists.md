@@ -23,9 +23,15 @@ proposal. So it counts after a kill, but not if another change took the number, 
 A folder of 0.4.0.dev2 has no note. Taking the first list for its base would refuse a lone operator every second edit of a sensor. So it is refused only where a fact goes back
 to an earlier value, as a stale list's must. That includes retiring a sensor that an edit added, until the folder has applied one list.
 
+A tester, also a model, showed that this was not enough. An operator who was refused, applied the exported list and later went back to the old file retired the other's
+devices with exit 0. So did a folder that was copied after the edit, and one that had exported a list to look at, if the file lacked only the last, smaller edit. A folder therefore
+also notes the edits that it made, under its inode, which a copy does not share. A list that puts back most of the others' latest edits, in more than one id, is refused.
+The price is an `--overrule` for one who really means to take back another copy's batch.
+
 ## What it cannot see
 
-- An old file in a folder that has itself applied the newer list, or that was copied since. That is also how an operator takes an edit back.
+- An old file in the very folder that made the edits which it lacks. That is how an operator takes an edit back, and `apply` prints what it retires.
+- In a folder that has since applied a newer list, or was copied since: an old file that puts back only one id, or under half of each run of the last four edits by others.
 - Two copies that gave one value two new values, if the first did so under 0.4.0.dev2.
 
 ## The export

@@ -183,6 +183,40 @@ def test_an_export_is_outdated_by_a_later_change_even_if_it_is_exported_again(tm
     site.refuses(site.second, EDITS["added"], OWN)
 
 
+BATCH = [EDITS["added"], EDITS["moved"]]
+
+
+@pytest.mark.parametrize("own", [[], [OWN]])
+@pytest.mark.parametrize("apart", [False, True])
+def test_an_old_file_is_still_refused_once_the_folder_has_applied_a_newer_one(tmp_path, own, apart):
+    site = Lists(tmp_path)
+    site.edit(site.first, *BATCH[:apart])
+    site.edit(site.first, *BATCH)
+    site.edit(site.second, *BATCH, *own)
+    site.refuses(site.second, *own)
+    site.refuses(site.second, *own, {"s8": None})
+    site.edit(site.second, *BATCH, {"s8": None})
+    site.edit(site.second, EDITS["moved"])
+    assert site.has(EDITS["moved"])
+
+
+def test_a_folder_that_was_copied_after_an_edit_cannot_take_it_back_but_a_moved_one_can(tmp_path):
+    site = Lists(tmp_path)
+    site.edit(site.first, *BATCH)
+    site.edit(site.first, *BATCH, OWN)
+    site.edit(site.first, *BATCH)
+    site.refuses(shutil.copytree(site.first, tmp_path / "copy"))
+    assert "Sensors retired: 1" in site.edit(site.first.rename(tmp_path / "moved"))
+
+
+def test_an_export_does_not_excuse_a_file_that_lacks_only_the_last_edit(tmp_path):
+    site, earlier = Lists(tmp_path), {f"s{at}": {"street": "Lane", "gain": 2} for at in range(2, 12)}
+    site.edit(site.first, earlier)
+    site.edit(site.first, earlier, *BATCH)
+    site.export(site.second)
+    site.refuses(site.second, earlier)
+
+
 def test_a_damaged_note_counts_as_none(tmp_path):
     site = Lists(tmp_path)
     site.edit(site.first, EDITS["added"])
@@ -202,8 +236,8 @@ def test_a_folder_of_the_last_release_goes_on_editing_but_puts_nothing_back(tmp_
     site.refuses(site.second, earlier[0], EDITS["rewired"])
     site.edit(site.first, *earlier, again := {"new": {"lat": 50.0005}, "s0": {"lat": 50.0006}})
     site.refuses(site.second, *earlier, again, {"s0": {"lat": 50.0007}})
-    site.edit(site.first)
-    assert site.has()
+    site.edit(site.first, *earlier)
+    site.refuses(site.first)
 
 
 def test_the_first_list_is_refused_in_a_folder_that_the_last_release_has_edited(tmp_path):

@@ -241,7 +241,7 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
         merging.note_applied(site, files, site.newest.number + bool(differences), wanted)
     if not differences:
         if not request.dry_run:
-            staleness.note_applied(site, request, site.newest.name)
+            staleness.note_unchanged(site, request)
         nothing, newest = "Nothing else" if request.accept_loss else "Nothing", title(site.newest).lower()
         say(f"{nothing} to change: {newest} already has these sensors, nodes and settings.")
         return None

@@ -5,14 +5,16 @@ and those that it has exported since. Its `plans/` cannot tell, as any command f
 A list is refused if it:
 
 - changes a fact that has changed since the last of those configurations;
-- lacks most of what has changed since an earlier one, and so is not the exported file; or
-- with no such note, puts a fact back to what it was under a release that kept none.
+- lacks most of what has changed since an earlier one, and so is not the exported file;
+- with no such note, puts a fact back to what it was under a release that kept none; or
+- takes back the other copies' latest edits, as an old file does that is used again after a newer one.
 
 So a list that already has the others' changes is taken from any folder.
 """
 
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from contextlib import suppress
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import msgspec
@@ -34,17 +36,22 @@ FORMAT = 1
 NOTED_FROM_LEVEL = 4
 """Earlier releases kept no note."""
 EXPORTS_KEPT = 4
+EDITS_COMPARED = 4
+"""Each costs the decoding of a list."""
 _MAGIC = b"VICISEEN"
 
 Fact = tuple[str, Hashable]
 """The id of a sensor, place or district, and which of its values is meant."""
 Facts = dict[Fact, Any]
+_Edit = tuple[Configuration, Configuration]
 
 
 class _Seen(msgspec.Struct, frozen=True):
     name: Name
     """The note counts only if the chain came to have this configuration."""
     exported: bool = False
+    maker: int = 0
+    """The inode of the folder, if that made it. A copy of the folder has the note, but another inode."""
 
 
 class _Subject(NamedTuple):
@@ -62,8 +69,7 @@ def check_current(site: Site, request: Request, new: Contents) -> None:
     """Raises `InputError` if a list of the request, which gives these contents, may be outdated."""
     notes = _read(site)
     for subject in () if request.overrule else _given(request):
-        if undone := _undone(site, subject, new, _since_applied(site, notes.get(subject.option, []))):
-            ids = {name for name, _ in undone}
+        if ids := _ids(_undone(site, subject, new, notes.get(subject.option, []))):
             raise InputError(
                 f"nothing is changed, since the file of {subject.option} may be older than the site's list: "
                 f"it undoes or overwrites other changes to {len(ids):,} ({some(ids)}). {subject.remedy}, "
@@ -73,7 +79,11 @@ def check_current(site: Site, request: Request, new: Contents) -> None:
 
 def note_applied(site: Site, request: Request, name: Name) -> None:
     """Call it before that configuration is proposed, since the command may not live to see the end."""
-    _note(site, _given(request), _Seen(name))
+    _note(site, _given(request), _Seen(name, maker=site.path.stat().st_ino))
+
+
+def note_unchanged(site: Site, request: Request) -> None:
+    _note(site, _given(request), _Seen(site.newest.name))
 
 
 def note_exported(site: Site) -> None:
@@ -89,15 +99,16 @@ def _given(request: Request) -> list[_Subject]:
     return [subject for subject, given in lists if given is not None]
 
 
-def _undone(site: Site, subject: _Subject, new: Contents, seen: list[_Seen]) -> set[Fact]:
+def _undone(site: Site, subject: _Subject, new: Contents, notes: list[_Seen]) -> set[Fact]:
     """The facts that the new contents must not change."""
-    newest, unnoted = site.newest, list[Configuration]()
+    newest, seen, unnoted = site.newest, _since_applied(site, notes), list[Configuration]()
     bases = [site.configurations[each.name[0] - 1] for each in seen]
     if not seen or seen[0].exported:
         unnoted = [each for each in site.configurations if each.number == 1 or each.level < NOTED_FROM_LEVEL]
         bases.insert(0, unnoted[-1])
     others = _distinct(subject, [*unnoted, *bases], but=newest)
-    if not others or not (changed := subject.differing(newest, new)):
+    foreign = _foreign_edits(site, subject, notes)
+    if not (others or foreign) or not (changed := subject.differing(newest, new)):
         return set()
     in_force = subject.contents(newest)
     pairs = zip(*map(msgspec.structs.astuple, (new, in_force)), strict=True)
@@ -110,7 +121,41 @@ def _undone(site: Site, subject: _Subject, new: Contents, seen: list[_Seen]) -> 
         reverted = changed - subject.differing(earlier, wanted)
         if reverted and (not seen or 2 * len(reverted) > len(subject.differing(earlier, in_force))):
             return reverted
+    return _taken_back(subject, foreign, in_force, wanted, changed)
+
+
+def _foreign_edits(site: Site, subject: _Subject, notes: list[_Seen]) -> list[_Edit]:
+    own = {each.name for each in _own(site, notes)}
+    return [
+        (before, after)
+        for before, after in pairwise(site.configurations)
+        if after.name not in own and _distinct(subject, [before], but=after)
+    ][-EDITS_COMPARED:]
+
+
+def _taken_back(
+    subject: _Subject, edits: list[_Edit], in_force: Contents, wanted: Contents, changed: set[Fact]
+) -> set[Fact]:
+    """An old file lacks the latest edits. To put back or retire a single id is everyday work."""
+    theirs = set[Fact]()
+    for before, after in reversed(edits) if len(_ids(changed)) > 1 else ():
+        theirs |= subject.differing(before, subject.contents(after))
+        if len(_ids(theirs & changed)) > 1:
+            reverted = (theirs & changed) - subject.differing(before, wanted)
+            standing = theirs & subject.differing(before, in_force)
+            if len(_ids(reverted)) > 1 and 2 * len(reverted) > len(standing):
+                return reverted
     return set()
+
+
+def _ids(facts: set[Fact]) -> set[str]:
+    return {name for name, _ in facts}
+
+
+def _own(site: Site, notes: Sequence[_Seen]) -> list[_Seen]:
+    """Of the configurations that this very folder made."""
+    names, inode = {each.name for each in site.configurations}, site.path.stat().st_ino
+    return [each for each in notes if each.maker == inode and each.name in names]
 
 
 def _distinct(subject: _Subject, among: Iterable[Configuration], but: Configuration) -> list[Configuration]:
@@ -138,7 +183,8 @@ def _note(site: Site, subjects: list[_Subject], new: _Seen) -> None:
             and not _distinct(subject, [site.configurations[seen[-1].name[0] - 1]], site.newest)
         ):
             continue
-        notes[subject.option] = [*seen[:1], *seen[1:][-EXPORTS_KEPT:], *undecided, new]
+        earlier = [each for each in _own(site, old) if each not in seen]
+        notes[subject.option] = [*earlier, *seen[:1], *seen[1:][-EXPORTS_KEPT:], *undecided, new]
     if subjects:
         write_atomic(site.path / paths.SEEN, wrap(_MAGIC, FORMAT, msgspec.msgpack.encode(notes)))
 
@@ -211,7 +257,7 @@ _SENSORS = _Subject(
     ("city", "corrections", "labels"),
     lambda each: Contents(each.city, calibrations=each.calibrations, labels=each.labels),
     _of_sensors,
-    "Make your changes in the list that `vicinal sensors SITE --out FILE` writes",
+    "Make your changes in the list that `vicinal sensors SITE --out NEW_FILE` writes",
 )
 _FROM_ITS_MAKER = "Make your changes in the file that was last applied, from that copy of the folder"
 _PLACES = _Subject(
