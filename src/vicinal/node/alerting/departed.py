@@ -64,7 +64,7 @@ class Departed:
             self._named = msgspec.json.decode(named, type=dict[str, Change])
         self.links = self._saved.links
         """The dispatcher's thread reads these: replace them whole."""
-        self._revised = dict.fromkeys(self._saved.revised, monotonic_s())
+        self._revised: dict[tuple[str, int], float] = {}
         """When each window of a cell was revised or filled in, by the monotonic clock."""
 
     def revised(self, cell: str, window: int) -> None:
@@ -93,6 +93,7 @@ class Departed:
         return self._now_s() < found_s + SHOWN_S
 
     async def run(self) -> None:
+        self._revised = dict.fromkeys(self._saved.revised, monotonic_s()) | self._revised
         while True:
             await asyncio.sleep(POLL_S)
             await self.review()
