@@ -22,13 +22,15 @@ TRIALS = {
     "small": Trial(800),
     "medium": Trial(6_000, history=12),
     "million": Trial(20_000, history=12),
+    "flapping-million": Trial(20_000, history=12, flap=0.025),
     "two-million": Trial(40_000, history=0, fault=Fault.KILL),
     "many": Trial(50_000, history=0, fault=Fault.KILL, sensors_per_gateway=8),
     "storm": Trial(50_000, history=0, fault=Fault.RECONNECT, sensors_per_gateway=8),
 }
 FIGURES = (
-    "central_core_s_per_window wait_p50_s wait_max_s wait_by_window_s stored_by_window_s recovered_s "
-    "unheard_share unknown_share unknown_by_reason coverage_min read_p99_s fed gateways_cores broken"
+    "central_core_s_per_window intake_core_s_per_window wait_p50_s wait_max_s wait_by_window_s "
+    "stored_by_window_s recovered_s overloaded unheard_share unknown_share unknown_by_reason coverage_min "
+    "read_p99_s fed gateways_cores broken"
 )
 BROKEN_CHARACTERS = 100
 

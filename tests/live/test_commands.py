@@ -12,9 +12,11 @@ from tests.live.test_supervisor import eventually, gone
 from vicinal.client import Client
 from vicinal.core.timing import Timing
 from vicinal.live import demo
+from vicinal.live.scenario import Story
 from vicinal.recording.folder import Recording
 from vicinal.replay.scorer import Scorer
 from vicinal.site.provisioning.create import create_site
+from vicinal.site.site import Site
 from vicinal.synth import make_city
 from vicinal.testing.bench import run as bench
 from vicinal.testing.bench.display import describe
@@ -49,6 +51,17 @@ def test_light_gateways_with_radio_loss_break_no_promise_through_a_stall(tmp_pat
     assert result.outcome.wait_max_s > 20 > result.flat()["recovered_s"]
     assert (result.gateway.processes, result.outcome.revised > 0) == (1, True)
     assert len(result.stored_by_window_s) == 36 and min(result.stored_by_window_s) < 3
+
+
+@pytest.mark.loaded
+def test_flapping_gateways_are_estimated_and_then_exact(tmp_path):
+    result = bench.run(bench.Trial(40, 0.4, reads=0, window_s=3, history=40, loss=0, flap=0.1), tmp_path)
+    flat, story = result.flat(), Story.load(tmp_path)
+    flapping = story.flapping(Site.open(tmp_path).plans[0].city.gateway_ids)
+    flaps = sum(len(flapping.get(number, ())) for number in range(story.windows))
+    assert (flat["broken"], flat["overloaded"]) == ([], 0), describe(result)
+    assert flaps > 10 and flat["revised"] > 40 * flaps
+    assert 0 < flat["intake_core_s_per_window"] < flat["central_core_s_per_window"]
 
 
 def test_the_demo_shows_estimates_a_warning_an_alert_and_the_replacements(tmp_path):

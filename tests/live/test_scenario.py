@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from vicinal.core.errors import InputError
 from vicinal.core.timing import Timing
@@ -12,6 +13,18 @@ def test_harbourview_loses_sixty_gateways_and_others_deliver_late():
     story = substation(make_city(800, 1), 1, Timing(), 60, 0, 2)
     assert (len(story.dark), len(story.late)) == (60, 20)
     assert not set(story.dark) & set(story.late)
+
+
+def test_flapping_gateways_are_drawn_anew_and_alike_in_any_process():
+    names = make_city(800, 1).gateway_ids
+    story = replace(substation(make_city(800, 1), 1, Timing(), 60, 0, 2), flap=0.025)
+    drawn, some = story.flapping(names), set(names[100:300])
+    flapped = [name for each in drawn.values() for name in each]
+    assert len(flapped) == pytest.approx(0.025 * 720 * 61, rel=0.1) and len(set(flapped)) > 500
+    assert set(flapped).isdisjoint([*story.dark, *story.late])
+    assert story.flapping(names[100:300]) == {
+        at: [n for n in each if n in some] for at, each in drawn.items()
+    }
 
 
 def test_a_larger_outage_grows_around_the_usual_one():

@@ -70,6 +70,7 @@ def prepare(
     loss: float = 0.0,
     stall: bool = False,
     reconnect: bool = False,
+    flap: float = 0.0,
     sensors_per_gateway: int = SENSORS_PER_GATEWAY,
     light: bool = False,
     level: int = levels.NEWEST,
@@ -84,7 +85,9 @@ def prepare(
     city = make_city(gateways, seed, sensors_per_gateway)
     windows, lead_in = round(60 * minutes / timing.window_s), math.ceil(lead_in_s / timing.window_s)
     story = substation(city, seed, timing, windows, history, lead_in, dead_share)
-    story = msgspec.structs.replace(story, loss=loss, stall=stall, reconnect=reconnect, mixed=mixed)
+    story = msgspec.structs.replace(
+        story, loss=loss, stall=stall, reconnect=reconnect, mixed=mixed, flap=flap
+    )
     if stall and (windows - windows // 3 - 2) * timing.window_s < STALL_S:
         raise InputError(f"the run is too short to recover from a stall of {STALL_S} s")
     addresses = loopback_addresses(nodes) if isinstance(nodes, int) else nodes

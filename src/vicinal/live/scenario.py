@@ -4,9 +4,10 @@ The city's weather has a clock of its own, which the seed fixes. So a story read
 and any machine can work out any part of it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import compress
 from pathlib import Path
 
 import msgspec
@@ -68,6 +69,8 @@ class Story(msgspec.Struct, frozen=True):
     """Whether every light gateway loses its connections just before a close, a third of the way through."""
     mixed: bool = False
     """Whether the city has a `fleet.mixed`."""
+    flap: float = 0.0
+    """The share of light gateways, drawn anew for each window, that report it one window late."""
 
     def starting(self, start_s: float) -> "Story":
         """This story, from the first window boundary that is not before `start_s`."""
@@ -102,6 +105,21 @@ class Story(msgspec.Struct, frozen=True):
     @property
     def reconnect_s(self) -> float | None:
         return self.at_s(self.windows // 3 + 1) - HANG_UP_S if self.reconnect else None
+
+    def flapping(self, gateways: Sequence[str]) -> dict[int, list[str]]:
+        """Those of these gateways that report late, by window from the start.
+
+        The dark and the late gateways never do, and none does in the last window, which must settle in time.
+        """
+        if not self.flap:
+            return {}
+        spared = {*self.dark, *self.late}
+        names = [name for name in gateways if name not in spared]
+        keys = np.array([key_of(self.seed, "flap", name) for name in names], np.uint32)
+        return {
+            number: list(compress(names, uniform(mix(keys, number + self.lead_in)) < self.flap))
+            for number in range(-self.lead_in, self.windows - 1)
+        }
 
     def save(self, site_path: Path) -> None:
         (site_path / FILE).write_bytes(msgspec.json.encode(self))
@@ -154,7 +172,12 @@ class Scene:
     @cached_property
     def outages(self) -> list[Outage]:
         story = self.story
-        return [
+        flaps = [
+            Outage("gateway", gateway, story.at_s(number), story.at_s(number + 2) - 1, True)
+            for number, gateways in story.flapping(self.city.gateway_ids).items()
+            for gateway in gateways
+        ]
+        return flaps + [
             Outage("gateway", gateway, story.at_s(first), story.at_s(end), late)
             for gateways, (first, end), late in (
                 (story.dark, story.dark_span, False),

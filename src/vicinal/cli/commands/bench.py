@@ -33,6 +33,14 @@ def command(
     loss: Annotated[
         float, typer.Option(min=0, max=0.5, help="The share of readings lost, in bursts.")
     ] = 0.02,
+    flap: Annotated[
+        float,
+        typer.Option(
+            min=0,
+            max=0.5,
+            help="The share of gateways, drawn anew, that report a window late. Implies --light.",
+        ),
+    ] = 0,
     history: Annotated[
         int, typer.Option(min=0, help="Windows that nodes learn from before they start.")
     ] = 60,
@@ -63,6 +71,7 @@ def command(
         history=history,
         light=light,
         loss=loss,
+        flap=flap,
         sensors_per_gateway=sensors_per_gateway,
     )
     with tempfile.TemporaryDirectory(prefix="vicinal-bench-") as scratch:

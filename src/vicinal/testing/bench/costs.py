@@ -10,6 +10,7 @@ import msgspec
 
 from vicinal.gateway.spool.spool import read_spool
 from vicinal.live.harness import LiveCity
+from vicinal.node.ingest import frontend
 from vicinal.site.settings import is_loopback
 from vicinal.site.site import Site
 from vicinal.testing.bench.meter import Meter, Usage
@@ -17,6 +18,8 @@ from vicinal.testing.bench.traffic import Traffic
 
 GATEWAYS = "all gateways"
 MEMORY_EVERY = 6
+INTAKE = "vicinal", frontend.__name__
+"""What a node's main process and its front ends run."""
 
 
 class CentralCost(msgspec.Struct, frozen=True):
@@ -27,6 +30,8 @@ class CentralCost(msgspec.Struct, frozen=True):
     bytes_per_window: dict[str, int]
     """At the `link` ports, for gateways and peers, and the `read` ports. Empty without `ss`."""
     nodes: dict[str, Usage]
+    intake_core_s_per_window: float = 0.0
+    """Of the main processes and the front ends."""
 
 
 class GatewayCost(msgspec.Struct, frozen=True):
@@ -91,6 +96,7 @@ class Costs(threading.Thread):
             sum(each.memory_mb_max for each in nodes.values()),
             {way: count // windows for way, count in sorted(self._traffic.bytes.items())},
             nodes,
+            sum(each.core_s_by_module.get(name, 0.0) for each in nodes.values() for name in INTAKE) / windows,
         )
 
     def gateways(self) -> GatewayCost:

@@ -29,6 +29,8 @@ def describe(result: Result) -> str:
     ]
     if trial.fault != Fault.NONE:
         lines.append(_FAULTS[trial.fault])
+    if trial.flap:
+        lines.append(f"In each window, {trial.flap:.1%} of the gateways reported a window late")
     if result.history_windows < trial.history:
         lines.append(
             f"There was time for only {result.history_windows} of {trial.history} windows of history"
@@ -43,6 +45,7 @@ def describe(result: Result) -> str:
         *measurements(result.outcome),
         "",
         f"Central, all nodes: {central.core_s_per_window:.2f} core-s a window, {central.memory_mb:,.0f} MB",
+        f"  Main processes and front ends: {central.intake_core_s_per_window:.2f} core-s a window",
         *([f"  MB a window: {traffic}"] if traffic else []),
         f"Gateways: {gateway.memory_mb:,.0f} MB in {gateway.processes:,} processes, "
         f"{gateway.core_share:.2%} of a core each, {gateway.report_bytes:,.0f} bytes a report",

@@ -14,6 +14,7 @@ import sys
 import time
 from collections import defaultdict
 from collections.abc import Sequence
+from functools import partial
 from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Any
@@ -48,7 +49,7 @@ _IP_BIND_ADDRESS_NO_PORT = 24
 """Linux's option that leaves the choice of a port to `connect`. `bind` slows badly among very many."""
 
 Acks = dict[int, list[float]]
-"""By window: how long after its close each report was acknowledged, but for the late gateways'."""
+"""By window: how long after its close each report was acknowledged, but for those sent late."""
 
 
 def processes_for(gateways: int, cores: int) -> int:
@@ -124,31 +125,41 @@ class _Fleet:
         self._story, self._folders, self._tasks = story, folders, tasks
         self._files = {name: GatewayFile.load(site, name, settings) for name in folders}
         self._running: dict[str, tuple[LightGateway, asyncio.Task[None]]] = {}
+        self._flapping = {number: set(names) for number, names in story.flapping(list(folders)).items()}
+        self._put_off: list[tape.Made] = []
+        """The reports of the gateways that flapped in the window before."""
         self._reels = [
             tape.play(site, story, [self._files[name] for name in reel]) for reel in tape.reels(list(folders))
         ]
 
     async def start(self, names: Sequence[str]) -> None:
         for name in names:
-            on_stored = None if name in self._story.late else self._note_stored
+            on_stored = None if name in self._story.late else partial(self._note_stored, name)
             gateway = LightGateway(self._files[name], self._folders[name], on_stored, listen=False)
             self._running[name] = gateway, self._tasks.create_task(gateway.run())
         for name in names:
             await self._running[name][0].ready.wait()
 
-    def _note_stored(self, entry: Entry) -> None:
-        self.acks[entry.window].append(time.time() - self._story.timing.close_s(entry.window))
+    def _note_stored(self, name: str, entry: Entry) -> None:
+        if name not in self._flapping.get(entry.window - self._story.measured.start, ()):
+            self.acks[entry.window].append(time.time() - self._story.timing.close_s(entry.window))
 
     async def play(self, number: int) -> None:
         """Does all that the story has for this window, which is counted from its start."""
         story = self._story
         await self._follow_outages(number)
         window, close_s = story.measured.start + number, story.at_s(number + 1)
-        sends: list[tuple[float, LightGateway, Entry]] = []
+        flapping, put_off, self._put_off = self._flapping.get(number, ()), self._put_off, []
+
+        def spooled(made: tape.Made, of_window: int) -> tuple[float, LightGateway, Entry]:
+            gateway = self._running[made.gateway][0]
+            return close_s + made.delay_s, gateway, gateway.spool(of_window, made.report)
+
+        sends = [spooled(made, window - 1) for made in put_off]
         for reel in self._reels:
-            for made in next(reel):
-                gateway = self._running[made.gateway][0]
-                sends.append((close_s + made.delay_s, gateway, gateway.spool(window, made.report)))
+            reports = next(reel)
+            self._put_off += [made for made in reports if made.gateway in flapping]
+            sends += [spooled(made, window) for made in reports if made.gateway not in flapping]
             await asyncio.sleep(0)
         random.shuffle(sends)  # Neighbours that reported in turn would complete their cell early.
         sends.sort(key=lambda send: send[0])

@@ -45,6 +45,7 @@ class Trial:
     light: bool = False
     loss: float = LOSS
     sensors_per_gateway: int = SENSORS_PER_GATEWAY
+    flap: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -67,7 +68,12 @@ class Result:
         record: dict[str, Any] = msgspec.to_builtins(self)
         trial, outcome = record.pop("trial"), record.pop("outcome")
         trial["reads_per_s"] = trial.pop("reads")
-        return {**trial, **outcome, "central_core_s_per_window": self.central.core_s_per_window, **record}
+        headlines = {
+            "central_core_s_per_window": self.central.core_s_per_window,
+            "intake_core_s_per_window": self.central.intake_core_s_per_window,
+            "overloaded": self.outcome.unknown_by_reason.get("overloaded", 0),
+        }
+        return {**trial, **outcome, **headlines, **record}
 
 
 def share_cores(
@@ -118,7 +124,7 @@ def run(
 
     Runs that are given the same folder of `tapes` record a city's reports only once.
     """
-    if trial.fault == Fault.RECONNECT:  # Only light gateways can be told to hang up.
+    if trial.fault == Fault.RECONNECT or trial.flap:  # Only light gateways can be told to do those.
         trial = replace(trial, light=True)
     prepare(
         folder,
@@ -137,6 +143,7 @@ def run(
         zones=zones_of(trial.nodes) if trial.fault == Fault.ZONE else (),
         sensors_per_gateway=trial.sensors_per_gateway,
         light=trial.light,
+        flap=trial.flap,
     )
     if tapes:
         tapes.mkdir(parents=True, exist_ok=True)
