@@ -1,5 +1,7 @@
 """A national network: uneven, and with slow sensors beside some that were never heard."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -55,3 +57,14 @@ def test_a_few_live_sensors_that_agree_by_chance_make_no_estimate_useless():
     estimates = estimator.estimate(39, seen(truth, silent[-1] | unusual))
     assert 5 <= (dust & ~unusual & ~silent[-1]).sum() < 20
     assert (estimates.reason > 0).mean() < 0.02
+
+
+def test_sensors_that_were_never_heard_have_room_for_the_offsets_of_suspects():
+    layout, values, silent, never = country(1500, 8, 300, never_heard=0.2, offline=0)
+    chilled = (layout.city.kind == Kind.TEMPERATURE) & (np.arange(len(never)) % 8 == 0)
+    values -= 20 * chilled
+    apart, estimator = np.flatnonzero(chilled & ~never), taught(layout, values[:-1], silent | chilled)
+    heard = replace(seen(values[-1], never | chilled), suspect=chilled & ~never)
+    estimates = estimator.estimate(7, replace(heard, apart=(apart, values[-1, apart], 0 * apart)))
+    strangers = (never & (layout.city.kind == Kind.TEMPERATURE))[estimates.rows]
+    assert judge(layout, estimates, values[-1]).held[strangers].mean() > 0.93

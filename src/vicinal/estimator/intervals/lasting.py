@@ -67,7 +67,10 @@ class LastingErrors:
         if (unheard & sound).any():
             error = np.nan_to_num(real(np.array([KNOT_Z[:, None] * np.sqrt(field.variance)] * 2)))
             room = strangers.reach(members, unheard & sound, estimate, error, read, published)
-            least = np.maximum(least, room)
+            usual = strangers.like_the_heard(
+                members, self._geometry, field.targets, unheard & sound, values, read
+            )
+            least = np.maximum(least, np.maximum(room, real(usual)))
         return replace(
             field, least=least if least.any() else None, likely_least=likely if likely.any() else None
         )

@@ -1,12 +1,18 @@
-"""Room for sensors that were never heard, where they are enough of a run to spoil it.
+"""Room for sensors that were never heard.
 
 What such a *stranger* has of its own lasts, so its bound holds in every window or in none. Among many
-estimates that evens out. Among few, a bound at any confidence must reach as far as a sound sensor may read.
+estimates that evens out, if bounds have room for the offsets that heard sensors have. Among few, a bound at
+any confidence must reach as far as a sound sensor may read.
 """
 
 import numpy as np
 
-from vicinal.core.arrays import Bools, Floats
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.spread import KNOTS
+from vicinal.estimator.columnwise import median
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.intervals.quantiles import TAILS
+from vicinal.estimator.kriging.neighbourhoods import nearest
 from vicinal.estimator.members import Members
 
 UNLIKE = 3
@@ -17,6 +23,28 @@ SLACK = 1.1
 RELATIVE = 0.5
 """A concentration may also be off by this share of its level."""
 SIDES = np.array([-1.0, 1.0])[:, None]
+AROUND, SAMPLE = 7, 600
+
+
+def like_the_heard(
+    members: Members, geometry: Geometry, targets: Ints, strangers: Bools, values: Floats, read: Floats
+) -> Floats:
+    """(scopes, 2, KNOTS, targets), on the model's scale: quantiles of how far heard sensors stand apart.
+
+    The kernel lacks the furthest, which are suspect, and so in `read` but not in `values`.
+    """
+    live, heard = np.flatnonzero(~np.isnan(values)), np.flatnonzero(~np.isnan(read))
+    if len(live) <= AROUND:
+        return np.zeros((2, 2, KNOTS, len(targets)))
+    heard = heard[:: len(heard) // SAMPLE + 1]
+    near = nearest(geometry.tree, live, geometry.sites.xy[heard], AROUND + 1)[1]
+    others = np.take_along_axis(near, np.argsort(near == heard[:, None], kind="stable")[:, :AROUND], 1)
+    apart = np.sort(members.scale.forward(read[heard]) - median(values[others].T))
+    # The very furthest may be simply broken.
+    rank = (TAILS * len(heard)).astype(int).clip(1)
+    own = np.array([-apart[rank], apart[-1 - rank]]).clip(0)[:, :, None] * strangers
+    district = members.district[targets]
+    return np.array([own, own / np.sqrt(np.bincount(district, strangers).clip(1))[district]])
 
 
 def reach(
