@@ -159,6 +159,18 @@ def test_while_acknowledgements_wait_for_the_nodes_the_bound_holds_and_is_short_
     assert not (room and has_proofs) or oldest_s(heard, 20) < 2.5
 
 
+def test_without_marks_a_long_queue_is_not_taken_for_the_topics_rate(play):
+    assert oldest_s(play(16_384, 20, 5, queued=1000, stall=(), marks=False), 7) < 2.5
+
+
+@pytest.mark.parametrize("link_ticks", [1, 5])
+def test_marks_cease_once_a_topic_is_quiet(play, monkeypatch, link_ticks):
+    sent, publish = [], Link.publish
+    monkeypatch.setattr(Link, "publish", lambda *all_, qos: sent.append(all_[0].tick) or publish(*all_, qos))
+    heard = play(20, 3000, link_ticks, queued=50, stall=())
+    assert 0 < len(sent) <= 4 and oldest_s(heard, 10) < 2.5
+
+
 def test_a_broker_that_sends_more_than_is_acknowledged_has_not_shown_its_queue_empty():
     freshness = Freshness(0.0, resumed=True)
     for _ in range(20):

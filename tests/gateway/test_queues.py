@@ -18,7 +18,9 @@ from tests.gateway.test_inputs import gateway_of, subscribed
 from tests.gateway.test_retained import SOURCE, is_drained
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs import mqtt, queues, saver, twins
+from vicinal.gateway.inputs.freshness import Freshness
 from vicinal.gateway.inputs.mqtt import Subscriber
+from vicinal.gateway.inputs.prober import Prober
 from vicinal.gateway.inputs.queues import Queue, Queues
 
 pytestmark = pytest.mark.live
@@ -170,6 +172,21 @@ def test_a_broker_that_hangs_up_on_marks_keeps_the_session_and_gets_no_reading_m
                 assert len(refused) == 2 and not core.dropped()
 
     uvloop.run(story())
+
+
+@needs_mosquitto
+def test_a_former_queue_that_waits_for_want_of_a_proof_is_named(centre, tmp_path, monkeypatch):
+    monkeypatch.setattr(mqtt, "UNPROVED_S", 0.5)
+    monkeypatch.setattr(Freshness, "_prove", lambda *_: None)
+
+    async def story(broker):
+        await use(centre, broker)
+        broker.publish("city/g/a", *dated(3))
+        async with gateway_of(centre, url=url_of(broker, "city/g/+")) as core:
+            await until(lambda: "a former topic" in core.notices.current().get("marks", ""))
+
+    with mosquitto(tmp_path, marks=False) as broker:
+        uvloop.run(story(broker))
 
 
 @needs_mosquitto
@@ -341,3 +358,78 @@ def test_more_twins_than_can_be_remembered_leave_a_doubt_that_outlasts_a_restart
         record.expect("former", "t", b"%d" % number, 0.0)
         assert asyncio.run(record.save())
         assert record.is_whole == twins.Twins(tmp_path, ["former"], True).is_whole == (number < 3)
+
+
+@needs_mosquitto
+def test_a_queue_is_kept_by_a_broker_that_names_its_clients_by_their_user(centre, tmp_path):
+    """The scout then connects to the session itself."""
+
+    async def story(broker):
+        url = url_of(broker).replace("//", "//pole@")
+        async with gateway_of(centre, url=url) as core:
+            await subscribed(broker, core)
+        broker.publish("city/g/a", *dated(60))
+        async with gateway_of(centre, url=url) as core:
+            await until(lambda: core.counters["readings"] == 60 or core.dropped())
+            await asyncio.sleep(1)  # A further mark comes back.
+            assert not core.dropped()
+
+    with Mosquitto(tmp_path, more=["use_username_as_clientid true"]) as broker:
+        broker.user = "devices"
+        uvloop.run(story(broker))
+
+
+@needs_mosquitto
+@pytest.mark.parametrize(("sent", "is_named"), [(45, False), (80, True)])
+def test_an_overflow_is_named_though_the_gateway_stopped_while_it_read_the_queue(
+    centre, tmp_path, monkeypatch, sent, is_named
+):
+    async def story(broker):
+        await use(centre, broker)
+        broker.publish("city/g/a", *dated(sent))
+        with monkeypatch.context() as patch:
+            patch.setattr(Prober, "step", lambda *_, **__: None)
+            async with gateway_of(centre, url=url_of(broker)) as core:
+                await until(lambda: core.counters["readings"] >= 45)
+        async with gateway_of(centre, url=url_of(broker)) as core:
+            await subscribed(broker, core)
+            await (until(core.dropped) if is_named else asyncio.sleep(1))
+            assert [queues.OVERFLOWED in each for each in core.dropped()] == ([True] if is_named else [])
+
+    with mosquitto(tmp_path, True, "max_queued_messages 50") as broker:
+        uvloop.run(story(broker))
+
+
+@needs_mosquitto
+def test_a_gateway_that_takes_every_topic_puts_no_marks_in_the_queue_of_another(centre, tmp_path):
+    async def story(broker):
+        await use(centre, broker, "#")
+        await until(lambda: topics)
+        assert b'"has_marks":true' in (centre.data / queues.NAME).read_bytes()
+
+    topics = set()
+    with Mosquitto(tmp_path) as broker:
+        watcher = Client(CallbackAPIVersion.VERSION2)
+        watcher.on_message = lambda _client, _data, message: topics.add(message.topic)
+        watcher.connect("127.0.0.1", broker.port)
+        watcher.subscribe("#")
+        watcher.loop_start()
+        uvloop.run(story(broker))
+        watcher.disconnect()
+        watcher.loop_stop()
+    assert topics and all(each.startswith("city/") for each in topics)
+
+
+@needs_mosquitto
+def test_without_marks_a_busy_topic_needs_no_second_connection(centre, tmp_path, values):
+    """That would bring again what was in flight, and have it withheld."""
+
+    async def story(broker):
+        async with gateway_of(centre, url=url_of(broker)) as core:
+            await subscribed(broker, core)
+            with busy(broker, 100):
+                await until(lambda: core.counters["readings"] > 350)
+            assert values.subscribed == 1
+
+    with mosquitto(tmp_path, marks=False) as broker:
+        uvloop.run(story(broker))

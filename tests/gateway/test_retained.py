@@ -329,6 +329,7 @@ def test_a_broker_that_is_down_is_not_taken_for_one_that_cannot_jam(tmp_path, mo
 
     async def story():
         async with gateway_of(Centre(tmp_path, Timing(1, 1)), url=url):
+            await until(lambda: tries)
             tries[0]._fall_behind()
             await until(lambda: len(tries) == 3)  # It has tried MQTT 5, and gone back.
             assert tries[0]._may_jam

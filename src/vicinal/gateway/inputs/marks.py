@@ -2,6 +2,9 @@
 
 Before a session connects, a *scout* with another name sends one ahead. The scout learns whether the broker
 permits marks, and bears the hang-up if it does not. And a queue that is full then drops that mark.
+
+A broker may name clients by their user, and so give the scout the session itself. So the scout must not ask
+for a clean session, acknowledge a message, or touch the session's subscriptions.
 """
 
 import secrets
@@ -11,7 +14,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-from paho.mqtt.client import Client, MQTTMessage
+from paho.mqtt.client import Client, MQTTMessage, topic_matches_sub
 from paho.mqtt.enums import MQTTErrorCode
 
 FILTER = "vicinal/marks/#"
@@ -22,13 +25,18 @@ ECHO_S = 0.5
 """The mark and the broker's confirmation of it come within this of each other, or not at all."""
 
 
-def topic_of(client_id: str) -> str:
-    return _PREFIX + client_id
+def filter_for(subscribed: str) -> str:
+    """Gateways on `#` would fill each other's queues with marks, so a `$` hides theirs from wildcards."""
+    return f"${FILTER}" if topic_matches_sub(subscribed, f"{_PREFIX}any") else FILTER
+
+
+def topic_of(client_id: str, subscribed: str) -> str:
+    return filter_for(subscribed).removesuffix("#") + client_id
 
 
 def is_mark(topic: str) -> bool:
     """Of any session, since a wildcard brings them all."""
-    return topic.startswith(_PREFIX)
+    return topic.removeprefix("$").startswith(_PREFIX)
 
 
 def new_mark() -> bytes:
@@ -42,10 +50,11 @@ def scout_name(client_id: str) -> str:
 
 
 class Scout:
-    """Sends one mark by a `client` that has a clean session, and is yet to connect."""
+    """Sends one mark to `topic`, and then one to itself, by a `client` that is yet to connect."""
 
     def __init__(self, client: Client, topic: str) -> None:
         self.mark, self._client, self._topic = new_mark(), client, topic
+        self._echo, self._echo_topic, self._packet = new_mark(), f"{topic}-scout", 0
         self._accepted = self._confirmed = self._echoed = False
         self._until_s = 0.0
         client.on_connect, client.on_subscribe = self._on_connect, self._on_subscribe
@@ -69,20 +78,22 @@ class Scout:
         if not reason.is_failure:
             self._accepted = True
             self._allow(STEP_S)
-            client.subscribe(self._topic)
+            client.subscribe(self._echo_topic)
 
     def _on_subscribe(self, client: Client, _data: Any, _id: int, reasons: Any, _more: Any) -> None:
         if reasons[0].is_failure:
             self._allow(0)
         else:
             self._allow(STEP_S)
-            client.publish(self._topic, self.mark, qos=1)
+            self._packet = client.publish(self._topic, self.mark, qos=1).mid
+            client.publish(self._echo_topic, self._echo)
 
-    def _on_publish(self, *_: Any) -> None:
-        self._confirmed = True
-        self._allow(ECHO_S)
+    def _on_publish(self, _client: Client, _data: Any, packet: int, *_: Any) -> None:
+        if packet == self._packet:
+            self._confirmed = True
+            self._allow(ECHO_S)
 
     def _on_message(self, _client: Client, _data: Any, message: MQTTMessage) -> None:
-        if message.payload == self.mark:
+        if message.payload == self._echo:
             self._echoed = True
             self._allow(ECHO_S)

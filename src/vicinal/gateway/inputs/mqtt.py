@@ -1,7 +1,7 @@
 """Takes readings from an MQTT broker, by MQTT 3.1.1, which every broker and network server speaks.
 
 It changes to MQTT 5, by which it can ask for more messages in flight, behind a slow or failed disk, when
-queued QoS 0 messages may have jammed the broker's window, and on a busy topic where it may send no marks.
+queued QoS 0 messages may have jammed the broker's window, and where it needs marks and may send none.
 """
 
 import asyncio
@@ -169,6 +169,8 @@ class Subscriber:
         self._owed: asyncio.Queue[_Owed] = asyncio.Queue()
         self._may_mark, self._scouted_s = False, -math.inf
         self._ahead: bytes | None = None
+        self._has_scouted = False
+        """Whether the next connection already has its mark `_ahead`."""
         self._has_undated = False
         self._ambiguous: list[Reading] = []
         """Readings that may have two meanings, and are yet to be saved."""
@@ -178,7 +180,8 @@ class Subscriber:
         self._newest: Taken | None = None
         self._narrow, self._attempted, self._may_jam = asyncio.Event(), asyncio.Event(), True
         self._name, self._tls = self._own.client_id, None
-        self._address, self._marks_topic = authority(broker.host, broker.port), marks.topic_of(self._name)
+        self._address = authority(broker.host, broker.port)
+        self._marks_topic = marks.topic_of(self._name, session.topic)
         self._queue = Queue(subscriptions.queues, self._address, self._name, session.topic)
         self._session = f"{boot_id()} {broker.host} {broker.port} {self._name}"
         self._stop: Memo[dict[str, float]] = Memo(
@@ -189,6 +192,8 @@ class Subscriber:
             files = [settings.ca_file, settings.cert_file, settings.key_file]
             complain = partial(self._notify, "certificate")
             self._tls = RenewingContext(files, partial(_tls_context, settings), complain)
+        self._client = Client(CallbackAPIVersion.VERSION2)
+        """Each connection has a new one. This never connects."""
 
     def _new_client(self, name: str, **options: Any) -> Client:
         client = Client(CallbackAPIVersion.VERSION2, name, **options)
@@ -202,7 +207,8 @@ class Subscriber:
         """Blocks. Learns whether the broker passes on marks, and returns the one that it has."""
         if not self._may_mark and elapsed_s() < self._scouted_s + SCOUT_GAP_S:
             return None
-        scout = marks.Scout(self._new_client(marks.scout_name(self._name)), self._marks_topic)
+        client = self._new_client(marks.scout_name(self._name), clean_session=False, manual_ack=True)
+        scout = marks.Scout(client, self._marks_topic)
         passed = scout.run(self._broker.host, self._broker.port, lambda: not self._closed)
         if passed is not None:
             self._may_mark, self._scouted_s = passed, elapsed_s()
@@ -237,6 +243,15 @@ class Subscriber:
             await asyncio.to_thread(self._client.loop_stop)
         self._connection.close()
 
+    async def _stay_connected(self) -> None:
+        """Without marks a busy topic needs a wide window, and to widen later withholds what is in flight."""
+        self._ahead, self._has_scouted = await asyncio.to_thread(self._scout), True
+        if self._probes and not self._may_mark and math.isfinite(self._scouted_s):
+            self._narrow.set()
+        else:
+            self._connect()
+        await self._widen()
+
     async def _widen(self) -> None:
         """The session goes on, so the broker sends again what has not been acknowledged."""
         while True:
@@ -250,6 +265,11 @@ class Subscriber:
                 await self._reconnect(wide=False)
                 await asyncio.sleep(WIDEN_GAP_S)
                 self._narrow.clear()
+
+    @property
+    def _is_trial(self) -> bool:
+        """Whether a refusal may only mean that the broker has no MQTT 5."""
+        return self._wide and not (self._connection.open or self._attempted.is_set())
 
     def _fall_behind(self) -> None:
         if not (self._wide or self._narrow.is_set()):
@@ -272,14 +292,13 @@ class Subscriber:
         self._receiver.intake.keep_spares()
         for memo in self._subscriptions.memo, self._subscriptions.past.memo, self._subscriptions.queues.memo:
             self._tasks.spawn(asyncio.to_thread(memo.sync))
-        loops = [self._handle_events(), self._acknowledge(), self._widen()]
+        loops = [self._handle_events(), self._acknowledge(), self._stay_connected()]
         loops += [self._keep_probing(), self._keep_scouting()]
         loops += [self._keep_asking()] if self._probes else []
         if not self._former:
             loops += [self._receiver.keep_taking_held()]
             loops += map(self._drain, self.to_drain)
         self._loops = [self._tasks.spawn(each) for each in loops]
-        self._connect()
 
     async def __aexit__(self, failure: object, *_: object) -> None:
         self._closed = True
@@ -381,6 +400,7 @@ class Subscriber:
         if mark == connection.ahead:
             connection.ahead = None  # Overlapping topics may bring it twice.
             self._queue.ended_at(freshness.received - connection.repeats)
+        self._queue.passed(mark)
         if freshness.came_back(mark) and connection.open and not self._narrow.is_set():
             self._queue.dropped_a_mark()
         self._judge_queue(connection)
@@ -552,15 +572,17 @@ class Subscriber:
             if not prober:
                 continue
             if not (is_needed and prober.is_overdue(UNPROVED_S)):
-                self._notices.withdraw(topic)
+                if not self._former:
+                    self._notices.withdraw(topic)
                 continue
             await asyncio.to_thread(self._scout)
             if connection.open and self._may_mark != prober.may_mark:
                 self._use_marks(connection)
                 prober.may_mark = self._may_mark
-            if self._has_undated and not self._may_mark:
-                text = "never shows its queue empty, so readings with no time are withheld"
-                remedy = f"let this gateway write and read {marks.FILTER}"
+            if self._needs_proofs and not self._may_mark:
+                harm = "readings with no time are withheld" if self._has_undated else "a former topic's waits"
+                text = f"never shows its queue empty, so {harm}"
+                remedy = f"let this gateway write and read {marks.filter_for(self._own.topic)}"
                 self._receiver.tell("marks", f"the MQTT broker at {self._address} {text}; {remedy}")
 
     def _use_marks(self, connection: _Connection) -> None:
@@ -585,7 +607,8 @@ class Subscriber:
         self._queue.opened(connection.resumed)
         if ahead and self._queue.known.has_marks:
             connection.ahead, connection.is_judged = ahead, True
-            connection.freshness.expect(ahead)
+            for mark in self._queue.sent_ahead(ahead):
+                connection.freshness.expect(mark)
         self._attempted.set()
 
     def _subscribed(self, connection: _Connection) -> None:
@@ -598,7 +621,7 @@ class Subscriber:
             self._probe()
 
     def _marks_subscribed(self, connection: _Connection, granted: bool) -> None:
-        self._queue.note(has_marks=granted)
+        self._queue.note(has_marks=granted, ahead=self._queue.known.ahead if granted else ())
         if connection.prober and not granted:
             connection.prober.may_mark = False
             connection.freshness.forget_marks()
@@ -620,7 +643,9 @@ class Subscriber:
         self._notify("broker", f"the MQTT broker at {self._address} {trouble}")
 
     def _on_pre_connect(self, *_: Any) -> None:
-        self._ahead = self._scout()
+        if not self._has_scouted:
+            self._ahead = self._scout()
+        self._has_scouted = False
 
     def _on_connect_fail(self, *_: Any) -> None:
         """Paho passes no cause, but calls this while it handles the exception."""
@@ -632,7 +657,8 @@ class Subscriber:
     ) -> None:
         self._refused = reason.is_failure
         if reason.is_failure:
-            self._tell(f"refuses this gateway: {reason}")
+            if not self._is_trial:
+                self._tell(f"refuses this gateway: {reason}")
             return
         freshness = Freshness(elapsed_s(), resumed := flags.session_present)
         self._connection = connection = _Connection(
@@ -673,13 +699,14 @@ class Subscriber:
 
     def _on_disconnect(self, *_: Any) -> None:
         connection, refused, self._refused = self._connection, self._refused, False
-        self._stopped_s = -math.inf
+        if not self._is_trial:
+            self._stopped_s = -math.inf
         if connection.open:
             connection.close()
             self._drops = self._drops + 1 if elapsed_s() - connection.opened_s < 2 * RETRY_S_MAX else 0
             twin = "keeps dropping this gateway: is another running under the same id?"
             self._tell(twin if self._drops >= DROPS_MAX else "was lost; trying again")
-        elif not refused:
+        elif not (refused or self._is_trial):
             self._tell(
                 "takes the connection and gives no answer: is it down, or does it want TLS or a certificate?"
             )

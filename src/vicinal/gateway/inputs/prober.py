@@ -36,6 +36,7 @@ class Prober:
         self._rested_s = self._stepped_s + STALL_S
         self._rate, self._counted = 0.0, (self._stepped_s, 0)
         """Messages a second, and when it had how many."""
+        self._has_failed = False
 
     def is_overdue(self, by_s: float = OVERDUE_S) -> bool:
         return elapsed_s() - self._freshness.published_after_s > self._gap_s + by_s
@@ -49,9 +50,11 @@ class Prober:
         mark_gap_s = min(self._gap_s * 4 ** min(self._freshness.marks_queued, 2), MARK_GAP_S_MAX)
         is_mark_due = has_stalled or (self.is_overdue() and now_s - self._marked_s >= mark_gap_s)
         hurries = not self.may_mark and (self._freshness.backlog is None or (eager and self.is_overdue(0)))
+        # A mark's acknowledgement ends a quiet time. Unless the next is seen early, each mark needs another.
+        gap_s = self._gap_s / 2 if now_s - self._marked_s < self._gap_s + OVERDUE_S else self._gap_s
         if self.may_mark and is_mark_due:
             self._probe(new_mark())
-        elif now_s - self._probed_s >= (STEP_S / 2 if hurries else self._gap_s):
+        elif now_s - self._probed_s >= (STEP_S / 2 if hurries else gap_s):
             self._probe()
 
     def hurry(self) -> None:
@@ -74,8 +77,10 @@ class Prober:
         while freshness.published_after_s < began_s and is_wanted():
             if count != freshness.received:
                 heard_s, count = elapsed_s(), freshness.received
-            if elapsed_s() > until_s or rate * (elapsed_s() - heard_s) > QUEUED_MAX:
-                self._rested_s = elapsed_s() + REST_S
+            if (is_over := elapsed_s() > until_s) or rate * (elapsed_s() - heard_s) > QUEUED_MAX:
+                # The first rate may be that of a queue, and not of the topic.
+                self._rested_s = elapsed_s() + (REST_S if is_over or self._has_failed else 2 * STALL_S)
+                self._has_failed = True
                 return False
             self._probe()
             await asyncio.sleep(LOOK_S)

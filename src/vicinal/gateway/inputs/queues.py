@@ -12,6 +12,7 @@ NAME = "queues"
 USUAL_LIMIT = 1000
 """Of a queue's length, in Mosquitto, EMQX, HiveMQ and VerneMQ."""
 NEARLY = 3
+AHEAD_MAX = 16
 _RAISE = "raise its limit (max_queued_messages in Mosquitto), or give each gateway its own topic"
 OVERFLOWED = f"times an MQTT broker's queue was full, so readings may be lost; {_RAISE}"
 UNCHECKED = (
@@ -29,6 +30,8 @@ class _Known(msgspec.Struct, frozen=True):
     """Whether it has brought a QoS 1 message. No others are promised to wait."""
     has_marks: bool = False
     """Whether it has subscribed to its marks."""
+    ahead: tuple[bytes, ...] = ()
+    """The scouts' marks that have yet to come back. A connection can end before it finds one missing."""
 
 
 class Queues:
@@ -57,7 +60,7 @@ class Queue:
     def known(self) -> _Known:
         return self._queues.known.get(self._key, _Known())
 
-    def note(self, **facts: bool) -> None:
+    def note(self, **facts: object) -> None:
         self._queues.note(self._key, msgspec.structs.replace(self.known, **facts))
 
     def forget(self) -> None:
@@ -69,9 +72,18 @@ class Queue:
                 self._tell(FORGOTTEN)
             self.forget()
 
+    def sent_ahead(self, mark: bytes) -> tuple[bytes, ...]:
+        """Returns all that the queue should have, in order."""
+        self.note(ahead=(*self.known.ahead[: AHEAD_MAX - 1], mark))
+        return self.known.ahead
+
+    def passed(self, mark: bytes) -> None:
+        self.note(ahead=tuple(each for each in self.known.ahead if each != mark))
+
     def dropped_a_mark(self) -> None:
         if self.known.is_used:
             self._tell(OVERFLOWED)
+        self.note(ahead=())
 
     def ended_at(self, length: int) -> None:
         """The scout's mark had this place. A full queue that drops its oldest messages still takes that."""
