@@ -48,6 +48,11 @@ class Pole:
                 self._durable.pop(str(path), None)
             return open_file(path, mode, *args, **options)
 
+        def renamed(source, target, rename=os.replace):
+            rename(source, target)
+            self._durable[str(target)] = self._durable.pop(str(source), 0)
+
+        monkeypatch.setattr(os, "replace", renamed)
         monkeypatch.setattr(os, "fsync", synced)
         monkeypatch.setattr(Path, "open", opened)
         monkeypatch.setattr(time, "time", lambda: self.true_s + self.error_s)

@@ -1,6 +1,7 @@
 """Settings say what a field means. Without them, any sign of another unit or time holds its value back."""
 
 from datetime import UTC, datetime
+from zoneinfo import ZoneInfo
 
 import msgspec
 import pytest
@@ -202,7 +203,7 @@ def utc(text):
         ("2027-10-31 01:59:00", "2027-10-31 03:00:00", True, "2027-10-30 23:59:00"),
         ("2027-10-31 02:30:00", "2027-10-31 00:30:01", False, "2027-10-31 00:30:00"),
         ("2027-10-31 02:30:00", "2027-10-31 00:50:00", True, "2027-10-31 00:30:00"),
-        ("2027-10-31 02:30:00", "2027-10-31 01:30:01", False, "2027-10-31 01:30:00"),
+        ("2027-10-31 02:30:00", "2027-10-31 01:30:01", False, None),
         ("2027-10-31 02:30:00", "2027-10-31 01:30:01", True, None),
         ("2027-10-31 02:30:00", "2027-10-31 01:27:00", False, None),
         ("2027-10-31 02:30:00", "2027-10-31 03:00:00", False, None),
@@ -218,6 +219,23 @@ def test_a_local_time_around_a_change_of_the_clocks_is_dated_rightly_or_withheld
     parsed = parse(receiver, {"temperature": 9, "time": local}, received_s=utc(came), replayed=replayed)
     assert [each.time_s for each in parsed.readings] == ([utc(wanted)] if wanted else [])
     assert wanted or (len(parsed.undated) == 1 and "Europe/Berlin" in parsed.lost[0])
+
+
+@pytest.mark.parametrize("period_s", [10, 600])
+def test_a_device_that_sends_through_the_repeated_hour_is_dated_rightly(tmp_path, period_s):
+    receiver = receiver_of(tmp_path, time_zone="Europe/Berlin")
+    for time_s in range(int(utc("2027-10-30 23:50:00")), int(utc("2027-10-31 02:10:00")), period_s):
+        local = datetime.fromtimestamp(time_s, ZoneInfo("Europe/Berlin")).strftime(LOCAL)
+        parsed = parse(receiver, {"temperature": 9, "time": local}, received_s=time_s + 1)
+        assert [each.time_s for each in parsed.readings] == [time_s]
+
+
+def test_a_message_an_hour_late_after_a_silence_is_not_taken_for_the_repeated_hours_present(tmp_path):
+    receiver = receiver_of(tmp_path, time_zone="Europe/Berlin")
+    for local, came, counts in ("02:20", "00:20", True), ("02:30", "01:30", False), ("02:40", "01:40", False):
+        document = {"temperature": 9, "time": f"2027-10-31 {local}:00"}
+        parsed = parse(receiver, document, received_s=utc(f"2027-10-31 {came}:01"))
+        assert (bool(parsed.readings), bool(parsed.undated)) == (counts, not counts)
 
 
 def test_a_backlog_that_comes_an_hour_late_is_not_taken_for_the_repeated_hours_present(tmp_path):

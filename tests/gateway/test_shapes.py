@@ -105,6 +105,7 @@ def test_new_numbers_times_and_ids_make_no_new_shape(tmp_path):
         stored = [{"timestamp": NOW - 60 * k, "temperature": n / 7} for k in range(1, 2 + n % 5)]
         document = {
             "time": clock(-n),
+            "measured_at": clock(-n),
             "name": f"pole {n}",
             "temperature": f"{n / 9}",
             "unit": "C",

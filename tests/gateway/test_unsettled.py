@@ -24,8 +24,6 @@ from vicinal.gateway.inputs import unsettled
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.settings import MqttSettings, payload_settings
-from vicinal.gateway.spool.disk import sync
-from vicinal.site.files import write_atomic
 
 IN_F = {"fields": {"temperature": {"unit": "°F"}}}
 BERLIN = {"time_zone": "Europe/Berlin"}
@@ -39,12 +37,6 @@ def settings_of(topic="city/#", **more):
 
 @pytest.fixture
 def pole(tmp_path, monkeypatch):
-    def replace(path, data):
-        """The rig knows a synced file by its name, which a rename changes."""
-        write_atomic(path, data)
-        sync([path])
-
-    monkeypatch.setattr(unsettled, "write_atomic", replace)
     pole = Pole(tmp_path, monkeypatch, Timing(10, 1))
     pole.prove()
     return pole

@@ -180,3 +180,67 @@ def test_decimal_commas_need_no_option_where_no_column_has_points(tmp_path):
         f"{ALONE} --temperature t",
     )
     assert imported(tmp_path)[0][2] == 12.1
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        *(
+            ("a.csv", f"{title}\ntime,t\n{ROW}")
+            for title in (
+                "Kelvin Way station",
+                "Central Park station",
+                "Local authority: Camden",
+                "West Street",
+                "Time series for London Bloomsbury",
+                "Low Emission Zone Berlin",
+                "Firmware 0.1",
+                "Units: SI",
+                "# https://example.org/us/data",
+            )
+        ),
+        ("a.csv", f"time,t,season,wind_dir,firmware\n{ROW},summer,WEST,1.2F"),
+        ("a.csv", f"time,t,indoor\n{ROW},F\n{ROW},T"),
+        ("a.csv", f"time,t,epoch,dst\n{ROW},1751364000,0"),
+        ("a_central.csv", f"time,t\n{ROW}"),
+    ],
+)
+def test_an_everyday_word_or_a_flag_is_no_hint(tmp_path, name, text):
+    run(tmp_path, {name: text}, f"{ALONE} --temperature t")
+    assert imported(tmp_path)[0] == ("a", "01 10:00", 41)
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        *(
+            ("a.csv", f"{title}\ntime,t\n{ROW}")
+            for title in ("Offset: +0200", "2 hours ahead of UTC", "Times in WITA", "Ortszeit", "DST applied")
+        ),
+        *(("a.csv", f"time,t,{key}\n{ROW},2") for key in ("station_timezone", "gmtoff", "time_offset")),
+        ("a.csv", f"time,t,epoch\n{ROW},1751356800"),
+        *(("a.csv", f"{key},t\n{ROW}") for key in ("timeCET", "time+2", "time_berlin")),
+        *((name, f"time,t\n{ROW}") for name in ("a_cet.csv", "a_local.csv", "a_Europe_Berlin.csv")),
+    ],
+)
+def test_a_slight_hint_of_a_zone_needs_the_option(tmp_path, name, text):
+    options = f"{ALONE} --temperature t --time {text.splitlines()[-2].split(',')[0]}"
+    with pytest.raises(InputError, match="may be local; give --timezone"):
+        run(tmp_path, {name: text}, options)
+    run(tmp_path, {name: text}, f"{options} --timezone Europe/Berlin")
+    assert imported(tmp_path) == [("a", "01 08:00", 41)]
+
+
+@pytest.mark.parametrize(
+    ("title", "heading"),
+    [
+        ("US units\n", "t"),
+        ("Unit system: US\n", "t"),
+        ("", "AirTF_Avg"),
+        ("", "temp_x10"),
+        ("", "temp_x10_c"),
+    ],
+)
+def test_a_slight_hint_of_a_unit_in_a_title_or_the_readings_heading_is_refused(tmp_path, title, heading):
+    with pytest.raises(InputError, match="may or may not be in °C"):
+        run(tmp_path, {"a.csv": f"{title}time,{heading}\n{ROW}"}, f"{ALONE} --temperature {heading}")

@@ -197,8 +197,12 @@ def test_no_values_take_the_unit_of_others(names, values, wanted):
         ("time,t\n,F\n2025-01-01 10:00,41", "", (10, 5)),
         *(
             (f"{title}\ntime,t\n2025-01-01 10:00,41", option, wanted)
-            for title in ("Sensor,F", "Unit: F", "Site,Kelvin Way", "Readings at Kelvin Way")
+            for title in ("Sensor,F", "Unit: F")
             for option, wanted in (("", "may or may not"), ("--celsius", (10, 41)))
+        ),
+        *(
+            (f"{title}\ntime,t\n2025-01-01 10:00,41", "", (10, 41))
+            for title in ("Site,Kelvin Way", "Readings at Kelvin Way")
         ),
         *(
             (f"{title}\ntime,t\n2025-01-01 10:00,41", "", (10, 41))

@@ -61,6 +61,9 @@ _KEY_HEADING = re.compile(
     r"|lat(itude)?|lon(g|gitude)?|lng)$"
 )
 """That of a column which says where or when, and so has no unit."""
+IDENTIFIER = re.compile(
+    r"firmware|build|version|serial|address|(?<![a-z])(sn|fw|rev(ision)?|street$)(?![a-z])"
+)
 _QUANTITY_HEADING = re.compile(
     r"(?!propertyid)(air|observed|measured)?(parameter|param|pollutant|variable|species|kind|phenomenon|property|quantity"
     r"|component|compound|substance|analyte|measurand|metric|polluant|contaminante|inquinante|schadstoff"
@@ -157,6 +160,16 @@ def is_key_heading(name: str) -> bool:
     return bool(_KEY_HEADING.search(name))
 
 
+def is_identifier(name: str) -> bool:
+    """Whether it is the key of a version, a serial number or an address, which has no unit."""
+    return bool(IDENTIFIER.search(name))
+
+
+def is_lettered(name: str) -> bool:
+    """Whether its last letter tells it from its like, as in `channel_f`."""
+    return bool(_LETTERED.fullmatch(name))
+
+
 def is_quantity(name: str) -> bool:
     return any(is_other_quantity(kind, name) for kind in KIND_NAMES)
 
@@ -222,7 +235,7 @@ def unit_in_name(kind: KindSpec, name: str) -> str:
     if units:
         return min(units, key=lambda unit: fits(kind, unit))
     unit = found[1] or found[2] if (found := _ENDING.search(name)) else ""
-    return unit if (fits(kind, unit) or is_by_volume(unit)) and not _LETTERED.fullmatch(name) else ""
+    return unit if (fits(kind, unit) or is_by_volume(unit)) and not is_lettered(name) else ""
 
 
 def units_in_text(text: str) -> list[str]:

@@ -6,14 +6,15 @@ published until a setting says what the value means. This module adds no words t
 
 import math
 import re
+from collections.abc import Callable
 from configparser import ConfigParser
 from contextlib import suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from vicinal.core import headings
 from vicinal.core.kinds import KindSpec
 from vicinal.core.stated_zone import names_other_zone, speaks_of_zones, zone_in
-from vicinal.core.units import SAME, conversion_of, fits, is_by_volume, is_unit
+from vicinal.core.units import SAME, conversion_of, fits, is_by_volume, is_unit, may_change_unit
 
 TEXT_CHARACTERS_MAX = 200
 SYSTEMS = {"imperial": "°F", "customary": "°F", "metric": "°C"}
@@ -23,41 +24,107 @@ TELLING_NUMBERS = frozenset({0, 1, *_WEEWX_SYSTEMS})
 """`is_sign` treats all other numbers alike."""
 _OPAQUE = re.compile(r"(?=.*\d)[\da-fA-F:.+/ TZz-]{7,}|(?=.*=|.{8})(?=.*[\d=])([A-Za-z\d+/=]{4})+")
 """A time, an address or Base64, whose letters spell a unit only by chance."""
+US_CUSTOMARY = re.compile(r"(?i:=(imperial|english|(us[ _-]?)?customary))$|(?i:units|system)=(us|U\.?S\.?)$")
+"""In `key=text`. As one value's unit, `us` is a time."""
+_OF_METHOD = re.compile(r"system|measure|weight|scale$")
+_LOOSE_F = re.compile(r"((?<![\w.:-])(\d+[.,]\d+ ?|\d+ |\d\d+)|\bin |&#\w+;|[˚\ufffd])F(?![\w-])")
+_PAIR = re.compile(r"""(\w+)["']?\s*[=:]\s*["']?([^\s"',;&}]+)""")
+_FACTOR = re.compile(r"0[.,]0*1[cf]?|[x×*/]10+", re.IGNORECASE)
+_SHORT_STATES = {"y": True, "t": True, "enabled": True, "n": False, "f": False, "disabled": False}
 _AFTER_NUMBER = re.compile(r"-?(?:[\d.,]+ |\d*[.,]\d+)(\D.*)")
 
 
-def is_sign(key: str, value: object, kind: KindSpec | None) -> bool:
+def is_sign(key: str, value: object, kind: KindSpec | None, is_high: bool = True) -> bool:
     """Whether this pair hints that a value of `kind` is not in the kind's own unit.
 
     With no kind: whether it hints that a time without a zone is not in UTC. For a title, a remark or a cell
-    with no heading, give an empty key. For a heading alone, give no value.
+    with no heading, give an empty key. For a heading alone, give no value. A hint of kelvins counts only for
+    a number that `is_high`, above its kind's range, since any other would then be below that range.
     """
     if kind is None:
         return _is_zone_sign(key, value)
     if system := coded_system(key, value):
         return _changes(kind, system)
     if is_code(key, value):
-        return not headings.is_other_quantity(kind.name, " ".join(headings.unit_subject(key) or ()))
+        subject = " ".join(headings.unit_subject(key) or ())
+        return not (headings.is_other_quantity(kind.name, subject) or headings.is_identifier(subject))
     if _is_other_quantitys(kind, key):
         return False
-    if (is_on := _switch(key, value)) is not None:
-        named = [unit for unit in (*units_in_key(key), key) if fits(kind, SYSTEMS.get(unit, unit))]
-        return any(_changes(kind, unit) == is_on for unit in named)
-    if any(_changes(kind, unit) for unit in units_in_key(key)):
+    if is_scaling(key, value, kind):
         return True
-    if not isinstance(value, str):
+    changes = partial(_changes, kind, is_high=is_high)
+    if (is_on := _switch(key, value)) is not None:
+        named = [unit for unit in _units_of_switch(key) if unit and fits(kind, SYSTEMS.get(unit, unit))]
+        if is_on:
+            named_last = _sure_units(headings.words_of(key)[-1:])
+            return any(map(changes, named)) or any(_is_rival(kind, unit) for unit in named_last)
+        return not all(_changes(kind, unit) for unit in named)
+    if any(map(changes, units_in_key(key))):
+        return True
+    return isinstance(value, str) and _is_text_sign(key, value, kind, changes)
+
+
+def is_scaling(key: str, value: object, kind: KindSpec) -> bool:
+    """Whether it is a number under `scale` or `temp_scale`, which may be a factor or a unit's code."""
+    plain = "_".join(headings.words_of(key))
+    if not plain.endswith("scale") or isinstance(value, bool) or not _is_figure(value):
         return False
-    units = units_in_value(value)
-    if headings.is_key_heading("_".join(headings.words_of(key))):  # Imperial is a county, and F a site.
-        units = tuple(unit for unit in units if unit in headings.units_in_text(value))
-    return any(_changes(kind, unit) or (unit == value and _is_rival(kind, unit)) for unit in units)
+    if plain.removeprefix("unit_") == "scale":
+        return float(str(value)) not in (0, 1)
+    return headings.stands_for(kind.name, key)
+
+
+def _is_figure(value: object) -> bool:
+    with suppress(ValueError):
+        return math.isfinite(float(str(value)))
+    return False
+
+
+def _is_text_sign(key: str, value: str, kind: KindSpec, changes: Callable[[str], bool]) -> bool:
+    plain, units = "_".join(headings.words_of(key)), units_in_value(value)
+    if is_method(key) or headings.unit_subject(key) is not None:
+        if "weight" in plain:
+            return fits(kind, "dB") and may_change_unit(value)
+        if US_CUSTOMARY.search(f"units={value.strip()}") and changes("imperial") and not units_in_key(key):
+            return True
+    if headings.is_key_heading(plain) or headings.is_identifier(plain):  # Imperial is a county, and F a site.
+        sure = [*headings.units_in_text(value), *(units if headings.stands_for(kind.name, value) else ())]
+        units = tuple(unit for unit in units if unit in sure)
+    is_about = len(units) == 1 and headings.stands_for(kind.name, value)
+    return any(changes(unit) or ((is_about or unit == value) and _is_rival(kind, unit)) for unit in units)
+
+
+def is_own_name_sign(name: str, kind: KindSpec) -> bool:
+    """For the name of a value's own field or column, in which a letter or a factor is enough."""
+    has_letter = re.search(r"(?<![^\W_])[fF](?![^\W_])|(?<=[a-z])T?F(?![^\W_])", name)
+    return has_factor(name) or (bool(has_letter) and fits(kind, "°F") and not headings.is_lettered(name))
+
+
+def has_factor(name: str) -> bool:
+    """As `temp_x10` and `Temp 0.1C` do."""
+    return any(map(is_factor, re.findall(r"[×*/]\d+(?![\w ])|(?<![\d.])0[.,]\d+[CF]|[^\W_]+", name)))
+
+
+def is_factor(word: str) -> bool:
+    """As 0.1, x10 and tenths are."""
+    return bool(_FACTOR.fullmatch(word)) or (word.lower().endswith("ths") and may_change_unit(word))
+
+
+def gist_of(text: str) -> str:
+    """A text that is short enough to keep, and has the same signs."""
+    if len(text) <= TEXT_CHARACTERS_MAX:
+        return text
+    if _OPAQUE.fullmatch(start := text[:TEXT_CHARACTERS_MAX]):
+        return start
+    late = _units_in_prose(text[TEXT_CHARACTERS_MAX // 2 : 20 * TEXT_CHARACTERS_MAX])
+    return " ".join([*dict.fromkeys(late), start])[:TEXT_CHARACTERS_MAX]
 
 
 def may_be_sign(key: str, value: object) -> bool:
     """A quick test for any kind, which passes all that `is_sign` does for this key or an end of it."""
     if isinstance(value, bool) or (isinstance(value, str) and units_in_value(value)):
         return True
-    return bool(units_in_key(key)) or is_telling(key)
+    return bool(units_in_key(key)) or is_telling(key) or is_method(key)
 
 
 def coded_system(key: str, value: object) -> str | None:
@@ -73,9 +140,7 @@ def is_code(key: str, value: object) -> bool:
     if value is None or headings.unit_subject(key) is None:
         return False
     if isinstance(value, str):
-        with suppress(ValueError):
-            return math.isfinite(float(value))
-        return _state_of(value) is not None
+        return _is_figure(value) or _state_of(value) is not None
     return True
 
 
@@ -86,10 +151,24 @@ def is_telling(key: str) -> bool:
 
 
 @lru_cache(maxsize=1024)
+def is_method(key: str) -> bool:
+    """Whether its value may be a system of units, a factor, or the weighting of a sound level."""
+    return bool(_OF_METHOD.search("".join(headings.words_of(key))))
+
+
+@lru_cache(maxsize=1024)
 def units_in_key(key: str) -> tuple[str, ...]:
-    words = headings.words_of(key)
-    systems = [word for word in words if word in SYSTEMS]
-    return *headings.units_in_text("_".join(words)), *headings.letters_in_name(key), *systems
+    return *_sure_units(headings.words_of(key)), *headings.letters_in_name(key)
+
+
+def _sure_units(words: list[str]) -> list[str]:
+    return [*headings.units_in_text("_".join(words)), *(word for word in words if word in SYSTEMS)]
+
+
+def _units_in_prose(text: str) -> list[str]:
+    """A letter needs a word such as `temp`, since `TF-02` is a model."""
+    letters = headings.letters_in_name(text) if headings.stands_for("temperature", text) else []
+    return [*headings.units_in_text(text), *_sure_units(headings.words_of(text)), *letters]
 
 
 @lru_cache(maxsize=4096)
@@ -99,14 +178,26 @@ def units_in_value(text: str) -> tuple[str, ...]:
         return ()
     whole = after[1] if (after := _AFTER_NUMBER.fullmatch(text)) else text
     found = [whole] if is_unit(whole) or headings.is_any_unit(whole) else []
-    return *found, *headings.units_in_text(text), *units_in_key.__wrapped__(text)
+    if len(parts := [part for part in re.split(r"[,;|]", text) if is_unit(part)]) > 1:
+        found += parts
+    for key, stated in _PAIR.findall(text):
+        if headings.unit_subject(key) is not None:
+            found.append("imperial" if US_CUSTOMARY.search(f"{key}={stated}") else stated)
+    if _LOOSE_F.search(text):
+        found.append("F")
+    return (*dict.fromkeys([*found, *_units_in_prose(text)]),)
 
 
-def _changes(kind: KindSpec, unit: str) -> bool:
+def _changes(kind: KindSpec, unit: str, is_high: bool = True) -> bool:
     if SYSTEMS.get(unit) == "°F" and (fits(kind, "Pa") or not is_unit(kind.unit)):
         return True  # A site's own kind may be a pressure, a speed or a depth.
     unit = SYSTEMS.get(unit, unit)
-    return fits(kind, unit) and conversion_of(kind, unit) != SAME
+    if not fits(kind, unit):
+        return False
+    is_kelvin = (
+        kind.unit == "°C" and fits(kind, "K") and conversion_of(kind, unit) == conversion_of(kind, "K")
+    )
+    return is_high if is_kelvin else conversion_of(kind, unit) != SAME
 
 
 def _is_rival(kind: KindSpec, unit: str) -> bool:
@@ -127,9 +218,23 @@ def _is_other_quantitys(kind: KindSpec, key: str) -> bool:
 def _is_only_a_unit(key: str) -> bool:
     """As `is_celsius` and `metric` are, and `temp_c` and `metric_count` are not."""
     words = headings.words_of(key)
+    if _letter_of_switch(key):
+        return True
     if not (words and units_in_key(words[-1])):
         return False
     return not (headings.is_quantity(key) or headings.letters_in_name(key))
+
+
+def _letter_of_switch(key: str) -> str:
+    found = re.fullmatch(r"(?:is|in|use)(?:[_-]([cfCF])|([CF]))", key)
+    return found[1] or found[2] if found else ""
+
+
+def _units_of_switch(key: str) -> tuple[str, ...]:
+    """A lone small letter, as in `"f": true`, is a short name for anything."""
+    letters = headings.letters_in_name(key) if headings.stands_for("temperature", key) else []
+    whole = [] if len(key) == 1 and key.islower() else [key]
+    return *_sure_units(headings.words_of(key)), *letters, _letter_of_switch(key), *whole
 
 
 def _state_of(text: str) -> bool | None:
@@ -143,7 +248,7 @@ def _switch(key: str, value: object) -> bool | None:
     if not _is_only_a_unit(key):
         return None
     if isinstance(value, str):
-        return _state_of(value)
+        return _SHORT_STATES.get(value.strip().lower(), _state_of(value))
     return bool(value) if value in (0, 1) else None
 
 

@@ -7,8 +7,10 @@ from datetime import timedelta, timezone, tzinfo
 from vicinal.core.headings import words_of
 
 _OFFSET = re.compile(r"(?<![a-z])(?:utc|gmt)(?: ?([-+−]) ?(1[0-4]|0?\d):?([0-5]\d)?)?(?![a-z\d])|utc$")
+_REGION = "lo[ck]al|standard|daylight|summer|eastern|central|mountain|pacific"
+_EVERYDAY = re.compile(rf"(?i:{_REGION})|\b([Ww]est|[Ee]st|[Ll]t)\b|\w+://\S+")
 _LOCAL = re.compile(
-    r"lo[ck]al|standard|daylight|summer|eastern|central|mountain|pacific"
+    rf"{_REGION}|ortszeit"
     r"|(?<![a-z])(l[sd]?t|[cew]es?t|mes?z|(a[cekw]?|nz|sa|[bceg-kmnp])[sd]t|([cemp]|sg|hk|br|pk|ic)t|msk|wib)(?![a-z])"
     r"|(africa|america|asia|atlantic|australia|europe|indian|us|canada)[/._]|etc[/._]gmt"
 )
@@ -22,7 +24,9 @@ _NO_SUMMER_TIME = re.compile(
     r"(^|(?<=[\d(\[]))[\W_]*((local.)?standard.time|lst|(no|without).(dst|daylight.savings?(.time)?))(?![a-z])"
 )
 """Next to an offset, it says that the offset holds all year. After a region's name it does not."""
-_ZONE_COLUMN = re.compile(r"(time_?zone|tz)(_?(name|offset))?|(utc|gmt)_?offset(_\w+)?")
+_ZONE_COLUMN = re.compile(
+    r"([a-z]+_)?((time_?zone|tz)(_?(name|offset|id|code|cd))?|(utc|gmt)_?off(set)?(_\w+)?)"
+)
 
 
 def zone_in(heading: str) -> tzinfo | None:
@@ -60,6 +64,11 @@ def names_other_zone(text: str) -> bool:
     if (zone := zone_in(text)) is not None:
         return bool(zone.utcoffset(None))
     return bool(_LOCAL.search(text.lower()) or _OFFSET.search(text.lower()))
+
+
+def is_plain_word(text: str) -> bool:
+    """Whether only an everyday word in it may name a zone, as in "Central Park" or "West Street"."""
+    return not names_other_zone(_EVERYDAY.sub(" ", text))
 
 
 def speaks_of_zones(name: str) -> bool:

@@ -6,27 +6,28 @@ and no plain statement settles the matter, the file is refused.
 
 import re
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from itertools import pairwise, starmap, zip_longest
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from vicinal.core.headings import unit_subject, units_in_text, words_of
+from vicinal.core.headings import is_identifier, unit_subject, units_in_text, words_of
 from vicinal.core.kinds import KindSpec
-from vicinal.core.signs import is_sign, is_telling, units_in_value
+from vicinal.core.signs import is_factor, is_own_name_sign, is_sign, is_telling, units_in_value
 from vicinal.core.stated_zone import describes_times, names_other_zone, speaks_of_zones, zone_in
-from vicinal.core.units import fits, is_by_volume, is_unit, may_change_unit
+from vicinal.core.units import fits, is_by_volume, is_unit
 from vicinal.recording import zone_clues
 from vicinal.recording.tables.batches import TableBatch, try_cast
 from vicinal.recording.tables.table import TableHeader
 
 TEXTS_MAX = 5000
 """So many of a column's different texts are looked at. One that has more is of ids or of free text."""
-_WORDY = r"[^-+0-9.,:\sTZ]"
+_WORDY = r"[^-+0-9.,:\sTZ]|^[TZ]$"
 _WITH_POINT = r"^\s*[-+−]?\d+\.\d+\s*$"
-_FACTOR = re.compile(r"0[.,]0*1|[x×*/]10+", re.IGNORECASE)
+_OF_UNIX = re.compile(r"(unix|epoch|time|stamp|ts|dt|m?s)+")
+_OF_CLOCK = re.compile(r"hr|hh(mm)?|clock|(uhr)?zeit|stunde|heure|hora")
 _CLOCK = re.compile(r"\d\d?[:.h]\d\d(:\d\d(\.\d+)?)? ?([ap]m|z|[-+]\d\d:?\d\d)?", re.IGNORECASE)
 
 
@@ -38,10 +39,10 @@ class Clues:
         titles: Sequence[Sequence[str]],
         kinds: Collection[KindSpec],
         times: Collection[str],
-        values: Collection[str],
+        values: Mapping[str, int],
         keys: Collection[str],
     ) -> None:
-        """Options name the columns of `times`, `values` and `keys`, such as ids. No word in them counts."""
+        """Options name the columns of `times`, `values`, with their kinds, and `keys`, such as ids."""
         self._header, self._kinds, self._times, self._values = header, kinds, times, values
         self._explained = explained = {*values, *keys}
         self._seen = defaultdict[int, set[str]](set)
@@ -51,17 +52,22 @@ class Clues:
         """The same of a zone other than UTC."""
         self.clock = ""
         """A column that seems to hold the time of day."""
+        self.unix: tuple[str, float] | None = None
+        """Another column of Unix times, with its first."""
         self._points = ""
         """A column whose numbers have decimal points."""
         self._with_comma = self._padded = ""
         """The first reading such as 12,1, and such as 0012,1."""
-        self._note_units(f"its name {path.name!r}", [("", path.stem)])
+        self._note_units(f"its name {path.name!r}", [("", path.stem), *_beside_unit_word(path.stem)])
         if zone_clues.in_name(path.stem):
             self.zone = f"its name {path.name!r}"
         for row, below in zip_longest(titles, titles[1:], fillvalue=()):
             self._note_title(row, below)
         for name, heading in zip(header.names, header.written, strict=True):
             self._note_units(f"the heading {heading!r}", [(heading, None)])
+            for kind in kinds if name in values else ():
+                if is_own_name_sign(heading, kind) and values[name] == kind.code:
+                    self.units.setdefault(kind.code, f"the heading {heading!r}")
             says_when = describes_times(heading) and (zone_in(heading) or names_other_zone(heading))
             if name not in (*times, *explained) and says_when and not speaks_of_zones(heading):
                 self.zone = self.zone or f"the column {heading!r}"
@@ -80,9 +86,15 @@ class Clues:
                 continue
             if batch.leading and self._holds_clock(at, _texts(cells[:50])):
                 self.clock = heading if self._follows_times(at) else self.clock or heading
-            for text in self._unseen(at, cells):
+            if batch.leading and _OF_UNIX.fullmatch("".join(words_of(heading))) and _texts(cells[:1]):
+                first = "".join(_texts(batch.whole[at][:1].cast(pa.string()).cast(pa.binary()).drop_null()))
+                self.unix = (heading, float(first[:10])) if re.match(r"\d{10}", first) else self.unix
+            texts = self._unseen(at, cells)
+            has_flags = any(_is_letter(text) and not is_unit(text) for text in self._seen[at])
+            for text in texts:
                 where = f"{text!r:.60} in the column {heading!r}"
-                self._note_units(where, [(heading, text)])
+                if not (has_flags and _is_letter(text)) or is_telling(heading):
+                    self._note_units(where, [(heading, text)])
                 if not self.zone and zone_clues.in_cell(heading, text):
                     self.zone = where
 
@@ -106,7 +118,9 @@ class Clues:
         heading = self._header.written[at]
         if not any(re.search("[1-9]", text) for text in texts):
             return False
-        if describes_times(heading) and not {"time", "hour"}.isdisjoint(words_of(heading)):
+        if _OF_CLOCK.fullmatch("".join(words_of(heading))) or (
+            describes_times(heading) and not {"time", "hour"}.isdisjoint(words_of(heading))
+        ):
             return all(_CLOCK.fullmatch(text) or re.fullmatch(r"\d{1,4}", text) for text in texts)
         return self._follows_times(at) and all(":" in text and _CLOCK.fullmatch(text) for text in texts)
 
@@ -120,8 +134,9 @@ class Clues:
         if len(below) == len(row) > 2 and all(row) and not any(map(is_unit, row)):  # They are headings.
             pairs += zip(row, below, strict=True)
         pairs += (("", unit) for part in parts for unit in units_in_text(part) if not is_by_volume(unit))
-        self._note_units(where, pairs)
-        if any(map(_is_factor, re.split(r"[\s()]+", " ".join(row)))) or any(starmap(_is_unknown, pairs)):
+        self._note_units(where, [*pairs, *_beside_unit_word(text := " ".join(row))])
+        has_factor = any(map(is_factor, re.split(r"[\s()]+", text))) and not is_identifier(text.lower())
+        if has_factor or any(starmap(_is_unknown, pairs)):
             self.units = dict.fromkeys((kind.code for kind in self._kinds), where) | self.units
         if not self.zone and zone_clues.in_title(row, below):
             self.zone = where
@@ -132,7 +147,7 @@ class Clues:
             own = (
                 (key, text) for key, text in pairs if not (text and is_by_volume(text)) or fits(kind, text)
             )
-            if any(is_sign(key, text, kind) for key, text in own):
+            if any(is_sign(key, text, kind, is_high=False) for key, text in own):
                 self.units[kind.code] = where
 
 
@@ -162,12 +177,17 @@ def _parts(cell: str) -> Iterator[str]:
     return filter(None, (part.strip("# \t") for part in re.split(r"[=;,\t|]|(?<!\d):", cell)))
 
 
-def _is_factor(word: str) -> bool:
-    """As 0.1, x10 and tenths are."""
-    return bool(_FACTOR.fullmatch(word)) or (word.lower().endswith("ths") and may_change_unit(word))
+def _is_letter(text: str) -> bool:
+    return len(text) == 1 and text.isalpha()
+
+
+def _beside_unit_word(text: str) -> list[tuple[str, str]]:
+    """The word before `units`, as in "US units", under that key."""
+    pairs = pairwise(re.findall(r"[^\W_]+", text))
+    return [(key, word) for word, key in pairs if key.lower() == "units" and word.isalpha()]
 
 
 def _is_unknown(label: str, text: str) -> bool:
     """Whether the label speaks of units, and no parser knows the text, as in `Units: English`."""
-    is_known = is_unit(text) or units_in_value(text) or unit_subject(text) is not None
+    is_known = text == "SI" or is_unit(text) or units_in_value(text) or unit_subject(text) is not None
     return bool(text) and unit_subject(label) == [] and not is_known

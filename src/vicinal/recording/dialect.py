@@ -22,7 +22,7 @@ from vicinal.core.headings import (
     words_of,
 )
 from vicinal.core.kinds import DEFAULT_KINDS, Kind
-from vicinal.core.signs import SYSTEMS, coded_system
+from vicinal.core.signs import SYSTEMS, coded_system, has_factor
 from vicinal.core.units import SAME, conversion_of, fits, is_by_volume
 from vicinal.recording.clues import Clues
 from vicinal.recording.file_times import FileTimes, TimeOptions
@@ -137,7 +137,7 @@ class SourceFile:
             titles if header.separator else notes_of(path),
             [DEFAULT_KINDS[code] for code in self.values],
             [*map(column_name, times)],
-            values,
+            {column_name(name): code for code, name in self.values.items()},
             [*named, column_name(dialect.lat), column_name(dialect.lon)],
         )
         self.times = FileTimes(path, header, rows.cells, dialect.times, self._clues)
@@ -179,6 +179,8 @@ class SourceFile:
         stated = self.dialect.units.get(code)
         table = np.tile(by_option := conversion_of(kind, stated or ""), (len(units), 1))
         for at in np.flatnonzero(np.bincount(which, np.isfinite(value))).tolist():
+            if has_factor(name) and not stated:
+                self.assumed.add(code)
             if not (unit := units[at] or stated):
                 self.assumed.add(code)
                 continue
@@ -248,7 +250,7 @@ class SourceFile:
         if Kind.TEMPERATURE not in self.dialect.units and too_hot > temperatures / 2:
             raise InputError(
                 f"most temperatures in {self.path} are over {CELSIUS_USUAL_MAX:g}; "
-                "say which they are with --fahrenheit or --celsius"
+                "say which they are with --fahrenheit or --celsius, or --unit temperature=K"
             )
 
     def _refuse_doubts(self) -> None:

@@ -13,12 +13,14 @@ from vicinal.core.arrays import Ints
 from vicinal.core.errors import InputError
 from vicinal.core.stated_zone import hint_of_zone, zone_in
 from vicinal.core.timing import DAY_S
+from vicinal.recording import zone_clues
 from vicinal.recording.clues import Clues
 from vicinal.recording.tables.batches import NO_TIME, TableBatch
 from vicinal.recording.tables.table import TableHeader, column_name
 
 _MIDNIGHT = r"(\d)[ T]0?0:00(:00(\.0+)?)?$"
 """What spreadsheets and pandas add to a date."""
+_ZONE_OFFSET_S_MIN = 1800
 _REMEDY = (
     "--time-format and --timezone describe a file's times; the format %s is Unix time. "
     "Repeat --time for a date and a time in several columns"
@@ -50,6 +52,8 @@ class FileTimes:
                 zones.add(zone)
             elif hint := hint_of_zone((), column_name(heading)):
                 hints.append(f"the column {hint!r}")
+            elif zone_clues.in_heading(written):
+                hints.append(f"the column {written!r}")
         if zones and len(zones) + len(hints) > 1:
             raise InputError(f"{path}: the headings of {self._name} name different zones; correct --time")
         self._zone, self._hint = next(iter(zones), None), next(iter(hints), "")
@@ -67,12 +71,20 @@ class FileTimes:
             problem = f"its heading says {self._zone}; drop --timezone, or rename it"
             self._refuse_unless_same(batch, time_us, given, problem)
         elif not (self._zone or given):
-            if hint := self._hint or self._clues.zone:
+            if hint := self._hint or self._clues.zone or self._hint_by_unix_time(batch, time_us):
                 problem = f"by {hint} it may be local; give --timezone, even if that is UTC"
                 self._refuse_unless_same(batch, time_us, timezone.max, problem)
             first = replace(batch.only(batch.rows == batch.rows[0]), leading=False)
             self.assumes_utc |= bool(self._read(first, timezone.max)[0] != time_us[0])
         return time_us
+
+    def _hint_by_unix_time(self, batch: TableBatch, time_us: Ints) -> str:
+        if not (batch.leading and self._clues.unix and time_us[0] != NO_TIME):
+            return ""
+        heading, time_s = self._clues.unix
+        return (
+            f"the column {heading!r}" if _ZONE_OFFSET_S_MIN < abs(time_us[0] / 1e6 - time_s) < DAY_S else ""
+        )
 
     def _joined(self, batch: TableBatch) -> TableBatch:
         if len(columns := self._options.columns) == 1:

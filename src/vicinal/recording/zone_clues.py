@@ -6,37 +6,71 @@ from functools import cache
 from itertools import pairwise
 from zoneinfo import available_timezones
 
-from vicinal.core.headings import is_key_heading, words_of
+from vicinal.core.headings import is_key_heading, is_unshipped, words_of
 from vicinal.core.signs import is_sign
-from vicinal.core.stated_zone import describes_times, speaks_of_zones, zone_in
+from vicinal.core.stated_zone import describes_times, is_plain_word, speaks_of_zones, zone_in
 
 _OFFSET = re.compile(
     r"(^|[\s(=]|\d:\d\d(\.\d+)?)[-+−](?!00:?00)(0\d|1[0-4]):[0-5]\d|\d:\d\d ?[-+−](?!00)\d{4}"
+    r"|(^|[\s(=])(\+(0[1-9]|1[0-4])|[-−]0[1-9])(00|30|45)(?![\w,.])"
 )
 """One other than zero, alone or after a time."""
 _HOURS = re.compile(r"[-+−]?0?[1-9]\d?([.,]\d+)?")
 _ABBREVIATION = re.compile(r"\b(?!GMT)[A-Z]{2,3}T\b")
-_OF_TIMES = re.compile(r"\btime|(?<!o)zone", re.IGNORECASE)
+_OF_TIMES = re.compile(
+    r"(?<!real.)(?<![a-z])time(?!.?series)|zeit|heure|hora|tijd|clock|offset|^\W*zone\W", re.IGNORECASE
+)
+_OF_OFFSETS = re.compile(r"(is)?dst|timeoffset")
+_TIMES_IN = re.compile(r"\b(?i:times? (are )?in) ([A-Z]\w+)")
+_OF_HOURS = re.compile(r"hour|date|stamp", re.IGNORECASE)
+_SHIFT = re.compile(r"(?<![\w:.,-])\+\d\d?(?![\d.,])")
+_BESIDE_UTC = re.compile(r"\b(not (in )?|hours? (\w+ ){1,2})(utc|gmt)|(utc|gmt) (plus|minus)", re.IGNORECASE)
 
 
 def in_name(stem: str) -> bool:
-    return any(in_cell("", each) for each in (stem.replace("_", " "), *re.findall("[A-Z]{3,4}", stem)))
+    """A zone's name mostly ends that of a file, as in `quay_cet` or `quay_Europe_Berlin`."""
+    *others, last = re.split(r"[_\s]", stem)
+    ends = [last, f"{others[-1]}/{last}".title()] if others else []
+    if any(each in _zones() or each.lower() in ("local", "localtime") for each in ends):
+        return True
+    parts = stem.replace("_", " "), *re.findall("[A-Z]{3,4}", stem), *ends[:1]
+    return any(in_cell("", each) for each in parts)
 
 
 def in_cell(heading: str, text: str) -> bool:
     """Under most headings, only a cell that is a zone or speaks of a time counts: not "Central Park"."""
     if speaks_of_zones(heading):
         return is_sign(heading, text, None)
+    if _OF_OFFSETS.fullmatch("".join(words_of(heading))):
+        return not re.fullmatch(r"[-+0:.]*|f(alse)?|no?", text, re.IGNORECASE)
+    is_about = _OF_TIMES.search(f"{heading} {text}".replace("_", " "))
+    if _OFFSET.search(text) or (is_about and _SHIFT.fullmatch(text)):
+        return True
     is_bare = re.search(r"^\S+/\S+$|\d:\d\d|\b(utc|gmt|time)", text, re.IGNORECASE) or (
-        describes_times(text) and not is_key_heading("_".join(words_of(heading)))
+        describes_times(text) and not (is_key_heading("_".join(words_of(heading))) or is_unshipped(heading))
     )
-    return bool(_OFFSET.search(text) or (is_bare and is_sign("", text, None)))
+    is_everyday = (
+        is_plain_word(text)
+        and not (is_about and heading.lower() != "zone")
+        and not re.search(r"\d:\d\d", text)
+    )
+    return bool(is_bare and not is_everyday and is_sign("", text, None))
+
+
+def in_heading(heading: str) -> bool:
+    """For that of the times, as in `timeEST`, `time+2` or `time_berlin`."""
+    parts = re.findall(r"(?<=[a-z])[A-Z]{3,4}$", heading)
+    is_placed = not _places_of_zones().isdisjoint(words_of(heading))
+    return is_placed or bool(re.search(r"\+\d", heading)) or any(is_sign("", each, None) for each in parts)
 
 
 def in_title(row: Sequence[str], below: Sequence[str]) -> bool:
     """A label such as `timezone` is a hint, unless the text after it or below it says UTC."""
+    text = " ".join(row)
+    is_about = bool(_OF_TIMES.search(text))
     for at, cell in enumerate(row):
-        if _OFFSET.search(cell) or is_sign("", cell, None):
+        may_be_zone = is_about or _OF_HOURS.search(text) or describes_times(cell) or not is_plain_word(cell)
+        if _OFFSET.search(cell) or _BESIDE_UTC.search(cell) or (may_be_zone and is_sign("", cell, None)):
             return True
         for label, rest in _labels(cell):
             values = (
@@ -46,9 +80,12 @@ def in_title(row: Sequence[str], below: Sequence[str]) -> bool:
                 return True
     if any(zone_in(label) and _HOURS.fullmatch(value.strip()) for label, value in pairwise(row)):
         return True
-    text = " ".join(row)
+    if (said := _TIMES_IN.search(text)) and not describes_times(said[2]):
+        return True
     names_one = _ABBREVIATION.search(text) or not _places_of_zones().isdisjoint(words_of(text))
-    return bool(_OF_TIMES.search(text) and names_one)
+    return bool(
+        (is_about and (names_one or _SHIFT.search(text))) or ("DST" in text.split() and not zone_in(text))
+    )
 
 
 def _labels(cell: str) -> Iterable[tuple[str, str]]:
@@ -62,7 +99,11 @@ def _labels(cell: str) -> Iterable[tuple[str, str]]:
 
 
 @cache
+def _zones() -> frozenset[str]:
+    return frozenset(name for name in available_timezones() if "/" in name and not name.startswith("Etc/"))
+
+
+@cache
 def _places_of_zones() -> frozenset[str]:
     """The words in the names of the IANA's zones, such as berlin."""
-    names = (name for name in available_timezones() if "/" in name and not name.startswith("Etc/"))
-    return frozenset(word for name in names for word in words_of(name) if len(word) > 3)
+    return frozenset(word for name in _zones() for word in words_of(name) if len(word) > 3)

@@ -20,6 +20,8 @@ USUAL_TIME = re.compile(
     r"\d{4}-\d\d-\d\d[T ]([01]\d|2[0-3]):\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:[0-5]\d)?", re.ASCII
 )
 """RFC 3339, which Python reads rightly, and the same with no zone."""
+DOT_NET_TIME = re.compile(r"/Date\((\d{13})([-+]\d{4})?\)/", re.ASCII)
+MODERN_S = 1e9, 4.2e9
 _SLASHES = re.compile(r"^(\d{4})/(\d\d)/(\d\d)")
 _UTC = re.compile(r"(?<=\d)(z| ?UTC| ?GMT)$")
 
@@ -106,9 +108,14 @@ def names_in(keys: Keys) -> list[str]:
 
 
 def time_in(stamp: Any) -> float | None:
-    """Parses Unix seconds or milliseconds, whose ranges do not overlap, or ISO 8601 with a zone."""
+    """Parses Unix time in seconds to nanoseconds, whose ranges do not overlap, or ISO 8601 with a zone."""
     if (number := number_in(stamp)) is not None and 0 < number < 1000 * TIME_S_MAX:
         return number if number < TIME_S_MAX else number / 1000
+    for per_s in (1e6, 1e9) if number else ():
+        if number and MODERN_S[0] <= number / per_s <= MODERN_S[1]:
+            return number / per_s
+    if isinstance(stamp, str) and (wrapped := DOT_NET_TIME.fullmatch(stamp)):
+        return time_in(wrapped[1])
     if (moment := moment_in(stamp)) and moment.tzinfo and 0 < (time_s := moment.timestamp()) < TIME_S_MAX:
         return time_s
     return None

@@ -3,10 +3,9 @@
 import re
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from functools import lru_cache
 from typing import Any, NamedTuple
 
-from vicinal.core import headings, signs
+from vicinal.core import headings
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds, KindSpec
 from vicinal.gateway.inputs import unread
@@ -14,7 +13,7 @@ from vicinal.gateway.inputs.dating import Dater, Dating
 from vicinal.gateway.inputs.documents import Keys, at_keys, find, is_within, path_of, time_in, value_at
 from vicinal.gateway.inputs.frames import Doubt, Frame, Frames
 from vicinal.gateway.inputs.missing_kinds import NAMES_MAX, Contents
-from vicinal.gateway.inputs.plans import OR_IGNORE, Plan, Planner, Step, doubt_by, sign_in
+from vicinal.gateway.inputs.plans import OR_IGNORE, Plan, Planner, Step, doubt_by, doubt_by_topic, sign_in
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number, number_in
 from vicinal.gateway.inputs.settings import PayloadSettings
 from vicinal.gateway.inputs.shapes import Part, Shape, Shapes
@@ -23,6 +22,7 @@ TWIN_GAP_MAX = 1.0
 """Between two fields that give one temperature, each of which may be rounded to a whole degree."""
 FAILED_DUST = -1.0
 """AirGradient's mark of a failed sensor. It is also a reading that a reference instrument can give."""
+NOTES_MAX = 8
 _DUST = "pm25", "pm10"
 _UNIT_NEEDED: tuple[str, object] = "unit", "?"
 _MISSING_NEEDED: tuple[str, object] = "missing", [-1]
@@ -44,8 +44,8 @@ class _Paths:
     """Whether the network writes every id so, however the sensor list has it."""
     frame: tuple[str, ...] = ()
     """The bytes, the counter and the session, by which a frame that returns under a new stamp is known."""
-    about: str = ""
-    """What the network's users have noted of the device, which may be a sign of its units."""
+    about: tuple[str, ...] = ()
+    """What the network's users or a decoder have noted of the device, which may be a sign of its units."""
 
 
 _PRESETS = {
@@ -70,7 +70,7 @@ _PRESETS = {
             "integrationName",
         ),
         frame=("data", "fCnt", "devAddr"),
-        about="deviceInfo.tags",
+        about=("deviceInfo.tags", "deviceInfo.deviceProfileName"),
     ),
     "tts": _Paths(
         ("end_device_ids.device_id", "end_device_ids.dev_eui"),
@@ -93,6 +93,7 @@ _PRESETS = {
             "service_data",
         ),
         lower_case=True,
+        about=("uplink_message.attributes", "uplink_message.decoded_payload_warnings"),
         frame=(
             "uplink_message.frm_payload",
             "uplink_message.f_cnt",
@@ -122,8 +123,8 @@ class _Sent(NamedTuple):
     message: Message
     shapes: list[Shape]
     """Of all its parts."""
-    signs: dict[str, str]
-    """By kind, once it is asked for: why any of those, or the topic, casts doubt on an assumed unit."""
+    signs: dict[tuple[str, bool], str]
+    """By kind, and whether a number is above its range: why those, or the topic, doubt an assumed unit."""
 
 
 class MappedParser:
@@ -143,10 +144,12 @@ class MappedParser:
             given["ids"] = (settings.id,)
         paths = self._paths = replace(_PRESETS[settings.format], **given)
         self.shapes = Shapes(
-            [f"{start}{path}" for path in settings.ignore for start in ("", f"{paths.values}.")]
+            [f"{start}{path}" for path in settings.ignore for start in ("", f"{paths.values}.")],
+            [paths.values, *(settings.fields or ())],
         )
         if settings.history is None and paths.history in settings.ignore:
             self._paths = replace(paths, history="")
+        self._names_history_time = settings.history_time is not None
         self._names_time, self._ignores_time = bool(settings.time), paths.time in settings.ignore
         self._planner = Planner(
             settings, kind_table, self.shapes, {paths.time, paths.history_time, *paths.ids}
@@ -159,9 +162,13 @@ class MappedParser:
         document, parsed = message.json(), Parsed()
         if is_number(document) and message.topic and not self._paths.values:
             document = {self._field_in(message.topic): document}
-        for each in document if isinstance(document, list) else [document]:
+        documents, notes = document if isinstance(document, list) else [document], list[Shape]()
+        for each in documents if len(documents) > 1 else ():
+            if not any(_id_at(each, path, message.topic) for path in self._paths.ids):
+                notes.append(self.shapes.part(each, (), "", message.received_s).shape)
+        for each in documents:
             try:
-                self._add_device(parsed, each, message, sensors)
+                self._add_device(parsed, each, message, sensors, list(dict.fromkeys(notes[:NOTES_MAX])))
             except InputError as error:
                 parsed.lose(str(error))
         return parsed
@@ -173,7 +180,10 @@ class MappedParser:
         paths = (".".join(each[at:]) for each in ends for at in range(len(each)))
         return next((path for path in paths if path in self._planner.fields), ends[-1][-1])
 
-    def _add_device(self, parsed: Parsed, document: Any, message: Message, sensors: Sensors) -> None:
+    def _add_device(
+        self, parsed: Parsed, document: Any, message: Message, sensors: Sensors, notes: list[Shape]
+    ) -> None:
+        """`notes` are those entries of its message that name no device, and so may describe all."""
         paths = self._paths
         ids = [found for path in paths.ids if (found := _id_at(document, path, message.topic))]
         if not ids:
@@ -197,7 +207,7 @@ class MappedParser:
                 "or the network's filter drops it"
             )
         before = _progress(parsed)
-        sent = _Sent(device, message, [], {})
+        sent = _Sent(device, message, notes, {})
         present, stored = self._entries(parsed, sent, document, start, tuple([k for k, _ in ids if k]))
         kinds = self._add_entries(parsed, sent, "", [present], sensors)
         if stored:
@@ -247,19 +257,29 @@ class MappedParser:
         without = (*ids, (*start, *inner)) if inner else ids
         part = self.shapes.part(at_keys(document, root), root, device, came_s, without, history)
         sent.shapes.append(part.shape)
-        if paths.about and (about := find(document, paths.about)):
+        for about in filter(None, (find(document, path) for path in paths.about)):
             sent.shapes.append(self.shapes.part(about[1], about[0], device, came_s).shape)
         present = _Entry(start, values, part.shape, *self._dating(parsed, sent, document, start, part))
         keys, stored = (*start, *inner), []
         if isinstance(history, list):
             keys = (*keys, 0)
         for each in history if isinstance(history, list) else [history] if isinstance(history, dict) else ():
-            shape = self.shapes.part(each, keys, device, came_s, outer=part.shape).shape
-            stamp = value_at(each, paths.history_time)
+            own = self.shapes.part(each, keys, device, came_s, outer=part.shape)
+            at, stamp = find(each, paths.history_time) or ((), None)
             dating = self._dater.by_stamp(device, paths.history_time, stamp, sent.message, is_present=False)
-            stored.append(_Entry(keys, each, shape, dating))
+            if len(own.times) > 1 and not self._names_history_time:
+                dating = self._dater.by_history(
+                    device, own, keys, self._read(own, keys, each), (*keys, *at), dating
+                )
+            stored.append(_Entry(keys, each, own.shape, dating))
         sent.shapes.extend(dict.fromkeys(each.shape for each in stored))
         return present, stored
+
+    def _read(self, part: Part, start: Keys, values: Any) -> tuple[Keys, ...]:
+        """Where the values at `start` have fields."""
+        if (read := part.shape.known.get(key := ("read", start))) is None:
+            read = part.shape.known[key] = tuple(self._planner.places_in(start, values).values())
+        return read
 
     def _dating(
         self, parsed: Parsed, sent: _Sent, document: Any, start: Keys, part: Part
@@ -272,8 +292,7 @@ class MappedParser:
             dating = self._dater.by_stamp(device, paths.time, stamp, message, is_present=True)
             if self._names_time:
                 return dating, (find(document, paths.time) or ((),))[0]
-        if (read := part.shape.known.get(key := ("read", start))) is None:
-            read = part.shape.known[key] = tuple(self._planner.places_in(start, values).values())
+        read = self._read(part, start, values)
         if paths.port:
             return self._dater.by_network(device, part, start, read, dating), ()
         found = find(document, paths.time)
@@ -327,9 +346,11 @@ class MappedParser:
         if step.twins and _twins_agree(entry.values, step, number):
             doubt = ""
         elif step.is_assumed:
-            if step.kind.name not in sent.signs:
-                sent.signs[step.kind.name] = _doubt_elsewhere(sent, entry.shape, step.kind)
-            doubt = sent.signs[step.kind.name]
+            if (key := (step.kind.name, number > step.kind.high)) not in sent.signs:
+                sent.signs[key] = _doubt_elsewhere(sent, entry.shape, step.kind, key[1])
+            doubt = sent.signs[key]
+        if step.kelvin_doubt and not doubt and number > step.kind.high:
+            doubt = step.kelvin_doubt
         if number == FAILED_DUST and not doubt and step.missing is None and step.kind.name in _DUST:
             doubt, needed = "its -1 may mark a failure; if it is a reading, give []", _MISSING_NEEDED
         if doubt:
@@ -381,20 +402,12 @@ def _twins_agree(values: Any, step: Step, number: float) -> bool:
     )
 
 
-def _doubt_elsewhere(sent: _Sent, own: Shape, kind: KindSpec) -> str:
+def _doubt_elsewhere(sent: _Sent, own: Shape, kind: KindSpec, is_high: bool) -> str:
     """By a sign in another part of the message, or in a level of its topic that is not the device's id."""
     for shape in sent.shapes:
-        if shape is not own and (sign := sign_in(shape, kind)) is not None:
+        if shape is not own and (sign := sign_in(shape, kind, is_high)) is not None:
             return doubt_by(sign)
-    for level in sent.message.topic.split("/"):
-        if level != sent.device and signs.units_in_key(level) and _is_topic_sign(level, kind):
-            return f"it may be in another unit, as its topic has {level!r:.60}"
-    return ""
-
-
-@lru_cache(maxsize=256)
-def _is_topic_sign(level: str, kind: KindSpec) -> bool:
-    return signs.is_sign(level, None, kind)
+    return doubt_by_topic(sent.message.topic, sent.device, kind, is_high)
 
 
 def _note_unlisted(

@@ -6,12 +6,13 @@ its kind's. That last guess is made only if nothing in the message hints at anot
 
 import re
 from collections.abc import Collection, Iterator
-from itertools import islice
+from functools import lru_cache
+from itertools import islice, pairwise
 from typing import Any, NamedTuple
 
 import msgspec
 
-from vicinal.core import headings
+from vicinal.core import headings, signs
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import KIND_NAME, Kinds, KindSpec
 from vicinal.core.report import TO_DECLARE
@@ -52,6 +53,8 @@ class Step(NamedTuple):
     """Whether nothing gives its unit, so that a sign in another part of the message casts doubt on it."""
     doubt: str = ""
     """Why it needs a declared unit."""
+    kelvin_doubt: str = ""
+    """Why it does if its number is too high for °C. No other number could be in kelvins."""
     twins: tuple[tuple[Keys, Conversion], ...] = ()
     """Fields that give the same quantity in a named unit. If they agree with it, they end the doubt."""
     fault: str = ""
@@ -144,6 +147,8 @@ class Planner:
             stated = shape.units.unit_of(keys, kind, beside)
         except InputError as error:
             return step._replace(doubt=str(error))
+        if stated and signs.has_factor(str(keys[-1])):
+            return step._replace(doubt="its name has a factor; give that as `scale`")
         if stated:
             is_own_unit = conversion_of(kind, stated[0]) == SAME and stated[1] != keys
             if is_own_unit and (sign := shape.units.sign_against(keys, kind, is_stated=True)):
@@ -156,7 +161,8 @@ class Planner:
         twins = tuple(_twins(shape, keys, kind))
         sign = twins[0][0] if twins else shape.units.sign_against(keys, kind)
         if sign is None:
-            return step._replace(is_assumed=True)
+            sign = shape.units.sign_against(keys, kind, is_high=True) if fits(kind, "K") else None
+            return step._replace(is_assumed=True, kelvin_doubt="" if sign is None else doubt_by(sign))
         twins = tuple((at[len(start) :], conversion) for at, conversion in twins)
         return step._replace(doubt=doubt_by(sign), twins=twins)
 
@@ -165,16 +171,36 @@ class Planner:
         return f"{path!r:.50} is taken to be in {unit:.30}, {why}. {TO_DECLARE}{line}"
 
 
-def sign_in(shape: Shape, kind: KindSpec) -> Keys | None:
+def sign_in(shape: Shape, kind: KindSpec, is_high: bool) -> Keys | None:
     """Where one part of a message casts doubt on the unit that is assumed for a value of another part."""
-    if (key := ("sign", kind)) not in shape.known:
-        shape.known[key] = shape.units.sign_against((), kind)
+    if (key := ("sign", kind, is_high)) not in shape.known:
+        shape.known[key] = shape.units.sign_against((), kind, is_high=is_high)
     sign: Keys | None = shape.known[key]
     return sign
 
 
 def doubt_by(sign: Keys) -> str:
     return f"it may be in another unit, which it states under {path_of(sign)!r:.60}"
+
+
+@lru_cache(maxsize=1024)
+def doubt_by_topic(topic: str, device: str, kind: KindSpec, is_high: bool) -> str:
+    """By a level that is not the device's id."""
+    levels = ["" if level == device else level for level in topic.split("/")]
+    for pair in pairwise(["", *levels]):
+        if _is_topic_sign(*pair, kind, is_high):
+            return f"it may be in another unit, as its topic has {pair[1]!r:.60}"
+    return ""
+
+
+@lru_cache(maxsize=256)
+def _is_topic_sign(before: str, level: str, kind: KindSpec, is_high: bool) -> bool:
+    """A letter counts only after a level such as `temperature` or `units`."""
+    is_about = headings.is_name_of(kind.name, before) or signs.is_telling(before)
+    is_text = "=" in level or (is_about and not level.isdecimal())
+    return signs.is_sign(level, None, kind, is_high) or (
+        is_text and signs.is_sign(before, level, kind, is_high)
+    )
 
 
 def _twins(shape: Shape, keys: Keys, kind: KindSpec) -> Iterator[tuple[Keys, Conversion]]:

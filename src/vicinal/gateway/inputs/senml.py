@@ -1,19 +1,22 @@
 """Reads a SenML pack in JSON (RFC 8428), with the secondary units of RFC 8798."""
 
-from collections.abc import Iterable
 from contextlib import suppress
+from itertools import islice
 from typing import Any, NamedTuple
 
 from vicinal.core.errors import InputError
 from vicinal.core.headings import is_any_unit, unit_subject
 from vicinal.core.kinds import Kinds, KindSpec
-from vicinal.core.signs import is_sign
+from vicinal.core.signs import is_sign, may_be_sign
 from vicinal.core.timing import TIME_S_MAX
 from vicinal.core.units import SAME, Conversion, conversion_of, fits
+from vicinal.gateway.inputs import unread
+from vicinal.gateway.inputs.dating import NETWORK_SLACK_S, Dater, Dating, is_of_its_past
+from vicinal.gateway.inputs.documents import Leaves, leaves_of, names_in, path_of, toml_text, value_at
 from vicinal.gateway.inputs.missing_kinds import Contents
+from vicinal.gateway.inputs.plans import OR_IGNORE, doubt_by_topic
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number, number_in
 from vicinal.gateway.inputs.settings import Field, PayloadSettings
-from vicinal.gateway.inputs.unread import agrees, is_stamp_name, is_time
 
 RELATIVE_S = 2**28
 """A time under this counts from now."""
@@ -29,18 +32,22 @@ _VALUES = {"v", "vs", "vb", "vd", "s"}
 
 
 class SenmlParser:
-    """A field of the settings that has a kind's name says what that kind's records with no unit mean."""
+    """A field of the settings that has a kind's name says what that kind's records with no unit mean.
+
+    `time` and `ignore` take remarks: unknown labels, and the names of records that are no readings.
+    """
 
     def __init__(self, settings: PayloadSettings, kinds: Kinds) -> None:
         fields = settings.fields_of(kinds)
         self._declared = {fields[path].kind: fields[path] for path in settings.fields or ()}
+        self._settings, self._dater = settings, Dater(settings, 1.0, unread.Counters({}))
 
     def __call__(self, message: Message, sensors: Sensors) -> Parsed:
         """Raises `InputError` if the pack is wrong as a whole."""
-        return _parse(message, sensors, self._declared)
+        return _parse(message, sensors, _Meanings(self._declared, self._settings, self._dater, {}))
 
 
-def _parse(message: Message, sensors: Sensors, declared: dict[str, Field]) -> Parsed:
+def _parse(message: Message, sensors: Sensors, meanings: "_Meanings") -> Parsed:
     pack, parsed = message.json(), Parsed()
     if not isinstance(pack, list) or (
         pack and not any(isinstance(record, dict) and _LABELS & record.keys() for record in pack)
@@ -51,7 +58,7 @@ def _parse(message: Message, sensors: Sensors, declared: dict[str, Field]) -> Pa
     bases: dict[str, Any] = {"bn": "", "bt": 0}
     found: dict[str, dict[str, float]] = {}
     valueless, only_bases = [], []
-    meanings = _Meanings(declared, _remarks(pack, sensors))
+    meanings = meanings._replace(remarks=_remarks(pack, sensors, message.received_s))
     for record in pack:
         if not isinstance(record, dict):
             parsed.cannot_read(f"{record!r:.40} is not a record")
@@ -85,20 +92,57 @@ def _parse(message: Message, sensors: Sensors, declared: dict[str, Field]) -> Pa
 class _Meanings(NamedTuple):
     declared: dict[str, Field]
     """By kind."""
-    remarks: dict[str, list[tuple[str, Any]]]
-    """By device: the names and values of its records that are no readings, such as one of its unit."""
+    settings: PayloadSettings
+    dater: Dater
+    remarks: dict[str, Leaves]
+    """By device, or for all under no name: what the records that are no readings say, as of its unit."""
+
+    def beside(self, sensor: str, record: dict[str, Any]) -> Leaves:
+        """All the remarks that may be about this record's value, its own last."""
+        if not self.remarks and record.keys() <= _LABELS - {"vs"}:
+            return {}
+        found = self.remarks.get("", {}) | self.remarks.get(sensor, {}) | _labelled(record, "vs")
+        ignored = tuple(f"{path}." for path in self.settings.ignore)
+        return {keys: each for keys, each in found.items() if not f"{path_of(keys)}.".startswith(ignored)}
 
 
-def _remarks(pack: list[Any], sensors: Sensors) -> dict[str, list[tuple[str, Any]]]:
-    remarks: dict[str, list[tuple[str, Any]]] = {}
-    base = ""
-    for record in pack:
-        if isinstance(record, dict):
-            base = record.get("bn", base)
-            if "v" not in record and (device := sensors.owner(name := f"{base}{record.get('n', '')}")):
-                own = remarks.setdefault(device, [])
-                if len(own) < REMARKS_MAX:
-                    own.append((name[len(device) :][:40], record.get("vs", record.get("vb"))))
+def _labelled(record: dict[str, Any], *more: str) -> Leaves:
+    """What it has under unknown labels, and under these."""
+    leaves = leaves_of(
+        {label: each for label, each in record.items() if label not in _LABELS or label in more}
+    )
+    return dict(islice(leaves.items(), REMARKS_MAX))
+
+
+def _remarks(pack: list[Any], sensors: Sensors, now_s: float) -> dict[str, Leaves]:
+    remarks: dict[str, Leaves] = {}
+    base, are_readings = "", dict[str, bool]()
+    for record in (each for each in pack if isinstance(each, dict)):
+        base = record.get("bn", base)
+        name = f"{base}{record.get('n', '')}"
+        if "v" in record and name not in are_readings:
+            device, _, end = name.rpartition("/")
+            is_listed = bool(sensors.device(name)) or end in sensors.kinds_at(
+                sensors.device(device) or "", now_s
+            )
+            are_readings[name] = is_listed
+        if "v" in record and are_readings[name]:
+            continue
+        device = sensors.owner(name) or sensors.device(name.partition("/")[0]) or ""
+        if not device and ("v" in record or "/" in name):
+            continue  # It is another gateway's.
+        if len(own := remarks.setdefault(device, {})) < REMARKS_MAX:
+            end = name[len(device) :].strip("/")[:40]
+            said: Leaves = {} if "v" in record else _labelled(record)
+            if label := next((each for each in ("vs", "vb", "v") if each in record), None):
+                value = record[label]
+                if label != "v" or may_be_sign(end, value) or unread.is_time((end,), value, now_s):
+                    said[(end,)] = value
+            if "u" in record:
+                said[end, "unit"] = record["u"]
+            # One that differs from an earlier one gets a place, as in an array.
+            for keys, value in said.items():
+                own[keys if own.get(keys, value) == value else (*keys, len(own))] = value
     return remarks
 
 
@@ -166,8 +210,6 @@ def _add_record(
         return
     _check_type(record, name, "bu", "u", *_NUMBERS)
     sensor, kind = found
-    if not record.keys() <= _LABELS:
-        _check_unknown_times(name, record, message.received_s)
     if time_s >= TIME_S_MAX:
         raise InputError(f"{name!r} has the time {time_s:.0f}, but SenML times are in seconds")
     if AHEAD_S_MAX < time_s < RELATIVE_S:
@@ -178,8 +220,16 @@ def _add_record(
     if field and number in (field.missing or ()):
         parsed.missing |= {f"{sensor}/{kind.name}"}
         return
+    remarks = meanings.beside(sensor, record)
+    dating = _dating(name, record, remarks, message, meanings) if remarks else Dating()
+    if dating.doubt or dating.fault:
+        parsed.doubt(sensor, kind.name, dating.doubt or dating.fault)
+        parsed.lacks_time = True
+        return
+    if dating.time_s:
+        time_s = stamp_s = dating.time_s
     try:
-        scale, offset = _conversion(name, record, number, kind, field, meanings.remarks.get(sensor, ()))
+        scale, offset = _conversion(name, record, number, kind, field, remarks, (message.topic, sensor))
     except InputError as error:
         parsed.doubt(sensor, kind.name, f'inputs.toml needs fields.{kind.name}.unit = "?": {error}')
         parsed.lacks_time |= time_s < RELATIVE_S
@@ -188,14 +238,28 @@ def _add_record(
     parsed.add(reading, message, dated=time_s >= RELATIVE_S)
 
 
-def _check_unknown_times(name: str, record: dict[str, Any], now_s: float) -> None:
-    """SenML ignores unknown labels. But one may give another time than would be assumed for want of any."""
-    for label in record.keys() - _LABELS:
-        is_only_time = (
-            not _time_s(record) and is_stamp_name(label) and is_time((label,), record[label], now_s)
-        )
-        if is_only_time and not agrees(label, record[label], now_s, AHEAD_S_MAX):
-            raise InputError(f"{name!r:.60} sent its time under the label {label!r:.40}, and not 't'")
+def _dating(
+    name: str, record: dict[str, Any], remarks: Leaves, message: Message, meanings: _Meanings
+) -> Dating:
+    """SenML ignores unknown labels. But a remark may give another time than the record's, or its arrival."""
+    now_s, time_s, due_s = message.received_s, _time_s(record), _stamp_s(record, message)
+    if named := meanings.settings.time:
+        stamps = [value_at(record, named)]
+        if stamps == [None] and not time_s:
+            stamps = [each for keys, each in remarks.items() if ".".join(names_in(keys)) == named]
+        if len(stamps) == 1 and stamps[0] is not None:
+            return meanings.dater.by_stamp(name, named, stamps[0], message, is_present=True)
+    for keys, each in remarks.items():
+        path = path_of(keys)
+        is_own = unread.says_measured(path) or (not time_s and unread.speaks_of_time(keys))
+        if not (is_own and unread.is_time(keys, each, now_s)) or unread.is_other_event(path):
+            continue
+        if not (unread.agrees(path, each, due_s, NETWORK_SLACK_S) or is_of_its_past(keys, each, due_s)):
+            return Dating(
+                doubt=f"{name!r:.60} sent a time under {path!r:.40}, and not 't'; "
+                f"if it is the reading's, set time = {toml_text(path)} {OR_IGNORE}"
+            )
+    return Dating()
 
 
 def _conversion(
@@ -204,9 +268,13 @@ def _conversion(
     number: float,
     kind: KindSpec,
     field: Field | None,
-    remarks: Iterable[tuple[str, Any]],
+    remarks: Leaves,
+    sender: tuple[str, str],
 ) -> Conversion:
-    """By the record's own unit, or else the declared one. Raises `InputError` if it is in doubt."""
+    """By the record's own unit, or else the declared one. Raises `InputError` if it is in doubt.
+
+    `sender` is the topic and the device.
+    """
     unit = record.get("u", record.get("bu", "")).strip()
     may_be_ratio = unit == "%" and kind.name == "humidity" and 0 < number <= 1
     if unit and fits(kind, unit) and not may_be_ratio:
@@ -217,8 +285,12 @@ def _conversion(
         raise InputError(f"{name!r} sent {number:g} in '%', which in SenML may be a ratio; send '%RH' or '/'")
     if unit:
         raise InputError(f"{name!r} measures {kind.name}, which has no unit {unit!r:.40}")
-    for label, value in (*((each[:40], record[each]) for each in record.keys() - _LABELS), *remarks):
-        is_foreign = unit_subject(label) == [] and is_any_unit(str(value)) and not fits(kind, str(value))
-        if is_foreign or (not isinstance(value, dict | list) and is_sign(label, value, kind)):
-            raise InputError(f"{name!r:.60} may have sent its unit under {label!r:.40}, and not 'u'")
+    for keys, value in remarks.items():
+        label = "_".join(names_in(keys))[:80]
+        may_be_unit = isinstance(value, str) and ((len(value) == 1 and value.islower()) or is_any_unit(value))
+        is_foreign = unit_subject(label) == [] and may_be_unit and not fits(kind, value)
+        if is_foreign or is_sign(label, value, kind, number > kind.high):
+            raise InputError(f"{name!r:.60} may have sent its unit under {path_of(keys)!r:.40}, and not 'u'")
+    if doubt := doubt_by_topic(*sender, kind, number > kind.high):
+        raise InputError(f"{name!r:.60} has no 'u', and {doubt}")
     return SAME

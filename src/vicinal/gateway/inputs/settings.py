@@ -97,9 +97,8 @@ class PayloadSettings(TimeSettings, frozen=True):
     def __post_init__(self) -> None:
         if self.time_zone is not msgspec.UNSET:
             zone_of(self.time_zone, "time_zone")
-        paths = self.id, self.time, self.values, self.history, self.history_time
-        is_mapped = self.names_fields or self.ignore or self.time_zone or any(p is not None for p in paths)
-        if self.format == "senml" and is_mapped:
+        paths = self.id, self.values, self.history, self.history_time
+        if self.format == "senml" and (self.names_fields or any(path is not None for path in paths)):
             raise InputError('SenML takes no mapping; for other JSON, set format = "json"')
 
     @property
@@ -240,13 +239,16 @@ def payload_settings(settings: PayloadSettings) -> PayloadSettings:
     """Those alone, without an input's address and secrets, as they are stored. `unfolded` reads them.
 
     A gateway that is taken back to level 3 must read its queues by them, and refuses keys that it does not
-    know. So each unit becomes a scale and an offset, and what was really set is folded into `ignore`.
+    know. So each unit becomes a scale and an offset, and what was really set is folded into `ignore`. Level 3
+    refuses SenML with any such key, so that is stored as JSON whose `id` no message has; see `readable_pair`.
     """
     if type(settings) is PayloadSettings:
         return settings
     own = PayloadSettings(**{key: getattr(settings, key) for key in PayloadSettings.__struct_fields__})
     if own.format == "senml":
-        return own
+        if own.fields is None and own.time is None and not (own.ignore or own.time_zone):
+            return own
+        own = msgspec.structs.replace(own, format="json", id=_FOLDED)
     fields = own.fields
     if fields and not own.names_fields:
         fields = {**ALIASES, **{each.name: each.name for each in DEFAULT_KINDS}, **fields}
@@ -255,10 +257,18 @@ def payload_settings(settings: PayloadSettings) -> PayloadSettings:
         fields=fields and {path: _at_level_3(path, each) for path, each in fields.items()},
         time_zone=msgspec.UNSET,
     )
-    if _meaning(unfolded(plain)) == _meaning(own):
+    if _meaning(_with_all_keys(plain)) == _meaning(own):
         return plain
     folded = _FOLDED + msgspec.json.encode((own.fields, own.time_zone or None)).decode()
     return msgspec.structs.replace(plain, ignore=(*own.ignore, folded))
+
+
+def readable_pair(stored: PayloadSettings) -> tuple[PayloadSettings, PayloadSettings | None]:
+    """The settings by which level 3 can read a message, and the stored ones if those differ."""
+    if stored.id != _FOLDED:
+        return stored, None
+    plain: dict[str, Any] = {"id": None, "time": None, "fields": None, "ignore": ()}
+    return msgspec.structs.replace(stored, format="senml", **plain), stored
 
 
 def _meaning(settings: PayloadSettings) -> object:
@@ -281,7 +291,13 @@ def _at_level_3(path: str, field: str | Field) -> str | Field:
 
 
 def unfolded(stored: PayloadSettings) -> PayloadSettings:
-    """What `payload_settings` was given. Level 3 stored a scale of 1 for a field that had none."""
+    """What `payload_settings` was given."""
+    settings = _with_all_keys(stored)
+    return msgspec.structs.replace(settings, format="senml", id=None) if stored.id == _FOLDED else settings
+
+
+def _with_all_keys(stored: PayloadSettings) -> PayloadSettings:
+    """Level 3 stored a scale of 1 for a field that had none."""
     if stored.ignore and stored.ignore[-1].startswith(_FOLDED):
         fields, zone = msgspec.json.decode(
             stored.ignore[-1][1:], type=tuple[dict[str, str | Field] | None, str | None]

@@ -4,14 +4,17 @@ Guesses are made from the shape alone, and kept with it. So a message of a known
 """
 
 import math
-from collections.abc import Collection, Hashable
+import re
+from collections.abc import Collection, Hashable, Sequence
 from functools import cached_property, lru_cache
+from itertools import takewhile
 from typing import Any, NamedTuple
 
 from vicinal.core import headings, signs
 from vicinal.gateway.inputs import unread
 from vicinal.gateway.inputs.documents import (
     KEY_CHARACTERS_MAX,
+    MODERN_S,
     USUAL_TIME,
     Keys,
     Leaves,
@@ -27,13 +30,19 @@ from vicinal.gateway.inputs.stated_units import StatedUnits, heeds_any_text
 BYTES_MAX = 4 << 20
 """About how much memory one input's shapes take. Then they are learned anew."""
 _LEAF_BYTES, _SHAPE_BYTES = 300, 3000
-_LARGE = unread.MODERN_S[0] / 2
+_LARGE = MODERN_S[0] / 2
 """A smaller number is no time, and no counter that could soon be taken for one."""
 _NUMBER, _TEXT = 2.0, ""
 """Each stands in a shape for any of its sort that tells nothing."""
 _CALENDAR = "year", "month", "day", "hour", "minute", "second"
+_MINUTES = 5
+"""So many parts of a time reach down to its minute."""
 _TRUTHS = {True: (True,), False: (False,)}
 """In a key of the cache, a bare `True` would equal 1."""
+
+
+class Joined(str):
+    """A time that came in parts, and so is at no path."""
 
 
 class Shape:
@@ -69,6 +78,8 @@ class _Leaf(NamedTuple):
     """Whether any text here belongs to the shape."""
     label: str
     """Its key, if a text here may name the quantity of a field such as `value`."""
+    naming: Keys
+    """Its keys without those that lead to values, as `building` may, and so name no other event."""
 
 
 class _Layout:
@@ -83,8 +94,10 @@ class _Layout:
 class Shapes:
     """The shapes of one input's messages. Leaves at or under the `ignored` paths are no part of any."""
 
-    def __init__(self, ignored: Collection[str]) -> None:
+    def __init__(self, ignored: Collection[str], read: Collection[str] = ()) -> None:
+        """`read` has the paths that lead to values."""
         self._ignored = tuple(f"{path}." for path in ignored)
+        self._ways = {name for path in read for name in path.split(".") if not unread.speaks_of_time((name,))}
         self._layouts: dict[Hashable, _Layout] = {}
         self._bytes = 0
         self.learned = 0
@@ -118,7 +131,7 @@ class Shapes:
         tokens: list[Any] = []
         times: Leaves = {}
         has_large_number = False
-        for place, keys, is_telling, label in layout.heeded:
+        for place, keys, is_telling, label, naming in layout.heeded:
             value = leaves[place]
             if type(value) is str:
                 token, may_be_time = (
@@ -140,10 +153,10 @@ class Shapes:
             tokens.append(token)
             if may_be_time:
                 has_large_number |= token != _TEXT
-                if unread.is_time(keys, value, now_s):
+                if unread.is_time(naming, value, now_s):
                     times[keys] = value
         for keys, places in layout.calendars:
-            times[keys] = _joined([leaves[place] for place in places])
+            times |= _joined(keys, [leaves[place] for place in places])
         if (shape := layout.shapes.get(key := (*tokens, *times, outer))) is None:
             outline = {
                 leaf.keys: token[0] if type(token) is tuple else token
@@ -160,7 +173,9 @@ class Shapes:
         for place, whole in enumerate(leaves):
             if not (any(is_within(whole, each) for each in without) or self.is_ignored(whole)):
                 keys = tuple(key[:KEY_CHARACTERS_MAX] if isinstance(key, str) else key for key in whole)
-                heeded.append(_Leaf(place, keys, heeds_any_text(keys), _label_of(*names_in(keys[-3:]))))
+                naming = (*(key for key in keys[:-1] if key not in self._ways), *keys[-1:])
+                label = _label_of(*names_in(keys[-3:]))
+                heeded.append(_Leaf(place, keys, heeds_any_text(keys), label, naming))
         return _Layout(heeded)
 
     def _spend(self, size: int) -> None:
@@ -176,30 +191,48 @@ def _sort_of(text: str) -> tuple[Any, bool]:
         return _TEXT, True
     if (number := number_in(text)) is not None:
         return _NUMBER, number >= _LARGE
-    text = text[:KEY_CHARACTERS_MAX]
-    return text if signs.units_in_value(text) else _TEXT, unread.looks_dated(text)
+    gist = signs.gist_of(text)
+    return gist if signs.units_in_value(gist) else _TEXT, unread.looks_dated(text)
 
 
 def _calendars(heeded: list[_Leaf]) -> list[tuple[Keys, list[int]]]:
-    """Each time that comes in parts: the keys of its year, and the places of all."""
-    places = {(*each.keys[:-1], str(each.keys[-1]).lower()): each.place for each in heeded if each.keys}
-    years = [each.keys for each in heeded if each.keys and str(each.keys[-1]).lower() == _CALENDAR[0]]
-    parts = {keys: [places.get((*keys[:-1], name)) for name in _CALENDAR] for keys in years}
-    return [
-        (keys, [place for place in own if place is not None])
-        for keys, own in parts.items()
-        if None not in own[:4] and unread.is_time(keys, "2000-01-01T00:00", 0.0)
-    ]
+    """Each time that may come in parts, by name or in an array: the keys of the first, and all the places."""
+    leaves = {(*each.keys[:-1], _part_of_time(each.keys[-1])): each for each in heeded if each.keys}
+    found = []
+    for (*way, first), leaf in leaves.items():
+        if first == 0 and unread.speaks_of_time(leaf.keys):
+            names: Sequence[str | int] = range(len(_CALENDAR))
+        elif first in ("year", "date"):
+            names = _CALENDAR if first == "year" else ("date", *_CALENDAR[3:])
+        else:
+            continue
+        parts = [leaves[keys].place for keys in takewhile(leaves.__contains__, ((*way, n) for n in names))]
+        is_whole = len(parts) >= (_MINUTES if first == 0 else names.index("hour") + 1)
+        if is_whole and unread.is_time(leaf.naming, "2000-01-01T00:00", 0.0):
+            found.append((leaf.keys, parts))
+    return found
 
 
-def _joined(parts: list[Any]) -> str:
-    year, month, day, *clock = (f"{number_in(each) or 0:02.0f}" for each in parts)
-    return f"{year}-{month}-{day}T{':'.join(clock)}"
+def _part_of_time(key: str | int) -> str | int:
+    """As `mon`, `hours` and `min` name one."""
+    if isinstance(key, int) or len(name := key.lower().removesuffix("s")) < 3:
+        return key
+    name = "day" if name == "mday" else name
+    return next((each for each in _CALENDAR if each.startswith(name)), name)
+
+
+def _joined(keys: Keys, parts: list[Any]) -> Leaves:
+    """Nothing if the first is neither a year nor a date alone."""
+    first, *rest = (f"{n:02.0f}" if (n := number_in(each)) is not None else str(each) for each in parts)
+    if re.fullmatch(r"(20)?\d\d", first):
+        first, rest = "-".join([first, *rest[:2]]), rest[2:]
+    is_date = re.fullmatch(r"\d+[-/.]\d+[-/.]\d+", first)
+    return {keys: Joined(f"{first}T{':'.join(rest)}")} if rest and is_date else {}
 
 
 def _telling_text(text: str) -> str:
     number = number_in(text)
-    return text[:KEY_CHARACTERS_MAX] if number is None or number in signs.TELLING_NUMBERS else str(_NUMBER)
+    return signs.gist_of(text) if number is None or number in signs.TELLING_NUMBERS else str(_NUMBER)
 
 
 @lru_cache(maxsize=1024)

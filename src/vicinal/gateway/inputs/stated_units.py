@@ -13,6 +13,7 @@ from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
 from vicinal.core.units import SAME, conversion_of, fits, is_unit
 from vicinal.gateway.inputs.documents import KEY_CHARACTERS_MAX, Keys, Leaves, names_in, path_of
 from vicinal.gateway.inputs.readings import number_in
+from vicinal.gateway.inputs.unread import is_timely
 
 STATEMENTS_MAX = 256
 _DESCRIPTION = re.compile(r"meta|attr|propert|param|pollutant|info|header|sensor$|config|setting|datastream")
@@ -27,8 +28,6 @@ _VAGUE = frozenset({"name", "code", "label", "type", "sensor", "engineering", "e
 """Words that may stand beside "unit" without saying whose it is. The text may then be no unit at all."""
 _DURATION = re.compile(r"m?s|h|(sec|second|min|minute|hour|day)s?", re.I)
 _NOT_MEASURED = re.compile(r"display|convert|cpu|chip|board")
-_US_CUSTOMARY = re.compile(r"(?i:=(imperial|english|(us[ _-]?)?customary))$|(?i:units|system)=(us|U\.?S\.?)$")
-"""In `key=text`. As one value's unit, `us` is a time."""
 _NAMES_A_SYSTEM = re.compile(r"(measur\w*system|systemofmeasur\w*)=.*|(system|measure\w*)=imperial", re.I)
 """In `key=text`, where the key does not say "unit"."""
 _COMMON_CODES = {"GQ": "µg/m³", "GP": "mg/m³", "59": "ppm", "61": "ppb", "P1": "%", "2N": "dB"}
@@ -133,41 +132,56 @@ class StatedUnits:
             if keys in self._stated or signs.may_be_sign("_".join(names_in(keys)), value)
         }
 
-    def sign_against(self, keys: Keys, kind: KindSpec, is_stated: bool = False) -> Keys | None:
+    def sign_against(
+        self, keys: Keys, kind: KindSpec, is_stated: bool = False, is_high: bool = False
+    ) -> Keys | None:
         """Where anything hints that the value at `keys` is not in its kind's own unit.
 
-        If it `is_stated` to be, only a text or a switch beside or above it counts that is no statement.
+        If it `is_stated` to be, only what is beside or above it counts, and is no statement.
         """
         is_metric = "metric" in map(_squashed, keys)
+        if not is_stated and self._has_own_sign(keys, kind):
+            return keys
         for at, value in self._suspects.items():
             shared = max(end for end in range(len(at) or 1) if at[:end] == keys[:-1][:end])
             name = "_".join(names_in(at[shared:]) or names_in(at)[-1:])
             if unit := self._stated.get(at):
                 is_sign = not (is_stated or (is_metric and unit.is_system)) and self._is_sign(
-                    unit, keys, kind
+                    unit, keys, kind, is_high
                 )
             elif is_stated:
-                is_remark = (
-                    isinstance(value, bool | str) and number_in(value) is None and len(at) == shared + 1
-                )
-                is_sign = is_remark and signs.is_sign(name, value, kind)
-            elif is_metric and "imperial" in map(_squashed, at[shared:-1]):
+                is_sign = len(at) == shared + 1 and _contradicts(name, value, kind)
+            elif (is_metric and "imperial" in map(_squashed, at[shared:-1])) or self._is_flag(at, keys):
                 is_sign = False
-            elif isinstance(value, str) and len(value) == 1 and at and isinstance(at[-1], int):
-                is_sign = False  # A letter in an array is a flag, unless `_paired_with` has taken it.
             else:
-                is_sign = signs.is_sign(name, None if at == keys else value, kind)
+                is_sign = signs.is_sign(name, None if at == keys else value, kind, is_high)
             if is_sign:
                 return at
         return None
 
-    def _is_sign(self, unit: _Statement, keys: Keys, kind: KindSpec) -> bool:
+    def _has_own_sign(self, keys: Keys, kind: KindSpec) -> bool:
+        """In `probes.F` the letter is a name, if there is a `probes.E`."""
+        return any(
+            signs.is_own_name_sign(key, kind)
+            and not any(k[: at + 1] == (*keys[:at], "E") for k in self._leaves)
+            for at, key in enumerate(keys)
+            if isinstance(key, str)
+        )
+
+    def _is_flag(self, at: Keys, keys: Keys) -> bool:
+        """A letter in an array is one, unless the array has the value at `keys`, or another unit."""
+        if not (at and isinstance(at[-1], int) and len(self._texts.get(at, "")) == 1) or at[:-1] == keys[:-1]:
+            return False
+        beside = (self._texts.get((*at[:-1], at[-1] + step), "") for step in (-1, 1))
+        return not any(is_unit(text) and not (len(text) == 1 and text.isalpha()) for text in beside)
+
+    def _is_sign(self, unit: _Statement, keys: Keys, kind: KindSpec, is_high: bool) -> bool:
         """For a statement that is not known to be about the value at `keys`."""
         if unit.is_system:
             return unit.text == "°F" and signs.is_sign("", "imperial", kind)
         name = "_".join(names_in(unit.keys[max(0, unit.depth - 1) :]))
         if fits(kind, unit.text):
-            return signs.is_sign(f"{name}_unit", unit.text, kind)
+            return signs.is_sign(f"{name}_unit", unit.text, kind, is_high)
         is_above = unit.keys[: unit.depth] == keys[:-1][: unit.depth]
         is_unknown = not (unit.subject or unit.sure or is_unit(unit.text))
         return is_above and is_unknown and not headings.is_key_heading("_".join(headings.words_of(name)))
@@ -309,6 +323,19 @@ class StatedUnits:
         return ""
 
 
+def _contradicts(name: str, value: object, kind: KindSpec) -> bool:
+    """A stated unit goes before a code, and before a stray letter or a street's name."""
+    if number_in(value) is not None:
+        return signs.is_scaling(name, value, kind)
+    is_sure = isinstance(value, bool) or (
+        isinstance(value, str)
+        and bool(
+            headings.units_in_text(value) or signs.is_telling(name) or headings.stands_for(kind.name, name)
+        )
+    )
+    return is_sure and signs.is_sign(name, value, kind, is_high=False)
+
+
 def is_description(name: str) -> bool:
     """Whether an object of this name describes the values beside it, as `meta` does."""
     return bool(_DESCRIPTION.match(_squashed(name)))
@@ -321,8 +348,9 @@ def heeds_any_text(keys: Keys) -> bool:
 
 @lru_cache(maxsize=1024)
 def _is_telling(*names: str) -> bool:
-    return any(map(signs.is_telling, names)) or bool(
-        names and re.search("system|measure", _squashed(names[-1]))
+    """Each time under `measured_at` would make a new shape."""
+    return any(map(signs.is_telling, names)) or any(
+        signs.is_method(n) and not is_timely(n) for n in names[-1:]
     )
 
 
@@ -340,7 +368,7 @@ def _statement(keys: Keys, text: object) -> _Statement | None:
             words = [*subject, *headings.words_of(path_of(keys[depth + 1 :]))]
             about = "".join(word for word in words if word not in headings.LABELS | _VAGUE)
             whose = about.removesuffix("system")
-            if _US_CUSTOMARY.search(f"{name}={text[:KEY_CHARACTERS_MAX]}"):
+            if signs.US_CUSTOMARY.search(f"{name}={text[:KEY_CHARACTERS_MAX]}"):
                 return _Statement(keys, "°F", depth, whose, sure=True, is_system=not whose or whose != about)
             if text.lower() == "metric":
                 return _Statement(keys, "°C", depth, whose, sure=True, is_system=True)

@@ -13,7 +13,7 @@ from vicinal.core.schedule import LIST_LEAD_WINDOWS
 from vicinal.gateway.clock import TimeBase
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.readings import Message
-from vicinal.gateway.inputs.settings import PayloadSettings, payload_settings
+from vicinal.gateway.inputs.settings import PayloadSettings, payload_settings, readable_pair
 from vicinal.gateway.spool.disk import sync
 from vicinal.gateway.spool.records import Framing
 from vicinal.site.files import write_atomic
@@ -43,6 +43,8 @@ class _Record(msgspec.Struct, array_like=True, frozen=True):
     """How many had given way, that an edit might have let in."""
     settings: PayloadSettings | None = None
     retained: bool = False
+    whole_settings: PayloadSettings | None = None
+    """If `settings` lacks some. Level 3 passes over this item."""
 
 
 _FRAMING: Framing[_Record] = Framing((b"\xc1VU1", b"\xc1VU2"), _Record)
@@ -83,7 +85,8 @@ class Strangers(Generic[Known]):
         settings = None
         for _, _, each in reversed(list(_FRAMING.unpack(data))):
             if each and each.site == core.site:
-                settings = settings if each.settings == settings else each.settings  # They share a parser.
+                own = each.whole_settings or each.settings
+                settings = settings if own == settings else own  # They share a parser.
                 message = Message(
                     each.payload,
                     each.received_s or time.time(),
@@ -173,8 +176,10 @@ class Strangers(Generic[Known]):
     def _packed(self, held: Held[Known]) -> bytes:
         message, timed = held.message, (held.basis, held.proved)
         sent = message.topic, message.payload, message.received_s, message.replayed
-        settings = message.settings and payload_settings(message.settings)
-        rest = *timed, frozenset(held.taken), self._overflowed, settings, message.retained
+        settings, whole = (
+            readable_pair(payload_settings(message.settings)) if message.settings else (None, None)
+        )
+        rest = *timed, frozenset(held.taken), self._overflowed, settings, message.retained, whole
         return _FRAMING.pack(_Record(self._core.site, *(sent + rest)))
 
     def _expire(self) -> None:

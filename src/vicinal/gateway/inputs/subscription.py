@@ -16,7 +16,13 @@ from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.past_settings import PastSettings, Reader
 from vicinal.gateway.inputs.queues import Queues
 from vicinal.gateway.inputs.receiver import of_source
-from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, broker_of, payload_settings
+from vicinal.gateway.inputs.settings import (
+    MqttSettings,
+    PayloadSettings,
+    broker_of,
+    payload_settings,
+    readable_pair,
+)
 from vicinal.gateway.inputs.twins import Twins
 from vicinal.gateway.memo import Memo
 
@@ -33,7 +39,7 @@ class Session(NamedTuple):
         return _matches(self.topic, published_on)
 
 
-class _Use(msgspec.Struct):
+class _Use(msgspec.Struct, omit_defaults=True):
     """How a session was last used."""
 
     source: str
@@ -41,6 +47,12 @@ class _Use(msgspec.Struct):
     broker: tuple[str, int]
     user: str
     settings: PayloadSettings
+    whole_settings: PayloadSettings | None = None
+    """If `settings` lacks some. Level 3 passes over this key."""
+
+    @property
+    def stored(self) -> PayloadSettings:
+        return self.whole_settings or self.settings
 
 
 class _Record(msgspec.Struct):
@@ -99,7 +111,7 @@ class Subscriptions:
 
     def settings_of(self, session: Session) -> PayloadSettings:
         use = self._uses[session]
-        return use.settings if session in self.former else self._sources[use.source]
+        return use.stored if session in self.former else self._sources[use.source]
 
     def latest_for(self, session: Session, published_on: str) -> Session:
         """The last of those after this one that has its account and the topic, or else this one."""
@@ -129,7 +141,7 @@ class Subscriptions:
             self.past.note_ends(self._readers(self.beside), now_s)
 
     def _readers(self, sessions: Iterable[Session]) -> list[Reader]:
-        return [Reader(self._uses[each].broker, each.topic, self._uses[each].settings) for each in sessions]
+        return [Reader(self._uses[each].broker, each.topic, self._uses[each].stored) for each in sessions]
 
     def expect_twins(self, session: Session, published_on: str, payload: bytes, came_s: float) -> None:
         """Call it when this session has brought a message."""
@@ -160,7 +172,7 @@ def _session_of(core: GatewayCore, source: str, settings: MqttSettings) -> tuple
     name = f"{of_source(core.site, source)} {core.gateway} {topic}"
     session = Session(topic, f"vicinal{hashlib.sha256(name.encode()).hexdigest()[:16]}")
     return session, _Use(
-        source, (broker.host, broker.port), broker.username or "", payload_settings(settings)
+        source, (broker.host, broker.port), broker.username or "", *readable_pair(payload_settings(settings))
     )
 
 

@@ -7,20 +7,31 @@ from datetime import UTC, tzinfo
 from functools import lru_cache
 from typing import Any
 
-from vicinal.core.headings import VALUE_WORDS, is_unshipped, words_of
+from vicinal.core.headings import IDENTIFIER, VALUE_WORDS, is_unshipped, words_of
 from vicinal.core.timing import DAY_S
-from vicinal.gateway.inputs.documents import Keys, Leaves, moment_in, names_in, path_of, time_in
+from vicinal.gateway.inputs.documents import (
+    DOT_NET_TIME,
+    MODERN_S,
+    Keys,
+    Leaves,
+    moment_in,
+    names_in,
+    path_of,
+    time_in,
+)
 from vicinal.gateway.inputs.readings import number_in
 
 RECENT_S = 40 * DAY_S
 """A number this close to the present is taken for a time, whatever its name."""
-MODERN_S = 1e9, 4.2e9
 GROWTH_MAX = 0.1
 """Of a counter, from one message to the next. A clock that is set leaps further."""
 COUNTERS_MAX = 20_000
 _PER_S = 1, 1e3, 1e6, 1e9
 _DATE_OR_HOUR = re.compile(r"\d{4}[-/]\d\d?[-/]\d\d?(?!\d)|\d\d?[-/.]\d\d?[-/.]\d{4}(?!\d)|\d{8}T\d|\d:\d\d")
-_DATE_AND_HOUR = re.compile(r"(\d+[-/.]\d+[-/.]\d+|[A-Z][a-z]{2} (\d\d?,? )?\d{1,4})[T ,]+\d\d?:\d\d")
+_DATE_AND_HOUR = re.compile(
+    r"(\d+[-/.]\d+[-/.]\d+|[A-Z][a-z]{2} (\d\d?,? )?\d{1,4})[T ,]+\d\d?:\d\d|^20\d{6}T\d{4}"
+)
+_CLOCK_OF_DATE = re.compile(r"(?:\d[T ,_]+|^20\d{6}(?=\d{4}))(\d\d?):?(\d\d)(?::?(\d\d))?(?![\d ]?\d:)")
 _RUN_TOGETHER = re.compile(r"20\d\d[01]\d[0-3]\d([0-5]\d){1,3}")
 _STAMP = re.compile(r"(unix|utc)?(time|timestamp|ts|datetime|epoch)(utc|s|ms)?")
 _TIMELY = re.compile(
@@ -34,8 +45,8 @@ _NOT_THIS_ONE = re.compile(
     r"|(?<![a-z])((max|min)(imum)?|high|low|from|span)(?![a-z])"
 )
 _OTHER_EVENT = re.compile(
-    r"boot|uptime|runtime|time_?zone|started|maint|servic|manufact|install|calibr|firmware|build|version|expir|next|sunrise|sunset|sync|serial"
-    r"|(?<![a-z])(id|sn|fw|bytes|count|counter|offset)(?![a-z])"
+    r"boot|uptime|runtime|time_?zone|started|maint|servic|manufact|install|calibr|expir|next|sunrise|sunset|sync"
+    rf"|(?<![a-z])(id|bytes|count|counter|offset)(?![a-z])|{IDENTIFIER.pattern}"
 )
 
 
@@ -53,6 +64,15 @@ def speaks_of_time(keys: Keys) -> bool:
     return _naming(keys)[0] or any(map(says_measured, names_in(keys)))
 
 
+def is_timely(name: str) -> bool:
+    return _naming((name,))[0]
+
+
+def may_date_a_reading(name: str) -> bool:
+    """Whether it has a word such as `time`, `date` or `last`, which `created_at` and `registered` lack."""
+    return bool(re.search("last", plain := _plain(name)) or _TIMELY.search(plain.removesuffix("_at")))
+
+
 def says_measured(name: str) -> bool:
     """Whether a time under this name is that of a measurement, and not of its sending."""
     return bool(_MEASURED.search(_plain(name)))
@@ -65,7 +85,13 @@ def is_other_event(name: str) -> bool:
 
 def looks_dated(text: str) -> bool:
     """Whether a text that is no number could be a time, under any name."""
-    return bool(_DATE_OR_HOUR.search(text[:40]))
+    return bool(_DATE_OR_HOUR.search(text[:40]) or DOT_NET_TIME.fullmatch(text))
+
+
+def clock_s(value: Any) -> float | None:
+    """The time of day in a date and time of any form, such as `15/01/2027 07:30` or `20270115073000`."""
+    found = _CLOCK_OF_DATE.search(str(value)[:40])
+    return found and 3600.0 * int(found[1]) + 60 * int(found[2]) + int(found[3] or 0)
 
 
 @lru_cache(maxsize=1024)
@@ -82,7 +108,7 @@ def is_time(keys: Keys, value: Any, now_s: float) -> bool:
         return False
     if (number := number_in(value)) is None:
         pattern = _DATE_OR_HOUR if is_timely else _DATE_AND_HOUR
-        return isinstance(value, str) and bool(pattern.search(value[:40]))
+        return isinstance(value, str) and bool(pattern.search(value[:40]) or DOT_NET_TIME.fullmatch(value))
     if number < MODERN_S[0]:
         return False
     low_s, high_s = MODERN_S if is_timely else (now_s - RECENT_S, now_s + DAY_S)

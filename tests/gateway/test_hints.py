@@ -1,0 +1,214 @@
+"""What holds a value back, what does not, and that the line which a refusal names settles it."""
+
+import re
+import tomllib
+
+import msgspec
+import pytest
+
+from tests.gateway.devices import ID, LOCAL, NOW, clock
+from tests.gateway.parsing import parse, receiver_of, values_in
+from vicinal.gateway.inputs.settings import MqttSettings, payload_settings, readable_pair, unfolded
+
+SENML = {"format": "senml", "id": None}
+OLD = NOW - 1800
+
+
+def pasted(parsed, answer=""):
+    """The first setting that its problem spells out, with the `answer` for a question mark."""
+    [problem] = parsed.unsettled.values()
+    line = re.search(r'[\w.]+ = "[^"]*"', problem)[0]
+    return tomllib.loads(line.replace("?", answer))
+
+
+@pytest.mark.parametrize(
+    "stray",
+    [
+        *({key: "F"} for key in ("firmware", "hw_rev", "building")),
+        *({"note": text} for text in ("K", "Kelvin Way", "4000 K", "TF-02", "Block F")),
+        {"fw": "1.2F"},
+        {"address": {"street": "Imperial Road", "unit": 4}, "unit_serial": 1234},
+        {"color_temp_kelvin": 3000},
+        {"tf_card": True},
+        {"c": False},
+        {"scale": 1},
+        {"unit": "°C", "grade": "F", "street": "Imperial Road"},
+        {"time": NOW, "created_at": clock(-400 * 86400)},
+        {"time": NOW, "schedule": {"on_time": "18:00"}},
+        {"time": NOW, "date": clock(3600, "%d/%m/%Y %H:%M")},
+    ],
+    ids=str,
+)
+def test_what_cannot_change_a_temperature_holds_nothing_back(tmp_path, stray):
+    parsed = parse(receiver_of(tmp_path), {"temperature": 10} | stray, f"kelvin-way/{ID}/up")
+    assert values_in(parsed) == {"temperature": (10, 0)}
+
+
+@pytest.mark.parametrize(
+    ("settings", "document", "end"),
+    [
+        ({}, {"temperature": 283.15, "symbol": "K"}, "up"),
+        ({}, {"temperature": 283.15}, "kelvin"),
+        (SENML, [{"n": ID, "v": 283.15, "symbol": "K"}], "up"),
+    ],
+)
+def test_a_number_that_could_be_in_kelvins_waits_beside_a_hint_of_them(tmp_path, settings, document, end):
+    settings = settings | pasted(parse(receiver_of(tmp_path, **settings), document, f"a/{ID}/{end}"), "K")
+    assert values_in(parse(receiver_of(tmp_path, **settings), document)) == {"temperature": (10, 0)}
+
+
+@pytest.mark.parametrize(
+    ("settings", "document", "end"),
+    [
+        *(
+            ({}, {"temperature": 41} | sign, "up")
+            for sign in (
+                {"useF": True},
+                {"is_c": 0},
+                {"metric": "N"},
+                {"system": "US"},
+                {"tempScale": 1},
+                {"scale": 0.1},
+                {"unit": "C", "scale": -1},
+                {"name": "tempF"},
+                *({"text": text} for text in ("T=41.0F H=40%", "˚F", "F,%,inHg", '{"unit":"F"}')),
+                {"text": "North quay, by the customs house. " * 9 + "All in °F"},
+                {"columns": ["%", "F"]},
+                {"display": {"units": "US"}},
+                {"other": {"value": 5, "unit": "imperial"}},
+                *({"other": {"value": 5, "units": text}} for text in ("us", "US", "imperial")),
+            )
+        ),
+        *(({}, {"temperature": 41}, end) for end in ("temperature/F", "units/us", "unit=F")),
+        ({"id": None}, [{"id": ID, "temperature": 41}, {"units": "imperial"}], "up"),
+        (SENML, [{"n": ID, "v": 41}], "fahrenheit"),
+        (SENML, [{"n": ID, "v": 41, "meta": {"unit": "F"}}], "up"),
+        (SENML, [{"bn": ID, "unit": "F"}, {"v": 41}], "up"),
+        (SENML, [{"n": "unit", "vs": "F"}, {"n": ID, "v": 41}], "up"),
+        (SENML, [{"bn": ID, "v": 41}, {"n": "/usUnits", "v": 1}], "up"),
+        (SENML, [{"bn": ID, "v": 41}, {"n": "/dewpoint", "v": 30, "u": "degF"}], "up"),
+        (SENML, [{"bn": ID, "v": 41}, {"n": "/3303/0/5701", "vs": "degF"}], "up"),
+        (
+            {"format": "tts", "id": None},
+            {
+                "end_device_ids": {"dev_eui": ID},
+                "uplink_message": {
+                    "received_at": clock(),
+                    "attributes": {"unit": "F"},
+                    "decoded_payload": {"temperature": 41},
+                },
+            },
+            "up",
+        ),
+    ],
+    ids=str,
+)
+def test_the_line_that_a_hint_of_fahrenheit_asks_for_settles_it(tmp_path, settings, document, end):
+    parsed = parse(receiver_of(tmp_path, **settings), document, topic := f"city/{ID}/{end}")
+    assert not parsed.readings
+    receiver = receiver_of(tmp_path, **settings | pasted(parsed, "°F"))
+    assert values_in(parse(receiver, document, topic)) == {"temperature": (5, 0)}
+
+
+@pytest.mark.parametrize(
+    ("kind", "path", "document"),
+    [
+        *(
+            ("temperature", name, {name: 41})
+            for name in ("air_f", "outF", "AirTF_Avg", "temp_x10", "t_x10_c")
+        ),
+        ("temperature", "t.1", {"t": [NOW, 41, "F"]}),
+        ("pm25", "v", {"v": 41, "is_aqi": True}),
+        ("pm25", "v", {"v": 41, "name": "PM2.5 (AQI)"}),
+        ("noise", "v", {"v": 41, "weighting": "Z"}),
+    ],
+)
+def test_a_value_waits_for_a_hint_in_its_own_name_or_one_of_a_unit_that_nothing_converts(
+    tmp_path, kind, path, document
+):
+    parsed = parse(receiver_of(tmp_path, kind, fields={path: kind}), document)
+    assert parsed.unsettled and not parsed.readings
+
+
+@pytest.mark.parametrize(
+    ("settings", "document"),
+    [
+        ({}, {"temperature": 9, "time": NOW, "measured": f"/Date({OLD}000)/"}),
+        ({}, {"temperature": 9, "time": NOW, "logged": OLD * 10**9}),
+        ({}, {"history": [{"timestamp": NOW, "temperature": 9, "measured_at": clock(-1800)}]}),
+        ({"fields": {"building.t": "temperature"}}, {"building": {"t": 9, "ts": OLD}}),
+        (SENML, [{"n": ID, "v": 9, "time": OLD}]),
+        (SENML, [{"n": ID, "v": 9, "bt": NOW, "measured_at": clock(-1800)}]),
+        (SENML, [{"n": ID, "v": 9, "meta": {"time": OLD}}]),
+        (SENML, [{"bn": ID, "v": 9}, {"n": "/time", "v": OLD}]),
+    ],
+    ids=str,
+)
+def test_the_line_that_an_older_time_asks_for_settles_it(tmp_path, settings, document):
+    parsed = parse(receiver_of(tmp_path, **settings), document)
+    assert not (parsed.readings or parsed.lost)
+    assert values_in(parse(receiver_of(tmp_path, **settings | pasted(parsed)), document)) == {
+        "temperature": (9, 1800)
+    }
+
+
+def test_one_record_of_a_time_does_not_date_a_pack_that_has_several(tmp_path):
+    pack = [{"bn": ID, "n": "/time", "v": OLD}, {"v": 9}, {"n": "/time", "v": OLD + 600}, {"v": 8}]
+    parsed = parse(receiver_of(tmp_path, time="time", **SENML), pack)
+    assert parsed.unsettled and not parsed.readings
+
+
+@pytest.mark.parametrize(
+    "time",
+    [
+        {"ts": [2027, 1, 15, 7, 30, 0]},
+        {"ts": {"year": 2027, "mon": 1, "mday": 15, "hours": 7, "min": 30}},
+        {"date": "2027-01-15", "hour": 7, "minute": 30},
+        *(
+            {"ts": clock(-1800, form)}
+            for form in ("%Y%m%d%H%M%S", "%d/%m/%Y %H:%M", "%a, %d %b %Y %H:%M:%S GMT")
+        ),
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize("sent", [{}, {"time": NOW}], ids=str)
+def test_an_older_time_that_no_setting_could_read_asks_only_to_be_ignored(tmp_path, sent, time):
+    document = {"temperature": 9} | sent | time
+    [problem] = parse(receiver_of(tmp_path), document).unsettled.values()
+    assert "set time" not in problem and "`ignore`" in problem
+    assert parse(receiver_of(tmp_path, ignore=list(time)), document).readings
+
+
+@pytest.mark.parametrize(
+    ("wrong", "right", "document"),
+    [
+        ({"time": "tss"}, {"time": "ts"}, {"temperature": 9, "ts": OLD}),
+        ({"time": "time"}, {"time": "ts"}, {"temperature": 9, "ts": OLD, "time": "15/01/2027 07:30"}),
+        ({}, {"time": "ts"}, {"temperature": 9, "ts": OLD, "time": 12345}),
+        ({}, {"history_time": "ts"}, {"history": [{"temperature": 9, "ts": OLD}]}),
+    ],
+)
+def test_a_value_whose_named_time_is_none_waits_for_the_right_name(tmp_path, wrong, right, document):
+    parsed = parse(receiver_of(tmp_path, **wrong), document)
+    assert parsed.unsettled and not (parsed.readings or parsed.lost)
+    assert values_in(parse(receiver_of(tmp_path, **right), document)) == {"temperature": (9, 1800)}
+
+
+def test_a_key_that_names_utc_is_not_read_in_the_inputs_zone(tmp_path):
+    receiver = receiver_of(tmp_path, time_zone="Europe/Berlin")
+    assert values_in(parse(receiver, {"temperature": 9, "time_utc": clock(0, LOCAL)})) == {
+        "temperature": (9, 0)
+    }
+
+
+@pytest.mark.parametrize("zone", [{"zone": "Europe/Berlin"}, {"offset": "+01:00"}], ids=str)
+def test_a_time_with_no_zone_is_not_taken_for_utc_beside_a_zone_under_any_key(tmp_path, zone):
+    assert parse(receiver_of(tmp_path), {"temperature": 9, "time": clock(0, LOCAL)} | zone).unsettled
+
+
+def test_stored_settings_of_senml_keep_their_meaning_beside_a_form_that_level_3_reads():
+    given = {"fields": {"temperature": {"unit": "°F"}}, "time": "ts", "time_zone": "UTC", "ignore": ["x"]}
+    settings = msgspec.convert(given, MqttSettings)
+    plain, whole = readable_pair(payload_settings(settings))
+    assert plain == payload_settings(MqttSettings()) and whole.format == "json"
+    assert all(getattr(unfolded(whole), key) == getattr(settings, key) for key in (*given, "format", "id"))
