@@ -41,14 +41,14 @@ mistyped setting loses nothing. In one live run, 6,000 such messages came, and t
 All 12,000 results were exact and right.
 
 Stored settings must open in the last release, which refuses unknown keys. So a unit is stored as a scale and an offset, and the real settings are folded
-into an entry of `ignore`. In a live run, that release read a former session's queue rightly by them. SenML allows no `ignore`, so its `fields` are stored
-plainly, and that release calls those records damaged.
+into an entry of `ignore`. In a live run, that release read a former session's queue rightly by them. It allows SenML no `ignore`, so those are stored bare,
+with the whole settings in a further item that it passes over.
 
 ## The repeated hour
 
 A message that came nearer the first of its two times cannot be from the second. One from the second is believed only if it is known not to have waited
-at the broker, came within a minute of that time, and follows no late message of its device. That is the trust which a message with no time gets. A
-device's first message that is exactly an hour late would still be misdated. Withholding the whole hour was rejected, as a sound site would go dark every autumn.
+at the broker, came within a minute of that time, and follows a prompt message of its device that is later than the first time. Without that last
+condition, a first message that was exactly an hour late was misdated. Withholding the whole hour was rejected, as a sound site would go dark every autumn.
 
 ## Shapes
 
