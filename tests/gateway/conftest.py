@@ -1,7 +1,7 @@
 import pytest
 
 from tests.gateway.broker import Mosquitto, RabbitMQ, needs_mosquitto, needs_rabbitmq
-from vicinal.gateway.inputs.mqtt import Subscriber
+from vicinal.gateway.inputs.queue_watch import QueueWatch
 from vicinal.gateway.inputs.receiver import Receiver
 
 
@@ -36,7 +36,7 @@ class Values(dict):
 
 @pytest.fixture
 def values(monkeypatch):
-    found, take, subscribed = Values(), Receiver.take, Subscriber._subscribed
+    found, take, subscribed = Values(), Receiver.take, QueueWatch.subscribed
 
     def taking(self, parsed, *rest, **named):
         for each in parsed.readings:
@@ -48,5 +48,5 @@ def values(monkeypatch):
         subscribed(self, connection)
 
     monkeypatch.setattr(Receiver, "take", taking)
-    monkeypatch.setattr(Subscriber, "_subscribed", counting)
+    monkeypatch.setattr(QueueWatch, "subscribed", counting)
     return found

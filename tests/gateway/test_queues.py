@@ -17,9 +17,9 @@ from tests.gateway.pole import Pole
 from tests.gateway.test_inputs import gateway_of, subscribed
 from tests.gateway.test_retained import SOURCE, is_drained
 from vicinal.core.timing import Timing
-from vicinal.gateway.inputs import mqtt, queues, saver, twins
+from vicinal.gateway.inputs import interpreter, mqtt, mqtt_link, queue_watch, queues, saver, twins
 from vicinal.gateway.inputs.freshness import Freshness
-from vicinal.gateway.inputs.mqtt import Subscriber
+from vicinal.gateway.inputs.mqtt_link import Link
 from vicinal.gateway.inputs.prober import Prober
 from vicinal.gateway.inputs.queues import Queue, Queues
 
@@ -95,7 +95,7 @@ def test_a_long_former_queue_is_read_to_its_end(broker, centre):
 
 @needs_mosquitto
 def test_without_marks_a_former_queue_is_given_up_only_after_a_long_quiet(centre, tmp_path, monkeypatch):
-    monkeypatch.setattr(mqtt, "DRAINED_S", 3.0)
+    monkeypatch.setattr(mqtt_link, "DRAINED_S", 3.0)
 
     async def story(broker):
         await use(centre, broker)
@@ -140,7 +140,7 @@ def test_a_broker_that_hangs_up_on_marks_keeps_the_session_and_gets_no_reading_m
     broker, centre, values, monkeypatch
 ):
     """It has no MQTT 5 either, so on a busy topic nothing can show that its queue is empty."""
-    monkeypatch.setattr(mqtt, "UNPROVED_S", 1.0)
+    monkeypatch.setattr(queue_watch, "UNPROVED_S", 1.0)
     refused = []
 
     async def carry(reader, writer):
@@ -176,7 +176,7 @@ def test_a_broker_that_hangs_up_on_marks_keeps_the_session_and_gets_no_reading_m
 
 @needs_mosquitto
 def test_a_former_queue_that_waits_for_want_of_a_proof_is_named(centre, tmp_path, monkeypatch):
-    monkeypatch.setattr(mqtt, "UNPROVED_S", 0.5)
+    monkeypatch.setattr(queue_watch, "UNPROVED_S", 0.5)
     monkeypatch.setattr(Freshness, "_prove", lambda *_: None)
 
     async def story(broker):
@@ -297,7 +297,7 @@ def test_a_message_of_two_sessions_has_one_meaning_after_a_restart(
     broker, centre, monkeypatch, values, record
 ):
     """The new session reads it, and the gateway stops before the former one does."""
-    start_s, connect = int(time.time()) - 600, Subscriber._on_connect
+    start_s, connect = int(time.time()) - 600, Link._on_connect
 
     def send(second, value):
         broker.publish("city/a", {"id": "s000", "time": start_s + second, "x": value})
@@ -307,7 +307,9 @@ def test_a_message_of_two_sessions_has_one_meaning_after_a_restart(
             await until(lambda: values or send(0, 40))
         send(1, 42)
         with monkeypatch.context() as patch:
-            patch.setattr(Subscriber, "_on_connect", lambda self, *rest: self._former or connect(self, *rest))
+            patch.setattr(
+                Link, "_on_connect", lambda self, *rest: self._listener._former or connect(self, *rest)
+            )
             async with gateway_of(centre, inputs := SOURCE.format("a", broker.port, "#", 1)):
                 await until(lambda: values.subscribed == 2)
                 send(2, 22)
@@ -325,7 +327,7 @@ def test_a_message_of_two_sessions_has_one_meaning_after_a_restart(
     else:
         rows = (centre.data / "uncounted.csv").read_text().split()
         assert start_s + 1 not in values and f"{start_s + 1}.000,s000,temperature,21" in rows
-        assert [mqtt.TWO_MEANINGS in each for each in dropped] == [True]
+        assert [interpreter.TWO_MEANINGS in each for each in dropped] == [True]
 
 
 @pytest.mark.parametrize(("scale", "read", "is_named"), [(0.5, [21, 21], False), (1, [21], True)])
@@ -347,7 +349,7 @@ def test_a_message_that_is_sent_again_after_a_change_of_settings_gets_no_second_
             await until(lambda: core.dropped() or len(values[time_s]) > 1)
             return core.dropped()
 
-    assert [mqtt.TWO_MEANINGS in each for each in uvloop.run(story())] == ([True] if is_named else [])
+    assert [interpreter.TWO_MEANINGS in each for each in uvloop.run(story())] == ([True] if is_named else [])
     assert values[time_s] == read
 
 

@@ -14,7 +14,8 @@ from tests.gateway.centre import Centre, until
 from tests.gateway.pole import Pole
 from tests.gateway.test_inputs import gateway_of
 from vicinal.core.timing import Timing
-from vicinal.gateway.inputs.mqtt import Subscriber, _Connection
+from vicinal.gateway.inputs.mqtt_link import Connection, Link
+from vicinal.gateway.inputs.queue_watch import QueueWatch
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.retained import RetainedCopies
 from vicinal.gateway.inputs.settings import Field, MqttSettings, PayloadSettings
@@ -100,10 +101,10 @@ def test_a_copy_is_known_with_no_word_from_a_bridge(broker, tmp_path, topic):
 
 
 def test_a_former_topic_is_still_checked_for_bridges_and_copies(broker, tmp_path, monkeypatch):
-    centre, formers, subscribed = Centre(tmp_path, Timing(1, 1)), [], Subscriber._subscribed
+    centre, formers, subscribed = Centre(tmp_path, Timing(1, 1)), [], QueueWatch.subscribed
 
     def noting(self, connection):
-        formers.extend([self] * self._former)
+        formers.extend([self._interpreter] * self._former)
         subscribed(self, connection)
 
     async def story():
@@ -116,14 +117,14 @@ def test_a_former_topic_is_still_checked_for_bridges_and_copies(broker, tmp_path
                 while not core.counters["readings"]:
                     publish(broker, 33)
                     await asyncio.sleep(0.5)
-            await until(lambda: any(each.copy for each in formers[0]._copies._topics.values()))
-            monkeypatch.setattr(formers[0]._bridges, "may_replay", lambda _: True)
+            await until(lambda: any(each.copy for each in formers[0].copies._topics.values()))
+            monkeypatch.setattr(formers[0].bridges, "may_replay", lambda _: True)
             before = core.counters.copy()
             publish(broker, 34)
             await until(lambda: core.counters["undated"] > before["undated"])
             assert core.counters["readings"] == before["readings"]
 
-    monkeypatch.setattr(Subscriber, "_subscribed", noting)
+    monkeypatch.setattr(QueueWatch, "subscribed", noting)
     uvloop.run(story())
 
 
@@ -195,19 +196,19 @@ def test_a_message_goes_by_the_settings_of_its_time_though_the_former_session_is
 ):
     """So it is when it reconnects first after a cut. Here the new one stops reading as the former starts."""
     centre, start_s = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600
-    connect, on_message = Subscriber._connect, Subscriber._on_message
+    connect, on_message = Link._connect, Link._on_message
     ahead = threading.Event()
 
     def send(second, value):
         broker.publish("city/a", {"id": "s000", "time": start_s + second, "x": value})
 
     def connecting(self):
-        if self._former:
+        if self._listener._former:
             send(2, 22)
         connect(self)
 
     def lagging(self, client, data, message):
-        if not self._former:
+        if not self._listener._former:
             ahead.wait(30)
         on_message(self, client, data, message)
         if message.payload.endswith(b"22}"):
@@ -217,8 +218,8 @@ def test_a_message_goes_by_the_settings_of_its_time_though_the_former_session_is
         async with gateway_of(centre, SOURCE.format("old", broker.port, "+", 0.5)):
             await until(lambda: values or send(0, 40))
         send(1, 42)
-        monkeypatch.setattr(Subscriber, "_connect", connecting)
-        monkeypatch.setattr(Subscriber, "_on_message", lagging)
+        monkeypatch.setattr(Link, "_connect", connecting)
+        monkeypatch.setattr(Link, "_on_message", lagging)
         async with gateway_of(centre, SOURCE.format(source, broker.port, topic, 1)):
             await until(lambda: values.keys() >= {start_s + 1, start_s + 2})
         assert (values[start_s + 1], values[start_s + 2]) == ([21], [22])
@@ -321,18 +322,18 @@ def test_each_message_is_read_one_way_however_sources_share_out_the_topics(
 
 @needs_mosquitto
 def test_a_broker_that_is_down_is_not_taken_for_one_that_cannot_jam(tmp_path, monkeypatch):
-    tries, connect = [], Subscriber._connect
-    monkeypatch.setattr(Subscriber, "_connect", lambda self: tries.append(self) or connect(self))
-    monkeypatch.setattr("vicinal.gateway.inputs.mqtt.KEEP_ALIVE_S", 0)
+    tries, connect = [], Link._connect
+    monkeypatch.setattr(Link, "_connect", lambda self: tries.append(self) or connect(self))
+    monkeypatch.setattr("vicinal.gateway.inputs.mqtt_link.KEEP_ALIVE_S", 0)
     with Mosquitto(tmp_path) as broker:
         url = f"mqtt://127.0.0.1:{broker.port}/t"
 
     async def story():
         async with gateway_of(Centre(tmp_path, Timing(1, 1)), url=url):
             await until(lambda: tries)
-            tries[0]._fall_behind()
+            tries[0].fall_behind()
             await until(lambda: len(tries) == 3)  # It has tried MQTT 5, and gone back.
-            assert tries[0]._may_jam
+            assert tries[0].may_jam
 
     uvloop.run(story())
 
@@ -355,7 +356,7 @@ def test_queued_qos_0_messages_hold_up_no_others_of_an_input_that_is_always_date
 
 @pytest.mark.parametrize("queued", [False, True])
 def test_a_connection_that_had_no_queue_is_never_given_up_for_a_jam(queued):
-    connection = _Connection(None, 0.0, subscribed=not queued)
+    connection = Connection(None, 0.0, subscribed=not queued)
     assert not connection.may_be_jammed_by(SimpleNamespace(qos=1, retain=False))
     connection.subscribed = True
     assert connection.may_be_jammed_by(SimpleNamespace(qos=0, retain=False)) == queued
@@ -409,9 +410,9 @@ def test_a_retained_reading_counts_once_the_settings_are_corrected(broker, tmp_p
 def test_a_source_that_cannot_connect_holds_up_no_other_ones_former_queue(
     broker, tmp_path, monkeypatch, values
 ):
-    centre, time_s, connect = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600, Subscriber._on_connect
+    centre, time_s, connect = Centre(tmp_path, Timing(1, 1)), int(time.time()) - 600, Link._on_connect
     monkeypatch.setattr(
-        Subscriber, "_on_connect", lambda self, *rest: self._own.topic == "city/#" or connect(self, *rest)
+        Link, "_on_connect", lambda self, *rest: self._broker.topic == "city/#" or connect(self, *rest)
     )
 
     def gateway(topic):

@@ -11,7 +11,7 @@ from tests.gateway.centre import Centre, until
 from tests.gateway.test_inputs import gateway_of, subscribed
 from vicinal.aio import Background
 from vicinal.core.timing import Timing
-from vicinal.gateway.inputs import mqtt
+from vicinal.gateway.inputs import mqtt_link
 
 
 async def pump(reader, writer, pause_s):
@@ -23,7 +23,7 @@ async def pump(reader, writer, pause_s):
 
 @needs_mosquitto
 def test_a_message_that_takes_several_keep_alives_to_come_counts(tmp_path, monkeypatch):
-    monkeypatch.setattr(mqtt, "KEEP_ALIVE_S", 3)
+    monkeypatch.setattr(mqtt_link, "KEEP_ALIVE_S", 3)
 
     async def story(broker):
         async def relay(reader, writer):

@@ -1,0 +1,359 @@
+"""One session's connections to an MQTT broker, by MQTT 3.1.1, which every broker speaks.
+
+It changes to MQTT 5, by which it can ask for more messages in flight, behind a slow or failed disk, when
+queued QoS 0 messages may have jammed the broker's window, and where it needs marks and may send none.
+"""
+
+import asyncio
+import contextlib
+import math
+import socket
+import ssl
+import sys
+import threading
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, Protocol
+
+from paho.mqtt.client import Client, ConnectFlags, MQTTMessage
+from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
+from paho.mqtt.reasoncodes import ReasonCode
+
+from vicinal.core.process import boot_id
+from vicinal.gateway.inputs import marks
+from vicinal.gateway.inputs.bridges import STATES
+from vicinal.gateway.inputs.certificates import RenewingContext
+from vicinal.gateway.inputs.freshness import Freshness
+from vicinal.gateway.inputs.prober import Prober
+from vicinal.gateway.inputs.receiver import Receiver, elapsed_s
+from vicinal.gateway.inputs.settings import MqttSettings, broker_of
+from vicinal.gateway.inputs.subscription import Session
+from vicinal.gateway.memo import Memo
+from vicinal.site.settings import authority
+
+KEEP_ALIVE_S = 10
+RETRY_S_MAX = 5
+WAITING_MAX = 64
+"""Messages that wait to be parsed, and again those that wait to be acknowledged. Then the broker has to."""
+IN_FLIGHT_MAX = 16_384
+"""Asked for by MQTT 5. It is two usual windows of the most sensors, at a message a second from each."""
+WIDEN_GAP_S = 120.0
+FOR_EVER_S = 0xFFFF_FFFF
+DROPS_MAX = 3
+HANGUPS_MAX = 2
+"""Some brokers hang up on a client that asks for a topic under `$SYS`. They have no bridges to tell of."""
+DRAINED_S = 5.0
+"""Without a mark, a former session is given up after this long a quiet."""
+SCOUT_GAP_S = 60.0
+_Event = Callable[[], Awaitable[None] | None]
+
+
+@dataclass
+class Connection:
+    freshness: Freshness
+    opened_s: float
+    prober: Prober | None = None
+    """Once it has subscribed, and until it closes."""
+    wide: bool = False
+    resumed: bool = True
+    granted: bool = False
+    """Whether its first subscription has been answered. The client's thread sets it."""
+    subscribed: bool = False
+    leaving: int | None = None
+    """The packet that ends a former session's subscription."""
+    left_s: float = math.inf
+    """When that was answered."""
+    open: bool = True
+    stopped_s: float = -math.inf
+    """For the first after a clean stop: what the broker has queued was published after this."""
+    had_queue: bool = False
+    marks_packet: int | None = None
+    """The one that subscribes to its marks."""
+    ahead: bytes | None = None
+    """The scout's mark, if the queue should have it."""
+    is_judged: bool = False
+    """Whether its queue has been, or will be, checked for an overflow."""
+    repeats: int = 0
+    """The messages that an earlier connection had in flight."""
+    heard_s: float = -math.inf
+    """When its last message came, other than a mark."""
+
+    def close(self) -> None:
+        self.open, self.prober = False, None
+
+    def may_be_jammed_by(self, message: MQTTMessage) -> bool:
+        """Call it with each. Only a queue's messages come before the subscription is answered."""
+        self.had_queue |= not self.subscribed
+        return self.had_queue and self.open and not (self.wide or message.qos or message.retain)
+
+    @property
+    def is_live(self) -> bool:
+        """Whether all that the broker had queued has come."""
+        return self.subscribed and self.freshness.published_after_s >= self.opened_s
+
+    @property
+    def is_drained(self) -> bool:
+        """Whether nothing more can come, now that its subscription has ended."""
+        quiet_s = self.freshness.published_after_s - max(self.left_s, self.heard_s)
+        return self.freshness.marked_after_s >= self.left_s or quiet_s >= DRAINED_S
+
+
+class Listener(Protocol):
+    """Hears how a connection stands, in the order of its packets."""
+
+    def opened(self, connection: Connection, ahead: bytes | None) -> None: ...
+    def subscribed(self, connection: Connection) -> None: ...
+    def marks_subscribed(self, connection: Connection, granted: bool) -> None: ...
+    def answered(self, connection: Connection, packet: int, came_s: float) -> None: ...
+
+
+class Link:
+    """The client runs in a thread of its own, which calls the `_on` methods.
+
+    They put what they learn in `events`, in order, for the event loop.
+    """
+
+    def __init__(
+        self,
+        settings: MqttSettings,
+        receiver: Receiver,
+        session: Session,
+        receive: Callable[[Connection, MQTTMessage, float], Awaitable[None]],
+        asks_of_bridges: bool,
+    ) -> None:
+        """`receive` must release `room` for each message."""
+        core = receiver.core
+        self._broker = broker = broker_of(settings, core.gateway)._replace(topic=session.topic)
+        self._receiver, self._notices, self._loop = receiver, core.notices, asyncio.get_running_loop()
+        self._receive, self._asks_of_bridges = receive, asks_of_bridges
+        self._name, self._tls = session.client_id, None
+        self.address = authority(broker.host, broker.port)
+        self.marks_topic = marks.topic_of(self._name, session.topic)
+        self.room = threading.Semaphore(WAITING_MAX)
+        self.events: asyncio.Queue[_Event] = asyncio.Queue()
+        self.connection = Connection(Freshness(0.0, resumed=True), 0.0, open=False)
+        self._asking, self.hangups = False, 0
+        """Whether its request for bridges' states awaits an answer, and how often a connection ended so."""
+        self.may_mark, self._scouted_s = False, -math.inf
+        self._ahead: bytes | None = None
+        self._has_scouted = False
+        """Whether the next connection already has its mark `_ahead`."""
+        self._drops, self.closed, self._refused, self.wide = 0, False, False, False
+        self.narrow, self._attempted, self.may_jam = asyncio.Event(), asyncio.Event(), True
+        self._session = f"{boot_id()} {broker.host} {broker.port} {self._name}"
+        self._stop: Memo[dict[str, float]] = Memo(
+            core.spool.data_dir / receiver.own("mqtt"), dict[str, float], core.notices
+        )
+        self._stopped_s = (self._stop.read() or {}).get(self._session, -math.inf)
+        if broker.tls:
+            files = [settings.ca_file, settings.cert_file, settings.key_file]
+            complain = partial(self._notify, "certificate")
+            self._tls = RenewingContext(files, partial(_tls_context, settings), complain)
+        self.client = Client(CallbackAPIVersion.VERSION2)
+        """Each connection has a new one. This never connects."""
+
+    def note_stop(self, after_s: float) -> None:
+        """The next process of this boot can then bound the age of what is queued meanwhile."""
+        self._stop.write({self._session: after_s} if math.isfinite(after_s) else {})
+
+    async def stay_connected(self, listener: Listener, needs_marks: bool) -> None:
+        """Without marks a busy topic needs a wide window, and to widen later withholds what is in flight."""
+        self._listener = listener
+        self._ahead, self._has_scouted = await asyncio.to_thread(self.scout), True
+        if needs_marks and not self.may_mark and math.isfinite(self._scouted_s):
+            self.narrow.set()
+        else:
+            self._connect()
+        await self._widen()
+
+    def _new_client(self, name: str, **options: Any) -> Client:
+        client = Client(CallbackAPIVersion.VERSION2, name, **options)
+        client.username_pw_set(self._broker.username, self._broker.password)
+        if self._tls:
+            client.tls_set_context(self._tls)
+        client.on_socket_open = _send_at_once
+        return client
+
+    def scout(self) -> bytes | None:
+        """Blocks. Learns whether the broker passes on marks, and returns the one that it has."""
+        if not self.may_mark and elapsed_s() < self._scouted_s + SCOUT_GAP_S:
+            return None
+        client = self._new_client(marks.scout_name(self._name), clean_session=False, manual_ack=True)
+        scout = marks.Scout(client, self.marks_topic)
+        passed = scout.run(self._broker.host, self._broker.port, lambda: not self.closed)
+        if passed is not None:
+            self.may_mark, self._scouted_s = passed, elapsed_s()
+        return scout.mark if passed else None
+
+    def use_marks(self, connection: Connection) -> None:
+        if self.may_mark:
+            connection.marks_packet = self.client.subscribe(self.marks_topic, qos=1)[1]
+        else:
+            connection.freshness.forget_marks()
+
+    def _connect(self) -> None:
+        broker, wide = self._broker, self.wide
+        self.client = client = self._new_client(
+            self._name,
+            clean_session=None if wide else False,
+            protocol=MQTTProtocolVersion.MQTTv5 if wide else MQTTProtocolVersion.MQTTv311,
+            manual_ack=True,
+        )
+        client.reconnect_delay_set(1, RETRY_S_MAX)
+        client.max_inflight_messages_set(0)  # Or marks could wait in the client, and be taken for lost.
+        client.on_pre_connect = self._on_pre_connect
+        client.on_connect, client.on_connect_fail = self._on_connect, self._on_connect_fail
+        client.on_subscribe, client.on_unsubscribe = self._on_subscribe, self._on_answer
+        client.on_message, client.on_disconnect = self._on_message, self._on_disconnect
+        if wide:
+            asked = Properties(PacketTypes.CONNECT)  # type: ignore[no-untyped-call]
+            asked.ReceiveMaximum, asked.SessionExpiryInterval = IN_FLIGHT_MAX, FOR_EVER_S
+            client.connect_async(broker.host, broker.port, KEEP_ALIVE_S, clean_start=False, properties=asked)
+        else:
+            client.connect_async(broker.host, broker.port, KEEP_ALIVE_S)
+        client.loop_start()
+
+    async def disconnect(self) -> None:
+        self.client.on_disconnect = self.client.on_connect = None
+        self.client.disconnect()
+        with contextlib.suppress(AttributeError):  # Paho's thread may end just before it is joined.
+            await asyncio.to_thread(self.client.loop_stop)
+        self.connection.close()
+
+    async def _widen(self) -> None:
+        """The session goes on, so the broker sends again what has not been acknowledged."""
+        while True:
+            await self.narrow.wait()
+            await self._reconnect(wide=True)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(2 * KEEP_ALIVE_S):
+                    await self._attempted.wait()
+            if not self.connection.open:
+                self.may_jam &= not self._attempted.is_set()  # One that refuses is no Mosquitto 2.
+                await self._reconnect(wide=False)
+                await asyncio.sleep(WIDEN_GAP_S)
+                self.narrow.clear()
+
+    @property
+    def _is_trial(self) -> bool:
+        """Whether a refusal may only mean that the broker has no MQTT 5."""
+        return self.wide and not (self.connection.open or self._attempted.is_set())
+
+    def fall_behind(self) -> None:
+        if not (self.wide or self.narrow.is_set()):
+            text = "the disk is too slow for the broker's usual limit of messages in flight"
+            if self._receiver.core.spool.is_full:
+                text = "the broker must keep what the full spool cannot"
+            self._notices.tell("slow_disk", f"{text}: unless it allows more by MQTT 5, it may drop some")
+            self.narrow.set()
+
+    async def _reconnect(self, wide: bool) -> None:
+        self.wide = True  # It lets the client's thread past a full queue.
+        await self.disconnect()
+        await self.events.join()
+        self.wide = wide
+        self._attempted.clear()
+        self.narrow.clear()
+        self._connect()
+
+    def _pass(self, event: _Event) -> None:
+        if not self.closed:
+            self._loop.call_soon_threadsafe(self.events.put_nowait, event)
+
+    def _notify(self, topic: str, text: str) -> None:
+        self._pass(partial(self._receiver.tell, topic, text))
+
+    def _tell(self, trouble: str) -> None:
+        self._notify("broker", f"the MQTT broker at {self.address} {trouble}")
+
+    def _on_pre_connect(self, *_: Any) -> None:
+        if not self._has_scouted:
+            self._ahead = self.scout()
+        self._has_scouted = False
+
+    def _on_connect_fail(self, *_: Any) -> None:
+        """Paho passes no cause, but calls this while it handles the exception."""
+        self._stopped_s = -math.inf  # A broker that was down may come back with an older queue.
+        self._tell(f"cannot be reached ({sys.exception()}); trying again")
+
+    def _on_connect(
+        self, client: Client, _data: Any, flags: ConnectFlags, reason: ReasonCode, _more: Any
+    ) -> None:
+        self._refused = reason.is_failure
+        if reason.is_failure:
+            if not self._is_trial:
+                self._tell(f"refuses this gateway: {reason}")
+            return
+        freshness = Freshness(elapsed_s(), resumed := flags.session_present)
+        self.connection = connection = Connection(
+            freshness, elapsed_s(), wide=self.wide, resumed=resumed, stopped_s=self._stopped_s
+        )
+        self._asking, self.hangups = False, self.hangups + self._asking
+        client.subscribe(self._broker.topic, qos=1)
+        if self.may_mark and self._drops < DROPS_MAX:  # A broker may allow the scout more than the session.
+            self.use_marks(connection)
+        self._pass(partial(self._listener.opened, connection, self._ahead))
+        self._pass(self._attempted.set)
+
+    def _on_subscribe(
+        self, client: Client, _data: Any, packet: int, reasons: list[ReasonCode], _more: Any
+    ) -> None:
+        if packet == self.connection.marks_packet:
+            self.connection.marks_packet = 0  # The number will be used again.
+            self._pass(partial(self._listener.marks_subscribed, self.connection, reasons[0].value == 1))
+            return
+        if self._asking:
+            self._asking, self.hangups = False, 0
+        if self.connection.granted:
+            return
+        self.connection.granted = True
+        if self._asks_of_bridges and self.hangups < HANGUPS_MAX:
+            self._asking = True
+            client.subscribe(STATES, qos=1)
+        if reasons[0].is_failure:
+            self._tell(f"refuses the topic {self._broker.topic!r}")
+        elif self._drops < DROPS_MAX:
+            self._pass(partial(self._notices.withdraw, self._receiver.own("broker")))
+        if reasons[0].value == 0:
+            text = "grants only QoS 0, so it keeps nothing while this gateway is away"
+            self._notify("qos", f"the MQTT broker at {self.address} {text}")
+        self._pass(partial(self._listener.subscribed, self.connection))
+
+    def _on_answer(self, _client: Client, _data: Any, packet: int, *_: Any) -> None:
+        self._pass(partial(self._listener.answered, self.connection, packet, elapsed_s()))
+
+    def _on_disconnect(self, *_: Any) -> None:
+        connection, refused, self._refused = self.connection, self._refused, False
+        if not self._is_trial:
+            self._stopped_s = -math.inf
+        if connection.open:
+            connection.close()
+            self._drops = self._drops + 1 if elapsed_s() - connection.opened_s < 2 * RETRY_S_MAX else 0
+            twin = "keeps dropping this gateway: is another running under the same id?"
+            self._tell(twin if self._drops >= DROPS_MAX else "was lost; trying again")
+        elif not (refused or self._is_trial):
+            self._tell(
+                "takes the connection and gives no answer: is it down, or does it want TLS or a certificate?"
+            )
+        self._pass(self._attempted.set)
+
+    def _on_message(self, _client: Client, _data: Any, message: MQTTMessage) -> None:
+        came_s = elapsed_s()
+        if not self.closed:
+            self.room.acquire()
+            self._pass(partial(self._receive, self.connection, message, came_s))
+
+
+def _send_at_once(_client: Client, _data: Any, connection: Any) -> None:
+    """The broker sends no more until it has the acknowledgements."""
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+
+def _tls_context(settings: MqttSettings) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=settings.ca_file)
+    if settings.cert_file:
+        context.load_cert_chain(settings.cert_file, settings.key_file)
+    return context
