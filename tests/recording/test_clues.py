@@ -218,6 +218,14 @@ def test_an_everyday_word_or_a_flag_is_no_hint(tmp_path, name, text):
             for title in ("Offset: +0200", "2 hours ahead of UTC", "Times in WITA", "Ortszeit", "DST applied")
         ),
         *(("a.csv", f"time,t,{key}\n{ROW},2") for key in ("station_timezone", "gmtoff", "time_offset")),
+        *(
+            ("a.csv", f"{title}\ntime,t\n{ROW}")
+            for title in ("Data in Eastern Standard", "Daylight saving on")
+        ),
+        *(
+            ("a.csv", f"time,t,{key}\n{ROW},{text}")
+            for key, text in (("zone", "Eastern"), ("basis", "local"))
+        ),
         ("a.csv", f"time,t,epoch\n{ROW},1751356800"),
         *(("a.csv", f"{key},t\n{ROW}") for key in ("timeCET", "time+2", "time_berlin")),
         *((name, f"time,t\n{ROW}") for name in ("a_cet.csv", "a_local.csv", "a_Europe_Berlin.csv")),
@@ -244,3 +252,10 @@ def test_a_slight_hint_of_a_zone_needs_the_option(tmp_path, name, text):
 def test_a_slight_hint_of_a_unit_in_a_title_or_the_readings_heading_is_refused(tmp_path, title, heading):
     with pytest.raises(InputError, match="may or may not be in °C"):
         run(tmp_path, {"a.csv": f"{title}time,{heading}\n{ROW}"}, f"{ALONE} --temperature {heading}")
+
+
+def test_daily_readings_whose_midnight_is_named_are_read_beside_another_time_of_day(tmp_path):
+    text = "Date Local,Time Local,Time GMT,v\n2025-01-01,00:00,08:00,9"
+    times = "--time 'Date Local' --time 'Time Local' --timezone Etc/GMT+8"
+    run(tmp_path, {"a.csv": text}, f"{ALONE} --pm25 v {times}")
+    assert imported(tmp_path) == [("a", "01 08:00", 9)]

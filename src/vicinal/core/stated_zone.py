@@ -9,6 +9,7 @@ from vicinal.core.headings import words_of
 _OFFSET = re.compile(r"(?<![a-z])(?:utc|gmt)(?: ?([-+−]) ?(1[0-4]|0?\d):?([0-5]\d)?)?(?![a-z\d])|utc$")
 _REGION = "lo[ck]al|standard|daylight|summer|eastern|central|mountain|pacific"
 _EVERYDAY = re.compile(rf"(?i:{_REGION})|\b([Ww]est|[Ee]st|[Ll]t)\b|\w+://\S+")
+_PHRASE = re.compile(rf"({_REGION})\W?({_REGION}|saving|europ)|^local$|\bin local\b", re.IGNORECASE)
 _LOCAL = re.compile(
     rf"{_REGION}|ortszeit"
     r"|(?<![a-z])(l[sd]?t|[cew]es?t|mes?z|(a[cekw]?|nz|sa|[bceg-kmnp])[sd]t|([cemp]|sg|hk|br|pk|ic)t|msk|wib)(?![a-z])"
@@ -68,7 +69,7 @@ def names_other_zone(text: str) -> bool:
 
 def is_plain_word(text: str) -> bool:
     """Whether only an everyday word in it may name a zone, as in "Central Park" or "West Street"."""
-    return not names_other_zone(_EVERYDAY.sub(" ", text))
+    return not (_PHRASE.search(text) or names_other_zone(_EVERYDAY.sub(" ", text)))
 
 
 def speaks_of_zones(name: str) -> bool:

@@ -106,5 +106,10 @@ class FileTimes:
             raise batch.mistake(int(differs.argmax()), f"its time has no offset, and {problem}")
 
     def _are_dates(self, batch: TableBatch) -> bool:
+        if (
+            self._options.columns[1:]
+            and pc.any(pc.match_substring(batch.filled_texts(self._name), ":")).as_py()
+        ):
+            return False  # Midnight has been given in a column of its own.
         time_us = self._read(batch, UTC)
         return bool(np.all((time_us % (DAY_S * 10**6) == 0) | (time_us == NO_TIME)))

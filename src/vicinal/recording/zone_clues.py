@@ -51,7 +51,7 @@ def in_cell(heading: str, text: str) -> bool:
     )
     is_everyday = (
         is_plain_word(text)
-        and not (is_about and heading.lower() != "zone")
+        and not (is_about or heading.lower() == "zone")
         and not re.search(r"\d:\d\d", text)
     )
     return bool(is_bare and not is_everyday and is_sign("", text, None))
