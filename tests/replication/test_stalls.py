@@ -2,6 +2,7 @@
 
 import asyncio
 from itertools import count, cycle, product
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -231,6 +232,19 @@ def test_the_first_window_after_a_gap_waits_briefly_for_the_reports_that_a_hold_
             world.tasks.spawn(outcome(host.replica.take(missed)))
         await asyncio.sleep(15)
         assert fleet.first[window][0] < max(waits_s, RECONNECT_S - 1.8) + 0.6 and fleet.first[window][1] == 12
+
+    play(story)
+
+
+@pytest.mark.parametrize("caught_up, age_s", [(False, 7.8), (True, 10.8)])
+def test_the_wait_for_missed_reports_leaves_a_second_for_the_estimates(caught_up, age_s):
+    async def story(world, host, *_):
+        gatherer, window = host.replica.gatherer, TIMING.window_at(true_s())
+        await asyncio.sleep(TIMING.close_s(window) + age_s - true_s())
+        gatherer._caught_up = window if caught_up else -1
+        gatherer.awaits_missed, gatherer._lacks_missed = lambda: True, AsyncMock(return_value=True)
+        await gatherer._await_missed(window)
+        assert gatherer.estimates_by_s(window) - gatherer.age_s(window) == pytest.approx(1, abs=0.1)
 
     play(story)
 

@@ -191,8 +191,8 @@ class Gatherer:
         """Waits briefly for the reports of missed windows, without which an alert's hold would begin anew."""
         age_s = self.age_s(window)
         until_s = min(max(MISSED_UNTIL_S, age_s + MISSED_S), RECONNECT_UNTIL_S + MISSED_S)
-        if age_s < ESTIMATES_BY_S:
-            until_s = min(until_s, ESTIMATES_BY_S - MISSED_S)
+        if age_s < (estimates_by_s := self.estimates_by_s(window)):
+            until_s = min(until_s, estimates_by_s - MISSED_S)
         while self.awaits_missed() and self.age_s(window) < until_s and await self._lacks_missed(window):
             await asyncio.sleep(POLL_S)
 
