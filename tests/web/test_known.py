@@ -6,7 +6,7 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.api.rig import START_S, W
-from tests.web.halves import FEEDER, NAMES, SCHOOL, SPOT, halves, rule
+from tests.web.halves import FEEDER, NAMES, SCHOOL, SPOT, WEST, Vague, halves, rule
 from tests.web.town import pixels, reopen, visit
 from vicinal.core.timing import time_text
 
@@ -111,6 +111,50 @@ def test_known_then_has_only_the_open_alerts_in_a_window_that_was_published_late
         page.get_by_label("Known now").check()
         expect(page.locator("#districts a")).to_have_count(2)
         expect(page.locator("#answer h2")).to_have_text("2 districts on alert")
+
+
+def miss(town, windows, **faults):
+    """The nodes return, and fill in the windows that they missed before they publish a live one."""
+    for cell in town.cells.values():
+        cell.publisher.outages.published = town.window + windows
+    town.publish(windows, **faults)
+
+
+def test_known_then_has_no_alert_from_missed_windows_that_were_filled_in_first(page, tmp_path, clock):
+    with halves(tmp_path, clock, rule("smoke", 11)) as town:
+        town.publish()
+        miss(town, 6)
+        town.publish()
+        reopen(page, town.rig, f"#{at(60)}")
+        expect(page.locator("#answer")).to_contain_text("No fresh verdict for 2 districts")
+        expect(page.locator("#answer h2")).not_to_contain_text("on alert")
+        page.get_by_label("Known now").check()
+        expect(page.locator("#answer")).not_to_contain_text("No fresh verdict")
+
+
+def test_known_now_keeps_an_open_alert_that_late_data_bears_out(page, tmp_path, clock):
+    with halves(tmp_path, clock, rule("smoke", 11), estimator=Vague) as town:
+        town.publish(6)
+        town.publish(2, silent=WEST)
+        town.publish()
+        town.deliver_late(W + 7)
+        visit(page, town.rig, f"#district=west&{at(80, 'now')}")
+        expect(page.locator("#detail .judged")).to_contain_text("It was undecided at the time")
+        expect(page.locator("#answer h2")).to_have_text("2 districts on alert")
+
+
+@pytest.mark.parametrize("choice", ["district=west", "sensor=s221", f"place={SCHOOL}"])
+def test_known_then_charts_no_window_that_was_published_later(page, town, choice):
+    town.publish(2)
+    town.window += 3
+    town.publish(2)
+    for cell in town.cells:
+        for window in range(W + 2, W + 5):
+            town.fill(cell, window)
+    visit(page, town.rig, f"#{choice}&{at(60)}")
+    expect(page.locator("#chart-note")).to_have_text("3 windows, without 3 published later")
+    page.get_by_label("Known now").check()
+    expect(page.locator("#chart-note")).to_have_text("6 windows")
 
 
 def test_known_now_gives_a_verdict_that_stands_its_new_figures(page, tmp_path, clock):

@@ -107,15 +107,18 @@ class AlertReader:
         return status
 
     async def _head_at(self, cell: str, window: int, hindsight: Hindsight) -> Head | None:
-        """A window that was filled in later has no alerts of its own. Those of the last live one stood."""
+        """A window that was filled in later has no alerts of its own. Those of the last live one stood.
+
+        One that was filled in ahead of the next live window has some, but nobody knew them at its time.
+        """
         entry = await self._reads.window(cell, window)
         if not entry or not (state := decode(entry.summary.alerts)):
             return None
-        chain = [state]
-        if not state.live:
-            live = await self._live_before(cell, window)
+        chain, on_time = [state], hindsight == Hindsight.NONE
+        if not state.live or (on_time and first.is_filled_in(entry)):
+            live = await self._live_before(cell, window, on_time)
             chain = since_checkpoint(each for _, each in live)
-            if hindsight == Hindsight.NONE:
+            if on_time:
                 if not live:
                     return None
                 entry, state = live[-1]
@@ -124,8 +127,11 @@ class AlertReader:
         self._verdicts[head] = self._judged(cell, dataclasses.replace(head.summary, suspects=then), state)
         return head
 
-    async def _live_before(self, cell: str, end: int) -> list[tuple[Entry, State]]:
-        """Some live blocks before that window, oldest first, with the last checkpoint if that is in reach."""
+    async def _live_before(self, cell: str, end: int, on_time: bool) -> list[tuple[Entry, State]]:
+        """Some live blocks before that window, oldest first, with the last checkpoint if that is in reach.
+
+        With `on_time`, they end with one that was not filled in.
+        """
         floor = max(self._catalog.site.span(cell)[0], end - GAP_SPANS_MAX * SPAN)
         found, size = list[tuple[Entry, State]](), LOOK_BACK_WINDOWS
 
@@ -135,6 +141,8 @@ class AlertReader:
         while end > floor and not any(state.is_checkpoint for _, state in found):
             start = max(floor, end - size)
             found = await asyncio.to_thread(live, await self._reads.windows(cell, start, end)) + found
+            while on_time and found and first.is_filled_in(found[-1][0]):
+                found.pop()
             end, size = start, SPAN
         return found
 

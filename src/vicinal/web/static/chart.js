@@ -88,6 +88,7 @@ export class Chart {
     const period = history.hourly ? "hour" : "window", revised = history.revised.length;
     const unknown = [...history.rows.values()].filter((each) => each.mean === null).length;
     const parts = [plural(history.rows.size, period), unknown && `${unknown} unknown`, revised && `${revised} revised by late data`];
+    if (history.filledIn.size) parts.push(`without ${history.filledIn.size} published later`);
     const young = history.hourly && unknown === history.rows.size && ". No hour has enough readings yet";
     fill("chart-note", parts.filter(Boolean).join(", "), young, history.incomplete && ". Older results cannot be confirmed just now");
   }

@@ -11,6 +11,7 @@ export class History {
   rows = new Map(); // by start, as are the next two
   replaced = new Map();
   truth = new Map();
+  filledIn = new Set(); // the starts that are left out, since nobody could read them at their time
   incomplete = false; // whether too few nodes were up to confirm older results
   #due = [0, Infinity]; // the starts that are to be read again
 
@@ -56,7 +57,12 @@ export class History {
   async #read(nodes, range) {
     try {
       const query = { ...range, ...this.view, stat: this.stat, step: this.hourly ? "hour" : "window" };
-      for (const row of (await nodes.get(`/map/${this.scope}s/history`, query)).results) this.#take(row);
+      const { results } = await nodes.get(`/map/${this.scope}s/history`, query);
+      if (this.view && !this.hourly) {
+        const { id, from, to } = range;
+        for (const startS of await nodes.get("/map/filled-in", { scope: this.scope, id, from, to })) this.filledIn.add(startS);
+      }
+      for (const row of results) if (!this.filledIn.has(seconds(row.window_start))) this.#take(row);
       return true;
     } catch (error) {
       if (!error.readableFrom) throw error;

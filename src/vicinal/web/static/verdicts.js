@@ -82,12 +82,12 @@ export function assess(alerts, { rules, verdicts }, trial, revised = false) {
 
 /**
  * The same for a past time, from its verdicts and what was open. Each verdict has the level that receivers had been `told`.
- * If `revised`, one that late data has changed is replaced, and says what it `was`. One that is overturned has no level.
+ * If `revised`, one that late data has changed is replaced, and says what it `was`. One that is overturned has no level, unless it is now over.
  */
 export function assessPast(answer, revised, trial) {
   const verdicts = answer.verdicts.map(({ corrected, ...each }) => {
     if (!corrected || each.verdict === "off") return { ...each, told: each.level };
-    return { ...corrected, simulated: each.simulated, was: each.verdict, told: corrected.verdict === each.verdict ? each.level : "none" };
+    return { ...corrected, simulated: each.simulated, was: each.verdict, told: [each.verdict, "over"].includes(corrected.verdict) ? each.level : "none" };
   });
   const { notices = [], others = [] } = Object.groupBy(answer.open ?? [], ({ type }) => (type === "notice" ? "notices" : "others"));
   const open = others.filter(({ terms }) => !terms || !revised);
