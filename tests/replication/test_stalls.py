@@ -2,6 +2,7 @@
 
 import asyncio
 from itertools import count, cycle, product
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
@@ -13,11 +14,12 @@ from tests.replication.test_slow_replicas import deliver
 from verification.simulation.world import NAMES, TIMING, Host, true_s
 from vicinal.aio import monotonic_s, outcome
 from vicinal.gateway.uplink.http import LIVE_S
-from vicinal.replication.messages import AskValues
+from vicinal.replication.messages import AskValues, Share
 from vicinal.replication.recovery import anti_entropy
 from vicinal.replication.scheduling.gathering import MISSED_UNTIL_S, RECONNECT_S
 from vicinal.replication.scheduling.pace import MEMORY_S
 from vicinal.replication.scheduling.redelivery import REDELIVERY_S
+from vicinal.replication.scheduling.watermark import Arrivals
 from vicinal.replication.store import StoredReport
 
 
@@ -211,6 +213,26 @@ def test_a_window_that_gateways_send_as_backlog_waits_for_it_though_its_15_secon
             await asyncio.sleep(backlog_s)
         await asyncio.sleep(15)
         assert {fleet.first[window][1] for window in range(first, end)} == {12}
+
+    play(story)
+
+
+def test_a_replica_that_has_seen_no_close_since_its_start_awaits_the_backlog_of_every_gateway():
+    """A window that is longer than `LIVE_S` leaves a time in which none is live."""
+
+    async def story(world, host, *_):
+        fleet = Fleet(world, 12)
+        await asyncio.sleep(31)
+        gatherer, present = host.replica.gatherer, TIMING.window_at(true_s())
+        gatherer.arrivals, gatherer.resumed_s = Arrivals(TIMING), monotonic_s()
+        gatherer._peer_has_waited, missed = lambda: False, present - 100
+        for name in fleet.names:
+            assert not gatherer.redelivered([missed], present)
+            report = StoredReport.of(missed, name.encode())
+            gatherer.hear(Share.of([(report, name)]))
+            gatherer._state.waiting.setdefault(missed, SimpleNamespace(ids=set())).ids.add(report.id)
+        assert gatherer.redelivered([missed], present) == {missed}
+        del gatherer._state.waiting[missed]
 
     play(story)
 

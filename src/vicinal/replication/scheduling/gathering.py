@@ -230,7 +230,9 @@ class Gatherer:
         """Those of these missed windows that need wait no longer for the gateways' backlog."""
         if (taking_s := self.taking_s()) > REDELIVERY_S_MAX or not missed or self._peer_has_waited():
             return missed
-        awaited = (self.arrivals.alive() | self._redelivery.back) & self._intake.gateways(present)[0]
+        awaited = self._intake.gateways(present)[0]
+        if self.arrivals.expected:  # With long windows, none may have closed since this replica's start.
+            awaited = (self.arrivals.alive() | self._redelivery.back) & awaited
         waiting, is_over = self._state.waiting, self._redelivery.is_over
         return {
             w for w in missed if is_over(w, len(waiting[w].ids) if w in waiting else 0, awaited, taking_s)
