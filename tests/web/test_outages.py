@@ -13,6 +13,13 @@ from tests.web.halves import FEEDER, NAMES, SIZES, SPOT, lose
 from tests.web.town import Story, find, grid_city, visit
 from vicinal.core.timing import time_text
 
+CENTRE_OF_LABEL = """(text) => {
+  const label = [...document.querySelectorAll(".label > div")].find((each) => each.textContent.includes(text));
+  const box = label?.getBoundingClientRect();
+  return box?.width && [box.x + box.width / 2, box.y + box.height / 2];
+}"""
+"""Finds and measures a label in one step, since every update of the page replaces it."""
+
 
 @pytest.mark.parametrize("size", SIZES)
 def test_the_first_screen_says_what_is_estimated_and_near_with_figures_on_one_line(page, town, size):
@@ -141,7 +148,7 @@ def test_a_label_opens_its_district_and_a_dark_one_starts_with_its_value_and_cha
     visit(page, town.rig, "#district=east")
     expect(page.locator("#reading h2")).to_have_text(NAMES["east"])
     expect(page.locator("#outages a").first).to_be_visible()
-    page.locator(".label > div", has_text="Kevin").click(force=True)
+    page.mouse.click(*page.wait_for_function(CENTRE_OF_LABEL, arg="Kevin").json_value())
     expect(page.locator("#reading h2")).to_have_text(NAMES["west"])
     expect(page.locator("#chart-note")).to_have_text("9 windows")
     tops = [
