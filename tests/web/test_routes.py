@@ -46,6 +46,14 @@ def test_a_real_site_has_no_truth_even_with_the_folder(rig):
     rig.get(f"/map/truth?id=s10&from={START_S}&to={START_S + 10}", expect=404)
 
 
+def test_filled_in_windows_are_sought_for_a_known_id_and_in_one_span_at_most(rig):
+    for name, windows, status in ("s9", 360, 200), ("s9", 361, 400), ("nobody", 1, 404):
+        assert (
+            rig.raw(f"/map/filled-in?scope=sensor&id={name}&from={START_S}&to={START_S + 10 * windows}")[0]
+            == status
+        )
+
+
 def test_the_pages_code_never_writes_markup():
     scripts = [path.read_text(encoding="utf-8") for path in STATIC.glob("*.js")]
     assert scripts and not re.search(r"(inner|outer|Adjacent)HTML|document\.write", "".join(scripts))

@@ -99,7 +99,7 @@ ROUTES = [
         "/map/filled-in",
         filled_in,
         "For the map only: the windows of a history that were published only after later ones",
-        tuple(Param(name, "As in a history") for name in ("scope", "id", "from", "to")),
+        tuple(Param(name, "As in a history", required=True) for name in ("scope", "id", "from", "to")),
     ),
     Route(
         "/map/verdicts",
