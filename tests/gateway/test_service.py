@@ -504,8 +504,13 @@ def test_a_backlog_that_is_never_settled_is_still_offered_whole(play, monkeypatc
     play(story)
 
 
-def test_after_a_gap_its_newest_reports_go_first_even_around_a_close(play, monkeypatch):
+@pytest.mark.parametrize("answers_come_late", [False, True])
+def test_after_a_gap_its_newest_reports_go_first_even_around_a_close(play, monkeypatch, answers_come_late):
+    async def lost_race(*args):
+        await first_good(*args)
+
     monkeypatch.setattr(sender, "until_quiet_s", lambda *_: 60.0)
+    monkeypatch.setattr(sender, "first_good", lost_race if answers_come_late else first_good)
 
     async def story(centre):
         file, now = centre.file, int(true_time())

@@ -258,15 +258,15 @@ def test_the_first_window_after_a_gap_waits_briefly_for_the_reports_that_a_hold_
     play(story)
 
 
-@pytest.mark.parametrize("caught_up, age_s", [(False, 7.8), (True, 10.8)])
-def test_the_wait_for_missed_reports_leaves_a_second_for_the_estimates(caught_up, age_s):
+@pytest.mark.parametrize("caught_up, age_s, until_s", [(False, 7.3, 8), (True, 10.3, 11), (False, 8.2, 8.7)])
+def test_the_wait_for_missed_reports_gives_way_to_estimates_after_half_a_second(caught_up, age_s, until_s):
     async def story(world, host, *_):
         gatherer, window = host.replica.gatherer, TIMING.window_at(true_s())
         await asyncio.sleep(TIMING.close_s(window) + age_s - true_s())
         gatherer._caught_up = window if caught_up else -1
         gatherer.awaits_missed, gatherer._lacks_missed = lambda: True, AsyncMock(return_value=True)
         await gatherer._await_missed(window)
-        assert gatherer.estimates_by_s(window) - gatherer.age_s(window) == pytest.approx(1, abs=0.1)
+        assert gatherer.age_s(window) == pytest.approx(until_s, abs=0.1)
 
     play(story)
 

@@ -180,7 +180,6 @@ class Uplink:
                     # The newest finds out when the nodes are back. With short windows, many are live.
                     await self._recovered.wait(RETRY_S_MAX)
                 elif await self._race([entry]):
-                    self._note_recovery()
                     return
                 else:
                     failures, self._live_failed = failures + 1, True
@@ -191,14 +190,14 @@ class Uplink:
             self._live.discard(entry.key)
             self.wake()
 
-    def _note_recovery(self) -> None:
+    def _note_recovery(self, replica: int) -> None:
         """Nodes that take reports again wait only seconds for the missed ones, before they estimate."""
         if self._live_failed:
             self._live_failed, self._backlog = False, BacklogOrder()
             self._recovered.fire()
-            self._tasks.spawn(self._send_recent())
+            self._tasks.spawn(self._send_recent(replica))
 
-    async def _send_recent(self) -> None:
+    async def _send_recent(self, replica: int) -> None:
         """Offers a gap's newest reports once, even around a close, as the live window's alerts need them.
 
         Nodes that are crowded, or slow to publish, have no time for that.
@@ -211,7 +210,7 @@ class Uplink:
         sizes = accumulate(len(entry.report) for entry in due[: self._batch_size])
         if entries := due[: sum(size <= REPORT_BYTES_MAX for size in sizes)]:
             self._recent = {entry.key for entry in entries}
-            await self._offer(router.order()[0], entries, urgent=False)
+            await self._offer(replica, entries, urgent=False)
             self._recent = set()
             self.wake()
 
@@ -333,6 +332,8 @@ class Uplink:
             self._hold_back(receipt.retry_after_s, backlog=not urgent, connections=settled)
         if urgent and settled:
             router.answered(replica, now_s, now_s - started_s, stored=bool(entries))
+            if entries:  # The request may have outlasted its race, as at a node that was paused.
+                self._note_recovery(replica)
         elif urgent:
             router.failed(replica, now_s)
         return settled

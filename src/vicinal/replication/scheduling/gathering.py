@@ -192,7 +192,7 @@ class Gatherer:
         age_s = self.age_s(window)
         until_s = min(max(MISSED_UNTIL_S, age_s + MISSED_S), RECONNECT_UNTIL_S + MISSED_S)
         if age_s < (estimates_by_s := self.estimates_by_s(window)):
-            until_s = min(until_s, estimates_by_s - MISSED_S)
+            until_s = min(until_s, max(estimates_by_s - MISSED_S, age_s + MISSED_S / 2))
         while self.awaits_missed() and self.age_s(window) < until_s and await self._lacks_missed(window):
             await asyncio.sleep(POLL_S)
 
