@@ -504,13 +504,16 @@ def test_a_backlog_that_is_never_settled_is_still_offered_whole(play, monkeypatc
     play(story)
 
 
-@pytest.mark.parametrize("answers_come_late", [False, True])
-def test_after_a_gap_its_newest_reports_go_first_even_around_a_close(play, monkeypatch, answers_come_late):
+@pytest.mark.parametrize("late, batch", [(False, 64), (True, 64), (False, 1)])
+def test_after_a_gap_its_newest_reports_go_first_even_around_a_close(play, monkeypatch, late, batch):
+    """With `late`, every answer comes after its race was given up."""
+
     async def lost_race(*args):
         await first_good(*args)
 
     monkeypatch.setattr(sender, "until_quiet_s", lambda *_: 60.0)
-    monkeypatch.setattr(sender, "first_good", lost_race if answers_come_late else first_good)
+    monkeypatch.setattr(sender, "first_good", lost_race if late else first_good)
+    monkeypatch.setattr(sender, "BATCH_REPORTS_MAX", batch)
 
     async def story(centre):
         file, now = centre.file, int(true_time())
@@ -526,7 +529,7 @@ def test_after_a_gap_its_newest_reports_go_first_even_around_a_close(play, monke
             await asyncio.sleep(0.1)
             for replica in centre.replicas:
                 replica.outcome = Outcome.STORED
-            await until(lambda: missed[-1] in centre.windows())
+            await until(lambda: missed[-2] in centre.windows())
         sent = [
             report.window for each in centre.replicas for _, report in each.stored if report.window in missed
         ]

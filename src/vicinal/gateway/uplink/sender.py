@@ -36,6 +36,8 @@ from vicinal.gateway.uplink.replica_selection import (
 
 LIVE_AT_ONCE_MAX = 4
 RETRY_AFTER_S_MAX = 60.0
+RECENT_S = 1.0
+"""For so long, further batches of a gap's newest reports follow. Nodes that hung leave batches small."""
 PATIENCE_S_MAX = 10.0
 SLOWEST_TRY = 10
 HOLD_POLL_S = 0.25
@@ -207,12 +209,16 @@ class Uplink:
             return
         end = core.timing.window_at(time.time())
         due = core.spool.due_in(range(end - 1 - HOLD_WINDOWS, end), self._live | core.outbox.withdrawn)
-        sizes = accumulate(len(entry.report) for entry in due[: self._batch_size])
-        if entries := due[: sum(size <= REPORT_BYTES_MAX for size in sizes)]:
-            self._recent = {entry.key for entry in entries}
-            await self._offer(replica, entries, urgent=False)
-            self._recent = set()
-            self.wake()
+        self._recent = {entry.key for entry in due}
+        count, until_s = self._batch_size, time.monotonic() + RECENT_S
+        while due and time.monotonic() < until_s:
+            sizes = accumulate(len(entry.report) for entry in due[:count])
+            fitting = max(sum(size <= REPORT_BYTES_MAX for size in sizes), 1)
+            if not await self._offer(replica, due[:fitting], urgent=False):
+                break
+            due, count = due[fitting:], min(2 * count, BATCH_REPORTS_MAX)
+        self._recent = set()
+        self.wake()
 
     async def _race(self, entries: list[Entry]) -> bool:
         """A hedged request. The losers run on, because cancelling one would close its connection."""
