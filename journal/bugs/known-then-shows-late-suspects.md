@@ -6,7 +6,6 @@
 - **Cause:** Revisions overwrote the suspects and dropped the evidence. The outage's panel fell back on today's record. A window that is
   filled in has no alerts of its own. The fix of [the same fault](known-then-shows-what-was-not-known.md) had gone panel by panel.
 - **Fix:** See [the design](../known-then.md).
-- **Cost:** Block format 7, and revised blocks keep their evidence. Below level 4, some of a revised window's suspects are left out. A chart
-  still has earlier windows that were filled in after the time on show, since no block says when it was published.
+- **Cost:** Block format 7, and revised blocks keep their evidence. Below level 4, some of a revised window's suspects are left out.
 - **Test:** `tests/web/test_known.py` and `tests/api/test_first.py`
 - **Script:** None.
