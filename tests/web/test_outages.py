@@ -14,7 +14,7 @@ from tests.web.town import Story, find, grid_city, visit
 from vicinal.core.timing import time_text
 
 CENTRE_OF_LABEL = """(text) => {
-  const label = [...document.querySelectorAll(".label > div")].find((each) => each.textContent.includes(text));
+  const label = [...document.querySelectorAll(".label > div")].find((it) => it.textContent.includes(text));
   const box = label?.getBoundingClientRect();
   return box?.width && [box.x + box.width / 2, box.y + box.height / 2];
 }"""

@@ -37,7 +37,7 @@ from vicinal.gateway.uplink.replica_selection import (
 LIVE_AT_ONCE_MAX = 4
 RETRY_AFTER_S_MAX = 60.0
 RECENT_S = 1.0
-"""For so long, further batches of a gap's newest reports follow. Nodes that hung leave batches small."""
+"""How long batches of a gap's newest reports keep going. Nodes that hung leave batches small."""
 PATIENCE_S_MAX = 10.0
 SLOWEST_TRY = 10
 HOLD_POLL_S = 0.25
