@@ -192,9 +192,12 @@ class Uplink:
             self._live.discard(entry.key)
             self.wake()
 
-    def _note_recovery(self, replica: int) -> None:
-        """Nodes that take reports again wait only seconds for the missed ones, before they estimate."""
-        if self._live_failed:
+    def _note_recovery(self, replica: int, stored: bool) -> None:
+        """Nodes that take reports again wait only seconds for the missed ones, before they estimate.
+
+        The request may have outlasted its race, as at a node that was paused.
+        """
+        if stored and self._live_failed:
             self._live_failed, self._backlog = False, BacklogOrder()
             self._recovered.fire()
             self._tasks.spawn(self._send_recent(replica))
@@ -338,8 +341,7 @@ class Uplink:
             self._hold_back(receipt.retry_after_s, backlog=not urgent, connections=settled)
         if urgent and settled:
             router.answered(replica, now_s, now_s - started_s, stored=bool(entries))
-            if entries:  # The request may have outlasted its race, as at a node that was paused.
-                self._note_recovery(replica)
+            self._note_recovery(replica, stored=bool(entries))
         elif urgent:
             router.failed(replica, now_s)
         return settled
