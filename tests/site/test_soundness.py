@@ -16,7 +16,7 @@ from tests.site.cities import grid_city
 from vicinal.admin.dating import empty_edit
 from vicinal.admin.exchange import catch_up, propose
 from vicinal.admin.imposing import impose
-from vicinal.core.configuration import SensorCalibration
+from vicinal.core.configuration import Mute, SensorCalibration
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import Kinds
 from vicinal.core.labels import Labels
@@ -53,6 +53,7 @@ def with_settings(header, site, **fields):
 PARTS = {
     "a gain of zero": lambda _: GAIN_OF_ZERO,
     "no date": lambda _: Contents(calibrations=(SensorCalibration("s0", 1, math.nan),)),
+    "a calibration of no kind": lambda _: Contents(calibrations=(SensorCalibration("s0", 29, 0, 2),)),
     "retired sensors": lambda _: Contents(retired={"s0": 1}),
     "districts": lambda _: Contents(districts={"d0-0": "north"}),
     "short places": lambda _: Contents(places=Places(("a", "b"), (50.0,), (4.0,), (1,), ("d0-0",))),
@@ -79,6 +80,11 @@ HEADERS = {
     "an unlisted gateway": lambda header, _: cell_of(header, gateways=(*header.cells[0].gateways, "x")),
     "an unlisted neighbour": lambda header, _: cell_of(header, halo=("x",)),
     "other windows": lambda header, _: replace(header, timing=Timing(20, 1)),
+    "no lateness": lambda header, site: with_settings(header, site, lateness_days=-1),
+    "no retention": lambda header, site: with_settings(header, site, retention_days=0),
+    "an endless mute": lambda header, site: with_settings(
+        header, site, mutes=(Mute("sensor", "s0", "", 0, math.inf),)
+    ),
     "a rule of no kind": lambda header, site: with_settings(
         header, site, rules=(replace(site.shared.rules[0], kind="radon"),)
     ),

@@ -18,6 +18,7 @@ from vicinal.core.traits import Traits
 from vicinal.site.cells import layout_of
 from vicinal.site.chain import Chain
 from vicinal.site.plan import Cell, Configuration
+from vicinal.site.settings import check_periods
 
 
 def check_usable(packed: bytes, chain: Chain, follows: int) -> None:
@@ -30,7 +31,7 @@ def check_usable(packed: bytes, chain: Chain, follows: int) -> None:
         Chain([*earlier, new], lambda: chain.founding)
         _check_parts(old, new)
         if new.signed_settings:
-            _check_rules(new.signed_settings, new.timing)
+            _check_settings(new.signed_settings, new.timing)
         _check_sensors(old, new)
     except TooNew:
         raise
@@ -64,7 +65,9 @@ def _check_nodes(new: Configuration, chain: Chain) -> None:
 def _check_parts(old: Configuration, new: Configuration) -> None:
     """Decodes those that it replaces, but for the sensor list."""
     own = {name: part.value for name, part in new.parts.items() if name != "city" and new.replaces(name, old)}
+    codes = {each.code for each in new.signed_settings.kinds} if new.signed_settings else None
     for each in own.get("corrections", ()):
+        _require(codes is None or each.kind in codes, f"{each.sensor!r} is calibrated for no known kind")
         terms = each.from_s, each.swapped_s, each.humidity_gain
         _require(all(map(math.isfinite, terms)), f"the calibration of {each.sensor!r} is no number")
     if places := own.get("places"):
@@ -78,7 +81,9 @@ def _check_parts(old: Configuration, new: Configuration) -> None:
             labels.of_gateways([district])
 
 
-def _check_rules(settings: SharedSettings, timing: Timing) -> None:
+def _check_settings(settings: SharedSettings, timing: Timing) -> None:
+    check_periods(settings.lateness_days, settings.retention_days, None)
+    _require(all(math.isfinite(each.start_s + each.end_s) for each in settings.mutes), "a mute has no end")
     check_timing(settings.rules, timing)
     for rule in settings.rules:
         settings.kinds.deriving([rule.kind]).named(rule.kind)
