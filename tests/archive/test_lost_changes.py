@@ -4,10 +4,13 @@ from dataclasses import replace
 
 import pytest
 
+from tests.admin.editing import decide, proposed, write
 from tests.archive.keeper import CELL, Keeper, window_at
-from tests.archive.lone import block, queried
-from vicinal.archive import lost_changes
-from vicinal.core.timing import SPAN
+from tests.archive.lone import Lone, block, queried
+from tests.archive.past import MIDNIGHT_S, Past
+from vicinal.archive import encoding, lost_changes
+from vicinal.archive.progress import Progress
+from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, SPAN, Timing
 from vicinal.replication.store import Value
 from vicinal.results import codec
 from vicinal.site import paths
@@ -15,6 +18,8 @@ from vicinal.site.plan import Contents, Step, pack_configuration, write_packed
 
 EVERYTHING = "SELECT count(*), bit_xor(hash(each)) FROM (SELECT * EXCLUDE version FROM windows) each"
 LATER = window_at(-0.1)
+RECUT, NOW = MIDNIGHT_S + SPAN + 5, MIDNIGHT_S + 3 * HOUR_S
+"""Windows of a `Past`, which last a second."""
 
 
 def built_under(name, window):
@@ -99,3 +104,57 @@ def test_a_store_that_only_a_missed_change_names_is_looked_at_before_any_window_
     for _ in range(10):
         assert site.settle(0.5).serial(LATER) or site.held_before() > LATER
     assert site.serial(LATER) and site.held_before() == 0
+
+
+def test_windows_wait_even_if_the_missed_change_had_shortened_quiet_s(site):
+    data, _ = site.change(quiet_s=0.5 * DAY_S).back_up("backup")
+    site.change(quiet_s=8).wait(0.3)
+    site.commit([built_under(site.site.newest.name, LATER), block(window_at(-0.2))])
+    site.settle().wait(0.1)
+    site.restore(data)
+    assert site.settle().held_before() > LATER and "a change which the nodes lack" in site.status()
+
+
+@pytest.fixture
+def past(tmp_path):
+    with Past(tmp_path, 1, Timing(1, 1)) as past:
+        yield past
+
+
+def archive_in_next_plan(past, windows):
+    """As the cell of plan 2 does, which begins in `RECUT`."""
+    cells = {past.cell: (0, RECUT), "p2-c1": (RECUT, FOREVER)}
+    jobs = replace(past.jobs(), cell="p2-c1", cells=cells)
+    values, index = (built_under((2, b"lost"), each) for each in windows), past.jobs().index_of(None)
+    made = jobs.archive.upload(encoding.encode(past.site.id, jobs.cell, values, lambda _: index, None))
+    jobs.publish(Progress([], [(windows[-1] + 1, FOREVER)]).listing({RECUT // SPAN: made.generation.number}))
+
+
+def test_windows_of_a_recut_that_the_nodes_lack_wait_until_it_is_given_up(past):
+    archive_in_next_plan(past, [RECUT, RECUT + 1])
+    lone = Lone(past, "n1", NOW, restored=True).archive()
+    assert past.run(held_before(lone)) > RECUT + 1 and "vicinal apply" in lone.take_up.problems()[0]
+    write(past.site, NOW, proposed(past.site), made_s=NOW)
+    lone = Lone(past, "n1", NOW, restored=True).archive()
+    assert past.run(held_before(lone)) == 0 and not lone.take_up.problems()
+
+
+async def held_before(lone):
+    return lone.take_up.held_before()
+
+
+@pytest.mark.parametrize("new_cell_first", [False, True])
+def test_what_an_old_cell_published_past_a_recut_that_it_had_lost_is_not_given_by_sql(past, new_cell_first):
+    Lone(past, "n1", NOW).commit(map(block, (RECUT + SPAN, NOW - 1))).archive()
+    assert queried(past.site, f"SELECT 1 FROM windows WHERE epoch(window_start) = {RECUT + SPAN}")
+    decide(past.site, RECUT, recut=True)
+    if new_cell_first:
+        archive_in_next_plan(past, [RECUT, RECUT + 1])
+    windows = RECUT - 1, RECUT + 1
+    lone = Lone(past, "n1", NOW, end=RECUT).commit(map(block, windows)).archive(3)
+    if not new_cell_first:
+        archive_in_next_plan(past, [RECUT, RECUT + 1])
+    counts = "SELECT DISTINCT epoch(window_start), count(*) FROM windows GROUP BY 1, scope, id, kind, stat"
+    once = [(each, 1) for each in (MIDNIGHT_S, RECUT - 1, RECUT, RECUT + 1)]
+    assert sorted(queried(past.site, counts)) == once
+    assert not lone.take_up.forks

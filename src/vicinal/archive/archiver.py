@@ -361,6 +361,8 @@ class Archiver:
         first, end = span * SPAN, (span + 1) * SPAN
         if published < min(end, self._config.end_window):
             end = max(-(-(timing.start_s(published) // HOUR_S * HOUR_S) // timing.window_s), first)
+        if self._state.newest_window >= self._config.end_window:  # It went on, having lost the recut.
+            end = max(min(end, self._config.end_window), first)
         return Claim(self._config.cell, first, end, self._state.digest(first, end), summed=True)
 
     def _turn(self, span: int) -> int:

@@ -82,7 +82,8 @@ class Lineage:
             and (current.get(span) != numbers.get(span, -1) or is_doubtful(span))
         ]
         looks = ahead(partial(is_ahead, span) for span in spans)
-        return [span for span, later in zip(spans, looks, strict=True) if later]
+        later = {span for span, is_later in zip(spans, looks, strict=True) if is_later}
+        return sorted(later.union(self._of_awaited_plans()), reverse=True)
 
     def successor(self, span: int) -> ArchivedSpan | None:
         """The newest generation, if the replica lacks some of it, and a stub could bring all of that."""
@@ -111,6 +112,8 @@ class Lineage:
                 if self._lacking(found):
                     fork = Awaited if any(map(self._is_awaited, found.manifest.parts)) else Forked
                     raise fork(manifest.span_folder(self.cell, span, self.archive.timing))
+        if cell := self._of_awaited_plans().get(span):
+            raise Awaited(manifest.span_folder(cell, span, self.archive.timing))
         if lost := list(self._of_lost_plans(span)):
             for cell, found in lost:  # SQL looks for their cells in only one store.
                 if not self.archive.in_all_stores(cell, span):
@@ -118,17 +121,30 @@ class Lineage:
                         self.archive.mend(found)
             raise Forked(manifest.span_folder(lost[0][0], span, self.archive.timing))
 
+    def _of_awaited_plans(self) -> dict[int, str]:
+        """The last span of each cell of a recut that may yet end this one, with that cell."""
+        is_last, spans = self.cells[self.cell][1] == FOREVER, {}
+        for cell in self.archive.cells_but(self.cells, anywhere=True) if is_last else ():
+            for span in sorted(self.archive.spans(cell), reverse=True):
+                if found := self.archive.in_any_store(cell, span):
+                    with suppress(Damaged):
+                        if any(map(self._is_awaited, found[0].manifest.parts)):
+                            spans[span] = cell
+                    break
+        return spans
+
     def _of_lost_plans(self, span: int) -> Iterator[tuple[str, ArchivedSpan]]:
         """Those with any of its windows. A lost recut's cells are unknown, or have a later one's ids.
 
         One that an earlier release has already replaced is left out, as SQL leaves it out.
         """
-        later = [cell for cell, (first, _) in self.cells.items() if first >= self.cells[self.cell][1]]
+        end = self.cells[self.cell][1]
+        later = [cell for cell, (first, _) in self.cells.items() if first >= end]
         for cell in (*self.archive.cells_but(self.cells, anywhere=True), *later):
             for found in self.archive.in_any_store(cell, span) if cell != self.cell else ():
                 with suppress(Damaged):
-                    windows = self.standing(found).keys()
-                    if windows & self._serials(span) and not self._has_archived(span, windows):
+                    windows = {window for window in self.standing(found) if window < end}
+                    if windows & self._serials(span).keys() and not self._has_archived(span, windows):
                         yield cell, found
 
     def _has_archived(self, span: int, windows: Iterable[int]) -> bool:

@@ -100,10 +100,10 @@ class TakeUp:
         archivable = max(timing.window_at(last_s) // SPAN * SPAN, timing.window_at(last_s // HOUR_S * HOUR_S))
         unseen_before = FOREVER if self._is_outdated() else self._unseen_before
         if self._failed:
-            unseen_before = min(
-                unseen_before, max(self._lost_before, self._replica.services.rebuilt_before())
-            )
-        return min(max(unseen_before, awaited_before), archivable)
+            doubted = min(archivable, max(self._lost_before, self._replica.services.rebuilt_before()))
+        else:  # A change that was lost with the disks may have shortened `quiet_s`.
+            doubted = max(archivable, self._lost_before)
+        return min(max(min(unseen_before, doubted), awaited_before), timing.window_at(booted_s))
 
     async def run(self, jobs: TakeUpJobs, take: Callable[[int], Awaitable[None]]) -> None:
         """Calls `take` for each span that is ahead or has forked. After a failure, it is still due."""

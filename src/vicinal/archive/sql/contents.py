@@ -37,6 +37,7 @@ class Contents:
         The `retractions` are the folder's too, since a store that was down has not been told of them.
         """
         self.archive, self.cells, self._retractions = archive, dict(cells), retractions
+        self._ends = {cell: end for cell, (_, end) in cells.items()}
         self._found: dict[str, Progress | None] = {}
         self._written: list[CellProgress] = []
         self._generations: dict[CellSpan, tuple[manifest.Generation, bool] | None] = {}
@@ -139,7 +140,9 @@ class Contents:
         if not any(self._found.values()):
             url = self.archive.copies.stores[0].url
             raise InputError(f"no node has written to {url}; check the url, and see `vicinal status`")
-        return sorted(CellSpan(span, cell) for cell, current in self._current.items() for span in current)
+        places = (CellSpan(span, cell) for cell, current in self._current.items() for span in current)
+        # A cell goes on past its end while a restore has lost the recut.
+        return sorted(each for each in places if each.span * SPAN < self._ends.get(each.cell, FOREVER))
 
     def waiting(self, cell: str) -> list[Interval]:
         """The cell's windows that the archive may yet get."""
