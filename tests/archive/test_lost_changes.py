@@ -1,6 +1,7 @@
 """Nodes are restored from a backup that lacks a change under which archived blocks were built."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
@@ -8,9 +9,12 @@ from tests.admin.editing import decide, proposed, write
 from tests.archive.keeper import CELL, Keeper, window_at
 from tests.archive.lone import Lone, block, queried
 from tests.archive.past import MIDNIGHT_S, Past
+from vicinal.admin.exchange import refuse_archived_change
 from vicinal.archive import encoding, lost_changes
 from vicinal.archive.progress import Progress
+from vicinal.core.errors import InputError
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, SPAN, Timing
+from vicinal.node.messages.cluster import News
 from vicinal.replication.store import Value
 from vicinal.results import codec
 from vicinal.site import paths
@@ -104,6 +108,20 @@ def test_a_store_that_only_a_missed_change_names_is_looked_at_before_any_window_
     for _ in range(10):
         assert site.settle(0.5).serial(LATER) or site.held_before() > LATER
     assert site.serial(LATER) and site.held_before() == 0
+
+
+def test_no_new_change_is_made_while_the_archive_shows_a_lost_one(site):
+    async def call_all(*_):
+        return {"n1": News(0, 0, None, awaits_change=site.archiving.awaits_change())}
+
+    async def check():
+        await refuse_archived_change(SimpleNamespace(site=site.site, call_all=call_all), await call_all())
+
+    archive_and_restore(site, lambda site: site.change(lateness_days=2), loses_folder=False)
+    with pytest.raises(InputError, match=r"newest copy of the folder.*--accept-loss"):
+        site.run(check())
+    site.apply(site.first)
+    site.settle(0).run(check())
 
 
 def test_windows_wait_even_if_the_missed_change_had_shortened_quiet_s(site):

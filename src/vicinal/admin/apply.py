@@ -22,6 +22,7 @@ from vicinal.admin.exchange import (
     catch_up,
     check_one_chain,
     fetch,
+    refuse_archived_change,
     refuse_lost_change,
     title,
 )
@@ -117,6 +118,8 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
     news = await ask_news(client, list(acceptors))
     change = _describe(site, request, news, say)
     if change is not None:
+        if not (request.mute or request.accept_loss):
+            await refuse_archived_change(client, news)
         await _make(client, request, change, acceptors, news, say)
     else:
         await interrupted.await_outcome(client, list(acceptors), say)

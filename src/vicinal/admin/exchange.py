@@ -34,6 +34,8 @@ from vicinal.site.site import Site
 from vicinal.site.soundness import check_usable
 
 DECISION_S = 45.0
+LOOK_S, LOOK_PAUSE_S = 15.0, 0.5
+"""How long restored nodes get to look at the archive, and how often they are asked."""
 
 Say = Callable[[str], None]
 
@@ -110,6 +112,22 @@ def refuse_lost_change(
                 "`vicinal apply --accept-loss`. If there was no such change, revoke that gateway"
             )
         accept_loss(news)
+
+
+async def refuse_archived_change(client: AdminClient, news: dict[str, News]) -> None:
+    """Raises if only the archive shows a change, which a new one would give up, with its results."""
+    for _ in range(round(LOOK_S / LOOK_PAUSE_S)):
+        found = {each.awaits_change for each in news.values()}
+        if True in found:
+            raise InputError(
+                f"nothing is changed, since the archive has results of a change that neither "
+                f"{client.site.path} nor the nodes have; use the newest copy of the folder, or if none has "
+                "it, add --accept-loss"
+            )
+        if None not in found:
+            return
+        await asyncio.sleep(LOOK_PAUSE_S)
+        news = await ask_news(client, list(news))
 
 
 def check_one_chain(site: Site, news: dict[str, News]) -> None:

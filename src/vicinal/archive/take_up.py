@@ -140,6 +140,12 @@ class TakeUp:
         except Forked as fork:
             self.forks[span] = fork
 
+    def awaits_change(self) -> bool | None:
+        """Whether the archive shows that the site lacks a change. None while a lost disk has yet to look."""
+        if not self.is_due:
+            return bool(self._spans_of(Awaited))
+        return None if self._lost_before and not self._failed and self._quiet_s() is not None else False
+
     def problems(self) -> list[str]:
         if not (spans := self._spans_of(Awaited)):
             return []

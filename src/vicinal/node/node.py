@@ -102,6 +102,7 @@ class Node:
         self._losses = LossRecords(site, data_dir, self._cells)
         listeners = Listeners(
             on_configuration=self._take_up,
+            awaits_change=lambda: self._archiving.awaits_change(),
             on_vote=lambda: self._reads.withdraw(),
             on_credentials=lambda: self._reads.credentials_changed.fire(),
             until_credentials_obeyed=lambda: self._reads.until_credentials_obeyed(),

@@ -153,6 +153,10 @@ class Archiving:
         reached = ((cell, each.progress) for cell, each in self._archivers.items())
         return {cell: progress.waiting[0][0] for cell, progress in reached if progress and progress.waiting}
 
+    def awaits_change(self) -> bool | None:
+        found = {each.awaits_change() for each in self._take_ups.values()}
+        return True in found or (None if None in found else False)
+
     def problems(self) -> list[str]:
         found = [f"cell {cell}: {each.damage()}" for cell, each in self._archivers.items() if each.damaged]
         found += [f"cell {cell}: {text}" for cell, each in self._take_ups.items() for text in each.problems()]

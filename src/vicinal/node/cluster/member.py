@@ -43,6 +43,8 @@ class Listeners(NamedTuple):
     on_credentials: Callable[[], None] = lambda: None
     until_credentials_obeyed: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
     """Returns once every process of the node goes by its credentials."""
+    awaits_change: Callable[[], bool | None] = lambda: False
+    """For `News.awaits_change`."""
 
 
 class Member:
@@ -176,6 +178,7 @@ class Member:
             timeline=clock.timeline,
             disk=self._start_read.disk,
             lacking=self._start_read.lacking(),
+            awaits_change=for_operator and self._listeners.awaits_change(),
             running_s=self.node.running_s(),
             outdated=self._start_read.is_outdated(),
             configuration=site.newest.number,

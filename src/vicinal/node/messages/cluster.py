@@ -60,6 +60,8 @@ class News(Message, frozen=True, tag="News"):
     """Whether `lacking` is only one gateway's bare word."""
     may_vote: bool = True
     """Whether it has heard enough registrars since its start to vote on a change."""
+    awaits_change: bool | None = False
+    """`TakeUp.awaits_change`, of any of its cells. Only the operator is told."""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):
