@@ -4,6 +4,7 @@ Each file here is by a model tester who did not write the change. They name the 
 that replace them. The scripts were run at the commit that each file names, and not again at the last one. The fixes that the testers made
 themselves have tests, but mostly no second reader. [judges.md](judges.md) covers their changes to the checkers, and
 [eased-checks.md](eased-checks.md) the checks that had been loosened. [limits-alerts.md](limits-alerts.md) lists the limits of alerts, with their twins.
+[lists-levels-and-restores.md](lists-levels-and-restores.md) judges the twins of starts and retractions.
 
 ## Wrong answers that remain
 
