@@ -115,7 +115,8 @@ def test_no_new_change_is_made_while_the_archive_shows_a_lost_one(site):
         return {"n1": News(0, 0, None, awaits_change=site.archiving.awaits_change())}
 
     async def check():
-        await refuse_archived_change(SimpleNamespace(site=site.site, call_all=call_all), await call_all())
+        client = SimpleNamespace(site=site.site, call_all=call_all, access=SimpleNamespace(revision=0))
+        await refuse_archived_change(client, await call_all())
 
     archive_and_restore(site, lambda site: site.change(lateness_days=2), loses_folder=False)
     with pytest.raises(InputError, match=r"newest copy of the folder.*--accept-loss"):
