@@ -18,7 +18,7 @@ is another process, and sends a millisecond later. [A former queue was abandoned
 | A second session with no queue, as a witness | Not built. It doubles the traffic, and a steady device repeats its bytes |
 | A new subscription identifier of MQTT 5 as the mark | Not built. A broker may add that on delivery, and not on queueing |
 
-A scout with a clean session tries marks first. So a broker that hangs up on a forbidden topic never drops the real session.
+A scout with another name tries marks first. So a broker that hangs up on a forbidden topic never drops the real session.
 
 ## Overflows
 

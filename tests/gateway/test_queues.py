@@ -214,6 +214,7 @@ def test_a_queue_that_overflowed_while_the_gateway_was_away_is_named(
                 await until(core.dropped)
             else:
                 await asyncio.sleep(1.5)  # A further mark or probe is answered.
+            assert ("unchecked" in core.notices.current()) == (not marks)
             return core.dropped()
 
     with mosquitto(tmp_path, marks, f"max_queued_messages {limit}") as broker:

@@ -5,30 +5,51 @@ live messages come in. The only sign is the state that it publishes first.
 """
 
 import math
+from collections import deque
 
 STATES = "$SYS/broker/connection/+/state"
 QUIET_S = 2.0
 """Such a gap between two messages shows that the bridge has nothing more in store."""
 REPLAY_S_MAX = 30.0
-"""Steady traffic leaves no gap, so the doubt ends after this long."""
+"""Steady traffic leaves no gap, so the doubt ends after this long, unless messages still come in a rush."""
+SPAN_S, SPANS = 10.0, 30
+RUSH = 1.5
+"""Times the most that came in any of the last spans before the bridge was lost."""
 
 
 class Bridges:
     def __init__(self) -> None:
         self._connected_s = self._heard_s = -math.inf
+        self._counts, self._span = deque([0], maxlen=SPANS), 0
+        """Messages in each of the last spans, and the number of the last."""
+        self._lost: dict[str, tuple[float, int]] = {}
+        """By bridge: when it was lost, and the usual count until then."""
+        self._usual, self._rush_until_s = 0, -math.inf
 
     def take_state(self, topic: str, payload: bytes, retained: bool, now_s: float) -> bool:
         """Returns whether the message is a bridge's state."""
         is_state = topic.startswith("$SYS/broker/connection/")
-        if is_state and payload != b"0" and not retained:
+        if is_state and not retained and payload == b"0":
+            usual = self._usual if now_s < self._rush_until_s else max(self._counts)
+            self._lost.setdefault(topic, (now_s, usual))
+        elif is_state and not retained:
             self._connected_s = self._heard_s = now_s
+            lost_s, usual = self._lost.pop(topic, (now_s, 0))
+            if usual:  # A rush clears the queue of an outage within this time.
+                self._usual = usual
+                self._rush_until_s = max(self._rush_until_s, now_s) + (now_s - lost_s) / (RUSH - 1)
         return is_state
 
     def is_in_doubt(self, now_s: float) -> bool:
-        return now_s - self._heard_s < QUIET_S and now_s - self._connected_s < REPLAY_S_MAX
+        is_rush = now_s < self._rush_until_s and max(list(self._counts)[-2:]) > RUSH * self._usual
+        return now_s - self._heard_s < QUIET_S and (is_rush or now_s - self._connected_s < REPLAY_S_MAX)
 
     def may_replay(self, now_s: float) -> bool:
         """Call it for every other message."""
+        if (span := int(now_s // SPAN_S)) > self._span:
+            self._counts.extend([0] * min(span - self._span, SPANS))
+            self._span = span
+        self._counts[-1] += 1
         if replays := self.is_in_doubt(now_s):
             self._heard_s = now_s
         return replays

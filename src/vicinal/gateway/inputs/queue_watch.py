@@ -9,7 +9,7 @@ from vicinal.gateway.inputs import marks
 from vicinal.gateway.inputs.interpreter import Interpreter
 from vicinal.gateway.inputs.mqtt_link import IN_FLIGHT_MAX, Connection, Link
 from vicinal.gateway.inputs.prober import STEP_S, Prober
-from vicinal.gateway.inputs.queues import Queue
+from vicinal.gateway.inputs.queues import LEAST_LIMIT, Queue
 from vicinal.gateway.inputs.receiver import Receiver, elapsed_s
 from vicinal.gateway.inputs.subscription import Session, Subscriptions
 
@@ -76,6 +76,13 @@ class QueueWatch:
         if not connection.is_judged and (length := connection.freshness.backlog) is not None:
             connection.is_judged = True
             self.queue.seemed_to_hold(length - connection.repeats)
+            if length >= LEAST_LIMIT and not self._link.may_mark:
+                text = f"kept about {length} messages, and may have dropped others if that is its limit"
+                self._advise_marks("unchecked", text)
+
+    def _advise_marks(self, topic: str, trouble: str) -> None:
+        remedy = f"let this gateway write and read {marks.filter_for(self._own.topic)}"
+        self._receiver.tell(topic, f"the MQTT broker at {self._link.address} {trouble}; {remedy}")
 
     def watch_for_jam(self, connection: Connection, message: MQTTMessage) -> None:
         if self._link.may_jam and self._probes and not (message.qos or message.retain):
@@ -135,6 +142,4 @@ class QueueWatch:
                 harm = "a former topic's queue must wait"
                 if self._interpreter.has_undated:
                     harm = "readings with no time are withheld"
-                text = f"never shows its queue empty, so {harm}"
-                remedy = f"let this gateway write and read {marks.filter_for(self._own.topic)}"
-                self._receiver.tell("marks", f"the MQTT broker at {self._link.address} {text}; {remedy}")
+                self._advise_marks("marks", f"never shows its queue empty, so {harm}")

@@ -11,6 +11,8 @@ from vicinal.gateway.memo import Memo
 NAME = "queues"
 USUAL_LIMIT = 1000
 """Of a queue's length, in Mosquitto, EMQX, HiveMQ and VerneMQ."""
+LEAST_LIMIT = 100
+"""Mosquitto 1 had this one."""
 NEARLY = 3
 AHEAD_MAX = 16
 _RAISE = "raise its limit (max_queued_messages in Mosquitto), or give each gateway its own topic"
