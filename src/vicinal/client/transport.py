@@ -218,8 +218,7 @@ def _next_page(path: str, response: HTTPResponse) -> str | None:
         route, _, query = path.partition("?")
         kept = [pair for pair in query.split("&") if pair.partition("=")[0] not in rest]
         return f"{route}?{'&'.join([*kept, urlencode(rest)])}"
-    link = response.getheader("Link")  # Nodes before 0.3.0 send only this.
-    return link and link[1 : link.index(">")]
+    return None
 
 
 def _readable(connection: HTTPConnection, timeout_s: float) -> bool:

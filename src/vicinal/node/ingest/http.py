@@ -4,7 +4,6 @@ Every gateway posts in the same instant, and each sends the same head as last ti
 Such a request needs no parsing.
 """
 
-import logging
 import re
 from collections.abc import Callable
 from http import HTTPStatus
@@ -17,7 +16,6 @@ from vicinal.core.report import BATCH_BYTES_MAX, content_type
 from vicinal.node.ingest.server import IN_USE_S, Stream
 from vicinal.site.auth.bearer import bearer_proof
 
-log = logging.getLogger(__name__)
 HEAD_BYTES_MAX = 16 << 10
 _END_OF_HEAD = re.compile(rb"(?<=\r\nContent-Length: )([0-9]{1,5})\r\n\r\n")
 UNKNOWN_TOKEN = HTTPStatus.UNAUTHORIZED, b"send the gateway's own token as `Authorization: Bearer TOKEN`"
@@ -111,8 +109,6 @@ class _Parser:
         try:
             self._parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
-            if b"AskNews" in data[:100]:
-                log.error("refusing a node or `vicinal` command of release 0.1.0; upgrade it too")
             self._inlet.refuse(HTTPStatus.BAD_REQUEST, b"this is not a plain HTTP/1.1 request")
         if self._room < 0:
             self._refuse_size()
