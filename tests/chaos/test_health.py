@@ -1,7 +1,7 @@
 import msgspec
 import pytest
 
-from vicinal.testing.chaos.health import Status, _trouble
+from vicinal.testing.chaos.health import NodeHealth, _trouble
 
 
 def cell(name, **changes):
@@ -11,7 +11,9 @@ def cell(name, **changes):
 
 def trouble(cells, current, idle=False):
     said = {"now_s": 1001.0, "window_s": 10, "peers": {"n2": True}, "gateways": []}
-    return _trouble(msgspec.convert(said | {"cells": cells, "current_cells": current}, Status), False, idle)
+    return _trouble(
+        msgspec.convert(said | {"cells": cells, "current_cells": current}, NodeHealth), False, idle
+    )
 
 
 @pytest.mark.parametrize(

@@ -9,7 +9,7 @@ from benchmarks.accuracy.stories.town import Town
 from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.replay.gateways import sent_reports
 from vicinal.replay.run import Replay
-from vicinal.results.table import Status, district_values, place_values, sensor_values
+from vicinal.results.table import ResultStatus, district_values, place_values, sensor_values
 
 DARK_GATEWAY, DARK_S, HOT_SPOT = 12, 300, 24
 
@@ -66,10 +66,10 @@ def test_results_under_an_unseen_shower_are_marked_as_estimates_and_corrected_by
     first, *_, last = (each.block for each in publications if each.window == publications[0].window + 50)
     dark, district = town.gateway == DARK_GATEWAY, layout.row_total[town.gateway == DARK_GATEWAY][0]
     before, after = (sensor_values(layout, each.sensors, 0.95) for each in (first, last))
-    assert (before.status[dark] == Status.PARTIAL).all() and not before.observed[dark].any()
+    assert (before.status[dark] == ResultStatus.PARTIAL).all() and not before.observed[dark].any()
     assert (before.lo[dark] > town.truth[dark, 50]).all()
-    assert district_values(layout, first.summary.districts, 0.95).status[district] == Status.PARTIAL
-    assert (after.status[dark] == Status.EXACT).all() and (after.version > before.version)[dark].all()
+    assert district_values(layout, first.summary.districts, 0.95).status[district] == ResultStatus.PARTIAL
+    assert (after.status[dark] == ResultStatus.EXACT).all() and (after.version > before.version)[dark].all()
     assert after.mean[dark] == pytest.approx(town.truth[dark, 50], abs=0.01)
 
 
@@ -78,7 +78,7 @@ def test_a_place_beside_an_unseen_fire_is_marked_as_not_observed_and_the_other_p
     layout, publications = published(town)
     for step, each in enumerate(publications[5:], 5):
         found, truth = place_values(layout, each.block.places, 0.95), town.truth[~town.has_sensor, step]
-        assert (found.status == Status.PARTIAL).all() and not found.observed.any()
+        assert (found.status == ResultStatus.PARTIAL).all() and not found.observed.any()
         assert ((found.lo <= truth) & (truth <= found.hi))[[0, 2]].all()
 
 

@@ -13,7 +13,7 @@ from vicinal.core.places import geocentric_m
 from vicinal.core.spread import NORMAL_CURVE
 from vicinal.places.interpolator import Interpolator
 from vicinal.results.block import APART, NO_SUSPECTS, SensorRows, Suspects
-from vicinal.results.table import Status, place_values
+from vicinal.results.table import ResultStatus, place_values
 
 TOWN = town(kind=Kind.PM25)
 VALUES = weather(TOWN, 1)[0]
@@ -59,7 +59,7 @@ def test_a_spot_is_unknown_far_away_among_unknown_sensors_and_in_a_tiny_network(
     rows.count[dark], rows.reason[dark] = 0, Reason.LEARNING
     found = at(TOWN, rows, [(2500, 2500), (4500, 1500), (100, 100)])
     assert found.reason.tolist() == [Reason.KNOWN, Reason.NO_NEIGHBOURS, Reason.LEARNING]
-    assert found.status.tolist() == [Status.PARTIAL, Status.UNKNOWN, Status.UNKNOWN]
+    assert found.status.tolist() == [ResultStatus.PARTIAL, ResultStatus.UNKNOWN, ResultStatus.UNKNOWN]
     tiny = at(Layout(TOWN.city.take(np.arange(3)), 3), heard(VALUES[:3]), [(100, 100)])
     assert tiny.reason == Reason.UNVOUCHED
 

@@ -10,7 +10,7 @@ from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.publisher.publisher import Publisher
-from vicinal.results.table import Status, district_values, sensor_values
+from vicinal.results.table import ResultStatus, district_values, sensor_values
 
 
 def wandering(rng, shape, memory):
@@ -46,7 +46,7 @@ def publish(kind, values, lost, each, districts=1, timing=Timing(), channel=None
         )
         for rows, (results, channels, truth) in zip(found, scopes, strict=True):
             truth = 10 * np.log10(truth) if channel == LEQ else truth
-            wanted = (results.status == Status.PARTIAL) & (channels == channel)
+            wanted = (results.status == ResultStatus.PARTIAL) & (channels == channel)
             rows.append(np.array([results.lo, results.mean, results.hi, truth])[:, wanted])
     return [np.hstack(rows) for rows in found]
 

@@ -12,7 +12,7 @@ from vicinal.gateway.windowing.aggregate import Aggregator, Tallied
 from vicinal.publisher.publisher import Publisher
 from vicinal.results import codec
 from vicinal.results.rollup import EXACT, Samples
-from vicinal.results.table import Status, district_values, sensor_values
+from vicinal.results.table import ResultStatus, district_values, sensor_values
 
 LAYOUT = replace(make_layout(), timing=Timing(10, 10))
 
@@ -36,7 +36,7 @@ def test_its_result_is_partial_until_a_complete_report_replaces_it(place):
         totals = district_values(LAYOUT, block.summary.districts, 0.95, LAYOUT.row_total[rows])
         assert own.mean == pytest.approx(readings[sensor, 0] if exact else first)
         for values in (own, totals):
-            assert (values.status == (Status.EXACT if exact else Status.PARTIAL)).all()
+            assert (values.status == (ResultStatus.EXACT if exact else ResultStatus.PARTIAL)).all()
             assert (values.version == 1 + exact).all() and ((values.observed == 1) == exact).all()
             assert ((values.lo < values.hi) != exact).all()
         terms = Samples.of_sensors(block.sensors, rows).value_terms(

@@ -20,7 +20,7 @@ from vicinal.core.report import decode_report
 from vicinal.results import codec
 from vicinal.results.block import Cause, View
 from vicinal.results.index import Index
-from vicinal.results.table import Status, district_values, sensor_values
+from vicinal.results.table import ResultStatus, district_values, sensor_values
 
 
 def seen(layout, encoded, view):
@@ -162,7 +162,7 @@ def test_one_dead_sensor_leaves_its_district_partial_with_a_bound_that_holds():
         heard = np.where(np.arange(384)[:, None] == seed, np.nan, truth)
         block = publisher.revise(unknown, reports(layout, heard))
         values, kind = district_values(layout, block.summary.districts, 0.9), layout.city.kind[seed]
-        assert values.status[kind] == Status.PARTIAL
+        assert values.status[kind] == ResultStatus.PARTIAL
         likely, spec = district_values(layout, block.summary.districts.likely(), 0.9), layout.kinds[kind]
         assert likely.hi[kind] - likely.lo[kind] < 0.1
         room = (strength(spec) + spec.margin / 3) / layout.total_size[kind]

@@ -19,7 +19,7 @@ from vicinal.replay.scoring.verdict import COVERAGE_SLACK
 from vicinal.results.block import Block
 from vicinal.results.index import Index
 from vicinal.results.rollup import Tally
-from vicinal.results.table import Status, district_values, place_values, sensor_values
+from vicinal.results.table import ResultStatus, district_values, place_values, sensor_values
 
 
 class Outcome(NamedTuple):
@@ -69,8 +69,8 @@ def _windows(town: Town, layout: Layout, blocks: list[Block]) -> Iterator[np.nda
                 found = [values(layout, rows, each) for each in ALL_CONFIDENCES]
                 found.append(values(layout, rows.likely(), KEPT_CONFIDENCE))
                 status, ends = found[0].status, [end for each in found for end in (each.lo, each.hi)]
-                ends = np.where(status == Status.UNKNOWN, np.nan, ends)
-                yield np.vstack([truth[:, step], ends])[:, status != Status.EXACT]
+                ends = np.where(status == ResultStatus.UNKNOWN, np.nan, ends)
+                yield np.vstack([truth[:, step], ends])[:, status != ResultStatus.EXACT]
 
 
 def _hours(town: Town, layout: Layout, blocks: list[Block]) -> Iterator[np.ndarray]:

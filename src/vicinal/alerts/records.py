@@ -10,7 +10,7 @@ import msgspec
 from cachetools import LRUCache
 
 from vicinal.alerts.state import Alert, Key, Link, State, Step, Track, decode
-from vicinal.alerts.status import Reads, Status
+from vicinal.alerts.status import AlertStatus, Reads
 from vicinal.core.errors import VicinalError
 from vicinal.site.site import Site
 
@@ -55,7 +55,7 @@ class RecordReader:
 
     async def page(
         self,
-        status: Status,
+        status: AlertStatus,
         chosen: Callable[[str | None, str], bool],
         first: int,
         end: int | None,

@@ -99,7 +99,7 @@ class Head:
 
 
 @dataclass
-class Status:
+class AlertStatus:
     """The city at one moment."""
 
     heads: dict[str, Head] = field(default_factory=dict)
@@ -206,7 +206,7 @@ class _Found:
             (each, twins.get((each.rule, each.district))) for each in left_out(self.states(tenure), tracks)
         ]
 
-    def show(self, tenure: Tenure, status: Status) -> None:
+    def show(self, tenure: Tenure, status: AlertStatus) -> None:
         """Adds the alerts of districts that are still in the site."""
         names, doubtful = tenure.districts, self.doubtful or self.error is not None
         alone = len(self.heads) == 1 and self.heads[0].doubtful == doubtful
@@ -266,13 +266,13 @@ class StatusReader:
         """Ended cells whose last window has been read."""
         self._unlisted: dict[Hashable, Unlisted] = {}
 
-    async def status(self, now_s: float) -> Status:
+    async def status(self, now_s: float) -> AlertStatus:
         """Reads how every district stands. `now_s` only marks what is stale.
 
         It raises `Unavailable` only if no current district can be read. The current plan is the last with a
         block. A later plan's cell that does not answer may have begun, so its districts are unavailable.
         """
-        site, status = self._site(), Status()
+        site, status = self._site(), AlertStatus()
         found = await self._search(site, status, now_s)
         status.sources = frozenset(head.number for each in found.values() for head in each.heads)
         going: set[str] = set()
@@ -322,7 +322,7 @@ class StatusReader:
         status.as_of = as_of if as_of >= 0 else None
         return status
 
-    async def _add_gaps(self, site: Site, status: Status, tenure: Tenure, found: _Found) -> None:
+    async def _add_gaps(self, site: Site, status: AlertStatus, tenure: Tenure, found: _Found) -> None:
         """Adds what was told in a retired tenure's gaps. Its districts are incomplete until that is known."""
         last = (gap for state in since_checkpoint(found.states(tenure)) for gap in state.gaps if gap[0])
         if not (
@@ -355,7 +355,7 @@ class StatusReader:
         listed = {link.record.id for link in status.orphans}
         status.orphans += (link for name, link in self._unlisted[key].withdrawn.items() if name not in listed)
 
-    async def _search(self, site: Site, status: Status, now_s: float) -> dict[Tenure, _Found]:
+    async def _search(self, site: Site, status: AlertStatus, now_s: float) -> dict[Tenure, _Found]:
         """The newest plan first. No cell is read whose districts a later one has settled."""
         if self._tenures[0] != len(site.configurations):
             self._tenures = len(site.configurations), tenures_by_cell(site)
@@ -475,7 +475,7 @@ def _extend(head: Head, states: Iterable[State]) -> None:
     head.chain = since_checkpoint({state.window: state for state in (*states, *head.chain)}.values())
 
 
-def _retire(status: Status, tracks: list[Track], last: int) -> None:
+def _retire(status: AlertStatus, tracks: list[Track], last: int) -> None:
     status.ended += tracks
     closed = (lifecycle.close(track, Event.WITHDRAWN, Known(last))[1] for track in tracks)
     status.orphans += filter(None, closed)

@@ -21,7 +21,7 @@ from vicinal.core.rings import as_geojson
 from vicinal.core.timing import time_text
 from vicinal.results.index import Index
 from vicinal.results.periods import PERIOD_REASONS
-from vicinal.results.table import STATUSES, Status, Values
+from vicinal.results.table import STATUSES, ResultStatus, Values
 from vicinal.schema.arrow import arrow_fragment
 from vicinal.schema.csv import csv_rows
 
@@ -92,7 +92,7 @@ def results_of(
         owner, channel, readings, status, observed, version, suspect, reason, *figures = row
         start, end = map(time_text, period)
         kind = kinds[channel]
-        why = PERIOD_REASONS[reason] if status == Status.UNKNOWN else None
+        why = PERIOD_REASONS[reason] if status == ResultStatus.UNKNOWN else None
         for stat in leq if is_leq(channel) else plain:
             numbers = figures[:count]
             if stat == "sum" and kind.derived:

@@ -18,7 +18,7 @@ from vicinal.results.index import Index
 from vicinal.results.means import by_means, without_uncut
 from vicinal.results.periods import Period, period_values, windows_of
 from vicinal.results.rollup import SENSORS, WINDOWS
-from vicinal.results.table import Status, Values
+from vicinal.results.table import ResultStatus, Values
 
 _DISTRICTS_FIRST = ("district", "sensor", "place")
 
@@ -33,7 +33,12 @@ class _Draft:
 
     def publish(self, hour: Ints, owner: Ints, values: Values) -> None:
         reach = values.mean - values.lo, values.hi - values.mean
-        self._published[:, hour, owner] = [values.status == Status.EXACT, values.mean, *reach, values.suspect]
+        self._published[:, hour, owner] = [
+            values.status == ResultStatus.EXACT,
+            values.mean,
+            *reach,
+            values.suspect,
+        ]
 
     def add_members(self, index: Index, rows: Ints, hour: Ints, heard: Floats) -> None:
         """Adds what came from these sensor rows to the districts that they count in, by that list."""
@@ -87,7 +92,7 @@ def from_windows(run: Run, starts_s: list[int], confidence: float) -> Iterator[H
             sensors, windows = draft.sums[capture.DUE]
             sensors[:], windows[:] = index.layout.published.size[rows] if scope == "district" else 1, 1
             if scope == "sensor":
-                observed = values.observed * (values.status != Status.UNKNOWN)
+                observed = values.observed * (values.status != ResultStatus.UNKNOWN)
                 share = capture.shares(index.layout, rows[owner], observed).clip(0, 1)
                 mean = np.where(np.isnan(alone := run.alone(rows)), values.mean, alone)
                 draft.sums[capture.HEARD, hour, owner] = heard = capture.heard(mean, share, is_leq(channel))

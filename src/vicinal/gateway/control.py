@@ -11,7 +11,7 @@ TRUST_CLOCK = "trust-clock"
 STATUS = "status.json"
 
 
-class Status(msgspec.Struct, frozen=True):
+class GatewayState(msgspec.Struct, frozen=True):
     gateway: str
     time_s: float
     held: bool
@@ -54,15 +54,15 @@ def take_trust_clock(data_dir: Path) -> bool:
     return asked
 
 
-def write_status(data_dir: Path, status: Status) -> None:
+def write_status(data_dir: Path, status: GatewayState) -> None:
     draft = data_dir / f"{STATUS}.new"
     draft.write_bytes(msgspec.json.format(msgspec.json.encode(status)))
     draft.replace(data_dir / STATUS)
 
 
-def read_status(data_dir: Path) -> Status:
+def read_status(data_dir: Path) -> GatewayState:
     """A running gateway rewrites it every half minute, and when it stops."""
     try:
-        return msgspec.json.decode((data_dir / STATUS).read_bytes(), type=Status)
+        return msgspec.json.decode((data_dir / STATUS).read_bytes(), type=GatewayState)
     except (FileNotFoundError, msgspec.DecodeError):
         raise InputError(f"no gateway has written its status in {data_dir} yet") from None

@@ -436,7 +436,7 @@ class Gateway(asyncio.DatagramProtocol):
             self._unmended_for = old.schedule.number if old.schedule else 0
 
     def _write_status(self, core: GatewayCore) -> None:
-        status = control.Status(
+        status = control.GatewayState(
             gateway=core.gateway,
             time_s=time.time(),
             held=self._held(),

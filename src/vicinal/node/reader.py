@@ -147,7 +147,7 @@ class ParentUpstream:
             self._listeners.remove(queue)
 
     async def status(self) -> NodeStatus:
-        told: reader.Status = await self.connection.call(reader.AskStatus(), CONFIRM_S)
+        told: reader.StatusReply = await self.connection.call(reader.AskStatus(), CONFIRM_S)
         return told.status
 
     async def obstacles_to_stopping(self) -> list[str]:

@@ -174,7 +174,7 @@ class ReadProcess:
                 self._check_plan(plan)
                 return asks.Confirmed(holds)
             case asks.AskStatus():
-                return asks.Status(self._status())
+                return asks.StatusReply(self._status())
             case asks.AskDecidable(cell):
                 replica = self._cell(cell).replica
                 return asks.Decidable(replica.decidable() & replica.gaps.readable)

@@ -20,7 +20,7 @@ from vicinal.replay.scoring.spill import Spill
 from vicinal.replay.scoring.truth import ResultNumbering, Truth
 from vicinal.replay.scoring.verdict import EXAMPLES_MAX, Broken, ScoreReport, coverage_broken
 from vicinal.results.revisions import first_estimate, only_flag_changed
-from vicinal.results.table import Status
+from vicinal.results.table import ResultStatus
 
 ROUNDING = 1e-6
 """The error allowed in an exact result, as a share of the readings' size: 16 times that of float32."""
@@ -139,7 +139,10 @@ class Scorer:
         scale = np.where(records["slot"] & 1, self._numbering.readings[row], 1)
         true = np.abs(records["mean"] / scale - truth.value[row]) <= ROUNDING * truth.magnitude[row] + 1e-30
         self._flag(
-            "exact_is_true", records, (records["status"] == Status.EXACT) & ~true, truth.value[row] * scale
+            "exact_is_true",
+            records,
+            (records["status"] == ResultStatus.EXACT) & ~true,
+            truth.value[row] * scale,
         )
 
     def _check_counts(self, records: Records, frame: Frame) -> None:
@@ -172,7 +175,7 @@ class Scorer:
         self._without_first += int(np.count_nonzero(records["version"][first] > 1))
         observed = np.ones(len(self._numbering))
         observed[slot[first] >> 1] = records["observed"][first]
-        inexact = np.flatnonzero(records["status"] != Status.EXACT)
+        inexact = np.flatnonzero(records["status"] != ResultStatus.EXACT)
         if not len(inexact):
             return
         revised = records["version"][inexact] > records["version"][first[np.cumsum(starts)[inexact] - 1]]
@@ -225,10 +228,15 @@ def _malformed(records: Records) -> Bools:
         records[name].copy() for name in ("status", "mean", "lo", "hi", "observed", "version", "confidence")
     )
     inexact = (observed >= 0) & (observed < 1)
-    sound = (status == Status.EXACT) & (observed == 1) & (lo == mean) & (mean == hi) & np.isfinite(mean)
+    sound = (status == ResultStatus.EXACT) & (observed == 1) & (lo == mean) & (mean == hi) & np.isfinite(mean)
     sound |= (
-        (status == Status.PARTIAL) & inexact & (lo <= mean) & (mean <= hi) & np.isfinite(lo) & np.isfinite(hi)
+        (status == ResultStatus.PARTIAL)
+        & inexact
+        & (lo <= mean)
+        & (mean <= hi)
+        & np.isfinite(lo)
+        & np.isfinite(hi)
     )
-    sound |= (status == Status.UNKNOWN) & inexact & np.isnan(mean) & np.isnan(lo) & np.isnan(hi)
+    sound |= (status == ResultStatus.UNKNOWN) & inexact & np.isnan(mean) & np.isnan(lo) & np.isnan(hi)
     sound &= (version >= 1) & (version == np.floor(version))
     return np.asarray(~(sound & (confidence >= CONFIDENCES[0]) & (confidence <= CONFIDENCES[-1])))

@@ -10,7 +10,7 @@ import numpy as np
 from vicinal.core.arrays import Ints
 from vicinal.core.timing import DAY_S, HOUR_S, Timing
 from vicinal.results.rollup import Rolled
-from vicinal.results.table import REASONS, Status, Values
+from vicinal.results.table import REASONS, ResultStatus, Values
 
 QUARTER_S = 900
 """Every time zone's offset is a multiple of this."""
@@ -58,14 +58,14 @@ def windows_of(timing: Timing, period: Period) -> tuple[int, int]:
 
 def period_values(scope: str, confidence: float, owner: Ints, channel: Ints, rolled: Rolled) -> Values:
     low, high = rolled.bound(confidence)
-    inexact = np.where(np.isnan(rolled.mean), Status.UNKNOWN, Status.PARTIAL)
+    inexact = np.where(np.isnan(rolled.mean), ResultStatus.UNKNOWN, ResultStatus.PARTIAL)
     return Values(
         scope=scope,
         confidence=confidence,
         owner=owner,
         channel=channel,
         readings=np.rint(rolled.readings).astype(np.int64),
-        status=np.where(rolled.exact, Status.EXACT, inexact).astype(np.int8),
+        status=np.where(rolled.exact, ResultStatus.EXACT, inexact).astype(np.int8),
         mean=rolled.mean,
         lo=low,
         hi=high,

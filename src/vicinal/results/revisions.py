@@ -6,12 +6,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vicinal.core.arrays import Bools
-from vicinal.results.table import Status
+from vicinal.results.table import ResultStatus
 
 
 def first_estimate(before: NDArray[Any], after: NDArray[Any]) -> Bools:
     """Whether an unknown result has got the estimate that there was no time for."""
-    estimated = before["overloaded"] & (after["status"] == Status.PARTIAL)
+    estimated = before["overloaded"] & (after["status"] == ResultStatus.PARTIAL)
     return np.asarray(estimated & (before["observed"] == after["observed"]))
 
 

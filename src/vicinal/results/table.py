@@ -21,13 +21,13 @@ from vicinal.results.block import Block, DistrictRows, Rows, SensorRows, Summary
 from vicinal.results.fullness import fullness
 
 
-class Status(IntEnum):
+class ResultStatus(IntEnum):
     EXACT = 0
     PARTIAL = 1
     UNKNOWN = 2
 
 
-STATUSES = tuple(status.name.lower() for status in Status)
+STATUSES = tuple(status.name.lower() for status in ResultStatus)
 SCOPES = ("sensor", "district")
 """The scopes that have readings."""
 ALL_SCOPES = (*SCOPES, "place")
@@ -251,7 +251,7 @@ class ResultTable:
             return pieces[0] if len(pieces) == 1 else np.concatenate(pieces)
 
         status, kind = pick(values.status), self._place.take(pick(values.channel))
-        unknown = status == Status.UNKNOWN
+        unknown = status == ResultStatus.UNKNOWN
         start_ms = pick(np.broadcast_to(np.asarray(window, np.int64) * window_ms, values.mean.shape))
         columns = [
             np.ascontiguousarray(start_ms),

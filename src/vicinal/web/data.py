@@ -23,7 +23,7 @@ from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import KindSpec
 from vicinal.results.block import View
 from vicinal.results.selection import Selection
-from vicinal.results.table import Status
+from vicinal.results.table import ResultStatus
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.text import one_of, time_s
 from vicinal.site import map_file
@@ -214,7 +214,7 @@ def _sensors(site: Site, entry: Entry, view: View) -> dict[str, bytes]:
     index, owned = entry.index, entry.index.layout.owned
     values = entry.values("sensor", Selection(CONFIDENCE, view=view), np.arange(owned))
     flags = values.status + SUSPECT * values.suspect
-    bounds = np.column_stack([values.lo, values.hi])[values.status == Status.PARTIAL]
+    bounds = np.column_stack([values.lo, values.hi])[values.status == ResultStatus.PARTIAL]
     arrays = {"mean": values.mean.astype("<f4"), "bounds": bounds.astype("<f4")}
     truth = map_truth.of_sensors(site, index.layout.city, owned, entry.window)
     if truth is not None:

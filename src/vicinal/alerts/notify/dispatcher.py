@@ -20,7 +20,7 @@ from vicinal.alerts.notify.snapshot import RECENT_MAX, RECENT_S, Snapshot
 from vicinal.alerts.notify.webhook import BACKLOG_S, WebhookSender
 from vicinal.alerts.records import RecordReader
 from vicinal.alerts.state import Alert, Link, Track
-from vicinal.alerts.status import STALE_AFTER_S, Reads, Status, StatusReader
+from vicinal.alerts.status import STALE_AFTER_S, AlertStatus, Reads, StatusReader
 from vicinal.alerts.views import Views, map_url
 from vicinal.site.alerts_file import AlertSettings
 from vicinal.site.site import Site
@@ -179,7 +179,7 @@ class Dispatcher:
                 self._read_at = changes
             return replace(self._snapshot, now_s=now_s, publishing_until_s=self._publishing_until_s())
 
-    def _with_departed(self, recent: list[Link], status: Status, now_s: float) -> list[Link]:
+    def _with_departed(self, recent: list[Link], status: AlertStatus, now_s: float) -> list[Link]:
         """Adds the corrections that no block holds. Senders speak for a retired district by its tracks."""
         first = self._host.site.timing.window_at(now_s - RECENT_S)
         links = [link for link in reversed(self._host.departed()) if link.window >= first]
@@ -187,7 +187,7 @@ class Dispatcher:
         status.ended += (Track(*key) for key in sorted(keys) if key[1] not in status.heads)
         return sorted([*links, *recent], key=lambda link: -link.window) if links else recent
 
-    async def _read_recent(self, status: Status, now_s: float) -> list[Link]:
+    async def _read_recent(self, status: AlertStatus, now_s: float) -> list[Link]:
         """The newest records, and all that a receiver may still lack.
 
         One that cannot be read is left out, and looked for again with the next block.

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from vicinal.alerts.notify.progress import Progress
 from vicinal.alerts.settling import HOLD_S_MAX, version_of
 from vicinal.alerts.state import Alert, Event, Key, Known, Link, Mark, Step, Track
-from vicinal.alerts.status import STALE_AFTER_S, Head, Status
+from vicinal.alerts.status import STALE_AFTER_S, AlertStatus, Head
 from vicinal.alerts.views import AlertView, Verdicts, Views
 
 RECENT_S = 86_400
@@ -27,7 +27,7 @@ FRESH_S = 10
 @dataclass(frozen=True)
 class Snapshot:
     now_s: float
-    status: Status
+    status: AlertStatus
     recent: list[Link]
     """Ended alerts and corrections of the last `RECENT_S`, newest first."""
     views: Views

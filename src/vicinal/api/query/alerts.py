@@ -22,7 +22,7 @@ from vicinal.alerts.merge import GAP_SPANS_MAX, LOOK_BACK_WINDOWS, since_checkpo
 from vicinal.alerts.notify import cap
 from vicinal.alerts.records import RecordReader
 from vicinal.alerts.state import Alert, Key, Known, State, Terms, Track, Verdict, decode
-from vicinal.alerts.status import Head, Status, StatusReader
+from vicinal.alerts.status import AlertStatus, Head, StatusReader
 from vicinal.alerts.views import AlertView, Verdicts, Views, map_url
 from vicinal.api.node import ReadNode
 from vicinal.api.query import first
@@ -78,7 +78,7 @@ class AlertReader:
         self._background = node.background
         self._following: asyncio.Task[None] | None = None
 
-    async def status(self) -> Status:
+    async def status(self) -> AlertStatus:
         status = await self._statuses.status(self._access.now_s())
         if status.listed and (self._following is None or self._following.done()):
             self._following = self._background.attempt(self._follow())
@@ -92,9 +92,9 @@ class AlertReader:
                 if not (await self._statuses.status(self._access.now_s())).listed:
                     return
 
-    async def status_at(self, window: int, hindsight: Hindsight) -> Status:
+    async def status_at(self, window: int, hindsight: Hindsight) -> AlertStatus:
         """The alerts' status at the close of that window."""
-        site, status = self._catalog.site, Status(as_of=window)
+        site, status = self._catalog.site, AlertStatus(as_of=window)
         cells = [site.cell(cell.id) for cell in site.plan_at(window).cells]
         found = await gather(self._head_at(cell.id, window, hindsight) for cell in cells)
         for cell, head in zip(cells, found, strict=True):
@@ -162,7 +162,7 @@ class AlertReader:
 
         return Verdicts(state, state.index or index_of(layout, state.rules), suspects if sensors else None)
 
-    def view(self, views: Views, status: Status, track: Track, alert: Alert) -> AlertView:
+    def view(self, views: Views, status: AlertStatus, track: Track, alert: Alert) -> AlertView:
         """An open alert, as readers see it."""
         head = status.heads[alert.district]
         unseen = alert.district in status.stale or alert.district in status.unavailable

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from vicinal.aio import monotonic_s
 from vicinal.alerts.records import RecordReader
 from vicinal.alerts.state import Alert, StoppageAlert
-from vicinal.alerts.status import Status
+from vicinal.alerts.status import AlertStatus
 from vicinal.alerts.stoppages import OVERDUE_S, Stoppage
 from vicinal.api.node import ReadNode
 from vicinal.core.rules import DARK
@@ -37,20 +37,20 @@ class StoppageReader:
         self._asked_s = self._unsettled_s = -math.inf
         self._resumed = 0
 
-    async def alerts(self, status: Status) -> list[StoppageAlert]:
+    async def alerts(self, status: AlertStatus) -> list[StoppageAlert]:
         """The stoppages' alerts, both open and ended. The `status` must be the present one."""
         stoppages = await self._known(status)
         alerts = await self._with_twins([e for e in stoppages if e.ended and e not in self._ended], status)
         alerts += (alert for each in stoppages for alert in self._ended.get(each, ()))
         return alerts + [alert for each in stoppages if not each.ended for alert in self._open(each, status)]
 
-    async def open_at(self, status: Status, window: int) -> list[StoppageAlert]:
+    async def open_at(self, status: AlertStatus, window: int) -> list[StoppageAlert]:
         """Those that were open at the close of that window, as they stood. The `status` is of that time."""
         then = (each for each in await self._known(status) if each.raised <= window < (each.ended or FOREVER))
         opened = (replace(each, ended=0, withdrawn=False) for each in then)
         return [alert for each in opened for alert in self._open(each, status)]
 
-    async def _known(self, status: Status) -> list[Stoppage]:
+    async def _known(self, status: AlertStatus) -> list[Stoppage]:
         resumed = max((head.state.resumed for head in set(status.heads.values()) if head.state), default=0)
         now_s = monotonic_s()
         if resumed > self._resumed or self._is_any_cell_away(status):
@@ -62,14 +62,14 @@ class StoppageReader:
             self._asked_s = now_s
         return self._stoppages
 
-    def _open(self, stoppage: Stoppage, status: Status) -> Iterator[StoppageAlert]:
+    def _open(self, stoppage: Stoppage, status: AlertStatus) -> Iterator[StoppageAlert]:
         """While the cell's own `dark` is open in a district, the stoppage's is merging into it."""
         twins = {alert.district: alert.id for _, alert in status.open if alert.rule == DARK}
         for alert in stoppage.alerts(self._catalog.site.id, twins):
             head = status.heads.get(alert.district)
             yield replace(alert, seen=head.summary.window if head else 0)
 
-    async def _with_twins(self, ended: list[Stoppage], status: Status) -> list[StoppageAlert]:
+    async def _with_twins(self, ended: list[Stoppage], status: AlertStatus) -> list[StoppageAlert]:
         """Finds how these ended, and returns the alerts of those that must be looked at again.
 
         Like any past record, one is left out while its district's records cannot be read.
@@ -91,7 +91,7 @@ class StoppageReader:
                 unsure += (alert for alert in alerts if alert.district not in unread)
         return unsure
 
-    def _is_any_cell_away(self, status: Status) -> bool:
+    def _is_any_cell_away(self, status: AlertStatus) -> bool:
         if status.unavailable or status.as_of is None or not all(each.ended for each in self._stoppages):
             return True
         return self._catalog.site.timing.close_s(status.as_of + 1) + OVERDUE_S < self._access.now_s()

@@ -15,7 +15,7 @@ from vicinal.alerts.notify.receiver import Delivery, DeliveryLog
 from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, as_withdrawn
 from vicinal.alerts.records import Page
 from vicinal.alerts.state import Alert, Event, Key, Level, Link, Track, public_rule
-from vicinal.alerts.status import Head, Status
+from vicinal.alerts.status import AlertStatus, Head
 from vicinal.alerts.views import (
     AlertView,
     CorrectionView,
@@ -121,7 +121,12 @@ def _add_ended(page: Page, alerts: Sequence[Alert], first: int, end: int | None,
 
 
 def _alerts(
-    reader: AlertReader, status: Status, chosen: "_Chosen", page: Page, dark: Sequence[Alert], with_open: bool
+    reader: AlertReader,
+    status: AlertStatus,
+    chosen: "_Chosen",
+    page: Page,
+    dark: Sequence[Alert],
+    with_open: bool,
 ) -> Alerts:
     views, undecided = reader.views(), _undecided(reader, status, chosen)
     present = [(track, alert) for track, alert in status.listed if chosen.has(*track.key)]
@@ -165,14 +170,16 @@ async def verdicts_at(node: ReadNode, request: web.Request, at: str, hindsight: 
 
 
 def _open_at(
-    reader: AlertReader, status: Status, dark: Sequence[Alert], chosen: "_Chosen"
+    reader: AlertReader, status: AlertStatus, dark: Sequence[Alert], chosen: "_Chosen"
 ) -> list[AlertView]:
     views = reader.views()
     found = [reader.view(views, status, *each) for each in status.open if chosen.has(*each[0].key)]
     return found + [views.alert(each) for each in dark if chosen.has(DARK, each.district)]
 
 
-def _verdicts(reader: AlertReader, status: Status, chosen: "_Chosen", corrected: Corrected) -> VerdictList:
+def _verdicts(
+    reader: AlertReader, status: AlertStatus, chosen: "_Chosen", corrected: Corrected
+) -> VerdictList:
     views, rules, found = reader.views(), dict[str, RuleView](), list[VerdictView]()
     for judged, series, key in _series(reader, status, chosen):
         if key[0] not in rules:
@@ -266,7 +273,7 @@ class _Chosen:
     district: str | None
 
     @classmethod
-    def of(cls, node: ReadNode, request: web.Request, status: Status) -> "_Chosen":
+    def of(cls, node: ReadNode, request: web.Request, status: AlertStatus) -> "_Chosen":
         """A name that is unknown, or a pair that no rule watches, must not read as an all-clear."""
         confidence_of(request)
         site, chosen = node.site, cls(request.query.get("rule"), request.query.get("district"))
@@ -286,12 +293,12 @@ class _Chosen:
         return self.rule in names and self.district in (None, district)
 
 
-def _heads(status: Status, chosen: _Chosen) -> list[Head]:
+def _heads(status: AlertStatus, chosen: _Chosen) -> list[Head]:
     heads = {head for district, head in status.heads.items() if chosen.has(None, district)}
     return sorted(heads, key=lambda head: head.cell)
 
 
-def _series(reader: AlertReader, status: Status, chosen: _Chosen) -> Iterator[tuple[Verdicts, int, Key]]:
+def _series(reader: AlertReader, status: AlertStatus, chosen: _Chosen) -> Iterator[tuple[Verdicts, int, Key]]:
     for head in _heads(status, chosen):
         if judged := reader.verdicts(head):
             for series, (terms, district) in enumerate(judged.keys):
@@ -299,7 +306,7 @@ def _series(reader: AlertReader, status: Status, chosen: _Chosen) -> Iterator[tu
                     yield judged, series, (terms.name, district)
 
 
-def _undecided(reader: AlertReader, status: Status, chosen: _Chosen) -> list[str]:
+def _undecided(reader: AlertReader, status: AlertStatus, chosen: _Chosen) -> list[str]:
     """If none of the chosen rules watches any district that was asked about, all those are undecided.
 
     So is one that is judged on made-up readings, unless the whole site is.
@@ -320,7 +327,7 @@ def _shared(node: ReadNode, key: Hashable, media: str, make: Callable[[], bytes]
     return web.Response(body=body, content_type=media, charset=None if media == JSON else "utf-8")
 
 
-def _snapshot(reader: AlertReader, status: Status) -> Snapshot:
+def _snapshot(reader: AlertReader, status: AlertStatus) -> Snapshot:
     """A confirmed block is the newest there is, whatever this machine's clock says."""
     views = reader.views()
     return Snapshot(0 if status.as_of is None else views.timing.close_s(status.as_of), status, [], views, 0.0)
@@ -353,7 +360,7 @@ def closing_from(node: ReadNode, request: web.Request, name: str) -> int | None:
 
 
 def _freshness(
-    reader: AlertReader, status: Status, unsure: set[str]
+    reader: AlertReader, status: AlertStatus, unsure: set[str]
 ) -> tuple[datetime | None, list[str], list[str]]:
     as_of = None if status.as_of is None else reader.views().time(status.as_of)
     return as_of, sorted(status.stale), sorted(status.unavailable | unsure)

@@ -22,7 +22,7 @@ from vicinal.results.block import DistrictRows
 from vicinal.results.index import Index
 from vicinal.results.periods import PERIOD_REASONS, period_values
 from vicinal.results.rollup import Tally
-from vicinal.results.table import STATUSES, Status, Values, district_values, place_values, sensor_values
+from vicinal.results.table import STATUSES, ResultStatus, Values, district_values, place_values, sensor_values
 
 GROUP_ROWS = 100_000
 AVERAGE, SUM = ("mean", "lo", "hi"), ("sum", "sum_lo", "sum_hi")
@@ -82,7 +82,7 @@ def table_of(
 ) -> pa.Table:
     """`values` are of one channel, each over the windows [first, end)."""
     size, window_s = len(values.mean), index.layout.timing.window_s
-    unknown, average = values.status == Status.UNKNOWN, (values.mean, values.lo, values.hi)
+    unknown, average = values.status == ResultStatus.UNKNOWN, (values.mean, values.lo, values.hi)
     labels = labels_of(index, values.scope, int(values.channel[0]))
     columns = {
         "window_start": times(first * window_s),

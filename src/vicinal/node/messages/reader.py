@@ -59,10 +59,10 @@ class Confirmed(Message, frozen=True, tag="Confirmed"):
 
 
 class AskStatus(Message, frozen=True, tag="AskStatus"):
-    """Answered by `Status`."""
+    """Answered by `StatusReply`."""
 
 
-class Status(Message, frozen=True, tag="Status"):
+class StatusReply(Message, frozen=True, tag="Status"):
     status: NodeStatus
 
 
@@ -138,7 +138,7 @@ Ask = (
     | AskToStop
     | AskStoppages
 )
-Told = Confirmed | Status | Trust | Decidable | Submitted | Copied | Obstacles | Stoppages | Done
+Told = Confirmed | StatusReply | Trust | Decidable | Submitted | Copied | Obstacles | Stoppages | Done
 ToNode = Ask | Relayed | Done
 ToReader = Told | Committed | Configured | Credentials | Drain | Relay
 PeerRequest = Holds | Relay

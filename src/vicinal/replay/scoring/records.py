@@ -13,7 +13,7 @@ from vicinal.core.channels import leq_channel
 from vicinal.core.errors import InputError
 from vicinal.recording.tables.times import parse_time_s
 from vicinal.replay.scoring.truth import ResultNumbering
-from vicinal.results.table import SCOPES, STATS, STATUSES, Status
+from vicinal.results.table import SCOPES, STATS, STATUSES, ResultStatus
 
 LABELS = ("scope", "id", "kind", "stat", "status")
 NUMBERS = ("mean", "lo", "hi", "confidence", "observed", "version")
@@ -50,7 +50,7 @@ class RecordMaker:
         records["status"] = _codes(_column(table, "status"), STATUSES)
         flags = _column(table, "suspect").cast(pa.string()) if "suspect" in table.schema.names else None
         records["suspect"] = flags is not None and _codes(pc.utf8_lower(flags), ["true", "1"]) >= 0
-        unknown = records["status"] == Status.UNKNOWN
+        unknown = records["status"] == ResultStatus.UNKNOWN
         records["overloaded"], records["failed"] = unknown, False
         if "reason" in table.schema.names:
             reason = _codes(_column(table, "reason").cast(pa.string()), ["overloaded", "failed"])

@@ -29,7 +29,7 @@ class _Gateway(msgspec.Struct):
     heard_s: float
 
 
-class Status(msgspec.Struct):
+class NodeHealth(msgspec.Struct):
     now_s: float
     window_s: int
     peers: dict[str, bool]
@@ -44,10 +44,10 @@ class Status(msgspec.Struct):
     under_replicated: list[str] = []
 
 
-async def status(session: aiohttp.ClientSession, url: str) -> Status | None:
+async def status(session: aiohttp.ClientSession, url: str) -> NodeHealth | None:
     try:
         async with asyncio.timeout(ANSWER_S), session.get(f"{url}/v1/status") as reply:
-            return msgspec.json.decode(await reply.read(), type=Status) if reply.ok else None
+            return msgspec.json.decode(await reply.read(), type=NodeHealth) if reply.ok else None
     except FAILURES:
         return None
 
@@ -74,7 +74,7 @@ async def unhealthy(
     return "; ".join(f"{node} {trouble}" for node, trouble in troubles.items() if trouble)
 
 
-def _trouble(status: Status | None, backlog: bool, idle: bool = False) -> str:
+def _trouble(status: NodeHealth | None, backlog: bool, idle: bool = False) -> str:
     if status and status.moving:
         return "is moving a replica"
     if status and (idle or status.node in status.spares):

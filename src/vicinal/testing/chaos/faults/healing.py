@@ -20,7 +20,7 @@ HEAL_S = 90
 OUTLAST_S = 10
 WAYS = KILLED, PAUSED, CUT_OFF = "killed", "paused", "cut off"
 
-Statuses = dict[str, health.Status | None]
+Statuses = dict[str, health.NodeHealth | None]
 
 
 def zone(s: Nemesis) -> Fault:
@@ -136,7 +136,7 @@ def _await(cluster: Cluster, nodes: Sequence[str], holds: Callable[[Statuses], b
 
 
 def _statuses(cluster: Cluster, nodes: Sequence[str]) -> Statuses:
-    async def ask() -> list[health.Status | None]:
+    async def ask() -> list[health.NodeHealth | None]:
         urls = node_urls(cluster.site)
         async with open_session(cluster.site, 0) as session:
             return await asyncio.gather(*(health.status(session, urls[node]) for node in nodes))
