@@ -47,5 +47,8 @@ def median(values: Floats) -> Floats:
 
 def nanmedian(values: Floats) -> Floats:
     """Along the last axis, of those that are not NaN."""
-    middle = np.count_nonzero(~np.isnan(values), axis=-1, keepdims=True) // 2
-    return np.asarray(np.take_along_axis(np.sort(values), middle, -1)[..., 0])
+    ranked = np.sort(values).reshape(-1, values.shape[-1])
+    found, gappy = ranked[:, values.shape[-1] // 2].copy(), np.flatnonzero(np.isnan(ranked[:, -1]))
+    if len(gappy):
+        found[gappy] = ranked[gappy, heard_by_row(ranked[gappy]) // 2]
+    return found.reshape(values.shape[:-1])

@@ -46,7 +46,7 @@ def reach(
     found, count = np.zeros((2, len(field.targets))), len(geometry.clusters)
     present = history.columns(values)[geometry.sensors :]
     lit, dark = np.flatnonzero(~np.isnan(present)), np.flatnonzero(field.home < len(field.covariance) - 1)
-    past = history.before(window, np.r_[geometry.sensors + np.arange(count), field.targets[dark]])
+    past = history.before(window, geometry.sensors + np.arange(count))
     if len(lit) < LIVE_MIN or not len(dark) or not len(past.fullest):
         return found
     then, earlier, span = compared_blocks(past, field.age[dark])
@@ -55,7 +55,7 @@ def reach(
     heeded = AROUND if geometry.clustered else len(lit)
     _, around = nearest(geometry.cluster_tree, lit, geometry.clusters.xy[cluster], heeded)
     means, lags = past.values(), (past.edges[:-1] + past.edges[1:] - 1) / 2
-    changes, usual = present - means[then, :count], means[then, :count] - means[earlier, :count]
+    changes, usual = present - means[then], means[then] - means[earlier]
     # Where the history is too short for as long a time before the outage, changes grow as a random walk.
     covered = np.sqrt(((lags[earlier] - lags[then]) / lags[then]).clip(0, 1))[of_case]
     since, before = (_range(each[of_case[:, None], around]) for each in (changes, usual))
@@ -64,7 +64,7 @@ def reach(
 
     stayed = share_of(covered * _with_zero(since), _with_zero(before))
     if len(some := np.flatnonzero(stayed > 0)):
-        course = past.first(count).with_newest(present)
+        course = past.with_newest(present)
         stayed[some] *= _is_step(
             course, around[some], past.edges[then[of_case[some]]], SUDDEN_S / members.window_s
         )
@@ -80,7 +80,10 @@ def reach(
         far = share_of(covered[these] * on_rim, SIDES * np.fmax(SIDES * rim_before, SIDES * before[:, these]))
         since[:, these], share[these] = on_rim, np.maximum(share[these], far)
 
-    level = means[then[span], count + np.arange(len(dark))]
+    if not (share.any() or stayed.any()):
+        return found
+    past = history.before(window, field.targets[dark])
+    level = past.values()[then[span], np.arange(len(dark))]
     above = np.where(np.isnan(level), past.last_heard(len(dark)), level) - field.mean[dark]
     sides = np.fmax(share[case] * SIDES * (above + since[:, case]), stayed[case] * SIDES * above)
     found[:, dark] = np.fmax(SLACK * sides, 0)

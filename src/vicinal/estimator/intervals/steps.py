@@ -68,35 +68,41 @@ def reach(
     around = lit.searchsorted(nearest(geometry.cluster_tree, lit, geometry.clusters.xy[clusters], AROUND)[1])
 
     older = np.maximum(np.searchsorted(begins, begins + SUDDEN_S / window_s), blocks + 2).clip(0, blocks[-1])
-    means = course.values()
-    moves = (means - means[older])[:, around]
-    middle = nanmedian(moves)
-    middle, typical, scatter = (
-        each[:, own] for each in (middle, *nanmedian(np.abs([moves, moves - middle[..., None]])))
-    )
     since = blocks[:, None] < start
     before = ~since & (begins[:, None] < begins[start] + np.maximum(begins[start], BEFORE_S / window_s))
+    means, recent = course.values(), blocks[: start.max()]
+    moves = means - means[older]
+
+    def medians(changes: Floats) -> Floats:
+        """(blocks, cases): of the clusters around."""
+        return nanmedian(changes.take(around, axis=1))[:, own]
+
+    earlier = before.any(axis=1)
+    usual = np.fmax.reduce(medians(np.abs(moves[earlier])) * before[earlier], initial=0).clip(1e-9)
     # Where the history is too short for so long a move, moves grow as a random walk.
     covered = np.sqrt(((begins[-1] - begins[start]) * window_s / SUDDEN_S).clip(0, 1))
-    usual = np.fmax.reduce(typical * before).clip(1e-9)
-    share = np.interp(covered * np.abs(middle) / usual, UNUSUAL, (0, 1))
-    share = np.where(since & (SIDES[..., None] * middle < -TOGETHER * scatter), np.fmax(share, 0), 0)
-    # Once blocks have merged, those at either end may hold some of the step.
-    whole = nanmedian((means[(blocks - 1).clip(0)] - means[(older + 1).clip(0, blocks[-1])])[:, around])
-    size = np.fmax(np.abs(middle), np.sign(middle) * whole[:, own])
-    step, share = np.fmax.reduce(share * size, axis=1, initial=0), share.max(axis=1)
-    level = nanmedian((means - means[0])[:, around])[:, own]
-    unfound = UNFOUND * usual / covered.clip(0.3)
-    # A sensor that stayed through a step and its reversal is back with the town.
-    net = SIDES * np.take_along_axis(level, start[None], axis=0)
-    step = np.fmin(step, np.maximum(step - step[::-1], net).clip(0) + unfound)
-    first = np.minimum(older[:, None], start)
-    back = np.take_along_axis(level, first, axis=0) - level
+    unfound, middle, since = UNFOUND * usual / covered.clip(0.3), medians(moves[recent]), since[recent]
+    share = np.fmax(np.interp(covered * np.abs(middle) / usual, UNUSUAL, (0, 1)), 0) * since
+    level = medians(means[: start.max() + 1] - means[0])
+    step, sure = np.zeros((2, 2, len(cases)))
+    if len(some := np.flatnonzero(share.any(axis=1))):
+        middle, each = middle[some], moves[some].take(around[own], axis=1)
+        scatter = nanmedian(np.abs(each - middle[..., None]))
+        share = np.where(SIDES[..., None] * middle < -TOGETHER * scatter, share[some], 0)
+        # Once blocks have merged, those at either end may hold some of the step.
+        whole = medians(means[(some - 1).clip(0)] - means[(older[some] + 1).clip(0, blocks[-1])])
+        size = np.fmax(np.abs(middle), np.sign(middle) * whole)
+        step, sure = np.fmax.reduce(share * size, axis=1, initial=0), share.max(axis=1)
+        # A sensor that stayed through a step and its reversal is back with the town.
+        net = SIDES * np.take_along_axis(level, start[None], axis=0)
+        step = np.fmin(step, np.maximum(step - step[::-1], net).clip(0) + unfound)
+    first = np.minimum(older[recent, None], start)
+    back = np.take_along_axis(level, first, axis=0) - level[recent]
     moved = np.minimum(np.fmax.reduce(SIDES[..., None] * back * since, axis=1, initial=0), unfound)
     sample, lags = means[:, :: len(lit) // SAMPLE + 1], (course.edges[:-1] + course.edges[1:]) / 2
     hidden = np.minimum(_hidden(sample, lags, older, first, since), HIDDEN_MAX * unfound)
     found = np.zeros((len(Stays._fields), 2, 1, len(field.targets)))
-    found[:, :, 0, dark] = np.nan_to_num([SLACK * step, share, SLACK * moved, hidden])[:, :, case]
+    found[:, :, 0, dark] = np.nan_to_num([SLACK * step, sure, SLACK * moved, hidden])[:, :, case]
     return Stays(*found)
 
 
@@ -112,6 +118,6 @@ def _hidden(means: Floats, lags: Floats, older: Ints, first: Ints, since: Bools)
             trend = np.median(moves / taken)
             spread = max(spread, np.median(np.abs(moves - trend * taken) / np.sqrt(taken)) / KNOT_Z[0])
     level = nanmedian(means - means[0]) + trend * lags
-    doubt = DOUBT * spread * np.sqrt((lags[first] - lags[:, None]).clip(0, span))
-    reach = SIDES[..., None] * (level[first] - level[:, None]) + doubt
+    doubt = DOUBT * spread * np.sqrt((lags[first] - lags[: len(first), None]).clip(0, span))
+    reach = SIDES[..., None] * (level[first] - level[: len(first), None]) + doubt
     return np.asarray(np.fmax.reduce(reach * since, axis=1, initial=0))
