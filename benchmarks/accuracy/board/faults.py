@@ -15,8 +15,8 @@ WARNING, ALERT = 1, 2
 
 
 def _wrong_scale(town: Town) -> None:
-    """Three adjacent gateways send ten times their dust."""
-    town.truth[town.patch(3)] *= np.where(town.time_s < FROM_S, 1, 10)
+    """Four adjacent gateways send ten times their dust."""
+    town.truth[town.patch(4)] *= np.where(town.time_s < FROM_S, 1, 10)
 
 
 def _sun(town: Town) -> None:
