@@ -15,3 +15,17 @@ All tests are in `tests/estimator/test_limits.py`. They replace three expected f
 To judge: a wider bound could cover 9 and 10 too, as it now covers hot spots and hidden steps. [The trial](../bugs/bounds-exclude-some-unseen-events.md) shows that alerts would then wait, or never clear.
 
 Two expected failures remain, in `tests/estimator/test_steps.py`. Both are delays of a verdict, and neither is a wrong answer.
+
+## Tests that changed
+
+| Test | Change | Why | State |
+|---|---|---|---|
+| `test_room.py`, widths | The limit for 12 dead gateways' noise districts rose from 2.0 to 2.6, each times 1.25. Seven other figures fell | ec1130d2 gave 2.46, and the search gives about 2.8, which is what a stated source can add there | **Eased** |
+| `test_kinds.py`, a source widens only the upper side | It runs with the room, not without | The term that it tested without the room is gone. Its limits are as on ec1130d2 | The prototype's easing is undone |
+| `test_kinds.py`, lone silent sensors | The weak source that it compares with is 5, not 1 | With 1, the town's own spread passes for a source of over the stated strength. Its limit is as on ec1130d2 | The limit is restored, and **the input changed** |
+| `test_search.py`, a live sensor rules out a source | The prototype relaxed it to any gain at all | It is new. One live sensor among 48 gains 8% here, and nothing on ec1130d2 | **Still weak.** The slow twin beside it is the strict test |
+| `test_bounds.py`, a front at the edge | It leaves out all the room, where it left out that for narrow sources | They are now one search | Changed |
+| `test_footprint.py` | Two tests went with `plume.footprint`. The third is in `test_search.py` | The slow twin replaces them | Changed |
+| `tests/places/test_interpolator.py`, three tests among 40 thermometers | Their limits now apply to the rows that alerts go by. Published upper ends may be 28 °C, where they had to be under 22 | Room for hot spots that no sensor shows | **Eased** |
+
+Also to judge: [a place's verdict leaves out that room](../places.md#hot-spots-that-no-sensor-shows), so it can be `under` while the published bound is not.
