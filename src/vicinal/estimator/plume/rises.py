@@ -87,7 +87,7 @@ class Rises:
         then = np.where(
             (first < len(past.fullest))[:, None], self._scale.backward(past.means(first, end, 0)), 0
         )
-        risen, row = np.float32(self._read[sensors] - then), span[:, None] * len(sensors)
+        risen, row = (self._read[sensors] - then).astype(np.float32), span[:, None] * len(sensors)
         rise = risen.take(row + near) - nanmedian(risen.take(row + far))[:, None]
 
         some = slice(None, None, len(age) // SAMPLE + 1)
