@@ -37,4 +37,6 @@ A model that wrote none of these changes read them, and ran real nodes and gatew
 - After a restore, a new edit from an older folder gave up the lost change, and its archived results, with no `--accept-loss`, if no gateway knew of it. The author saw this, and `apply` now refuses.
 - Nodes took a signed calibration of no kind, a negative `lateness_days`, a `retention_days` of zero and an endless mute. These are now refused.
   They still take a change that is dated centuries ahead, and later ones would wait behind it.
+- Beside one node of 0.4.0.dev2, an unusable change stayed undecided and held up `apply`, even after that node was upgraded, while `status` said healthy. Beside two, it was decided, and the upgraded node
+  stopped serving. It takes a signer other than `apply`, and is an expected failure in `tests/site/test_soundness.py`. Nodes of that release also still fill in windows that the others hold for a lost change.
 - After all disks were emptied, beside two nodes of 0.4.0.dev2, `complete_until` went to and fro by 64 s. Neither time passed a window that the site had or would fill in.

@@ -22,6 +22,7 @@ from vicinal.core.kinds import Kinds
 from vicinal.core.labels import Labels
 from vicinal.core.places import Places
 from vicinal.core.timing import Timing
+from vicinal.node.cluster import chain_keeper
 from vicinal.node.messages.cluster import Learn, Propose
 from vicinal.replication.reconfiguration.messages import Poll
 from vicinal.site import sensor_file
@@ -157,5 +158,25 @@ def test_neither_the_operator_nor_a_node_lets_one_in_and_the_next_change_is_made
         assert site.acting() == dict.fromkeys(site.names, 1)
         await site.calibrate()
         assert site.acting() == dict.fromkeys(site.names, 2) and not site.problems()
+
+    starting.play(tmp_path, story)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="each later attempt must propose that vote again")
+def test_a_change_is_made_after_a_node_of_the_last_release_has_voted_for_an_unusable_one(
+    tmp_path, monkeypatch
+):
+    async def story(site):
+        await site.start()
+        site.report()
+        packed = pack_configuration(
+            empty_edit(site.site, starting.now_s()), GAIN_OF_ZERO, site.authority.sign
+        )
+        with monkeypatch.context() as last_release:
+            last_release.setattr(chain_keeper, "check_usable", lambda *_: None)
+            await site.call("n1", Poll((1, 0), (1, "n2"), packed))
+        await site.stop("n1")
+        await site.start("n1")
+        await site.calibrate()
 
     starting.play(tmp_path, story)
