@@ -205,7 +205,9 @@ class Sensors:
         """The id. An EUI always matches in either case, as senders differ in how they write one."""
         if name in self._ids:
             return name
-        return self._lowered.get(name.lower()) if any_case else self._folded.get(_fold(name))
+        if (lowered := name.lower()) not in self._lowered:
+            return None
+        return self._lowered[lowered] if any_case else self._folded.get(_fold(name))
 
     def owner(self, name: str) -> str | None:
         """The id in `ID` or `ID/ANYTHING`, if any of the gateway's lists has it."""

@@ -327,10 +327,16 @@ def _holding_rows(batch: pa.RecordBatch, header: TableHeader) -> list[int]:
     return [
         at
         for column in batch.columns
-        for end in "\r\n"
+        for end in _line_ends_in(column)
         for at in pc.indices_nonzero(pc.match_substring(column, end)).to_pylist()
         if header.holds_rows(column[at].as_buffer().to_pybytes().decode("latin-1"), batch.num_columns)
     ]
+
+
+def _line_ends_in(column: pa.Array) -> list[str]:
+    """It searches all the cells' bytes at once, which is far quicker than one cell after another."""
+    cells = column.buffers()[2].to_pybytes() if column.buffers()[2] else b""
+    return [end for end in "\r\n" if end.encode() in cells]
 
 
 def try_cast(column: pa.Array, kind: pa.DataType) -> pa.Array | None:
