@@ -5,7 +5,7 @@ import json
 import msgspec
 
 from tests.gateway.devices import ID, NOW
-from tests.gateway.street import make_file
+from tests.gateway.street import TIMING, make_file
 from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.roster import Roster
 from vicinal.gateway.core import GatewayCore
@@ -17,11 +17,11 @@ from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
 
 
-def receiver_of(folder, kinds="temperature", protocol="mqtt", **settings):
+def receiver_of(folder, kinds="temperature", protocol="mqtt", timing=TIMING, **settings):
     codes = tuple(sorted(DEFAULT_KINDS.named(each).code for each in kinds.split()))
     roster = Roster("g", (ID,) * len(codes), codes, (50.0,) * len(codes), (4.0,) * len(codes))
     notices = Notices("g")
-    core = GatewayCore(make_file(roster), Spool(folder, notices), notices, NOW)
+    core = GatewayCore(make_file(roster, timing), Spool(folder, notices), notices, NOW)
     settings = msgspec.convert({"format": "json", "id": "topic[1]"} | settings, PayloadSettings)
     return Receiver(Intake(core, lambda: None), settings, protocol)
 

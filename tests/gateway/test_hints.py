@@ -8,6 +8,7 @@ import pytest
 
 from tests.gateway.devices import ID, LOCAL, NOW, clock
 from tests.gateway.parsing import parse, receiver_of, values_in
+from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.settings import MqttSettings, payload_settings, readable_pair, unfolded
 
 SENML = {"format": "senml", "id": None}
@@ -212,3 +213,88 @@ def test_stored_settings_of_senml_keep_their_meaning_beside_a_form_that_level_3_
     plain, whole = readable_pair(payload_settings(settings))
     assert plain == payload_settings(MqttSettings()) and whole.format == "json"
     assert all(getattr(unfolded(whole), key) == getattr(settings, key) for key in (*given, "format", "id"))
+
+
+@pytest.mark.parametrize(
+    ("kind", "settings", "document"),
+    [
+        ("noise", {}, {"noise": 41, "time_weighting": "F"}),
+        ("pm25", {}, {"pm25": 41, "abs_humidity": {"value": 9, "unit": "g/m³"}}),
+        ("pm25", SENML, [{"bn": ID, "v": 41}, {"n": "/abs_humidity", "u": "g/m3", "v": 9}]),
+        ("humidity", SENML, [{"bn": ID, "v": 41}, {"n": "/load", "u": "/", "v": 0.4}]),
+    ],
+    ids=str,
+)
+def test_a_meters_speed_or_another_quantitys_unit_holds_nothing_back(tmp_path, kind, settings, document):
+    assert values_in(parse(receiver_of(tmp_path, kind, **settings), document)) == {kind: (41, 0)}
+
+
+def test_a_humidity_that_could_be_a_ratio_waits_beside_one(tmp_path):
+    pack = [{"bn": ID, "v": 0.6}, {"n": "/load", "u": "/", "v": 0.4}]
+    assert parse(receiver_of(tmp_path, "humidity", **SENML), pack).unsettled
+
+
+@pytest.mark.parametrize(
+    ("settings", "document", "path"),
+    [
+        *(
+            ({}, {"temperature": 9, key: age} | sent, key)
+            for key, age in (("age", "1800"), ("readingAgeMs", 1.8e6), ("minutes_ago", 30), ("age_s", 1e30))
+            for sent in ({}, {"time": NOW})
+        ),
+        ({}, {"temperature": 9, "meta": {"age_seconds": 1800}}, "meta"),
+        ({"fields": {"t.value": "temperature"}}, {"time": NOW, "t": {"value": 9, "age": 1800}}, "t.age"),
+        (SENML, [{"n": ID, "v": 9, "age": 1800}], "age"),
+        (SENML, [{"bn": ID, "v": 9}, {"n": "/age", "u": "s", "v": 1800}], "age"),
+    ],
+    ids=str,
+)
+def test_a_value_with_an_age_is_not_taken_for_the_present(tmp_path, settings, document, path):
+    parsed = parse(receiver_of(tmp_path, **settings), document)
+    assert not parsed.readings and "`ignore`" in "".join(parsed.unsettled.values())
+    assert parse(receiver_of(tmp_path, ignore=[path], **settings), document).readings
+
+
+@pytest.mark.parametrize(
+    ("other", "age_s"),
+    [
+        *(({key: 900}, 0) for key in ("fix_age", "max_age", "age_days", "average", "age_ms")),
+        *(({"age": age}, 0) for age in (0, 45, -30, None, "new")),
+        ({"gps": {"lat": 53, "age": 900}}, 0),
+        ({"time": OLD, "age": 1800}, 1800),
+    ],
+    ids=str,
+)
+def test_an_age_that_is_slight_or_agrees_or_is_anothers_holds_nothing_back(tmp_path, other, age_s):
+    assert values_in(parse(receiver_of(tmp_path), {"temperature": 9} | other)) == {"temperature": (9, age_s)}
+
+
+@pytest.mark.parametrize(
+    "times",
+    [
+        *({"t": text} for text in (str(OLD), f"{OLD}000", clock(-1800), "-1800")),
+        {"bt": clock(), "t": -1800},
+        {"bt": clock(), "t": -1800, "note": "roof"},
+        {"bt": NOW, "t": "-1800"},
+        {"bt": str(NOW), "t": "-1800"},
+    ],
+    ids=str,
+)
+def test_a_senml_time_as_text_waits_for_the_line_that_reads_it(tmp_path, times):
+    parsed = parse(receiver_of(tmp_path, **SENML), pack := [{"n": ID, "v": 9} | times])
+    assert not (parsed.readings or parsed.lost)
+    receiver = receiver_of(tmp_path, **SENML | pasted(parsed))
+    assert values_in(parse(receiver, pack)) == {"temperature": (9, 1800)}
+
+
+def test_a_senml_time_as_text_with_no_zone_also_waits_for_that(tmp_path):
+    pack = [{"n": ID, "v": 9, "t": clock(1800, LOCAL)}]
+    zone = pasted(parse(receiver_of(tmp_path, time="t", **SENML), pack), "Europe/Berlin")
+    receiver = receiver_of(tmp_path, time="t", **SENML | zone)
+    assert values_in(parse(receiver, pack)) == {"temperature": (9, 1800)}
+
+
+@pytest.mark.parametrize(("age", "counts"), [("85", True), ("151", False)])
+def test_the_latest_value_of_a_slow_device_may_be_a_period_old(tmp_path, age, counts):
+    receiver = receiver_of(tmp_path, timing=Timing(150, 150))
+    assert bool(parse(receiver, {"temperature": 9, "age": age}).readings) == counts

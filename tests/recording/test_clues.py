@@ -259,3 +259,61 @@ def test_daily_readings_whose_midnight_is_named_are_read_beside_another_time_of_
     times = "--time 'Date Local' --time 'Time Local' --timezone Etc/GMT+8"
     run(tmp_path, {"a.csv": text}, f"{ALONE} --pm25 v {times}")
     assert imported(tmp_path) == [("a", "01 08:00", 9)]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *(f"{title}\ntime,t\n{ROW}" for title in ("Time: Beijing", "Time,Japan", "All in New Zealand time")),
+        f"time,t,basis\n{ROW},Beijing time",
+        f"beijing_time,t\n{ROW}",
+    ],
+)
+def test_a_time_that_is_named_after_a_country_or_its_capital_needs_the_option(tmp_path, text):
+    options = f"{ALONE} --temperature t --time {text.splitlines()[-2].split(',')[0]}"
+    with pytest.raises(InputError, match="may be local; give --timezone"):
+        run(tmp_path, {"a.csv": text}, options)
+    run(tmp_path, {"a.csv": text}, f"{options} --timezone Asia/Shanghai")
+    assert imported(tmp_path) == [("a", "01 02:00", 41)]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *(
+            f"{title}\ntime,v\n{ROW}"
+            for title in (
+                "Beijing air",
+                "China time series",
+                "Real-time India",
+                "Site: Ireland, time: UTC",
+                "Time weighting,F",
+            )
+        ),
+        f"time,v,abs_humidity (g/m3)\n{ROW},9",
+        f"time,v,time_weighting\n{ROW},F",
+        f"time,v,half\n{ROW},AM\n2025-07-01 12:00,5,PM",
+        f"time,v,local_half\n{ROW},PM\n2025-07-01 22:00,5,AM",
+        "time,v,local_half\n2025-07-01T10:00Z,41,PM",
+    ],
+)
+@pytest.mark.parametrize("kind", ["pm25", "noise"])
+def test_a_place_a_meters_speed_or_a_half_day_that_changes_nothing_is_no_hint(tmp_path, kind, text):
+    run(tmp_path, {"a.csv": text}, f"{ALONE} --{kind} v")
+    assert imported(tmp_path)[0] == ("a", "01 10:00", 41)
+
+
+@pytest.mark.parametrize(
+    ("text", "times", "wanted"),
+    [
+        ("time,t,half\n2025-07-01 9:00,41,PM", "--time time", "01 21:00"),
+        ("time,t,half\n2025-07-01 12:30,41,am", "--time time", "01 00:30"),
+        ("day,time,half,t\n2025-07-01,09:00,PM,41", "--time day --time time", "01 21:00"),
+    ],
+)
+def test_a_column_of_am_and_pm_must_be_joined_to_hours_that_it_changes(tmp_path, text, times, wanted):
+    options = f"{ALONE} --temperature t {times}"
+    with pytest.raises(InputError, match=r"'half' says AM or PM.*--time 'half'"):
+        run(tmp_path, {"a.csv": text}, options)
+    run(tmp_path, {"a.csv": text}, f"{options} --time half --time-format '%Y-%m-%d %I:%M %p'")
+    assert imported(tmp_path) == [("a", wanted, 41)]

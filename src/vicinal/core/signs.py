@@ -83,8 +83,8 @@ def _is_figure(value: object) -> bool:
 def _is_text_sign(key: str, value: str, kind: KindSpec, changes: Callable[[str], bool]) -> bool:
     plain, units = "_".join(headings.words_of(key)), units_in_value(value)
     if is_method(key) or headings.unit_subject(key) is not None:
-        if "weight" in plain:
-            return fits(kind, "dB") and may_change_unit(value)
+        if "weight" in plain:  # A meter's time weighting, such as F for fast, leaves the unit as it is.
+            return fits(kind, "dB") and may_change_unit(value) and "time" not in plain
         if US_CUSTOMARY.search(f"units={value.strip()}") and changes("imperial") and not units_in_key(key):
             return True
     if headings.is_key_heading(plain) or headings.is_identifier(plain):  # Imperial is a county, and F a site.
@@ -211,7 +211,10 @@ def _is_rival(kind: KindSpec, unit: str) -> bool:
 
 def _is_other_quantitys(kind: KindSpec, key: str) -> bool:
     """CO₂ comes in ppm whatever the other gases do. But a sender has one scale for all its temperatures."""
-    return not fits(kind, "°F") and headings.is_unshipped(key) and not headings.stands_for(kind.name, key)
+    if fits(kind, "°F") or headings.stands_for(kind.name, key):
+        return False
+    is_moisture = "humidity" in headings.words_of(key) and fits(kind, "µg/m³")  # It may come in g/m³.
+    return is_moisture or headings.is_unshipped(key)
 
 
 @lru_cache(maxsize=1024)

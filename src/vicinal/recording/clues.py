@@ -13,7 +13,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from vicinal.core.headings import is_identifier, unit_subject, units_in_text, words_of
+from vicinal.core.headings import is_identifier, names_quantities, unit_subject, units_in_text, words_of
 from vicinal.core.kinds import KindSpec
 from vicinal.core.signs import is_factor, is_own_name_sign, is_sign, is_telling, units_in_value
 from vicinal.core.stated_zone import describes_times, names_other_zone, speaks_of_zones, zone_in
@@ -24,10 +24,14 @@ from vicinal.recording.tables.table import TableHeader
 
 TEXTS_MAX = 5000
 """So many of a column's different texts are looked at. One that has more is of ids or of free text."""
+_HALVES_MAX = 5
 _WORDY = r"[^-+0-9.,:\sTZ]|^[TZ]$"
 _WITH_POINT = r"^\s*[-+−]?\d+\.\d+\s*$"
 _OF_UNIX = re.compile(r"(unix|epoch|time|stamp|ts|dt|m?s)+")
 _OF_CLOCK = re.compile(r"hr|hh(mm)?|clock|(uhr)?zeit|stunde|heure|hora")
+_BARE_HOUR = r"(?:^|[ T])(?P<hour>\d\d?)(?::\d\d(?::\d\d(?:\.\d+)?)?)?\s*$"
+"""Ends a time that has neither an offset nor its half of the day."""
+_HALF_DAY = re.compile(r"[ap]\.?m\.?", re.IGNORECASE)
 _CLOCK = re.compile(r"\d\d?[:.h]\d\d(:\d\d(\.\d+)?)? ?([ap]m|z|[-+]\d\d:?\d\d)?", re.IGNORECASE)
 
 
@@ -38,7 +42,7 @@ class Clues:
         header: TableHeader,
         titles: Sequence[Sequence[str]],
         kinds: Collection[KindSpec],
-        times: Collection[str],
+        times: Sequence[str],
         values: Mapping[str, int],
         keys: Collection[str],
     ) -> None:
@@ -54,6 +58,8 @@ class Clues:
         """A column that seems to hold the time of day."""
         self.unix: tuple[str, float] | None = None
         """Another column of Unix times, with its first."""
+        self._half_day, self._has_late_hour = "", False
+        """A column whose AM or PM would change a time, and whether any time's hour is over 12."""
         self._points = ""
         """A column whose numbers have decimal points."""
         self._with_comma = self._padded = ""
@@ -89,6 +95,8 @@ class Clues:
             if batch.leading and _OF_UNIX.fullmatch("".join(words_of(heading))) and _texts(cells[:1]):
                 first = "".join(_texts(batch.whole[at][:1].cast(pa.string()).cast(pa.binary()).drop_null()))
                 self.unix = (heading, float(first[:10])) if re.match(r"\d{10}", first) else self.unix
+            if len(cells) <= _HALVES_MAX and (few := _texts(cells)) and all(map(_HALF_DAY.fullmatch, few)):
+                self._note_half_days(batch, at)
             texts = self._unseen(at, cells)
             has_flags = any(_is_letter(text) and not is_unit(text) for text in self._seen[at])
             for text in texts:
@@ -103,6 +111,27 @@ class Clues:
         if self._with_comma and self._points:
             return f"{self._with_comma} may be two fields, since {self._points!r} has decimal points"
         return self._padded and f"{self._padded} may be two fields, such as a number and a code"
+
+    def half_day(self) -> str:
+        """The column that says AM or PM, if the times have hours up to 12 that it would change."""
+        return "" if self._has_late_hour else self._half_day
+
+    def _note_half_days(self, batch: TableBatch, at: int) -> None:
+        heading = self._header.written[at]
+        if names_quantities(heading):  # Its PM is dust.
+            return
+        times = batch.whole[self._header.names.index(self._times[-1])].cast(pa.string())
+        found = pc.struct_field(pc.extract_regex(times, _BARE_HOUR), "hour")
+        hour = found.cast(pa.float64()).to_numpy(zero_copy_only=False)
+        am, pm = (
+            pc.match_substring(batch.whole[at].cast(pa.string()), letter, ignore_case=True)
+            .fill_null(False)
+            .to_numpy(zero_copy_only=False)
+            for letter in "ap"
+        )
+        self._has_late_hour |= bool((hour > 12).any())
+        if ((am & (hour == 12)) | (pm & (hour < 12))).any():
+            self._half_day = heading
 
     def _unseen(self, at: int, cells: pa.Array) -> list[str]:
         """Most figures say nothing, but one may be a time with an offset, so the first is always given."""

@@ -259,6 +259,12 @@ class SourceFile:
                 f"{self.path} {packed}; give each its own column, or if the comma is a decimal mark, "
                 "give --decimal-comma"
             )
+        if half := self._clues.half_day():
+            columns = " ".join(f"--time {name!r}" for name in (*self.dialect.times.columns, half))
+            raise InputError(
+                f"{self.path}: {half!r} says AM or PM beside hours up to 12; give {columns}, "
+                "and a --time-format such as '%Y-%m-%d %I:%M %p'"
+            )
         for code in sorted(self.assumed & self._clues.units.keys()):
             kind = DEFAULT_KINDS[code]
             raise InputError(

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Iterable, Sequence
 from functools import cache
+from importlib.resources import files
 from itertools import pairwise
 from zoneinfo import available_timezones
 
@@ -44,7 +45,7 @@ def in_cell(heading: str, text: str) -> bool:
     if _OF_OFFSETS.fullmatch("".join(words_of(heading))):
         return not re.fullmatch(r"[-+0:.]*|f(alse)?|no?", text, re.IGNORECASE)
     is_about = _OF_TIMES.search(f"{heading} {text}".replace("_", " "))
-    if _OFFSET.search(text) or (is_about and _SHIFT.fullmatch(text)):
+    if _OFFSET.search(text) or (is_about and (_SHIFT.fullmatch(text) or _names_a_places_time(text))):
         return True
     is_bare = re.search(r"^\S+/\S+$|\d:\d\d|\b(utc|gmt|time)", text, re.IGNORECASE) or (
         describes_times(text) and not (is_key_heading("_".join(words_of(heading))) or is_unshipped(heading))
@@ -60,7 +61,7 @@ def in_cell(heading: str, text: str) -> bool:
 def in_heading(heading: str) -> bool:
     """For that of the times, as in `timeEST`, `time+2` or `time_berlin`."""
     parts = re.findall(r"(?<=[a-z])[A-Z]{3,4}$", heading)
-    is_placed = not _places_of_zones().isdisjoint(words_of(heading))
+    is_placed = not _places_of_zones().isdisjoint(words_of(heading)) or _names_a_places_time(heading)
     return is_placed or bool(re.search(r"\+\d", heading)) or any(is_sign("", each, None) for each in parts)
 
 
@@ -82,6 +83,8 @@ def in_title(row: Sequence[str], below: Sequence[str]) -> bool:
         return True
     if (said := _TIMES_IN.search(text)) and not describes_times(said[2]):
         return True
+    if _names_a_places_time(",".join(row)):
+        return True
     names_one = _ABBREVIATION.search(text) or not _places_of_zones().isdisjoint(words_of(text))
     return bool(
         (is_about and (names_one or _SHIFT.search(text))) or ("DST" in text.split() and not zone_in(text))
@@ -96,6 +99,23 @@ def _labels(cell: str) -> Iterable[tuple[str, str]]:
     phrases = ((first, last) for at, first in enumerate(words) for last in words[at : at + 2])
     labels = ((cell[first.start() : last.end()], cell[last.end() :]) for first, last in phrases)
     return [(label, rest.strip(" :=")) for label, rest in labels if speaks_of_zones(label)]
+
+
+def _names_a_places_time(text: str) -> bool:
+    """As "Time: Beijing" and "New Zealand time" do, and "Time series, Germany" does not."""
+    words = ",".join(" ".join(words_of(part)) for part in re.split(r"[,;|]", text))
+    return "time" in words and bool(_place_beside_time().search(words))
+
+
+@cache
+def _place_beside_time() -> re.Pattern[str]:
+    """By the IANA's tables: its countries, and the places that it says a zone's time is named after."""
+    countries, zones = (
+        (files("tzdata.zoneinfo") / name).read_text(encoding="utf-8") for name in ("iso3166.tab", "zone.tab")
+    )
+    names = re.findall(r"(?m)^[A-Z]{2}\t([^(\n]+)", countries) + re.findall(r"(?m)\t([\w ]+) Time$", zones)
+    place = "|".join(" ".join(words_of(name)) for name in names)
+    return re.compile(rf"\b(({place}) times?(?! series)|(?<!real )time(s|stamps?)?[ ,](in |of )?({place}))\b")
 
 
 @cache

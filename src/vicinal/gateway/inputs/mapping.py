@@ -9,7 +9,7 @@ from vicinal.core import headings
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds, KindSpec
 from vicinal.gateway.inputs import unread
-from vicinal.gateway.inputs.dating import Dater, Dating
+from vicinal.gateway.inputs.dating import NETWORK_SLACK_S, Dater, Dating
 from vicinal.gateway.inputs.documents import Keys, at_keys, find, is_within, path_of, time_in, value_at
 from vicinal.gateway.inputs.frames import Doubt, Frame, Frames
 from vicinal.gateway.inputs.missing_kinds import NAMES_MAX, Contents
@@ -146,6 +146,7 @@ class MappedParser:
         self.shapes = Shapes(
             [f"{start}{path}" for path in settings.ignore for start in ("", f"{paths.values}.")],
             [paths.values, *(settings.fields or ())],
+            max(period_s, NETWORK_SLACK_S),
         )
         if settings.history is None and paths.history in settings.ignore:
             self._paths = replace(paths, history="")

@@ -12,7 +12,15 @@ from vicinal.core.timing import TIME_S_MAX
 from vicinal.core.units import SAME, Conversion, conversion_of, fits
 from vicinal.gateway.inputs import unread
 from vicinal.gateway.inputs.dating import NETWORK_SLACK_S, Dater, Dating, is_of_its_past
-from vicinal.gateway.inputs.documents import Leaves, leaves_of, names_in, path_of, toml_text, value_at
+from vicinal.gateway.inputs.documents import (
+    Leaves,
+    leaves_of,
+    moment_in,
+    names_in,
+    path_of,
+    toml_text,
+    value_at,
+)
 from vicinal.gateway.inputs.missing_kinds import Contents
 from vicinal.gateway.inputs.plans import OR_IGNORE, doubt_by_topic
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number, number_in
@@ -26,6 +34,7 @@ REMARKS_MAX = 32
 SECONDARY_UNITS = 1 << 4
 """The one feature of RFC 9100 that a version may add."""
 _TEXTS, _NUMBERS = ("bn", "bu", "n", "u"), ("bt", "bv", "t", "v")
+_TIMES = "bt", "t"
 _LABELS = {*_TEXTS, *_NUMBERS, "bver", "bs", "s", "vs", "vb", "vd"}
 _BASES = {"bn", "bt", "bu", "bv", "bs", "bver"}
 _VALUES = {"v", "vs", "vb", "vd", "s"}
@@ -136,7 +145,8 @@ def _remarks(pack: list[Any], sensors: Sensors, now_s: float) -> dict[str, Leave
             said: Leaves = {} if "v" in record else _labelled(record)
             if label := next((each for each in ("vs", "vb", "v") if each in record), None):
                 value = record[label]
-                if label != "v" or may_be_sign(end, value) or unread.is_time((end,), value, now_s):
+                is_timely = unread.is_time((end,), value, now_s) or unread.age_unit_s(end)
+                if label != "v" or is_timely or may_be_sign(end, value):
                     said[(end,)] = value
             if "u" in record:
                 said[end, "unit"] = record["u"]
@@ -204,6 +214,9 @@ def _add_record(
 ) -> None:
     """`record` includes its bases, so a bad base spoils the records that it applies to."""
     _check_type(record, name, "bn", "n")
+    doubt = ""
+    if type(record["bt"]) is str or type(record.get("t")) is str:
+        record, doubt = _with_numeric_times(name, record, message, meanings)
     time_s, stamp_s = _time_s(record), _stamp_s(record, message)
     if (found := sensors.named(name, stamp_s)) is None:
         parsed.unknown.append(name)
@@ -221,7 +234,9 @@ def _add_record(
         parsed.missing |= {f"{sensor}/{kind.name}"}
         return
     remarks = meanings.beside(sensor, record)
-    dating = _dating(name, record, remarks, message, meanings) if remarks else Dating()
+    dating = (
+        _dating(name, record, remarks, message, meanings) if remarks and not doubt else Dating(doubt=doubt)
+    )
     if dating.doubt or dating.fault:
         parsed.doubt(sensor, kind.name, dating.doubt or dating.fault)
         parsed.lacks_time = True
@@ -238,12 +253,32 @@ def _add_record(
     parsed.add(reading, message, dated=time_s >= RELATIVE_S)
 
 
+def _with_numeric_times(
+    name: str, record: dict[str, Any], message: Message, meanings: _Meanings
+) -> tuple[dict[str, Any], str]:
+    """SenML allows no time as text, so one is read only if `time` names its label. Also says why it waits."""
+    record, doubt = dict(record), ""
+    for label in (each for each in _TIMES if isinstance(record.get(each), str)):
+        number = number_in(text := record[label])
+        if number is None and not moment_in(text):
+            continue
+        if meanings.settings.time not in _TIMES:
+            doubt = f'{name!r:.60} sent {label!r} as text; to read that, set time = "{label}" in inputs.toml'
+            record[label] = 0
+        elif number is not None and number < RELATIVE_S:
+            record[label] = number
+        else:
+            dating = meanings.dater.by_stamp(name, label, text, message, is_present=True)
+            record[label], doubt = dating.time_s or 0, doubt or dating.doubt or dating.fault
+    return record, doubt
+
+
 def _dating(
     name: str, record: dict[str, Any], remarks: Leaves, message: Message, meanings: _Meanings
 ) -> Dating:
     """SenML ignores unknown labels. But a remark may give another time than the record's, or its arrival."""
     now_s, time_s, due_s = message.received_s, _time_s(record), _stamp_s(record, message)
-    if named := meanings.settings.time:
+    if (named := meanings.settings.time) and named not in _TIMES:
         stamps = [value_at(record, named)]
         if stamps == [None] and not time_s:
             stamps = [each for keys, each in remarks.items() if ".".join(names_in(keys)) == named]
@@ -251,6 +286,11 @@ def _dating(
             return meanings.dater.by_stamp(name, named, stamps[0], message, is_present=True)
     for keys, each in remarks.items():
         path = path_of(keys)
+        if not time_s and (number_in(each) or 0) * unread.age_unit_s(path) > NETWORK_SLACK_S:
+            return Dating(
+                doubt=f"{name!r:.60} sent an age under {path!r:.40}, and not as a negative 't'; "
+                "if it is not the reading's, list it under `ignore` in inputs.toml"
+            )
         is_own = unread.says_measured(path) or (not time_s and unread.speaks_of_time(keys))
         if not (is_own and unread.is_time(keys, each, now_s)) or unread.is_other_event(path):
             continue
@@ -286,6 +326,8 @@ def _conversion(
     if unit:
         raise InputError(f"{name!r} measures {kind.name}, which has no unit {unit!r:.40}")
     for keys, value in remarks.items():
+        if value == "/" and number > 1:
+            continue  # This number is no ratio, whatever another record's is.
         label = "_".join(names_in(keys))[:80]
         may_be_unit = isinstance(value, str) and ((len(value) == 1 and value.islower()) or is_any_unit(value))
         is_foreign = unit_subject(label) == [] and may_be_unit and not fits(kind, value)

@@ -6,6 +6,7 @@ Guesses are made from the shape alone, and kept with it. So a message of a known
 import math
 import re
 from collections.abc import Collection, Hashable, Sequence
+from datetime import UTC, datetime
 from functools import cached_property, lru_cache
 from itertools import takewhile
 from typing import Any, NamedTuple
@@ -25,7 +26,7 @@ from vicinal.gateway.inputs.documents import (
     path_of,
 )
 from vicinal.gateway.inputs.readings import number_in
-from vicinal.gateway.inputs.stated_units import StatedUnits, heeds_any_text
+from vicinal.gateway.inputs.stated_units import StatedUnits, heeds_any_text, is_description
 
 BYTES_MAX = 4 << 20
 """About how much memory one input's shapes take. Then they are learned anew."""
@@ -42,7 +43,7 @@ _TRUTHS = {True: (True,), False: (False,)}
 
 
 class Joined(str):
-    """A time that came in parts, and so is at no path."""
+    """A time that came in parts or as an age, and so is at no path."""
 
 
 class Shape:
@@ -85,19 +86,32 @@ class _Leaf(NamedTuple):
 class _Layout:
     """The keys that many shapes may share."""
 
-    def __init__(self, heeded: list[_Leaf]) -> None:
+    def __init__(self, heeded: list[_Leaf], read: Collection[str]) -> None:
+        """`read` has the names that lead to values."""
         self.heeded = heeded
         self.calendars = _calendars(heeded)
+        self.ages = [(leaf, unit_s) for leaf in heeded if (unit_s := _age_unit_s(leaf.keys, read))]
         self.shapes: dict[Hashable, Shape] = {}
+
+    def add_joined(self, times: Leaves, leaves: list[Any], now_s: float, fresh_s: float) -> None:
+        for keys, places in self.calendars:
+            times |= _joined(keys, [leaves[place] for place in places])
+        for leaf, unit_s in self.ages:
+            if (age_s := (number_in(leaves[leaf.place]) or 0) * unit_s) > fresh_s and leaf.keys not in times:
+                times[leaf.keys] = Joined(
+                    datetime.fromtimestamp(now_s - min(age_s, unread.RECENT_S / 2), UTC).isoformat()
+                )
 
 
 class Shapes:
     """The shapes of one input's messages. Leaves at or under the `ignored` paths are no part of any."""
 
-    def __init__(self, ignored: Collection[str], read: Collection[str] = ()) -> None:
-        """`read` has the paths that lead to values."""
+    def __init__(self, ignored: Collection[str], read: Collection[str] = (), fresh_s: float = 0.0) -> None:
+        """`read` has the paths that lead to values. An age of up to `fresh_s` is no time."""
+        self._fresh_s = fresh_s
         self._ignored = tuple(f"{path}." for path in ignored)
-        self._ways = {name for path in read for name in path.split(".") if not unread.speaks_of_time((name,))}
+        self._read = {name for path in read for name in path.split(".")}
+        self._ways = {name for name in self._read if not unread.speaks_of_time((name,))}
         self._layouts: dict[Hashable, _Layout] = {}
         self._bytes = 0
         self.learned = 0
@@ -155,8 +169,8 @@ class Shapes:
                 has_large_number |= token != _TEXT
                 if unread.is_time(naming, value, now_s):
                     times[keys] = value
-        for keys, places in layout.calendars:
-            times |= _joined(keys, [leaves[place] for place in places])
+        if layout.calendars or layout.ages:
+            layout.add_joined(times, leaves, now_s, self._fresh_s)
         if (shape := layout.shapes.get(key := (*tokens, *times, outer))) is None:
             outline = {
                 leaf.keys: token[0] if type(token) is tuple else token
@@ -176,7 +190,7 @@ class Shapes:
                 naming = (*(key for key in keys[:-1] if key not in self._ways), *keys[-1:])
                 label = _label_of(*names_in(keys[-3:]))
                 heeded.append(_Leaf(place, keys, heeds_any_text(keys), label, naming))
-        return _Layout(heeded)
+        return _Layout(heeded, self._read)
 
     def _spend(self, size: int) -> None:
         if self._bytes + size > BYTES_MAX:
@@ -211,6 +225,12 @@ def _calendars(heeded: list[_Leaf]) -> list[tuple[Keys, list[int]]]:
         if is_whole and unread.is_time(leaf.naming, "2000-01-01T00:00", 0.0):
             found.append((leaf.keys, parts))
     return found
+
+
+def _age_unit_s(keys: Keys, read: Collection[str]) -> float:
+    """Zero unless it may be the values' age. One in an object such as `gps` is not."""
+    *outer, name = names_in(keys) or [""]
+    return unread.age_unit_s(name) if all(each in read or is_description(each) for each in outer) else 0.0
 
 
 def _part_of_time(key: str | int) -> str | int:

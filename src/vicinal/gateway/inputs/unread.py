@@ -44,6 +44,8 @@ _NOT_THIS_ONE = re.compile(
     r"prev|prior|since|first|earliest|oldest|start|begin|reset|error|fail|peak|highest|lowest|chang|clean|zero"
     r"|(?<![a-z])((max|min)(imum)?|high|low|from|span)(?![a-z])"
 )
+_AGE = re.compile(r"(age(_in)?(_(?P<unit>[a-z]+))?|(?P<first>[a-z]+)_ago)")
+_AGE_UNITS_S = {"ms": 1e-3, "s": 1.0, "sec": 1.0, "second": 1.0, "min": 60.0, "minute": 60.0}
 _OTHER_EVENT = re.compile(
     r"boot|uptime|runtime|time_?zone|started|maint|servic|manufact|install|calibr|expir|next|sunrise|sunset|sync"
     rf"|(?<![a-z])(id|bytes|count|counter|offset)(?![a-z])|{IDENTIFIER.pattern}"
@@ -81,6 +83,16 @@ def says_measured(name: str) -> bool:
 def is_other_event(name: str) -> bool:
     """Whether it says that its time is not the present reading's, as `previous_reading_at` does."""
     return bool(_NOT_THIS_ONE.search(_plain(name))) or is_unshipped(name)
+
+
+@lru_cache(maxsize=1024)
+def age_unit_s(name: str) -> float:
+    """The unit of a field that can only be a reading's age, as `age` and `sample_age_ms` are. Otherwise 0."""
+    words = (each for each in words_of(name) if not (says_measured(each) or each in {*VALUE_WORDS, "data"}))
+    if not (found := _AGE.fullmatch("_".join(words))):
+        return 0.0
+    unit = found["unit"] or found["first"] or "s"
+    return _AGE_UNITS_S.get(unit) or _AGE_UNITS_S.get(unit.removesuffix("s"), 0.0)
 
 
 def looks_dated(text: str) -> bool:
