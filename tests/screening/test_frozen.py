@@ -5,6 +5,7 @@ import pytest
 
 from tests.screening.test_faults import KINDS
 from tests.screening.town import Town, causes
+from vicinal.alerts.state import Level, decode
 from vicinal.core.rules import Rule
 from vicinal.node.workers.publishers import Publishers
 from vicinal.publisher.publisher import Publisher
@@ -153,6 +154,54 @@ def test_sensors_that_freeze_at_a_likely_floor_are_suspect_if_a_live_neighbour_i
     town, park, air = in_hazard(kind, calm, peak, skirt=1)
     found = causes(town.run(12, lambda: np.where(park, floor, air())))
     assert {found.get(at) for at in np.flatnonzero(park).tolist()} == {Cause.SENTINEL}
+
+
+FOG, FOG_FLOOR = Rule("fog", "co2", 600, below=True, average_s=30, duration_s=30, clear_s=20), 50
+
+
+def after_a_fog(rules=(FOG,)):
+    """A town whose two westmost rows of gateways have shown their floor, and those gateways' sensors."""
+    town = Town("co2", each=6, kinds=KINDS)
+    town.publisher, west = Publisher(town.layout, rules), town.gateway < 12
+    town.run(8, lambda: town.air(900, 10))
+    town.run(6, lambda: np.where(west, FOG_FLOOR, town.air(900, 10)))
+    assert not has_alert(town.run(14, lambda: town.air(900, 10)))
+    return town, west
+
+
+def has_alert(block):
+    return any(
+        each.rule == FOG.name and each.level == Level.ALERT for each in decode(block.summary.alerts).tracks
+    )
+
+
+def sunk_to_the_floor(frozen):
+    """The west's sensors freeze at their floor. Or else fog falls there, too thick for them to measure."""
+    (town, west), sent = after_a_fog(), []
+    for _ in range(8):
+        true = np.where(west & (not frozen), town.air(20, 2), town.air(900, 10))
+        read = np.where(west & frozen, FOG_FLOOR, np.maximum(true, FOG_FLOOR))
+        sent += town.reports(read, town.window + 1)
+        block = town.publish(read)
+    return town, block, sent
+
+
+def test_sensors_that_freeze_at_their_floor_send_the_same_reports_as_fog_that_must_open_an_alert():
+    (_, fog, sent), (*_, of_frozen_ones) = sunk_to_the_floor(frozen=False), sunk_to_the_floor(frozen=True)
+    assert sent == of_frozen_ones and has_alert(fog)
+
+
+def test_the_alert_of_sensors_that_froze_at_their_floor_clears_once_they_read_again():
+    town, block, _ = sunk_to_the_floor(frozen=True)
+    assert has_alert(block) and not has_alert(town.run(8, lambda: town.air(900, 10)))
+
+
+@pytest.mark.parametrize("rules", [[FOG], [FOG, HIGH]], ids=["alone", "beside a rule about the high side"])
+@pytest.mark.parametrize(("level", "believed"), [(FOG_FLOOR + 10, True), (300, False)])
+def test_sensors_that_freeze_far_above_their_known_floor_open_no_below_alert(rules, level, believed):
+    town, west = after_a_fog(rules)
+    block = town.run(8, lambda: np.where(west, level, town.air(900, 10)))
+    assert has_alert(block) == believed and len(causes(block)) == (0 if believed else west.sum())
 
 
 @pytest.mark.parametrize("fall", [1, 2])
