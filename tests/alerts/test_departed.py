@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import replace
+from itertools import product
 
 import pytest
 
@@ -9,10 +10,15 @@ from tests.admin.editing import decide
 from tests.alerts.senders import Nodes, play
 from tests.alerts.site import Reader, heir, just_after, make_site
 from tests.alerts.town import Cell, Disk, events, town
+from tests.storage.contract import BASE, value_of
+from tests.storage.test_disk import use
 from vicinal.alerts.notify.receiver import Receiver
 from vicinal.core.errors import InputError
 from vicinal.node.alerting import departed, disk
 from vicinal.node.alerting.departed import Departed
+from vicinal.storage.datadir import claim
+from vicinal.storage.maintenance.backup import back_up
+from vicinal.storage.maintenance.restore import restore
 
 VAGUE = {"mean": 30, "sd": 9, "observed": 0.5}
 
@@ -41,17 +47,24 @@ class Dropped:
         monkeypatch.setattr(asyncio, "to_thread", at_once)
         monkeypatch.setattr(Receiver, "post", post)
 
-    def replica(self, rank=0):
+    def replica(self, rank=0, peers=()):
         def wake():
             if rank in self.nodes.running:
                 self.nodes.running[rank][0].wake()
 
-        return Departed(self.nodes.site, self._path / str(rank), self.nodes.now_s, wake)
+        async def of_peers(cell):
+            return [link for each in peers for link in each.links]
 
-    async def revise(self, replicas, wait_s=60, **late):
-        self.old.revise(self.window, **late)
-        for each in replicas:
-            each.revised(self.nodes.name, self.window)
+        return Departed(self.nodes.site, self._path / str(rank), self.nodes.now_s, wake, of_peers)
+
+    async def revise(self, replicas, wait_s=60, after=0, **late):
+        self.old.revise(self.window + after, **late)
+        await self.fetch(replicas, [after], wait_s)
+
+    async def fetch(self, replicas, places, wait_s=60):
+        """These replicas get the windows that are so many after the vague one."""
+        for each, after in product(replicas, places):
+            each.revised(self.nodes.name, self.window + after)
         await run_for(replicas, wait_s)
 
 
@@ -122,6 +135,67 @@ def test_a_dropped_district_is_corrected_once_for_each_change_of_its_verdict(tmp
         assert len({link.record.id for link in replica.links}) == 3
 
     play(story())
+
+
+def test_a_replica_that_was_away_repeats_no_spell_that_its_peers_told_in_parts(tmp_path, monkeypatch):
+    case = Dropped(tmp_path, monkeypatch)
+
+    async def story():
+        stayed = case.replica()
+        for after in (0, 1):
+            await case.revise([stayed], after=after, mean=100)
+        await case.fetch([returned := case.replica(1, [stayed])], [0, 1])
+        assert said(stayed) == [("north", "over")] * 2 and returned.links == stayed.links
+
+    play(story())
+
+
+def test_a_replica_that_lacks_a_revision_does_not_take_back_its_peers_correction(tmp_path, monkeypatch):
+    case = Dropped(tmp_path, monkeypatch)
+
+    async def story():
+        await case.revise([ahead := case.replica()], mean=100)
+        await case.revise([behind := case.replica(1, [ahead])], mean=20)
+        assert said(ahead) == [("north", "over")] and not behind.links
+
+    play(story())
+
+
+def test_a_dropped_district_is_corrected_although_the_power_fails_as_its_late_data_is_stored(
+    tmp_path, monkeypatch
+):
+    case = Dropped(tmp_path, monkeypatch)
+
+    async def story():
+        await run_for([case.replica()], 5)
+        case.old.revise(case.window, mean=100)
+        await run_for([restarted := case.replica()], 60)
+        assert said(restarted) == [("north", "over")]
+
+    play(story())
+
+
+def test_an_empty_disk_repeats_no_correction_of_windows_that_late_data_can_no_longer_reach(
+    tmp_path, monkeypatch
+):
+    case = Dropped(tmp_path, monkeypatch)
+    case.nodes.late_s = (case.nodes.site.longest_lateness_days + 2) * 86_400
+
+    async def story():
+        await case.revise([replica := case.replica()], mean=100)
+        assert not replica.links
+
+    play(story())
+
+
+def test_a_backup_keeps_the_corrections_of_dropped_districts(tmp_path, monkeypatch):
+    case = Dropped(tmp_path, monkeypatch)
+    with claim(tmp_path / "0", case.nodes.site.id, "n1"):
+        use(tmp_path / "0", lambda store: store.commit([value_of(BASE)]))
+    play(case.revise([case.replica()], mean=100))
+    back_up(case.nodes.site, "n1", tmp_path / "0", tmp_path / "backup")
+    restore(case.nodes.site, "n1", tmp_path / "backup", tmp_path / "1")
+    assert said(case.replica(1)) == [("north", "over")]
 
 
 def test_a_correction_that_a_block_carried_before_the_recut_is_not_issued_again(tmp_path, monkeypatch):

@@ -28,3 +28,9 @@ def owed_corrections(
     reviewer = Reviewer(Recent(judge, 1, history), history, tracks, range(SPAN_S_MAX + 1), told)
     found = reviewer.review_past(revised, newest + 1)
     return [each for each in found if each.district in gone and each.is_news]
+
+
+def contradicts(one: Correction, other: Correction) -> bool:
+    """Whether they give a window of one track different verdicts."""
+    same_track = (one.rule, one.district) == (other.rule, other.district)
+    return same_track and one.now != other.now and one.first <= other.last and other.first <= one.last

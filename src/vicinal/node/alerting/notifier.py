@@ -18,7 +18,7 @@ import msgspec
 
 from vicinal.aio import Background, monotonic_s, together
 from vicinal.alerts.notify.progress import SILENCE, Progress
-from vicinal.alerts.state import Event, decode
+from vicinal.alerts.state import Event, Link, decode
 from vicinal.alerts.stoppages import OwnDark
 from vicinal.core.errors import InputError, Unavailable, VicinalError
 from vicinal.core.rules import DARK
@@ -30,8 +30,10 @@ from vicinal.node.messages.alerts import (
     AlertStatus,
     AskAlertStatus,
     AskDelivered,
+    AskDeparted,
     AskFindings,
     Delivered,
+    Issued,
     TakeReceipts,
 )
 from vicinal.node.rpc.peers import SITE, AskInheritance, Inheritance
@@ -77,7 +79,10 @@ class Notifier:
             self._settings = alerts_file.keep(site.path, data_dir)
         except InputError as error:
             self._settings, self._mistake = alerts_file.load_kept(site.path, data_dir), str(error)
-        self._newest, self._departed = newest, Departed(site, data_dir, now_s, self._wake)
+        self._newest, self._departed = (
+            newest,
+            Departed(site, data_dir, now_s, self._wake, self._issued_by_peers),
+        )
         self.stoppages = StoppageWatch(
             site, name, data_dir, now_s, newest, call, lambda: self._settings, background, self._own_dark
         )
@@ -106,6 +111,8 @@ class Notifier:
     def answer(self, request: AlertRequest) -> AlertReply:
         if isinstance(request, AskFindings):
             return self.stoppages.answer(request)
+        if isinstance(request, AskDeparted):
+            return Issued(self._departed.links)
         if isinstance(request, AskAlertStatus):
             return AlertStatus(self._own, self._digests())
         running = self._running
@@ -237,6 +244,20 @@ class Notifier:
                 answer: Delivered = await self._call(peer, SITE, AskDelivered(receiver, keys), ASK_S)
                 return Progress(*msgspec.structs.astuple(answer))
         return SILENCE
+
+    async def _issued_by_peers(self, cell: str) -> list[Link]:
+        """A peer that does not answer costs at most a repeat."""
+
+        async def ask(peer: str) -> None:
+            with suppress(Unavailable, TimeoutError):
+                async with asyncio.timeout(SURVEY_S / 2):
+                    answer: Issued = await self._call(peer, SITE, AskDeparted(), SURVEY_S / 2)
+                    links.extend(answer.links)
+
+        links: list[Link] = []
+        if self._site.level >= 4:
+            await asyncio.gather(*map(ask, set(self._site.cell(cell).replicas) - {self._name}))
+        return links
 
     async def _own_dark(self, cell: str, window: int, receiver: str) -> OwnDark:
         """Any one replica's block will do, so this may be known while the cell is stopped."""

@@ -1,5 +1,6 @@
 """What nodes ask each other about the delivery of alerts."""
 
+from vicinal.alerts.state import Link
 from vicinal.alerts.stoppages import Findings, Stoppage
 from vicinal.replication.messages import Done, Message
 
@@ -58,5 +59,13 @@ class Found(Message, frozen=True, tag="FoundOfCells"):
     """Empty if the asker has the same."""
 
 
-AlertRequest = TakeReceipts | AskDelivered | AskAlertStatus | AskFindings
-AlertReply = Done | Delivered | AlertStatus | Found
+class AskDeparted(Message, frozen=True, tag="AskDeparted"):
+    """From level 4: which corrections of districts that have gone has it issued? Answered by `Issued`."""
+
+
+class Issued(Message, frozen=True, tag="IssuedForDeparted"):
+    links: list[Link]
+
+
+AlertRequest = TakeReceipts | AskDelivered | AskAlertStatus | AskFindings | AskDeparted
+AlertReply = Done | Delivered | AlertStatus | Found | Issued

@@ -26,6 +26,7 @@ from vicinal.storage.maintenance.copying import (
     CHAIN_REMEDY,
     Progress,
     copy_checkpoint,
+    copy_departed,
     copy_receipts,
     copy_started,
     copy_summaries,
@@ -70,6 +71,7 @@ def back_up(
     with new_folder(out) as draft:
         # The timeline goes first, so that it calls no retraction applied which a copied cell may lack.
         copy_timeline(data_dir, draft)
+        copy_departed(data_dir, draft)  # Likewise, it must tell of no revision that a copied cell may lack.
         for cell in site.membership.replicas:
             source, target = CellFiles(data_dir, cell), CellFiles(draft, cell)
             spans = earlier[cell].spans if cell in earlier else {}

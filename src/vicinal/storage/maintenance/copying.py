@@ -55,6 +55,12 @@ def copy_receipts(source: Path, target: Path) -> None:
         salvage(path, target / paths.EARLIER_RECEIPTS / path.name)
 
 
+def copy_departed(source: Path, target: Path) -> None:
+    if (source / paths.DEPARTED).exists():
+        (target / paths.DEPARTED).parent.mkdir(exist_ok=True)
+        salvage(source / paths.DEPARTED, target / paths.DEPARTED)
+
+
 def salvage(source: Path, target: Path) -> None:
     """Copies a file, with zeros for what cannot be read. One that cannot be opened is left out."""
     try:

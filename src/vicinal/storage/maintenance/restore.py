@@ -25,6 +25,7 @@ from vicinal.storage.maintenance.copying import (
     CHAIN_REMEDY,
     Progress,
     copy_checkpoint,
+    copy_departed,
     copy_receipts,
     copy_started,
     copy_summaries,
@@ -90,6 +91,7 @@ def restore(
         copy_started(backup, draft)
         salvage(backup / paths.SHARES, draft / paths.SHARES)
         salvage(backup / paths.STOPPAGES, draft / paths.STOPPAGES)
+        copy_departed(backup, draft)
         copy_timeline(backup, draft)
         copy_receipts(backup / paths.EARLIER_RECEIPTS, draft)
         write_floor(draft, read_floor(backup))
