@@ -1,4 +1,5 @@
 from random import Random
+from unittest import mock
 
 import pytest
 
@@ -19,12 +20,13 @@ HOUR_S, DAY_S = 3600, 86_400
 class Node:
     """One node's clock, with what it hears. Errors are in seconds from the true time."""
 
-    def __init__(self, *stretches, made_s=TRUE_S - 100 * DAY_S, gateways=1):
+    def __init__(self, *stretches, made_s=TRUE_S - 100 * DAY_S, gateways=1, start_s=TRUE_S):
         self.at_s = self.error_s = 0.0
+        self.start_s = start_s
         timeline = Timeline(tuple(Stretch(int(TRUE_S + a), int(TRUE_S + b)) for a, b in stretches))
         self.kernel = KernelClock()
         self.clock = AgreedClock(
-            lambda: TRUE_S + self.at_s + self.error_s,
+            lambda: start_s + self.at_s + self.error_s,
             timeline=timeline,
             made_s=made_s,
             kernel=lambda: self.kernel,
@@ -36,7 +38,7 @@ class Node:
         """Returns the error of the time that it would publish by, if any."""
         for _ in range(seconds):
             self.at_s, self.error_s = self.at_s + 1, own
-            true_s = TRUE_S + self.at_s
+            true_s = self.start_s + self.at_s
             for number, error_s in enumerate(gateways):
                 self.clock.hear_gateway(f"g{number}", true_s + error_s, self.at_s, steady, gained_s, jumped_s)
             for number, error_s in enumerate(peers):
@@ -68,20 +70,34 @@ def test_one_wrong_clock_of_three_changes_nothing(seed):
     assert running().hear(*errors, seconds=40) == 0
 
 
-@pytest.mark.parametrize(
-    "errors",
-    [
-        (600, 600, 0),
-        (0, 600, 600),
-        pytest.param(
-            (600, 600, 600), marks=pytest.mark.xfail(strict=True, reason="it looks like a shutdown")
-        ),
-    ],
-)
+@pytest.mark.parametrize("errors", [(600, 600, 0), (0, 600, 600)])
 def test_nodes_that_start_a_little_ahead_wait_for_a_gateway(errors):
     node = Node((-DAY_S, -5))
     assert node.hear(*errors, seconds=25) is None
     assert node.hear(*errors, gateways=[0.3], seconds=2) == 0
+
+
+def after_a_stop(down_s, error_s):
+    """Every node boots with that error, and no gateway calls. Also returns all that the clock is given."""
+    node, given = Node((-DAY_S, -5), start_s=TRUE_S + down_s), []
+    with mock.patch.object(node.clock, "hear_peer", wraps=node.clock.hear_peer) as hear_peer:
+        for _ in range(25):
+            published_error_s = node.hear(error_s, error_s, error_s)
+            given.append((node.at_s, node.start_s + node.at_s + node.error_s))
+    return node, published_error_s, (node.clock.timeline, given, hear_peer.call_args_list)
+
+
+def test_nodes_that_all_boot_ahead_hear_the_same_as_after_a_shutdown_in_which_they_must_publish():
+    (*_, ahead), (_, error_s, down) = after_a_stop(0, 600), after_a_stop(600, 0)
+    assert ahead == down and error_s == 0
+
+
+def test_nodes_that_all_booted_ahead_name_the_misdated_period_once_their_clocks_are_set():
+    node, error_s, _ = after_a_stop(0, 600)
+    node.hear(0, 0, 0, gateways=[0.3], seconds=40)
+    assert error_s == 600 and "600 s too late" in node.step().misdating()
+    node.accept()
+    assert node.hear(0, 0, 0, gateways=[0.3], seconds=15) == 0
 
 
 def test_a_lone_clock_is_not_believed():
