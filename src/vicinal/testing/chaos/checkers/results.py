@@ -99,7 +99,7 @@ class RowChecks:
         both = np.intersect1d(*(rows["start_s"][asks[rows["read"]]] for asks in (self._first, self._final)))
         idle = (gain <= 0) & ~(flagged & (late | ~np.isin(after["start_s"], both)))
         estimated = revised & first_estimate(before, after)
-        idle &= ~estimated & ~self._follows_a_source(before, after, after[estimated])
+        idle &= ~estimated & ~self._follows_a_source(before, after, after[estimated & window])
         idle &= (gain < 0) | ~np.isin(after["thing"], corrected)
         self._report(Promise.REVISED_FOR_CAUSE, after, revised & np.where(window, idle, falls), before)
         self._findings.evidence["revisions"] += int(revised.sum())
