@@ -8,7 +8,7 @@ import pytest
 
 from tests.admin.editing import decide
 from tests.alerts.senders import Nodes, play
-from tests.alerts.site import Reader, heir, just_after, make_site
+from tests.alerts.site import Reader, heir, just_after, make_site, replan
 from tests.alerts.town import Cell, Disk, events, town
 from tests.storage.contract import BASE, value_of
 from tests.storage.test_disk import use
@@ -26,7 +26,9 @@ VAGUE = {"mean": 30, "sd": 9, "observed": 0.5}
 class Dropped:
     """The north has a vague window, and then a recut drops its whole cell, with all its gateways."""
 
-    def __init__(self, path, monkeypatch, first=VAGUE, before=lambda old, window: None, **receivers):
+    def __init__(
+        self, path, monkeypatch, first=VAGUE, before=lambda old, window: None, cut=None, **receivers
+    ):
         async def at_once(work, *arguments):
             return work(*arguments)
 
@@ -39,8 +41,7 @@ class Dropped:
         self.window = old.run(1, **first).window
         old.run(2)
         before(old, self.window)
-        self.nodes.cell = recut(self.nodes.site, self.nodes.cells, ("upper",), keeps_gateways=False)
-        assert self.nodes.cell.districts == ("upper",)
+        (cut or without_gateways)(self.nodes)
         self.nodes.cell.run(5)
         monkeypatch.setattr(Disk, "close", lambda self: None, raising=False)
         monkeypatch.setattr(disk, "LocalHistory", lambda *_: Disk(old))
@@ -66,6 +67,11 @@ class Dropped:
         for each, after in product(replicas, places):
             each.revised(self.nodes.name, self.window + after)
         await run_for(replicas, wait_s)
+
+
+def without_gateways(nodes):
+    nodes.cell = recut(nodes.site, nodes.cells, ("upper",), keeps_gateways=False)
+    assert nodes.cell.districts == ("upper",)
 
 
 async def run_for(replicas, wait_s):
@@ -196,6 +202,22 @@ def test_a_backup_keeps_the_corrections_of_dropped_districts(tmp_path, monkeypat
     back_up(case.nodes.site, "n1", tmp_path / "0", tmp_path / "backup")
     restore(case.nodes.site, "n1", tmp_path / "backup", tmp_path / "1")
     assert said(case.replica(1)) == [("north", "over")]
+
+
+@pytest.mark.parametrize(("district", "expected"), [("north", [("north", "over")]), ("south", [])])
+def test_old_replicas_correct_a_dropped_district_and_leave_one_that_stays_to_its_new_cell(
+    tmp_path, monkeypatch, district, expected
+):
+    def keep_south(nodes):
+        nodes.site, nodes.cell = replan(nodes.site, nodes.cells, ("upper", "south"), nodes.cell)
+
+    case = Dropped(tmp_path, monkeypatch, cut=keep_south)
+
+    async def story():
+        await case.revise([replica := case.replica()], mean=100, only=district)
+        assert said(replica) == expected
+
+    play(story())
 
 
 def test_a_correction_that_a_block_carried_before_the_recut_is_not_issued_again(tmp_path, monkeypatch):
