@@ -25,11 +25,17 @@ class Proxy:
 
     def __init__(self):
         self.limit, self.refusal, self.answer_s, self.requests = 10**6, TOO_LARGE, 0.05, 0
+        self.a_second, self._begun_s = 10**6, []
+        """It answers 429 once it has taken so many requests in a second."""
         self.accepted = []
         """Each message or alert, with the time."""
 
     async def post(self, session, body, key=None):
         self.requests += 1
+        self._begun_s = [at_s for at_s in self._begun_s if at_s > monotonic_s() - 1]
+        if len(self._begun_s) >= self.a_second:
+            return "it answered 429"
+        self._begun_s.append(monotonic_s())
         await asyncio.sleep(self.answer_s)
         if len(msgspec.json.encode(body)) > self.limit:
             return self.refusal
@@ -47,8 +53,11 @@ def proxy(monkeypatch):
     return made
 
 
-def hazard_everywhere(tmp_path, rules, wait_s, **receivers):
-    """Opens an alert for each rule in each of 100 districts. Returns the time of that."""
+def hazard_everywhere(tmp_path, rules, wait_s, errors=None, **receivers):
+    """Opens an alert for each rule in each of 100 districts. Returns the time of that.
+
+    `errors` is given what the first receiver's status says in each second.
+    """
     nodes, began_s = Nodes(tmp_path, districts=[f"d{at}" for at in range(100)], **receivers), []
     cell, nodes.intervals = nodes.cell, Intervals()
     cell.evaluator = cell.replica([edit(HEAT, name=f"heat-{at}", duration_s=0) for at in range(rules)])
@@ -59,7 +68,10 @@ def hazard_everywhere(tmp_path, rules, wait_s, **receivers):
         await asyncio.sleep(1)
         began_s.append(monotonic_s())
         cell.run(1, mean=40, only=None)
-        await asyncio.sleep(wait_s)
+        for _ in range(wait_s):
+            await asyncio.sleep(1)
+            if errors is not None:
+                errors.append(nodes.running[0][0].receivers[0].error)
         await nodes.stop()
 
     play(story())
@@ -84,6 +96,12 @@ def test_alertmanager_gets_3200_alerts_and_the_watchdog_within_15_s(tmp_path, pr
 def test_an_alertmanager_that_is_too_slow_for_one_round_gets_the_rest_in_the_next(tmp_path, proxy):
     proxy.limit, proxy.answer_s = 4096, 0.5
     assert len(firing(proxy, hazard_everywhere(tmp_path, 16, 30, alertmanagers=("http://manager",)))) == 1601
+
+
+def test_an_alertmanager_that_limits_the_rate_gets_every_alert_and_is_then_called_sound(tmp_path, proxy):
+    proxy.a_second, errors = 4, []
+    began_s = hazard_everywhere(tmp_path, 8, 8, errors, alertmanagers=("http://manager",))
+    assert len(firing(proxy, began_s)) == 801 and errors[-1] is None
 
 
 def test_a_webhook_gets_3200_openings_within_15_s_and_each_once(tmp_path, proxy):

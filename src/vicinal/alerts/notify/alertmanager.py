@@ -7,6 +7,7 @@ watchdog is left to expire.
 """
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
@@ -146,8 +147,10 @@ class AlertmanagerSender:
         """For each district, the number of the head that was last accepted, and when."""
         self._logged: LRUCache[str, str | None] = LRUCache(LOGGED_MAX)
         """The outcome of each recent message."""
-        self._accepted_s: LRUCache[str, float] = LRUCache(LOGGED_MAX)
-        """When each was last accepted. If a round cannot take all, news goes first, and then the stalest."""
+        self._accepted_s: LRUCache[tuple[str, str], float] = LRUCache(LOGGED_MAX)
+        """By key and labels, when each was last accepted. News goes first, and then the stalest."""
+        self._whole_s = -math.inf
+        """When a round last succeeded."""
 
     async def adopt(self, lost_s: float) -> None:
         """After a restore or rebuild at that time, takes over what is firing, as no node may know of it."""
@@ -180,8 +183,10 @@ class AlertmanagerSender:
         posts: dict[str, tuple[Post, About]] = {}
         for post, about in self._posts(snapshot, due, firing):
             posts.setdefault(post.identity, (post, about))
-        queue = sorted(posts.values(), key=lambda each: self._accepted_s.get(each[1][0], 0.0))
-        body = [post for post, _ in queue]
+        keyed = (((about[0], identity), post, about) for identity, (post, about) in posts.items())
+        queue = [each for each in keyed if not self._has_just_passed(each[0], snapshot.now_s)]
+        queue.sort(key=lambda each: self._accepted_s.get(each[0], 0.0))
+        body = [post for _, post, _ in queue]
         if None in due:
             summary = "Vicinal is publishing. If this alert stops, silence is not an all-clear."
             labels = _labels(self._sender, snapshot.views.simulated, alertname=WATCHDOG, severity="none")
@@ -189,9 +194,9 @@ class AlertmanagerSender:
             body.insert(0, post_of(labels, {"summary": summary}, snapshot.now_s - 60, until_s, link))
         self._firing |= firing  # The post may arrive, even if it fails or the node stops.
         errors = await post_each(self.receiver, self._context.session, body)
-        for (post, about), error in zip(queue, errors[len(body) - len(queue) :], strict=True):
+        for (key, post, about), error in zip(queue, errors[len(body) - len(queue) :], strict=True):
             if not error:
-                self._accepted_s[about[0]] = snapshot.now_s
+                self._accepted_s[key] = snapshot.now_s
             if about[0] not in self._logged or (self._logged[about[0]] and not error):
                 self._context.log.add(self.receiver, about, post.annotations["summary"], error)
                 self._logged[about[0]] = error
@@ -200,11 +205,16 @@ class AlertmanagerSender:
             self.receiver.fail(error)
             await self._keep()
             return None
-        self.receiver.error = None if body else self.receiver.error
+        self.receiver.error, self._whole_s = None if body else self.receiver.error, snapshot.now_s
         self._posted |= {district: (_number(head), snapshot.now_s) for district, head in due.items()}
         self._firing = firing
         await self._keep()
         return intervals.retry_s if len(due) < len(wanted) else intervals.resend_s / 3
+
+    def _has_just_passed(self, key: tuple[str, str], now_s: float) -> bool:
+        """Whether a round that failed got it through. The next leaves it out, or none might ever finish."""
+        at_s = self._accepted_s.get(key, -math.inf)
+        return self._whole_s < at_s <= now_s < at_s + self._context.intervals.resend_s
 
     def _due(self, snapshot: Snapshot) -> Due:
         """A block that may not be the newest is posted only once, as it could undo a peer's all-clear."""

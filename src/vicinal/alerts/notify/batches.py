@@ -8,7 +8,7 @@ import aiohttp
 import msgspec
 
 from vicinal.aio import monotonic_s
-from vicinal.alerts.notify.receiver import Receiver, is_too_large
+from vicinal.alerts.notify.receiver import Receiver, is_busy, is_too_large
 
 BATCH_BYTES_MAX = 64_000
 """About as much as Prometheus puts in one request."""
@@ -25,8 +25,8 @@ async def post_in_batches(
 ) -> list[str | None]:
     """Sends them in their order, and returns what went wrong with each.
 
-    A proxy may refuse a large request with any status, or drop it. So a batch that fails is split, unless an
-    empty one fails too.
+    A proxy may refuse a large request with any status, or drop it. So a batch that fails is split, unless the
+    receiver is busy or an empty one fails too.
     """
     sizes, queue = [len(msgspec.json.encode(each)) + 1 for each in posts], deque(range(len(posts)))
     errors: list[str | None] = [TOO_SLOW] * len(posts)
@@ -45,7 +45,7 @@ async def post_in_batches(
 
     async def send(batch: list[int]) -> None:
         error = await receiver.post(session, [posts[at] for at in batch])
-        if error and not is_too_large(error) and await receiver.post(session, []):
+        if is_busy(error) or (error and not is_too_large(error) and await receiver.post(session, [])):
             batch += queue
             queue.clear()
         elif error and len(batch) > 1:

@@ -97,6 +97,11 @@ def is_too_large(error: str | None) -> bool:
     return error is not None and error.startswith("it answered 413")
 
 
+def is_busy(error: str | None) -> bool:
+    """Whether it says that requests are too many, as a proxy that limits their rate does."""
+    return error is not None and error.startswith(("it answered 429", "it answered 503"))
+
+
 def proxy_for(url: str) -> str | None:
     """As `http_proxy`, `https_proxy` and `no_proxy` say. Another machine cannot reach this one's loopback.
 
