@@ -5,6 +5,7 @@ that replace them. The scripts were run at the commit that each file names, and 
 themselves have tests, but mostly no second reader. [judges.md](judges.md) covers their changes to the checkers, and
 [eased-checks.md](eased-checks.md) the checks that had been loosened. [limits-alerts.md](limits-alerts.md) lists the limits of alerts, with their twins.
 [lists-levels-and-restores.md](lists-levels-and-restores.md) judges the twins of starts and retractions.
+[alerts-second-reading.md](alerts-second-reading.md) judges the twins of alerts and bounds, and [expected-failures.md](expected-failures.md) classes every expected failure.
 [broker-queues.md](broker-queues.md) judges the tests of brokers' queues, and the twins of running means.
 
 ## Wrong answers that remain

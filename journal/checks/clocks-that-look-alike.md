@@ -1,7 +1,7 @@
 # Five waits for which a right clock and a wrong one look alike
 
 A model wrote these arguments, and another checked them. It agrees that the first, second and fifth cannot be helped. In the third and fourth, only the harmless history
-can be within the fault model, so waiting there is a choice to fail closed. Each keeps its expected failure.
+can be within the fault model, so waiting there is a choice to fail closed. Each keeps its expected failure, but for the fifth, which has a test beside its twin.
 
 Each names two histories in which the deciding process has the same files, clocks and messages. Whatever ends the wait in the harmless one gives a wrong answer in the other.
 
@@ -27,4 +27,4 @@ one wrong clock set the site's time. The wait ends with the first gateway, and u
 
 **All nodes boot ten minutes fast, and no gateway calls for 12 s.** That is just what they see after ten minutes without power, with every gateway still dead. They must then publish within 30 s, so that
 `dark` is raised. Once gateways show the error, windows of the future have been served, and the newest window may go back only by the operator's recorded decision.
-(`tests/replication/test_clock.py::test_nodes_that_start_a_little_ahead_wait_for_a_gateway`)
+(`tests/replication/test_clock.py::test_nodes_that_all_boot_ahead_hear_the_same_as_after_a_shutdown_in_which_they_must_publish`)

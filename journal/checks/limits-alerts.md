@@ -1,7 +1,7 @@
 # Limits of alerts, and their twins
 
 Each case was an expected failure. One test now builds the case and its harmless twin from different causes, and compares the bytes that the nodes get. Others hold the case to what is promised.
-A model wrote these, and **nobody else has checked them yet.** The numbers are those of the review of ec1130d2. Files are in `tests/alerts/`, but for 13.
+A model wrote these, and [another checked them](alerts-second-reading.md). The numbers are those of the review of ec1130d2. Files are in `tests/alerts/`, but for 13.
 
 | | The case, and its twin | Equal inputs | What is promised |
 |---|---|---|---|
@@ -17,16 +17,8 @@ A model wrote these, and **nobody else has checked them yet.** The numbers are t
 - **In 12 and 13 the case itself gets no mark.** The tests show what ends it, or what it takes to be caught.
 - For 13, two stronger claims were tried first, and both failed: that the frozen sensors turn suspect once the rest of the town is in the hazard, or after 20 minutes in which the rest read less.
   A row of gateways upwind, or sensors with a higher floor than the rest, would send those readings too. No test shows that.
-- 13 also covers a `below` alert that such sensors open. It has no twin of its own.
+- 13 also covers a `below` alert that such sensors open. Its twin, fog, was added at the second reading.
 - 4 and 20 compare hand-written blocks, and not gateways' reports. In 4 the late windows are in no block yet, so the two are equal by construction.
 - In the second row of 20, a webhook can get two endings. Only readers are tested.
 
-## Expected failures that stay
-
-| Test | What waits |
-|---|---|
-| `test_corrections.py::test_a_hazard_in_a_missed_minute_is_told_within_30_s` | A correction, for the next block |
-| `test_evaluator.py::test_a_rule_with_a_long_average_has_a_verdict_as_soon_as_a_node_has_started` | A verdict, which is `undecided` meanwhile |
-| `test_recut_gaps.py::test_a_new_cell_can_end_alerts_though_that_window_never_comes` | An all-clear, for 30 windows |
-| `test_returns.py::test_a_node_whose_peers_are_dead_posts_an_open_alert_again_for_an_alertmanager_that_restarts` | A repeat of an open alert, for a majority. The watchdog has stopped |
-| `test_growth.py::test_it_grows_no_more_after_so_long` | Nothing. Memory grows for two days |
+[expected-failures.md](expected-failures.md) lists the expected failures that stay.
