@@ -20,7 +20,7 @@ By a model tester that wrote none of them. Its own changes, which are named here
 | Change | Verdict |
 |---|---|
 | The checker of versions (e7014992) | Justified. It excuses one step more, which `docs/heat.md` promises, and four controls still fail. It matched a source by its start alone, so an hour's estimate could excuse a window. It now asks for a window |
-| The simulator's `flock` (27412781) | Justified: a kernel frees those locks too. It could free a later lock on the same file under the same number, which needs a second process that was locked out before |
+| The simulator's `flock` (27412781) | Justified: a kernel frees those locks too. It could free a later lock on the same file under the same number, if the first process had closed its own and then died |
 | `test_status.py` bypasses the refusal (26a8f308) | Justified. Earlier releases wrote such chains, the assertions are unchanged, and `test_departed.py` tests the refusal |
 | The stand-in in `test_delivery.py` (5ad4defe) | As strict. It is now a real `Receiver`, with the same assertion |
 | `test_departed.py` (f4b6138e) | Stricter but for one case. It had lost the one in which a district stays, and must get nothing from the old replicas. That is back |
