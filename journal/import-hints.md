@@ -31,4 +31,4 @@ unit is assumed, and times with no offset.
 
 ## What it still misses
 
-It does not see a zone that no parser knows, such as "Beijing time" or "Ortszeit" in a title, or a bare `-7.0` with no label. Nor does it see a hint after a column's first 5,000 different texts.
+It does not see a zone that no parser knows, such as "Hora peninsular" in a title, or a bare `-7.0` with no label. Nor does it see a hint after a column's first 5,000 different texts.

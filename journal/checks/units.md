@@ -1,7 +1,7 @@
 # Units, times and numbers
 
 By a model tester, who wrote none of 2b940f38, 1750387c, dfd741b8 and 99a42f77. It made up 621 messages and 321 files to be awkward, and gave each to the parsers
-of ec1130d2 and of today. The true readings are model-labelled. The fixes that followed are in [bugs/](../bugs/), and have no second reader.
+of ec1130d2 and of today. The true readings are model-labelled. The fixes that followed are in [bugs/](../bugs/), and had [a second reader](units-again.md).
 
 ## Changed tests
 
@@ -28,5 +28,5 @@ input, as are a `last_seen` of the radio and one of the reading.
 
 ## What still gets through
 
-An age in seconds, a time from another epoch, a factor under a word such as `multiplier`, a time in an object that has other numbers and no telling name,
+A time from another epoch, a factor under a word such as `multiplier`, a time in an object that has other numbers and no telling name,
 and a zone named in a language that the parser lacks. Each would need a list of words.
