@@ -87,14 +87,17 @@ class Subscriber:
         self._loops = [self._tasks.spawn(each) for each in loops]
 
     async def __aexit__(self, failure: object, *_: object) -> None:
-        self._link.closed = True
         try:
+            if self._probes and not (failure or self._former):
+                await self._watch.prove_window()
+            self._link.closed = True
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(0 if failure else CLOSING_S):
                     await self._link.events.join()
                     await self._owed.join()
                     self._note_stop()
         finally:
+            self._link.closed = True
             for task in self._loops:
                 task.cancel()
             self._link.room.release()

@@ -2,18 +2,20 @@
 
 import asyncio
 import math
+import time
 
 from paho.mqtt.client import MQTTMessage
 
 from vicinal.gateway.inputs import marks
 from vicinal.gateway.inputs.interpreter import Interpreter
 from vicinal.gateway.inputs.mqtt_link import IN_FLIGHT_MAX, Connection, Link
-from vicinal.gateway.inputs.prober import STEP_S, Prober
+from vicinal.gateway.inputs.prober import LOOK_S, STEP_S, Prober
 from vicinal.gateway.inputs.queues import LEAST_LIMIT, Queue
 from vicinal.gateway.inputs.receiver import Receiver, elapsed_s
 from vicinal.gateway.inputs.subscription import Session, Subscriptions
 
 UNPROVED_S = 10.0
+LAST_PROOF_S = 1.0
 
 
 class QueueWatch:
@@ -109,6 +111,16 @@ class QueueWatch:
             is_in_vain or not await prober.hold(lambda: connection.open and not self._link.closed)
         ) and may_widen:
             self._link.narrow.set()
+
+    async def prove_window(self) -> None:
+        """For a stop. What is then queued can be dated only if the last proof is from the present window."""
+        connection, now_s = self._link.connection, elapsed_s()
+        start_s = now_s - time.time() % self._receiver.core.timing.window_s
+        while (prober := connection.prober) and connection.freshness.published_after_s < start_s:
+            if elapsed_s() > now_s + LAST_PROOF_S:
+                return
+            prober.hurry()
+            await asyncio.sleep(LOOK_S)
 
     def probe(self) -> None:
         connection = self._link.connection
