@@ -37,6 +37,7 @@ The cores were shared with much other work. Receivers were a webhook and Alertma
 | The same in two batches, with one replica down or wiped | **Told again under a new key.** [Mended](../bugs/returning-replica-repeats-a-dropped-districts-correction.md), and then told once in both |
 | The same with two replicas on ec1130d2, which were then upgraded | Told once, by the third |
 | 3,200 alerts on three nodes, a limit of 16 kB, and a node killed amid the openings and another amid the all-clears | None was lost or out of order. The 256 openings in flight came twice, under their keys. The last opening took 10.3 s and **the last all-clear 17.8 s.** Alertmanager's watchdog was at most 13.5 s old |
+| The same with 6,400 alerts and 4 kB, twice | None was lost or out of order. **The last opening took 18 s, and the last all-clear 24 and 25 s.** The webhook's [heartbeat was late](../bugs/heartbeat-waits-behind-a-crowd-of-alerts.md) in the first |
 | 800 alerts, and a limit of five requests a second | All arrived, but [no round finished](../bugs/no-round-finishes-behind-a-rate-limit.md) |
 
 ## Smoke and faults at remote gateways

@@ -10,7 +10,7 @@ from msgspec.structs import replace as edit
 from tests.alerts.senders import Nodes, play
 from tests.alerts.town import HEAT
 from vicinal.aio import monotonic_s
-from vicinal.alerts.notify import dispatcher
+from vicinal.alerts.notify import dispatcher, webhook
 from vicinal.alerts.notify.alertmanager import post_of, post_to
 from vicinal.alerts.notify.context import Intervals
 from vicinal.alerts.notify.receiver import Receiver
@@ -108,6 +108,14 @@ def test_a_webhook_gets_3200_openings_within_15_s_and_each_once(tmp_path, proxy)
     began_s = hazard_everywhere(tmp_path, 32, 15, webhooks=("http://hook",))
     keys = [message.key for at_s, message in proxy.accepted if at_s > began_s]
     assert len(keys) == len(set(keys)) == 3200
+
+
+def test_a_slow_webhooks_heartbeat_does_not_wait_behind_a_crowd_of_alerts(tmp_path, proxy, monkeypatch):
+    monkeypatch.setattr(webhook, "CONNECTIONS_MAX", 4)
+    proxy.answer_s = 0.5
+    began_s = hazard_everywhere(tmp_path, 1, 15, webhooks=("http://hook",), webhook_watchdog_s=10)
+    events = [message.event for at_s, message in proxy.accepted if at_s > began_s]
+    assert events.count("opened") == 100 and "watchdog" in events[:10]
 
 
 def test_a_webhook_that_was_down_gets_every_alert_however_many_have_ended_since(tmp_path, proxy, monkeypatch):

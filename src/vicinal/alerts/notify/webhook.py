@@ -393,14 +393,14 @@ class WebhookSender:
             self._ours_s[item.key] = latest_s[item.lane] = at_s
 
     def _begin(self, items: list[_Item]) -> None:
-        """Sends each track's messages in order. Hazards go first, and a track that was refused goes last."""
+        """Sends each track's messages in order: the heartbeat, then hazards, and last what was refused."""
         tracks: dict[tuple[Key, bool], list[_Item]] = {}
         for item in items:
             tracks.setdefault(item.lane, []).append(item)
 
-        def urgency(items: list[_Item]) -> tuple[bool, int, bool]:
+        def urgency(items: list[_Item]) -> tuple[bool, int, bool, bool]:
             calm = all(item.event not in (Event.OPENED, Event.WARNED) for item in items)
-            return items[0].is_old, self._failures[items[0].key], calm
+            return items[0].is_old, self._failures[items[0].key], items[0].track != _HEARTBEAT, calm
 
         async def in_order(items: list[_Item]) -> bool:
             for item in items:
