@@ -23,5 +23,6 @@ One was: nodes that all boot ten minutes fast run by that time. It now has a twi
 | `replication/test_recovery.py::test_with_one_replica_down_gateways_that_are_ahead_do_not_hold_back_a_restart` | Delay | A restart waits |
 | `replication/test_stalls.py::test_a_window_keeps_its_deadline_after_a_stall_in_which_a_gateway_died` | Delay | After a stall of 13 s a window misses its 15 s |
 | `replication/test_stalls.py::test_a_backlog_that_takes_20_seconds_to_come_is_in_the_first_blocks` | Delay | Missed windows are first estimated, and exact in a later version |
+| `site/test_soundness.py::test_a_change_is_made_after_a_node_of_the_last_release_has_voted_for_an_unusable_one` | Refusal | Later changes are refused with an error. It needs a signed change that `apply` never makes |
 
 The two in `test_steps.py` come nearest to a wrong answer, since an alert or an all-clear may never come. What is published there is true, and the README lists both.
