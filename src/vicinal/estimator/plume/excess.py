@@ -41,10 +41,11 @@ def shown(
     above = read - np.quantile(read[heard[:: len(heard) // 500 + 1]], 0.25)
     if not len(hot := np.flatnonzero(above > ONSET * stated)):
         return found
-    rise = np.fmin(above[hot], read[hot] - scale.backward(np.fmin.reduce(history.means(hot), initial=np.nan)))
-    # What a sensor did before the outage too, as in the sun, is no sign of a source in the hole.
     away, near = nearest(geometry.tree, targets, geometry.sites.xy[hot], WITNESSES)
-    habit = habits.highest(hot, window - sight.age[near].max(axis=1))
+    began = window - sight.age[near].max(axis=1)
+    rise = np.fmin(above[hot], read[hot] - scale.backward(_lowest(history, hot, began)))
+    # What a sensor did before the outage too, as in the sun, is no sign of a source in the hole.
+    habit = habits.highest(hot, began)
     usual = scale.backward(np.median(scale.forward(read[heard])) + habit)
     rise = np.minimum(rise, read[hot] - usual).clip(0)
     around = nearest(geometry.tree, heard, geometry.sites.xy[hot], 1 + WITNESSES)[1]
@@ -63,3 +64,10 @@ def shown(
     hole = joined(np.c_[cluster, geometry.beside[cluster, side]], len(dark))[geometry.cluster[targets]]
     np.maximum.at(most := np.zeros(len(dark)), hole, found)
     return np.asarray(most[hole])
+
+
+def _lowest(history: History, sensors: Ints, began: Floats) -> Floats:
+    """Of each sensor's past. NaN if it has lost that from before the outage `began`, as a suspect does."""
+    means, earlier = history.means(sensors), np.array(history.edges[:-1])[:, None] < began
+    lost = earlier.any(axis=0) & ~(earlier & ~np.isnan(means)).any(axis=0)
+    return np.where(lost, np.nan, np.fmin.reduce(means, initial=np.nan))
