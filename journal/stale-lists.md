@@ -38,3 +38,7 @@ The price is an `--overrule` for one who really means to take back another copy'
 
 `vicinal sensors` fetches into a scratch folder, and sends the nodes nothing, since catching up would release restored nodes. Results as CSV put an apostrophe before what
 looks like a formula, but the list's reader would keep that. It strips spaces, so the list has a space there.
+
+A second tester, also a model, found that the refusal's own advice failed. A lone operator added three sensors, copied or upgraded the folder, exported the list and deleted those rows, and was refused.
+That list equals an old file, so only its origin can tell. The note of an export now has the file's path, and that file is refused only for what has changed since. An export over an existing
+file gets no such trust, since an editor that still has the older one open would save it there. An old file that is copied onto the new one passes.

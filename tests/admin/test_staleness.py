@@ -80,9 +80,9 @@ class Lists(Operator):
     def has(self, *edits):
         return "Nothing to change" in self.edit(self.first, *edits, dry_run=True, overrule=True)
 
-    def export(self, folder):
+    def export(self, folder, created=None):
         self.apply(folder)
-        staleness.note_exported(Site.open(folder))
+        staleness.note_exported(Site.open(folder), created)
 
     def forget_notes(self):
         for folder in self.first, self.second:
@@ -215,6 +215,32 @@ def test_an_export_does_not_excuse_a_file_that_lacks_only_the_last_edit(tmp_path
     site.edit(site.first, earlier, *BATCH)
     site.export(site.second)
     site.refuses(site.second, earlier)
+
+
+@pytest.mark.parametrize("whose", ["another copy's", "its own, before it was copied", "the last release's"])
+def test_a_batch_is_taken_back_in_the_file_that_an_export_created_and_in_no_other(tmp_path, whose):
+    site, new = Lists(tmp_path, 3 if "release" in whose else levels.NEWEST), tmp_path / "new.csv"
+    site.edit(folder := site.first, *BATCH)
+    if "release" in whose:
+        site.forget_notes()
+        site.finish_upgrade()
+    else:
+        folder = site.second if "another" in whose else shutil.copytree(folder, tmp_path / "laptop")
+    site.export(folder, new)
+    site.refuses(folder, sensors_file=site.file)
+    site.export(folder)
+    site.refuses(folder, sensors_file=new)
+    site.export(folder, new)
+    assert "Sensors retired: 1" in site.edit(folder, sensors_file=new)
+
+
+def test_the_file_that_an_export_created_undoes_no_later_change(tmp_path):
+    site, new = Lists(tmp_path), tmp_path / "new.csv"
+    site.export(site.second, new)
+    site.edit(site.first, *BATCH)
+    site.refuses(site.second, OWN, sensors_file=new)
+    site.edit(site.second, *BATCH)
+    site.refuses(site.second, OWN, sensors_file=new)
 
 
 def test_a_damaged_note_counts_as_none(tmp_path):

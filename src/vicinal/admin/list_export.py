@@ -25,10 +25,11 @@ def export_list(site: Site, out: Path, say: Say) -> None:
             await fetch(client, acceptors, scratch)
             return bool(acceptors)
 
+    is_new = not out.exists()  # An editor may yet save an older file over one that was there.
     with tempfile.TemporaryDirectory() as scratch:
         answered, newest = asyncio.run(catch_up(Path(scratch))), site.newest
         write_sensor_list(out, newest.city, newest.calibrations, newest.labels, site.shared.kinds)
-    staleness.note_exported(site)
+    staleness.note_exported(site, out if is_new else None)
     say(f"Wrote the {len(newest.city):,} sensors of {title(newest).lower()} to {out}.")
     if not answered:
         say("No node answered, so the list lacks any change that this folder does.")

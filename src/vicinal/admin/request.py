@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 
 from vicinal.core.configuration import District, Mute
 from vicinal.core.kinds import Kinds
@@ -16,6 +17,7 @@ class Request:
 
     sensors: Callable[[Kinds], Contents] | None = None
     """Reads the whole new list, with its calibrations, against the new table of kinds."""
+    sensors_file: Path | None = None
     districts: dict[str, District] | None = None
     places: Places | None = None
     """The whole new list."""

@@ -9,12 +9,14 @@ A list is refused if it:
 - with no such note, puts a fact back to what it was under a release that kept none; or
 - takes back the other copies' latest edits, as an old file does that is used again after a newer one.
 
-So a list that already has the others' changes is taken from any folder.
+So a list that already has the others' changes is taken from any folder. Only the first rule holds for the
+file that the last export created, so that is how to take the others' changes back.
 """
 
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import pairwise
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
@@ -52,6 +54,8 @@ class _Seen(msgspec.Struct, frozen=True):
     exported: bool = False
     maker: int = 0
     """The inode of the folder, if that made it. A copy of the folder has the note, but another inode."""
+    file: bytes = b""
+    """The path of an export, if that created the file."""
 
 
 class _Subject(NamedTuple):
@@ -69,7 +73,7 @@ def check_current(site: Site, request: Request, new: Contents) -> None:
     """Raises `InputError` if a list of the request, which gives these contents, may be outdated."""
     notes = _read(site)
     for subject in () if request.overrule else _given(request):
-        if ids := _ids(_undone(site, subject, new, notes.get(subject.option, []))):
+        if ids := _ids(_undone(site, subject, new, notes.get(subject.option, []), request.sensors_file)):
             raise InputError(
                 f"nothing is changed, since the file of {subject.option} may be older than the site's list: "
                 f"it undoes or overwrites other changes to {len(ids):,} ({some(ids)}). {subject.remedy}, "
@@ -86,8 +90,9 @@ def note_unchanged(site: Site, request: Request) -> None:
     _note(site, _given(request), _Seen(site.newest.name))
 
 
-def note_exported(site: Site) -> None:
-    _note(site, [_SENSORS], _Seen(site.newest.name, exported=True))
+def note_exported(site: Site, created: Path | None = None) -> None:
+    file = bytes(created.resolve()) if created else b""
+    _note(site, [_SENSORS], _Seen(site.newest.name, exported=True, file=file))
 
 
 def has_lists(request: Request) -> bool:
@@ -99,7 +104,7 @@ def _given(request: Request) -> list[_Subject]:
     return [subject for subject, given in lists if given is not None]
 
 
-def _undone(site: Site, subject: _Subject, new: Contents, notes: list[_Seen]) -> set[Fact]:
+def _undone(site: Site, subject: _Subject, new: Contents, notes: list[_Seen], file: Path | None) -> set[Fact]:
     """The facts that the new contents must not change."""
     newest, seen, unnoted = site.newest, _since_applied(site, notes), list[Configuration]()
     bases = [site.configurations[each.name[0] - 1] for each in seen]
@@ -117,6 +122,8 @@ def _undone(site: Site, subject: _Subject, new: Contents, notes: list[_Seen]) ->
         disputed := changed & subject.differing(bases[-1], in_force)
     ):
         return disputed
+    if seen and file and seen[-1].file == bytes(file.resolve()):
+        return set()
     for earlier in reversed(others):
         reverted = changed - subject.differing(earlier, wanted)
         if reverted and (not seen or 2 * len(reverted) > len(subject.differing(earlier, in_force))):
@@ -182,7 +189,7 @@ def _note(site: Site, subjects: list[_Subject], new: _Seen) -> None:
             and seen
             and not _distinct(subject, [site.configurations[seen[-1].name[0] - 1]], site.newest)
         ):
-            continue
+            seen = seen[:-1] if seen[-1].exported else seen
         earlier = [each for each in _own(site, old) if each not in seen]
         notes[subject.option] = [*earlier, *seen[:1], *seen[1:][-EXPORTS_KEPT:], *undecided, new]
     if subjects:

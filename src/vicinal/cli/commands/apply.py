@@ -119,6 +119,7 @@ def command(
 
     request = Request(
         sensors=read_sensors if sensors else None,
+        sensors_file=sensors,
         districts=given,
         places=listing.read_place_list(places, encoding) if places else None,
         add_nodes=tuple(add_node or ()),
