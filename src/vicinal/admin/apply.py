@@ -118,7 +118,7 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
     news = await ask_news(client, list(acceptors))
     change = _describe(site, request, news, say)
     if change is not None:
-        if not (request.mute or request.accept_loss):
+        if not request.accept_loss:
             await refuse_archived_change(client, news)
         await _make(client, request, change, acceptors, news, say)
     else:

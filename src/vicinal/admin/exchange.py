@@ -2,7 +2,7 @@
 
 import asyncio
 import tempfile
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,6 +11,7 @@ from vicinal.admin.differences import some
 from vicinal.admin.merging import note_if_current
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import InputError, TooNew, Unavailable
+from vicinal.core.quorums import majority
 from vicinal.node.messages.cluster import AskNews, Learn, News, Propose
 from vicinal.replication.reconfiguration.messages import (
     AcceptorState,
@@ -117,17 +118,22 @@ def refuse_lost_change(
 async def refuse_archived_change(client: AdminClient, news: dict[str, News]) -> None:
     """Raises if only the archive shows a change, which a new one would give up, with its results."""
     for _ in range(round(LOOK_S / LOOK_PAUSE_S)):
-        found = {each.awaits_change for each in news.values()}
-        if True in found:
+        if any(each.awaits_change for each in news.values()):
             raise InputError(
                 f"nothing is changed, since the archive has results of a change that neither "
                 f"{client.site.path} nor the nodes have; use the newest copy of the folder, or if none has "
-                "it, add --accept-loss"
+                "it, run `vicinal apply --accept-loss`"
             )
-        if None not in found:
+        if not any(_is_looking(cell.replicas, news) for cell in client.site.newest.cells):
             return
         await asyncio.sleep(LOOK_PAUSE_S)
         news = await ask_news(client, list(news))
+
+
+def _is_looking(replicas: Sequence[str], news: dict[str, News]) -> bool:
+    """A majority that has either looked at the archive or kept its disks speaks for the cell."""
+    answers = [news[name].awaits_change for name in replicas if name in news]
+    return None in answers and answers.count(False) < majority(len(replicas))
 
 
 def check_one_chain(site: Site, news: dict[str, News]) -> None:

@@ -142,9 +142,15 @@ class TakeUp:
 
     def awaits_change(self) -> bool | None:
         """Whether the archive shows that the site lacks a change. None while a lost disk has yet to look."""
-        if not self.is_due:
-            return bool(self._spans_of(Awaited))
-        return None if self._lost_before and not self._failed and self._quiet_s() is not None else False
+        if self._spans_of(Awaited) and not self._is_outdated():
+            return True
+        if not (self.is_due and self._lost_before) or self._failed or self._quiet_s() is None:
+            return False
+        if (now_s := self._now_s()) is None:
+            return None
+        # No change is awaited that is older than the newest.
+        lost_before = min(self._lost_before, self._timing.window_at(self._boot_time_s(now_s)))
+        return None if self._timing.window_at(max(self._made_s(), default=0)) <= lost_before else False
 
     def problems(self) -> list[str]:
         if not (spans := self._spans_of(Awaited)):
