@@ -6,5 +6,7 @@
 - **Cause:** [The wait for a change](restored-nodes-pass-over-the-archive.md) looked only in the cell's own folder, and only as far as its own `quiet_s` let spans be archived.
   And a cell that had gone on past its end uploaded those blocks too.
 - **Fix:** `Lineage` awaits the cells of a recut that may yet come, whatever `quiet_s` is. A claim ends with its cell, and SQL leaves out a cell's spans that begin after its end.
-- **Still open:** If the recut's own span had not been archived before the loss, and the old cell uploads it before the recut comes back, SQL gives the rest of that span twice. That is argued, and was not run.
+- **Second fix:** If the old cell uploaded the recut's own span before the recut came back, SQL still gave the rest of that span twice: 1,056 rows on real nodes. The generation that ends with
+  the cell has the lower number, and a running node made none. It now does, and SQL prefers it. Until then SQL cuts off the other's windows, and gives no row for the hour of the recut.
+- **Still open:** A span that was evicted meanwhile is not uploaded again, so that hour gets no row. The longer generation also outlives `window_days`. Both were read from the code, and not run.
 - **Test:** `tests/archive/test_lost_changes.py`.

@@ -40,3 +40,17 @@ A model that wrote none of these changes read them, and ran real nodes and gatew
 - Beside one node of 0.4.0.dev2, an unusable change stayed undecided and held up `apply`, even after that node was upgraded, while `status` said healthy. Beside two, it was decided, and the upgraded node
   stopped serving. It takes a signer other than `apply`, and is an expected failure in `tests/site/test_soundness.py`. Nodes of that release also still fill in windows that the others hold for a lost change.
 - After all disks were emptied, beside two nodes of 0.4.0.dev2, `complete_until` went to and fro by 64 s. Neither time passed a window that the site had or would fill in.
+
+## A second reader of those fixes
+
+Another model read 5b2579bf, fa3dcffb, ae753ba4, 501dc0d8 and 9ea23a6d, and ran real nodes. Its own fixes have had no second reader.
+
+| Change | Commit | Verdict |
+|---|---|---|
+| A folder of 0.4.0.dev2 could take back its earlier edits once it had applied a list, and the test now expects a refusal | 5b2579bf | Justified only with a way out. That folder and list equal a stale copy's, so refusing is right. But the advised export was refused too, which [is mended](../stale-lists.md#the-export) |
+
+- One folder added and retired, moved and moved back, recalibrated twice, dropped its calibration column and recut with the same list, and was never refused.
+  Once copied or upgraded, it was refused only where it took back a batch from before that.
+- An emptied node fetched a chain of 0.4.0.dev2 with a mute of 364 days, `lateness_days = 1` and `retention_days = 2`. That release signs no endless mute, and checks periods as nodes now do.
+- A restore with fresh bundles got its results back, and the next edit did not wait.
+- Three things did not hold: [SQL after a lost recut](../bugs/restored-nodes-pass-over-a-lost-recut.md), [a mute](../bugs/mute-gives-up-an-archived-change.md) and [a store that hangs](../bugs/edits-wait-for-a-store-that-hangs.md).

@@ -1,5 +1,6 @@
 """Nodes are restored from a backup that lacks a change under which archived blocks were built."""
 
+import shutil
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -9,9 +10,14 @@ from tests.admin.editing import decide, proposed, write
 from tests.archive.keeper import CELL, Keeper, window_at
 from tests.archive.lone import Lone, block, queried
 from tests.archive.past import MIDNIGHT_S, Past
+from vicinal.admin import apply
 from vicinal.admin.exchange import refuse_archived_change
+from vicinal.admin.request import Request
 from vicinal.archive import encoding, lost_changes
 from vicinal.archive.progress import Progress
+from vicinal.archive.sql import contents
+from vicinal.archive.take_up import TakeUp
+from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, SPAN, Timing
 from vicinal.node.messages.cluster import News
@@ -19,6 +25,7 @@ from vicinal.replication.store import Value
 from vicinal.results import codec
 from vicinal.site import paths
 from vicinal.site.plan import Contents, Step, pack_configuration, write_packed
+from vicinal.site.site import Site
 
 EVERYTHING = "SELECT count(*), bit_xor(hash(each)) FROM (SELECT * EXCLUDE version FROM windows) each"
 LATER = window_at(-0.1)
@@ -125,6 +132,54 @@ def test_no_new_change_is_made_while_the_archive_shows_a_lost_one(site):
     site.settle(0).run(check())
 
 
+def test_a_mute_does_not_give_up_a_change_that_only_the_archive_shows(site, monkeypatch):
+    async def call_all(*_):
+        now_s = site.now_s
+        return {"n1": News(now_s, now_s, None, awaits_change=site.archiving.awaits_change())}
+
+    archive_and_restore(site, lambda site: site.change(lateness_days=2), loses_folder=True)
+    monkeypatch.setattr(apply, "catch_up", call_all)
+    client = SimpleNamespace(
+        site=Site.open(site.first), call_all=call_all, access=SimpleNamespace(revision=0)
+    )
+    request = Request(mute=lambda _site, _mutes, now_s: (Mute("gateway", "g0", "", now_s, now_s + 60),))
+    with pytest.raises(InputError, match=r"newest copy of the folder.*`vicinal apply --accept-loss`"):
+        site.run(apply._apply(client, request, print))
+
+
+def test_a_change_is_still_awaited_once_the_store_is_down(site):
+    archive_and_restore(site, lambda site: site.change(lateness_days=2), loses_folder=False)
+    site.shares.down.add(site.root / "a")
+    assert site.settle().archiving.awaits_change()
+
+
+@pytest.mark.parametrize(
+    ("answers", "waits"),
+    [([None, False, False], False), ([None, None, False], True), ([None, False], True), ([False], False)],
+)
+def test_a_change_waits_for_a_look_at_the_archive_only_if_a_cell_has_no_sure_majority(site, answers, waits):
+    asked, cell = [], SimpleNamespace(replicas=("n0", "n1", "n2"))
+    news = {f"n{at}": News(0, 0, None, awaits_change=each) for at, each in enumerate(answers)}
+
+    async def call_all(*request):
+        asked.append(request)
+        return news
+
+    folder = SimpleNamespace(newest=SimpleNamespace(cells=[cell]))
+    client = SimpleNamespace(site=folder, call_all=call_all, access=SimpleNamespace(revision=0))
+    site.run(refuse_archived_change(client, news))
+    assert bool(asked) == waits
+
+
+@pytest.mark.parametrize(("made_s", "answer"), [(-60, None), (60, False)])
+def test_a_restored_disk_holds_up_no_change_once_one_has_been_made_since(past, made_s, answer):
+    async def awaits_change():
+        return TakeUp(lone.replica, lambda: NOW + 99, lambda: 0, lambda: [NOW + made_s]).awaits_change()
+
+    lone = Lone(past, "n1", NOW, restored=True)
+    assert past.run(awaits_change()) is answer
+
+
 def test_windows_wait_even_if_the_missed_change_had_shortened_quiet_s(site):
     data, _ = site.change(quiet_s=0.5 * DAY_S).back_up("backup")
     site.change(quiet_s=8).wait(0.3)
@@ -140,13 +195,17 @@ def past(tmp_path):
         yield past
 
 
-def archive_in_next_plan(past, windows):
-    """As the cell of plan 2 does, which begins in `RECUT`."""
-    cells = {past.cell: (0, RECUT), "p2-c1": (RECUT, FOREVER)}
+def archive_in_next_plan(past, windows, waits_from=None):
+    """As the cell of plan 2 does, which begins in the first of them."""
+    cells = {past.cell: (0, windows[0]), "p2-c1": (windows[0], FOREVER)}
     jobs = replace(past.jobs(), cell="p2-c1", cells=cells)
     values, index = (built_under((2, b"lost"), each) for each in windows), past.jobs().index_of(None)
     made = jobs.archive.upload(encoding.encode(past.site.id, jobs.cell, values, lambda _: index, None))
-    jobs.publish(Progress([], [(windows[-1] + 1, FOREVER)]).listing({RECUT // SPAN: made.generation.number}))
+    jobs.publish(
+        Progress([], [(waits_from or windows[-1] + 1, FOREVER)]).listing(
+            {windows[0] // SPAN: made.generation.number}
+        )
+    )
 
 
 def test_windows_of_a_recut_that_the_nodes_lack_wait_until_it_is_given_up(past):
@@ -177,3 +236,44 @@ def test_what_an_old_cell_published_past_a_recut_that_it_had_lost_is_not_given_b
     once = [(each, 1) for each in (MIDNIGHT_S, RECUT - 1, RECUT, RECUT + 1)]
     assert sorted(queried(past.site, counts)) == once
     assert not lone.take_up.forks
+
+
+@pytest.mark.parametrize("folder_has_recut", [False, True])
+@pytest.mark.parametrize("uploads_again", [False, True])
+def test_sql_gives_each_window_once_if_the_old_cell_archived_the_span_of_a_lost_recut(
+    past, tmp_path, uploads_again, folder_has_recut
+):
+    older = Site.open(shutil.copytree(past.site.path, tmp_path / "older"))
+    overrun = RECUT + 1, RECUT + 2, NOW - 1
+    Lone(past, "n1", NOW).commit(map(block, (RECUT - 1, *overrun))).archive()
+    decide(past.site, RECUT, recut=True)
+    if uploads_again:
+        Lone(past, "n1", NOW, end=RECUT).commit([block(RECUT - 1, serial=2)]).archive(3)
+    else:
+        past.jobs().publish(Progress([], []))
+    archive_in_next_plan(past, [RECUT, RECUT + 1], waits_from=NOW)
+    site = past.site if folder_has_recut else older
+    counts = "SELECT DISTINCT epoch(window_start), count(*) FROM windows GROUP BY 1, scope, id, kind, stat"
+    once = [(each, 1) for each in (MIDNIGHT_S, RECUT - 1, RECUT, RECUT + 1)]
+    assert sorted(queried(site, counts)) == once
+    assert queried(site, "SELECT DISTINCT count(*) FROM windows GROUP BY scope, id, kind, stat") == [(4,)]
+    last = contents.Contents.of(site).open(contents.CellSpan(RECUT // SPAN, past.cell))
+    assert last.manifest.serials[RECUT - 1] == 1 + uploads_again
+    in_hours = queried(site, f"SELECT round(max(observed) * {HOUR_S}) FROM hours")
+    in_windows = queried(site, "SELECT round(max(observed) * 4) FROM windows")
+    assert in_hours == (in_windows if uploads_again else [(None,)])
+
+
+def test_an_hour_that_an_old_cell_archived_whole_across_a_lost_recut_is_given_once(tmp_path):
+    with Past(tmp_path, 1) as past:
+        first = (past.windows.start // SPAN + 1) * SPAN
+        recut, now = first + 5, first + 3 * SPAN
+        lone = Lone(past, "n1", now).commit(map(block, (first, first + SPAN - 1, now - 1))).archive()
+        query = f"SELECT 1 FROM hours WHERE epoch(window_start) = {past.site.timing.start_s(first)}"
+        rows = len(queried(past.site, query))
+        decide(past.site, recut, recut=True)
+        assert rows and not queried(past.site, query)
+        vars(lone.replica.config).update(end_window=recut)
+        lone.archive(3)
+        archive_in_next_plan(past, [recut, first + SPAN - 1], waits_from=now)
+        assert len(queried(past.site, query)) == rows

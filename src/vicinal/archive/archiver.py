@@ -27,7 +27,7 @@ from vicinal.archive.progress import Progress
 from vicinal.archive.take_up import Forked, TakeUp, TakeUpJobs
 from vicinal.core.errors import Damaged, Refused, Unavailable, VicinalError
 from vicinal.core.intervals import joined
-from vicinal.core.timing import DAY_S, HOUR_S, SPAN, time_text
+from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, SPAN, time_text
 from vicinal.replication.messages import AskPointer, Check, Checked, PointerAnswer
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import Claim, Pointer, Stub, Value
@@ -348,7 +348,7 @@ class Archiver:
             if pointer and not store.has_blocks(span) and (pointer.digest == digest or pointer.expired):
                 self._unchanged.pop(span, None)
                 self._uploaded.pop(span, None)
-            elif claim and claim.digest == digest and claim.end == (span + 1) * SPAN:
+            elif claim and claim.digest == digest and claim.end == (span + 1) * SPAN <= self._claims_end():
                 continue
             elif (now := self._claim(span)).digest and now != claim:
                 pending = claim and self._replica.holds(claim) and not self._is_uploaded(span)
@@ -361,9 +361,13 @@ class Archiver:
         first, end = span * SPAN, (span + 1) * SPAN
         if published < min(end, self._config.end_window):
             end = max(-(-(timing.start_s(published) // HOUR_S * HOUR_S) // timing.window_s), first)
-        if self._state.newest_window >= self._config.end_window:  # It went on, having lost the recut.
-            end = max(min(end, self._config.end_window), first)
+        end = max(min(end, self._claims_end()), first)
         return Claim(self._config.cell, first, end, self._state.digest(first, end), summed=True)
+
+    def _claims_end(self) -> int:
+        """The cell's end, if it went on past that while a restore had lost the recut."""
+        end = self._config.end_window
+        return end if self._state.newest_window >= end else FOREVER
 
     def _turn(self, span: int) -> int:
         replicas = self._config.replicas

@@ -22,6 +22,9 @@ from vicinal.replication.timeline import Retraction
 from vicinal.replication.trust import Windows
 from vicinal.site.site import Site
 
+_Found = tuple[manifest.Generation, bool]
+"""A generation, and whether it still has its windows."""
+
 
 class CellSpan(NamedTuple):
     span: int
@@ -40,7 +43,7 @@ class Contents:
         self._ends = {cell: end for cell, (_, end) in cells.items()}
         self._found: dict[str, Progress | None] = {}
         self._written: list[CellProgress] = []
-        self._generations: dict[CellSpan, tuple[manifest.Generation, bool] | None] = {}
+        self._generations: dict[CellSpan, _Found | None] = {}
         while unread := sorted(self.cells.keys() - self._found.keys()):
             reads = (partial(self._progress, cell) for cell in unread)
             for cell, found in zip(unread, ahead(reads), strict=True):
@@ -48,6 +51,8 @@ class Contents:
                 self._written += [found] if found and found.progress.spans else []
                 for other, (first, end) in found.cells.items() if found else ():
                     self.cells[other] = first, min(end, self.cells.get(other, (0, FOREVER))[1])
+                    if other == cell:
+                        self._ends[cell] = min(end, self.end_of(cell))
         self._site_cells = dict(self.cells)
         self._add_lost()
         self._current = {cell: found.current for cell, found in self._found.items() if found}
@@ -141,8 +146,11 @@ class Contents:
             url = self.archive.copies.stores[0].url
             raise InputError(f"no node has written to {url}; check the url, and see `vicinal status`")
         places = (CellSpan(span, cell) for cell, current in self._current.items() for span in current)
-        # A cell goes on past its end while a restore has lost the recut.
-        return sorted(each for each in places if each.span * SPAN < self._ends.get(each.cell, FOREVER))
+        return sorted(each for each in places if each.span * SPAN < self.end_of(each.cell))
+
+    def end_of(self, cell: str) -> int:
+        """A cell goes on past this window while a restore has lost the recut. Those results do not count."""
+        return self._ends.get(cell, FOREVER)
 
     def waiting(self, cell: str) -> list[Interval]:
         """The cell's windows that the archive may yet get."""
@@ -175,14 +183,32 @@ class Contents:
         None if that one has since been retracted, and there is no other yet.
         """
         if place not in self._generations:
-            self._generations.setdefault(place, self._newest(place, self._current[place.cell][place.span]))
+            newest = self._newest(place, self._current[place.cell][place.span])
+            self._generations.setdefault(place, newest and self._ending_with_cell(place, newest))
         found = self._generations[place]
         return self.archive.open(place.cell, place.span, *found) if found else None
 
-    def _newest(self, place: CellSpan, number: int) -> tuple[manifest.Generation, bool] | None:
+    def _ending_with_cell(self, place: CellSpan, newest: _Found) -> _Found:
+        """If that generation goes past the cell's end: one with a lower number that has all the rest."""
+        end = self.end_of(place.cell)
+        if end >= (place.span + 1) * SPAN:
+            return newest
+        serials = self.archive.open(place.cell, place.span, *newest).manifest.serials
+        if max(serials) < end:
+            return newest
+        void = {each.generation for each in self.archive.void(place.cell, place.span, self._retractions)}
+        for each in self.archive.in_any_store(place.cell, place.span):
+            with suppress(Damaged):
+                own = each.manifest.serials
+                covers = all(own.get(w, 0) >= serial for w, serial in serials.items() if w < end)
+                if covers and max(own) < end and each.generation not in void:
+                    return each.generation, each.has_windows
+        return newest
+
+    def _newest(self, place: CellSpan, number: int) -> _Found | None:
         void = {each.generation for each in self.archive.void(place.cell, place.span, self._retractions)}
 
-        def newest(store: ObjectStore) -> tuple[manifest.Generation, bool] | None:
+        def newest(store: ObjectStore) -> _Found | None:
             generations = partial(self.archive.generations, store, place.cell, place.span)
             for found in generations(retracted=False).items():
                 if found[0].number >= number and found[0] not in void:

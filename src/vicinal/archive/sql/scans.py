@@ -3,6 +3,7 @@
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from copy import copy
 from functools import partial, reduce
 from operator import and_
 
@@ -30,10 +31,13 @@ def scan_windows(contents: Contents, wanted: Wanted) -> Iterator[pa.Table]:
 
     def jobs_of(place: CellSpan) -> list[Job]:
         span = contents.open(place)
-        return (
-            [*_stored(span, manifest.DISTRICTS, wanted), *_sensors(span, wanted)]
-            if span and span.has_windows
-            else []
+        if not (span and span.has_windows):
+            return []
+        return _before(
+            contents.end_of(place.cell),
+            span,
+            wanted,
+            lambda asked: [*_stored(span, manifest.DISTRICTS, asked), *_sensors(span, asked)],
         )
 
     places = wanted.among(
@@ -58,7 +62,7 @@ def scan_hours(contents: Contents, wanted: Wanted) -> Iterator[pa.Table]:
     def stored(place: CellSpan) -> list[Job]:
         span = contents.open(place)
         for hour_s in hours_of(place):
-            if not span or hour_s not in range(*span.manifest.hours_s):
+            if not span or hour_s not in range(*span.manifest.hours_s) or _overruns(contents, place, hour_s):
                 first, end = windows_of(timing, (hour_s, hour_s + HOUR_S))
                 recut = any(first < each < end for each in recuts)
                 if all(
@@ -66,10 +70,12 @@ def scan_hours(contents: Contents, wanted: Wanted) -> Iterator[pa.Table]:
                     for cell in (contents.cells if recut else [place.cell])
                 ):
                     sharing[hour_s, "" if recut else place.cell].append(place)
-        return _stored(span, manifest.HOURS, wanted) if span else []
+        cell_end = contents.end_of(place.cell)
+        return _before(cell_end, span, wanted, partial(_stored, span, manifest.HOURS)) if span else []
 
     def summed(hour_s: int, places: list[CellSpan]) -> Iterator[pa.Table]:
-        if len(spans := list(filter(None, map(contents.open, sorted(places))))) < len(places):
+        spans = list(filter(None, map(contents.open, sorted(places))))
+        if len(spans) < len(places) or any(_overruns(contents, place, hour_s) for place in places):
             return
         for scope in filter(lambda each: wanted.admits({"scope": each}), manifest.SCOPES):
             files = ahead(partial(span.all_tallies, scope) for span in spans)
@@ -86,6 +92,26 @@ def scan_hours(contents: Contents, wanted: Wanted) -> Iterator[pa.Table]:
 
 def _run(planners: Iterator[Callable[[], list[Job]]]) -> Iterator[pa.Table]:
     return itertools.chain.from_iterable(ahead(itertools.chain.from_iterable(ahead(planners))))
+
+
+def _overruns(contents: Contents, place: CellSpan, hour_s: int) -> bool:
+    """Whether the span's tallies of that hour may have windows past its cell's end."""
+    span, end = contents.open(place), contents.end_of(place.cell)
+    _, hour_end = windows_of(contents.archive.timing, (hour_s, hour_s + HOUR_S))
+    return bool(span and end < hour_end and end <= max(span.manifest.serials))
+
+
+def _before(end: int, span: ArchivedSpan, wanted: Wanted, plan: Callable[[Wanted], list[Job]]) -> list[Job]:
+    """The planned jobs, less the rows that reach past the cell's `end`."""
+    if max(span.manifest.serials) < end:
+        return plan(wanted)
+    own, dated = during(0, span.indexes[0].layout.timing.start_s(end)), copy(wanted)
+    dated.columns = results.SCHEMA.names
+
+    def read(job: Job) -> list[pa.Table]:
+        return [table.filter(own) for table in job()]
+
+    return [partial(read, job) for job in plan(dated)]
 
 
 def _stored(span: ArchivedSpan, name: str, wanted: Wanted) -> list[Job]:
