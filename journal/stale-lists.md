@@ -31,7 +31,8 @@ The price is an `--overrule` for one who really means to take back another copy'
 ## What it cannot see
 
 - An old file in the very folder that made the edits which it lacks. That is how an operator takes an edit back, and `apply` prints what it retires.
-- In a folder that has since applied a newer list, or was copied since: an old file that puts back only one id, or under half of each run of the last four edits by others.
+- In a folder that has since applied a newer list, or was copied since: an old file that puts back under half of each run of the last four edits by others,
+  or only one id of an edit from before the folder was copied or upgraded. Such an edit may be its own.
 - Two copies that gave one value two new values, if the first did so under 0.4.0.dev2.
 
 ## The export
@@ -42,3 +43,4 @@ looks like a formula, but the list's reader would keep that. It strips spaces, s
 A second tester, also a model, found that the refusal's own advice failed. A lone operator added three sensors, copied or upgraded the folder, exported the list and deleted those rows, and was refused.
 That list equals an old file, so only its origin can tell. The note of an export now has the file's path, and that file is refused only for what has changed since. An export over an existing
 file gets no such trust, since an editor that still has the older one open would save it there. An old file that is copied onto the new one passes.
+With that way out, putting back a single id is refused too, where another copy surely made the edit.

@@ -49,6 +49,8 @@ Another model read 5b2579bf, fa3dcffb, ae753ba4, 501dc0d8 and 9ea23a6d, and ran 
 |---|---|---|
 | A folder of 0.4.0.dev2 could take back its earlier edits once it had applied a list, and the test now expects a refusal | 5b2579bf | Justified only with a way out. That folder and list equal a stale copy's, so refusing is right. But the advised export was refused too, which [is mended](../stale-lists.md#the-export) |
 
+The second reader changed two tests in `test_staleness.py`, which nobody has judged. Both took back one sensor of an edit that the folder had no note of, and that is now refused.
+
 - One folder added and retired, moved and moved back, recalibrated twice, dropped its calibration column and recut with the same list, and was never refused.
   Once copied or upgraded, it was refused only where it took back a batch from before that.
 - An emptied node fetched a chain of 0.4.0.dev2 with a mute of 364 days, `lateness_days = 1` and `retention_days = 2`. That release signs no endless mute, and checks periods as nodes now do.

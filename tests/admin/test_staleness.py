@@ -196,7 +196,9 @@ def test_an_old_file_is_still_refused_once_the_folder_has_applied_a_newer_one(tm
     site.refuses(site.second, *own)
     site.refuses(site.second, *own, {"s8": None})
     site.edit(site.second, *BATCH, {"s8": None})
-    site.edit(site.second, EDITS["moved"])
+    site.refuses(site.second, EDITS["moved"])
+    site.export(site.second, new := tmp_path / "new.csv")
+    site.edit(site.second, EDITS["moved"], sensors_file=new)
     assert site.has(EDITS["moved"])
 
 
@@ -243,13 +245,35 @@ def test_the_file_that_an_export_created_undoes_no_later_change(tmp_path):
     site.refuses(site.second, OWN, sensors_file=new)
 
 
+@pytest.mark.parametrize("theirs", EDITS.values(), ids=EDITS)
+def test_an_old_file_that_lacks_another_copys_edit_of_one_sensor_is_refused(tmp_path, theirs):
+    site = Lists(tmp_path)
+    site.edit(site.first, theirs)
+    site.edit(site.second, theirs, OWN)
+    site.refuses(site.second, OWN)
+    laptop = shutil.copytree(site.first, tmp_path / "laptop")
+    site.edit(site.second, theirs)
+    site.edit(laptop, theirs)
+    site.edit(laptop, theirs)
+    site.edit(laptop)
+    assert site.has()
+
+
+def test_one_sensor_of_another_copys_batch_can_be_retired(tmp_path):
+    site, batch = Lists(tmp_path), {f"new{at}": FIRST["s0"] | {"lat": 50 + at / 1e4} for at in (1, 2, 3)}
+    site.edit(site.first, batch)
+    site.edit(site.second, batch)
+    assert "Sensors retired: 1" in site.edit(site.second, batch, {"new2": None})
+
+
 def test_a_damaged_note_counts_as_none(tmp_path):
     site = Lists(tmp_path)
     site.edit(site.first, EDITS["added"])
     (site.first / paths.SEEN).write_bytes(b"VICISEEN and then nonsense")
     site.refuses(site.first)
+    site.edit(site.first, EDITS["added"], OWN)
     site.edit(site.first, EDITS["added"])
-    site.edit(site.first)
+    assert site.has(EDITS["added"])
 
 
 def test_a_folder_of_the_last_release_goes_on_editing_but_puts_nothing_back(tmp_path):

@@ -45,7 +45,13 @@ _MAGIC = b"VICISEEN"
 Fact = tuple[str, Hashable]
 """The id of a sensor, place or district, and which of its values is meant."""
 Facts = dict[Fact, Any]
-_Edit = tuple[Configuration, Configuration]
+
+
+class _Edit(NamedTuple):
+    before: Configuration
+    after: Configuration
+    may_be_own: bool
+    """Whether this folder may have made it before it was copied or upgraded."""
 
 
 class _Seen(msgspec.Struct, frozen=True):
@@ -132,9 +138,10 @@ def _undone(site: Site, subject: _Subject, new: Contents, notes: list[_Seen], fi
 
 
 def _foreign_edits(site: Site, subject: _Subject, notes: list[_Seen]) -> list[_Edit]:
-    own = {each.name for each in _own(site, notes)}
+    made, inode = _made(site, notes), site.path.stat().st_ino
+    own, inherited = {each.name for each in made if each.maker == inode}, {each.name for each in made}
     return [
-        (before, after)
+        _Edit(before, after, after.name in inherited or after.level < NOTED_FROM_LEVEL)
         for before, after in pairwise(site.configurations)
         if after.name not in own and _distinct(subject, [before], but=after)
     ][-EDITS_COMPARED:]
@@ -143,14 +150,18 @@ def _foreign_edits(site: Site, subject: _Subject, notes: list[_Seen]) -> list[_E
 def _taken_back(
     subject: _Subject, edits: list[_Edit], in_force: Contents, wanted: Contents, changed: set[Fact]
 ) -> set[Fact]:
-    """An old file lacks the latest edits. To put back or retire a single id is everyday work."""
-    theirs = set[Fact]()
-    for before, after in reversed(edits) if len(_ids(changed)) > 1 else ():
-        theirs |= subject.differing(before, subject.contents(after))
-        if len(_ids(theirs & changed)) > 1:
+    """An old file lacks the latest edits. But one id may be put back if the edit may be this folder's."""
+    if len(_ids(changed)) == 1 and all(each.may_be_own for each in edits):
+        return set()
+    theirs, surely_theirs = set[Fact](), set[Fact]()
+    for before, after, may_be_own in reversed(edits):
+        theirs |= (edited := subject.differing(before, subject.contents(after)))
+        if not may_be_own:
+            surely_theirs |= edited
+        if theirs & changed:
             reverted = (theirs & changed) - subject.differing(before, wanted)
             standing = theirs & subject.differing(before, in_force)
-            if len(_ids(reverted)) > 1 and 2 * len(reverted) > len(standing):
+            if (len(_ids(reverted)) > 1 or reverted & surely_theirs) and 2 * len(reverted) > len(standing):
                 return reverted
     return set()
 
@@ -159,10 +170,10 @@ def _ids(facts: set[Fact]) -> set[str]:
     return {name for name, _ in facts}
 
 
-def _own(site: Site, notes: Sequence[_Seen]) -> list[_Seen]:
-    """Of the configurations that this very folder made."""
-    names, inode = {each.name for each in site.configurations}, site.path.stat().st_ino
-    return [each for each in notes if each.maker == inode and each.name in names]
+def _made(site: Site, notes: Sequence[_Seen]) -> list[_Seen]:
+    """Of the configurations that this folder made, or the one that it is a copy of."""
+    names = {each.name for each in site.configurations}
+    return [each for each in notes if each.maker and each.name in names]
 
 
 def _distinct(subject: _Subject, among: Iterable[Configuration], but: Configuration) -> list[Configuration]:
@@ -190,7 +201,7 @@ def _note(site: Site, subjects: list[_Subject], new: _Seen) -> None:
             and not _distinct(subject, [site.configurations[seen[-1].name[0] - 1]], site.newest)
         ):
             seen = seen[:-1] if seen[-1].exported else seen
-        earlier = [each for each in _own(site, old) if each not in seen]
+        earlier = [each for each in _made(site, old) if each not in seen]
         notes[subject.option] = [*earlier, *seen[:1], *seen[1:][-EXPORTS_KEPT:], *undecided, new]
     if subjects:
         write_atomic(site.path / paths.SEEN, wrap(_MAGIC, FORMAT, msgspec.msgpack.encode(notes)))
