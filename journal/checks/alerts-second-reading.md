@@ -9,7 +9,7 @@ By a model tester that wrote none of them. Its own changes, which are named here
 | 4 | b0469586 | Stands. The inputs are equal by construction, as the readings that differ have not left the gateways. The test asserts the 30 s and the correction |
 | 12 | b0469586 | The twin stands: the bytes are equal, and smoke must alert. **The case gets no mark, warning or correction,** and any would be on real smoke too. The tests show what ends it |
 | 13 | b0469586, b8bb26ec | The same. The second commit replaced a claim that had failed with the one that the manual makes, which is fair |
-| 13, `below` | None | **It was partly a bug.** Sensors that froze far above a floor at which they had rested opened the alert, though no fog reads so. That is [mended](../bugs/sensors-frozen-above-their-floor-open-a-below-alert.md). At the floor, fog is now a tested twin |
+| 13, `below` | None | At the floor, fog is now a tested twin. Above a known floor this reader saw a bug, but its fix missed real hazards and [was undone](../bugs/steady-fall-above-a-known-floor-opens-no-alert.md): calm fog is a twin there too |
 | 16 | b0469586 | Stands, with a warning, and never `under` |
 | 20 | b0469586 | Both stand, with `incomplete` asserted. No test shows the two endings that a webhook can get |
 | 9, 10 | [limits-bounds.md](limits-bounds.md) | Both stand. Reports, ticks and lists are compared, the twin holds, and a control shows that the comparison can fail. In 10 the mark and the correction are asserted. In 9 the mark is one that every place has |

@@ -196,12 +196,32 @@ def test_the_alert_of_sensors_that_froze_at_their_floor_clears_once_they_read_ag
     assert has_alert(block) and not has_alert(town.run(8, lambda: town.air(900, 10)))
 
 
+def steady_above_the_floor(rules, frozen):
+    """The west's sensors, which read in tens, freeze at 300. Or else a calm, thinner fog falls there."""
+    (town, west), sent = after_a_fog(rules), []
+    for _ in range(8):
+        true = np.where(west & (not frozen), town.air(300, 0.5), town.air(900, 10))
+        read = np.where(west, 300 if frozen else true.round(-1), true)
+        sent += town.reports(read, town.window + 1)
+        block = town.publish(read)
+    return town, block, sent
+
+
 @pytest.mark.parametrize("rules", [[FOG], [FOG, HIGH]], ids=["alone", "beside a rule about the high side"])
-@pytest.mark.parametrize(("level", "believed"), [(FOG_FLOOR + 10, True), (300, False)])
-def test_sensors_that_freeze_far_above_their_known_floor_open_no_below_alert(rules, level, believed):
-    town, west = after_a_fog(rules)
-    block = town.run(8, lambda: np.where(west, level, town.air(900, 10)))
-    assert has_alert(block) == believed and len(causes(block)) == (0 if believed else west.sum())
+def test_sensors_that_freeze_above_their_floor_send_the_same_reports_as_calm_fog_that_must_open_an_alert(
+    rules,
+):
+    (_, fog, sent), (town, _, of_frozen_ones) = (
+        steady_above_the_floor(rules, each) for each in (False, True)
+    )
+    assert sent == of_frozen_ones and has_alert(fog)
+    assert not has_alert(town.run(12, lambda: town.air(900, 10)))
+
+
+def test_fog_that_stands_still_on_its_way_to_the_floor_opens_an_alert():
+    town, west = after_a_fog()
+    for level in 300, FOG_FLOOR:
+        assert has_alert(town.run(8, lambda level=level: np.where(west, level, town.air(900, 10))))
 
 
 @pytest.mark.parametrize("fall", [1, 2])

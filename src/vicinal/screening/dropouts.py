@@ -128,23 +128,18 @@ class Dropouts:
     ) -> Bools:
         """The same for a site's own kind, whose floor may be anywhere, and may be the hazard as in fog.
 
-        Its `rules` say whether it is. With none, a leap away from the town is believed. No rule makes a floor
-        of a value that is far above one at which the sensor has rested.
+        Its `rules` say whether it is. With none, a leap away from the town is believed.
         """
         x, at, resting = self._in_margins(values), np.flatnonzero(leapt), leapt.copy()
         others = np.flatnonzero((x == x) & ~leapt)
-        if len(others) < QUORUM:
+        if len(others) < QUORUM or (rules and all(rule.below for rule in rules)):
             return resting
-        may_be_floor = leapt & ~(x - self._in_margins(memory.floor[self.sensors]) > FALL)
-        if rules and all(rule.below for rule in rules):
-            return may_be_floor
         low, slack = np.quantile(x[others], UNDER_FLOOR), np.fmax(FALL, OVERSHOOT * fall[at])
         under, nearby = low - x[at], x[self._check.neighbours.among(at, others)].max(axis=1) - low
         possible = (values == memory.floor[self.sensors])[at] | (under >= 0)
         sank = (2 * under >= fall[at]) & (not rules)
         resting[at] = possible & (sank | (np.maximum(under, nearby) <= slack))
-        threshold = max((rule.threshold for rule in rules if rule.below), default=-np.inf)
-        return resting | may_be_floor & (values <= threshold)
+        return resting | (values <= max((rule.threshold for rule in rules if rule.below), default=-np.inf))
 
     def _has_stirred(self, memory: Memory) -> Bools:
         """Whether its own value has changed since it turned suspect, and its last reading was sound."""
