@@ -1,6 +1,6 @@
 # Limits of bounds, and tests that changed with the search
 
-A model wrote these changes. **Nobody else has checked them yet.**
+A model wrote these changes. [Another has checked the three limits](alerts-second-reading.md), which stand. **Nobody has judged the changed tests yet.**
 
 ## Three cases that are said to be limits
 
@@ -20,7 +20,7 @@ Two expected failures remain, in `tests/estimator/test_steps.py`. Both are delay
 
 | Test | Change | Why | State |
 |---|---|---|---|
-| `test_room.py`, widths | The limit for 12 dead gateways' noise districts rose from 2.0 to 2.6, each times 1.25. Seven other figures fell | ec1130d2 gave 2.46, and the search gives about 2.8, which is what a stated source can add there | **Eased** |
+| `test_room.py`, widths | The limit for 12 dead gateways' noise districts rose from 2.0 to 2.6, each times 1.25. Five other figures fell | ec1130d2 gave 2.46, and the search gives about 2.8, which is what a stated source can add there | **Eased** |
 | `test_kinds.py`, a source widens only the upper side | It runs with the room, not without | The term that it tested without the room is gone. Its limits are as on ec1130d2 | The prototype's easing is undone |
 | `test_kinds.py`, lone silent sensors | The weak source that it compares with is 5, not 1 | With 1, the town's own spread passes for a source of over the stated strength. Its limit is as on ec1130d2 | The limit is restored, and **the input changed** |
 | `test_search.py`, a live sensor rules out a source | The prototype relaxed it to any gain at all | It is new. One live sensor among 48 gains 8% here, and nothing on ec1130d2 | **Still weak.** The slow twin beside it is the strict test |
