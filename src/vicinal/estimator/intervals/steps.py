@@ -29,7 +29,7 @@ TOGETHER = 1.5
 """It must also be this many times as large as the clusters typically differ in it. A front is not."""
 UNFOUND = 3
 """Times the typical move: a greater step is found."""
-DOUBT, HIDDEN_MAX = 3.5, 2
+DOUBT, HIDDEN_MAX = 4, 2
 """The margin for a hidden step, in deviations of the cell's move. It is at most so many unfound ones."""
 BEFORE_S = 600
 """The typical move is the greatest in so long before the outage, or in as long as that has lasted."""
