@@ -39,3 +39,6 @@ What remains of both is in `tests/estimator/test_source_shapes.py`. Figures are 
 | 46 random changes of gain, with new devices, restarts and slow sensors | All held |
 | Three real nodes, with new gains for all sensors in an outage, then restarts or a recut | No unknown, and every bound held. After the recut, ec1130d2 made the outage unknown from the second window on |
 | One ec1130d2 node beside two new ones, each killed in turn in an outage | No unknown, all 899 bounds held, and 9,363 versions had one value each |
+
+After the fix (fd458e0a), 47 more towns and three more recordings held as runs. In one of those, with valleys at different heights, the 173 thermometers
+that were never heard held only 90% at 0.95.
