@@ -178,10 +178,9 @@ class Gateway(asyncio.DatagramProtocol):
             transport, _ = await loop.create_datagram_endpoint(lambda: self, sock=udp)
             stack.callback(transport.close)
         if sources := inputs.all_of(MqttSettings):
-            from vicinal.gateway.inputs.mqtt import subscribers
+            from vicinal.gateway.inputs.mqtt import subscribed
 
-            for each in subscribers(intake, sources, self._tasks):
-                await stack.enter_async_context(each)
+            await stack.enter_async_context(subscribed(intake, sources, self._tasks))
         if inputs.http:
             from vicinal.gateway.inputs.http import serving
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import NamedTuple
 
 from paho.mqtt.client import MQTTMessage
@@ -86,18 +86,19 @@ class Subscriber:
             loops += map(self._drain, self.to_drain)
         self._loops = [self._tasks.spawn(each) for each in loops]
 
+    async def prepare_stop(self) -> None:
+        if self._probes:
+            await self._watch.prove_window()
+
     async def __aexit__(self, failure: object, *_: object) -> None:
+        self._link.closed = True
         try:
-            if self._probes and not (failure or self._former):
-                await self._watch.prove_window()
-            self._link.closed = True
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(0 if failure else CLOSING_S):
                     await self._link.events.join()
                     await self._owed.join()
                     self._note_stop()
         finally:
-            self._link.closed = True
             for task in self._loops:
                 task.cancel()
             self._link.room.release()
@@ -238,3 +239,15 @@ def subscribers(intake: Intake, sources: Mapping[str, MqttSettings], tasks: Back
         if later:
             made[subscriptions.own[name]].to_drain.append(made[session])
     return [made[session] for session in subscriptions.own.values()]
+
+
+@contextlib.asynccontextmanager
+async def subscribed(
+    intake: Intake, sources: Mapping[str, MqttSettings], tasks: Background
+) -> AsyncIterator[None]:
+    """Reads every source. Before a clean stop they all seek their last proofs at once, as each may wait."""
+    async with contextlib.AsyncExitStack() as stack:
+        for each in (made := subscribers(intake, sources, tasks)):
+            await stack.enter_async_context(each)
+        yield
+        await asyncio.gather(*(each.prepare_stop() for each in made))
