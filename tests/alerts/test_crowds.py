@@ -85,7 +85,7 @@ def firing(proxy, since_s):
 
 @pytest.mark.parametrize(
     ("limit", "refusal"),
-    [(10**6, TOO_LARGE), (4096, TOO_LARGE), (8192, "it cannot be reached")],
+    [(10**6, TOO_LARGE), (4096, TOO_LARGE), (8192, "it cannot be reached"), (8192, "it answered 503")],
 )
 def test_alertmanager_gets_3200_alerts_and_the_watchdog_within_15_s(tmp_path, proxy, limit, refusal):
     proxy.limit, proxy.refusal = limit, refusal

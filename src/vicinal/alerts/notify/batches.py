@@ -25,8 +25,8 @@ async def post_in_batches(
 ) -> list[str | None]:
     """Sends them in their order, and returns what went wrong with each.
 
-    A proxy may refuse a large request with any status, or drop it. So a batch that fails is split, unless the
-    receiver is busy or an empty one fails too.
+    A proxy may refuse a large request with any status, or drop it. So a batch that fails is split, unless an
+    empty one fails too, or the receiver is busy and has taken one as large before.
     """
     sizes, queue = [len(msgspec.json.encode(each)) + 1 for each in posts], deque(range(len(posts)))
     errors: list[str | None] = [TOO_SLOW] * len(posts)
@@ -45,11 +45,15 @@ async def post_in_batches(
 
     async def send(batch: list[int]) -> None:
         error = await receiver.post(session, [posts[at] for at in batch])
-        if is_busy(error) or (error and not is_too_large(error) and await receiver.post(session, [])):
+        size = sum(sizes[at] for at in batch)
+        if not error:
+            receiver.largest_bytes = max(receiver.largest_bytes, size)
+        must_wait = is_busy(error) and size <= receiver.largest_bytes
+        if must_wait or (error and not is_too_large(error) and await receiver.post(session, [])):
             batch += queue
             queue.clear()
         elif error and len(batch) > 1:
-            receiver.refusal = min(room(), sum(sizes[at] for at in batch) // 2), monotonic_s()
+            receiver.refusal = min(room(), size // 2), monotonic_s()
             queue.extendleft(reversed(batch))
         for at in batch:
             errors[at] = error
