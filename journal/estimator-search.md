@@ -8,7 +8,7 @@ a tenth to a fifth of results too little. Its prototype tried the sources themse
 ## Method
 
 Replays are too slow to tune on, so the estimator was pickled at 8 to 12 windows of each of 460 runs, and at 150 of each real recording, with the truth. One trial on all of them takes half a minute on five cores.
-Their seeds are from 13000000, 19000 and 29000. Figures are of those unless they name the board, whose seeds from 14000000 were run once, on the final code. Scores are at 0.95, as districts and then sensors.
+Their seeds are from 13000000, 19000 and 29000. Figures are of those unless they name the board, whose seeds are from 14000000. Scores are at 0.95, as districts and then sensors.
 
 ## Toward the floor
 
@@ -50,6 +50,21 @@ A slow twin tries 3,000 sources that are wholly hidden, and counts the sensors t
 
 In the one that is left, 2 of 24 sensors miss where 1 may. Among 27 larger holes, one is over by 0.5 points at 0.99 and by 0.2 at 0.98; ec1130d2 had one too. No replay has shown either, even with the source put at the sensors' worst place.
 
+## On the board
+
+No constant was tuned on the board's seeds. It ran twice. The first run showed [an older bug](bugs/strong-fire-is-forgotten-once-its-rim-is-believed.md), and a model tester found [a regression](bugs/search-rules-out-a-walled-in-source.md).
+The second has both fixes, and [the manual](../docs/accuracy.md#the-scoreboard) has its figures. The second fix raised `worst`'s district score from 0.81 to 0.92. Afterwards the margin for a hidden step went from 3.5 to 4, which should add under 1%.
+
+| Over ec1130d2's | Target | Result |
+|---|---|---|
+| Districts' score | 0.78 | 0.82 |
+| Sensors' score | 0.90 | 0.95 |
+| The real recordings' districts | 0.85 | 0.87 |
+| Undecided minutes for `smoke` in clean air | 0.65 | 0.37 |
+| CPU to estimate an outage's window | 1.1 | About 1.15. Under heavy load, three pairs gave 1.42, 1.11 and 0.86 |
+
+The first three are missed. The fixes to wrong answers took back about 3 points of what the trials gained, and each further gain that I tried made a run miss or cost CPU. Faulty sensors are on the board, but nothing was tried for them.
+
 ## Cost
 
 Times are in core-ms to estimate one window of 40,000 sensors with 60 gateways dead, on a busy machine. ec1130d2 takes about 140.
@@ -60,7 +75,7 @@ Times are in core-ms to estimate one window of 40,000 sensors with 60 gateways d
 | One tree for all queries, one far query for places that lie together, and a coarse grid where many sensors may miss | 216 |
 | Sensors' room from the coarse grid alone, and traces by one matrix product | 174 |
 | A tree of only the clusters around, and no medians for steps that are not there | About 161 |
-| No second pass for a lone sensor, no past of the targets where there is no edge, and no plumes of next to no weight | See the board |
+| No second pass for a lone sensor, no past of the targets where there is no edge, and no plumes of next to no weight | 160, 164 and 172, in turn with 138, 157 and 149 for ec1130d2 |
 
 I did not keep results from window to window. Single sensors come and go in every window, so a cache would have to go by parts of the hole, and replicas would no longer find the same from the history alone.
 
