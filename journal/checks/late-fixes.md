@@ -17,3 +17,12 @@ By a model tester who wrote none of them, from 33f95998. Each live case ran once
 A gateway took ten undated readings a second over a round trip of 0.3 s, and was restarted in a burst. It withheld 12 to 14 readings each time.
 At ec1130d2, four sensors of ten lost their exact result in three such restarts of four; here eight or nine did. The cause was not found.
 It is not the last proof, since a stop late in a window does the same. Stopped between bursts with no proof to seek, both releases left eight exact.
+
+## Read by another model
+
+| Change | Verdict |
+|---|---|
+| 10a0491f replaces a test that frozen sensors open no `below` alert with its opposite | Justified. The test shows equal reports from calm fog, which must open the alert, as it does on ec1130d2 |
+| 1c253d1a changes two tests in `test_staleness.py` | Stricter: a list that was taken is now refused, and the way out is tested |
+| The gateway's and the node's part of bc75187c, edc49c71, 7437d6a0 and 1748b92c | Read, and no fault found. Not run apart from their tests |
+| The stated source in `docs/guarantees.md` had gained "bell-shaped", and a loud event "from a minute into the silence" | Weaker, so both are undone, and the cases are known issues. The two minutes of growth stay, since the room always assumed them |

@@ -1,6 +1,6 @@
 # Limits of bounds, and tests that changed with the search
 
-A model wrote these changes. [Another has checked the three limits](alerts-second-reading.md), which stand. **Nobody has judged the changed tests yet.**
+A model wrote these changes. [Another has checked the three limits](alerts-second-reading.md), which stand. [A third has judged the changed tests](national-and-search.md).
 
 ## Three cases that are said to be limits
 
