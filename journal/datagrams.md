@@ -67,3 +67,14 @@ rest is pages of the `cryptography` library's file. It is loaded only once a nod
 - When a node's old certificate ends, its gateways all fetch new secrets, paced only as standbys were.
 - A receipt that is too long, such as one with a large schedule, is fetched from the same node over HTTPS. In a large site that may take a handshake.
 - The simulation and the chaos proxies send no ICMP, so to datagrams a dead node looks paused there.
+
+## Why it is not in the product yet
+
+da8c7305 and 34fdb524 landed and were taken out again within the hour. Reverting that revert brings them back. These must be settled first:
+
+1. `test_in_a_large_site_a_restart_needs_no_handshake_and_a_block_finds_a_connection_open` failed 2 of 13 runs on crowded cores. In the one that was traced, no report reached the standby within 25 s of UDP being blocked. That may be the product.
+2. Nothing shows that blocked UDP never has a window estimated: the simulation's test passes with the HTTPS hedge removed.
+3. The grace gained a floor of 0.75 s, rising to 3.35 s from 30,000 gateways. That makes 800 gateways slower, and breaks the target for the worst wait at 50,000.
+4. A gateway takes 62 MB. The test of its 55 MB does not notice, as its stand-in offers no datagrams.
+5. Nobody else has reviewed the profile, and the new tests were not seen to fail.
+6. `test_metrics_hold_all_that_the_example_rules_and_the_manual_use` failed with it.

@@ -38,11 +38,6 @@ def test_nodes_that_are_back_just_before_a_close_keep_every_promise():
     passed(Schedule(1, Shape(windows=10), ("back-at-a-close",) * 2))
 
 
-def test_no_live_sensor_goes_unheard_while_datagrams_are_blocked_spoiled_and_replayed():
-    faults = ("block-datagrams", "rough-datagrams", "replay-datagrams")
-    assert passed(Schedule(5, Shape(windows=14), faults)).evidence["datagrams"] > 100
-
-
 def test_a_site_replaces_a_node_and_loses_its_store_with_history_evicted():
     passed(Schedule(3, Shape(spares=1, archive=True, windows=14), ("replace", "store-down")))
 

@@ -17,7 +17,6 @@ spec:
   ports:
     - {name: readers, port: {{ $node.port }}}
     - {name: link, port: {{ $node.link_port }}}
-    - {name: link-udp, port: {{ $node.link_port }}, protocol: UDP}
 {{- end }}
 ---
 apiVersion: v1

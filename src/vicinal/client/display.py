@@ -47,8 +47,6 @@ def display(survey: Survey) -> Iterator[RenderableType]:
         )
     behind = [f"{each.gateway}: {each.backlog:,}" for each in survey.gateways if each.backlog]
     yield from _section(f"Backlog: {survey.backlog:,} reports on {len(behind):,} gateways", behind)
-    fallen_back = sum(node.status.fallen_back for node in survey.nodes if node.status)
-    yield Text(f"Gateways that have fallen back from UDP to HTTPS: {fallen_back:,}", "bold")
     if notices := [f"{each.gateway}: {notice}" for each in survey.gateways for notice in each.notices]:
         yield from _section("Notices from gateways", notices)
     if guesses := {text: None for each in survey.gateways for text in each.guesses}:

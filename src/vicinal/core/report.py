@@ -21,8 +21,6 @@ MENDING_FORMAT = 6
 """From it on, a gateway names a schedule only once it has mended its undelivered reports by that."""
 PARTS_LEVEL = 3
 """Nodes below it take no report with `parts`, and so none of a later format than `MEANS_FORMAT`."""
-DATAGRAMS_LEVEL = 4
-"""From it on, nodes give gateways the secrets for datagrams."""
 SAMPLES_FORMAT = 4
 """The format of a report with no `periods_s`, which nodes at level 1 read too."""
 PLAIN_FORMAT = 2
@@ -41,8 +39,6 @@ DROPPED_S = 3600.0
 WITHHELD_PERIODS_MAX = 32
 PATIENCE_S_A_GATEWAY = 1e-4
 """For each gateway of a node's cells. They all report at once, a third of them to that node."""
-HEDGE_S_QUICK_LINK_MAX, HEDGE_S_MAX = 0.4, 3.0
-"""How long a gateway waits for one node before it asks another too, unless nodes say they are crowded."""
 SKEW_S_MAX = 2.0
 """A gateway's clock that is surely further than this from the central clock gets no proof."""
 TOLERANCE_S = 2.5
@@ -261,12 +257,6 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """Unless its last request had a receipt that named the same `plan`."""
     guesses: list[str] = []
     """What it takes its inputs' units and times to be, with the settings that would declare that."""
-    token: str = ""
-    """Asks, over HTTPS, for the `Receipt.secret` of this token."""
-    echo_held_s: float = 0.0
-    """In a datagram: how long it has had the Echo that goes with this batch."""
-    fell_back: bool = False
-    """Whether it has found that its datagrams do not reach this node."""
 
 
 class Outcome(StrEnum):
@@ -359,8 +349,6 @@ class Receipt(msgspec.Struct, frozen=True):
     """For a gateway that has an older one."""
     level: int = 0
     """The site's. Releases up to level 3 do not say."""
-    secret: bytes = b""
-    """The OSCORE Master Secret for datagrams to this node, if `Batch.token` asked and the node takes them."""
 
 
 def content_type(answer: bytes) -> str:

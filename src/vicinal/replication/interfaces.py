@@ -41,10 +41,6 @@ class Intake:
     def pause(self, for_s: float) -> None:
         """Leaves the CPU to publishing for this long."""
 
-    def resend_s(self) -> float:
-        """After how long a gateway sends again what was lost on its way. Zero if TCP sees to that."""
-        return 0.0
-
     def crowded(self) -> bool:
         """Whether gateways have lately had to queue for their handshakes."""
         return False

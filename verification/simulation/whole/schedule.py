@@ -48,9 +48,7 @@ def run(schedule, folder, kernel, network, old_package):
         verdict.doubts,
         _digest(kernel, cluster.records),
         {kind: each.faults for kind, each in verdict.kinds.items() if each.faults},
-        verdict.evidence
-        | {"power cuts": cluster.power_cuts, "files that lost writes": cluster.files_lost}
-        | {"datagrams": network.link_datagrams},
+        verdict.evidence | {"power cuts": cluster.power_cuts, "files that lost writes": cluster.files_lost},
         simulated_s,
         sum(resource.getrusage(resource.RUSAGE_SELF)[:2]),
     )

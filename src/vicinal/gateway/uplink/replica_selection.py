@@ -4,10 +4,10 @@ import math
 from collections import deque
 from dataclasses import dataclass
 
-from vicinal.core.report import HEDGE_S_MAX, HEDGE_S_QUICK_LINK_MAX
 from vicinal.core.timing import Timing
 
 HEDGE_S_MIN = 0.25
+HEDGE_S_QUICK_LINK_MAX = 0.4
 RETRY_S_MIN, RETRY_S_MAX = 0.1, 3.0
 CROWDED_S_MAX = 7.0
 HEARTBEAT_S = 25.0
@@ -63,9 +63,6 @@ class Router:
     def order(self) -> list[int]:
         return sorted(range(len(self._replicas)), key=lambda i: self._replicas[i].down)
 
-    def is_down(self, replica: int) -> bool:
-        return self._replicas[replica].down
-
     def order_for_backlog(self) -> list[int]:
         """A backlog is not hedged, so it keeps clear of the replicas that would hold it up."""
         order = self.order()
@@ -85,10 +82,10 @@ class Router:
         """
         link_s = self._link_s if self._link_s < math.inf else 0.0
         usual_s = min(self._stored.mean_s, min(self._lately_s, default=0.0))
-        ceiling_s = min(max(HEDGE_S_QUICK_LINK_MAX, 5 * link_s, 3 * usual_s), HEDGE_S_MAX)
+        ceiling_s = min(max(HEDGE_S_QUICK_LINK_MAX, 5 * link_s, 3 * usual_s), RETRY_S_MAX)
         own_s = min(max(HEDGE_S_MIN, self._stored.high_s, 1.5 * link_s), ceiling_s)
         return max(
-            own_s, min(self.patience_s, HEDGE_S_MAX), crowded * min(2 * self.patience_s, CROWDED_S_MAX)
+            own_s, min(self.patience_s, RETRY_S_MAX), crowded * min(2 * self.patience_s, CROWDED_S_MAX)
         )
 
     def answered(self, replica: int, now_s: float, round_trip_s: float, stored: bool) -> None:

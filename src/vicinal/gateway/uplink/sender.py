@@ -4,10 +4,8 @@ import asyncio
 import random
 import time
 from collections.abc import Callable
-from enum import Enum, auto
 from functools import partial
 from itertools import accumulate
-from typing import NamedTuple
 
 from vicinal.aio import Background, Signal, first_good
 from vicinal.core.errors import Unavailable
@@ -27,18 +25,14 @@ from vicinal.gateway.clock import Clock
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.uplink.backlog_order import BacklogOrder
-from vicinal.gateway.uplink.datagrams import Challenged, Silent, UseHttps
-from vicinal.gateway.uplink.http import LARGE_BYTES, LIVE_S, REQUEST_S_MAX, Link
-from vicinal.gateway.uplink.receipts import TurnedAway
+from vicinal.gateway.uplink.http import LARGE_BYTES, LIVE_S, REQUEST_S_MAX, Link, TurnedAway
 from vicinal.gateway.uplink.replica_selection import (
     QUIET_AFTER_S_MAX,
     RETRY_S_MAX,
-    STANDBY_S,
     Router,
     retry_s,
     until_quiet_s,
 )
-from vicinal.gateway.uplink.standby import Standby, is_small
 
 LIVE_AT_ONCE_MAX = 4
 RETRY_AFTER_S_MAX = 60.0
@@ -50,23 +44,6 @@ HOLD_POLL_S = 0.25
 ORDER_GAP_S, LISTING_S = 1.0, 60.0
 UNJUDGED_S_MAX = 60.0
 """After so long without an answer the clock may have drifted, which is found out before any report goes."""
-CHALLENGES_MAX = 2
-
-
-class Via(Enum):
-    BEST = auto()
-    """A datagram where those get through and the batch fits, and otherwise HTTPS."""
-    HTTPS = auto()
-    DATAGRAM = auto()
-    """To find out whether those get through."""
-
-
-class _Sent(NamedTuple):
-    batch: Batch
-    entries: list[Entry]
-    clock: Clock
-    notices: dict[str, str]
-    started_s: float
 
 
 class Uplink:
@@ -89,7 +66,7 @@ class Uplink:
         """The large live reports that are on their way, each with its replica. A copy would slow them."""
         self._recent: set[tuple[int, int]] = set()
         """The reports that `_send_recent` has on their way."""
-        self._probing: set[tuple[int, Via]] = set()
+        self._probing: set[int] = set()
         self._wake = asyncio.Event()
         self._not_before_s = 0.0
         self._batch_size = BATCH_REPORTS_MAX
@@ -100,11 +77,8 @@ class Uplink:
         self._turning_away: set[int] = set()
         self._listing_until_s, self._telling = 0.0, False
         self._random = random.SystemRandom()  # forked gateways must not share their jitter
-        self._standby = Standby(self._random.random)
 
     def relink(self, link: Link) -> None:
-        if not self.link.datagrams.any_open():
-            link.datagrams.doubt()
         self.link.close()
         self.link, self.router = link, Router(link.replicas, self.router.patience_s)
 
@@ -122,40 +96,21 @@ class Uplink:
 
     def warm(self) -> None:
         """Opens the connections that the next close will need. An empty batch is the probe."""
-        link, router, datagrams = self.link, self.router, self.link.datagrams
-        by_https, by_datagram = link.unused(), datagrams.to_probe()
+        link, router, due = self.link, self.router, self.link.unused()
         if not link.sparing:
             link.trim(router.order()[:2])
-            wanted = router.to_probe(time.monotonic())
-            by_datagram.update(filter(datagrams.is_open, wanted))
-            if datagrams.any_open():
-                wanted = self._beside_datagrams(wanted)
-            by_https.update(each for each in wanted if link.may_probe(each, router.patience_s))
-        due = [(each, Via.HTTPS) for each in by_https] + [(each, Via.DATAGRAM) for each in by_datagram]
-        if (due := [each for each in due if each not in self._probing]) and not self._held():
-            self._probing.update(due)
-            for replica, via in due:
-                self._tasks.spawn(self._probe(replica, via))
+            due.update(
+                each for each in router.to_probe(time.monotonic()) if link.may_probe(each, router.patience_s)
+            )
+        due -= self._probing
+        if due and not self._held():
+            self._probing |= due
+            for replica in due:
+                self._tasks.spawn(self._probe(replica))
 
-    def _beside_datagrams(self, due: list[int]) -> list[int]:
-        """The replicas to probe over HTTPS: for a secret, as a standby, or as datagrams do not reach them."""
-        link, router, datagrams, now_s = self.link, self.router, self.link.datagrams, time.monotonic()
-        up = [each for each in router.order() if not router.is_down(each)]
-        spare = [each for each in due if not datagrams.is_open(each)] + [
-            each
-            for each in self._standby.wanted(up, now_s, router.patience_s)
-            if not link.is_open(each) or now_s - datagrams.https_s(each) >= STANDBY_S
-        ]
-        if not all(map(link.is_open, spare)) and not self._standby.may_dial(now_s, router.patience_s):
-            spare = list(filter(link.is_open, spare))
-        return spare + list(filter(datagrams.wants_secret, up))[:1]
-
-    async def _probe(self, replica: int, via: Via) -> None:
-        datagrams, router = self.link.datagrams, self.router
-        await self._ask(replica, [], urgent=True, via=via)
-        if via is Via.DATAGRAM and datagrams is self.link.datagrams:
-            datagrams.probed(replica, seems_up=not router.is_down(replica))
-        self._probing.discard((replica, via))
+    async def _probe(self, replica: int) -> None:
+        await self._ask(replica, [], urgent=True)
+        self._probing.discard(replica)
 
     async def run(self) -> None:
         """Gets the clock verified, then drains the backlog, for ever."""
@@ -198,7 +153,7 @@ class Uplink:
             return True
         order, started_s = self.router.order_for_backlog(), time.monotonic()
         stored = self._core.counters["stored"]
-        settled = await self._offer(order[backlog.turn % len(order)], entries, urgent=False, via=Via.HTTPS)
+        settled = await self._offer(order[backlog.turn % len(order)], entries, urgent=False)
         slow = time.monotonic() - started_s > REQUEST_S_MAX / 2
         if settled:
             backlog.settled([entry.key for entry in entries])
@@ -262,44 +217,29 @@ class Uplink:
         while due and time.monotonic() < until_s:
             sizes = accumulate(len(entry.report) for entry in due[:count])
             fitting = max(sum(size <= REPORT_BYTES_MAX for size in sizes), 1)
-            if not await self._offer(replica, due[:fitting], urgent=False, via=Via.HTTPS):
+            if not await self._offer(replica, due[:fitting], urgent=False):
                 break
             due, count = due[fitting:], min(2 * count, BATCH_REPORTS_MAX)
         self._recent = set()
         self.wake()
 
     async def _race(self, entries: list[Entry]) -> bool:
-        """A hedged request. The losers run on, because cancelling one would close its connection.
+        """A hedged request. The losers run on, because cancelling one would close its connection."""
+        router, unanswered = self.router, list[int]()
+        order, hedge_s = router.order(), router.hedge_s(crowded=self.link.sparing)
 
-        Silence may mean that datagrams are blocked, so a hedge takes HTTPS where that costs little. If the
-        first replica's datagram has had no answer by the end, that replica is asked over HTTPS too.
-        """
-        link, router, unanswered, began_s = self.link, self.router, list[int](), time.monotonic()
-        order, hedge_s, datagrams = self._order(), router.hedge_s(crowded=link.sparing), link.datagrams
-
-        async def first_again() -> int | None:
-            answered = datagrams.is_open(order[0]) and not datagrams.is_waiting(order[0])
-            return None if answered else await attempt(order[0], Via.HTTPS)
-
-        async def hedge(replica: int) -> int | None:
-            cheap = link.is_open(replica) or is_small(router.patience_s)
-            return await attempt(replica, Via.HTTPS if cheap else Via.BEST)
-
-        async def attempt(replica: int, via: Via) -> int | None:
+        async def attempt(replica: int) -> int | None:
             large = {(replica, entry.key) for entry in entries if len(entry.report) >= LARGE_BYTES}
             if large & self._uploading:
                 return None
             unanswered.append(replica)
             self._uploading |= large
-            settled = await self._offer(replica, entries, urgent=True, via=via)
+            settled = await self._offer(replica, entries, urgent=True)
             self._uploading -= large
             unanswered.remove(replica)
             return replica if settled else None
 
-        by_datagram, patience_s = datagrams.is_open(order[0]), min(4 * hedge_s, RETRY_S_MAX)
-        attempts = [partial(attempt, order[0], Via.BEST), *(partial(hedge, each) for each in order[1:])]
-        if by_datagram:
-            attempts.append(partial(first_again))
+        attempts, patience_s = [partial(attempt, replica) for replica in order], min(4 * hedge_s, RETRY_S_MAX)
         try:
             winner = await first_good(self._tasks, attempts, lambda won: won is not None, hedge_s, patience_s)
         except Unavailable:
@@ -308,51 +248,71 @@ class Uplink:
             return False
         for overtaken in set(unanswered).intersection(order[: order.index(winner)]):
             router.failed(overtaken, time.monotonic())
-        if by_datagram and datagrams.is_waiting(order[0]) and datagrams.https_s(winner) >= began_s:
-            datagrams.doubt(began_s)
         return True
 
-    def _order(self) -> list[int]:
-        """In a large site, a replica that needs a handshake goes after one that takes datagrams."""
-        link, router, order = self.link, self.router, self.router.order()
-        if is_small(router.patience_s) or link.datagrams.is_open(order[0]) or link.is_open(order[0]):
-            return order
-        return sorted(order, key=lambda each: router.is_down(each) or not link.datagrams.is_open(each))
-
-    async def _offer(
-        self, replica: int, entries: list[Entry], urgent: bool, via: Via = Via.BEST
-    ) -> bool | None:
+    async def _offer(self, replica: int, entries: list[Entry], urgent: bool) -> bool | None:
         """As `_ask`, but after a long silence the clock is judged first, if the replica will do that."""
         clock = self._core.clock
         if entries and self._is_returning():
-            if await self._ask(replica, [], False, via) is None and replica not in self._turning_away:
+            if await self._ask(replica, [], urgent=False) is None and replica not in self._turning_away:
                 return None
             if clock.doubted or self._core.clock is not clock:
                 return False
-        return await self._ask(replica, entries, urgent, via)
+        return await self._ask(replica, entries, urgent)
 
     def _is_returning(self) -> bool:
         return self._returning or self._core.clock.unjudged_s() > UNJUDGED_S_MAX
 
-    async def _ask(
-        self, replica: int, entries: list[Entry], urgent: bool, via: Via = Via.BEST
-    ) -> bool | None:
+    async def _ask(self, replica: int, entries: list[Entry], urgent: bool) -> bool | None:
         """One request. Whether the replica agreed with our clock and settled every report, if it answered."""
         core, router, link = self._core, self.router, self.link
         if replica >= link.replicas:
             return False
         core.counters["requests"] += 1
-        asked_s, relied_on = time.monotonic(), link.datagrams.is_open(replica)
+        asked_s = time.monotonic()
         self._turning_away.discard(replica)
         try:
-            if not (exchange := await self._exchange(link, replica, entries, urgent, via)):
+            await link.connect(replica, router.patience_s)
+            if self._held() or (entries and not core.clock_check.verified):  # A proof can end within a race.
                 return False
+            # Another request may have delivered a live report meanwhile.
+            entries = [entry for entry in entries if not urgent or entry.key in self._live]
+            entries = [entry for entry in entries if entry.key not in core.outbox.withdrawn]
+            clock, notices = core.clock, core.notices.current()
+            backlog, reports = max(core.spool.backlog() - len(entries), 0), [e.report for e in entries]
+            reports = reports if self._nodes_format >= FORMAT else list(map(without_parts, reports))
+            texts = list(notices.values())
+            batch = Batch(
+                core.gateway,
+                time.time(),
+                reports,
+                backlog,
+                texts,
+                core.plan,
+                FORMAT,
+                core.withheld(),
+                core.outbox.named_schedule,
+                steady=core.clock_check.steady,
+                jumped_s=core.clock_check.jumped_s(),
+                dropped=core.dropped(),
+                guesses=core.notices.guesses,
+                periods=list(core.clock_check.periods().values())
+                if time.monotonic() < self._listing_until_s
+                else None,
+                acknowledged=core.spool.acknowledged,
+                newest=core.outbox.newest,
+                newest_made_s=core.outbox.newest_made_s,
+                proof=core.outbox.proof_to_show(core.file),
+            )
+            started_s = time.monotonic()
+            receipt = await link.post(replica, batch)
         except Unavailable as error:
-            # Silence on a path in doubt, or from a replica that has answered since, says nothing of it.
-            if not isinstance(error, Silent) or (relied_on and link.datagrams.https_s(replica) <= asked_s):
-                self._note_failure(router, replica, error, asked_s)
+            router.failed(replica, time.monotonic())
+            router.ended(replica, time.monotonic() - asked_s, answered=False)
+            core.outbox.unreachable(str(error))
+            if isinstance(error, TurnedAway):
+                self._turning_away.add(replica)
             return None
-        (batch, entries, clock, notices, started_s), receipt = exchange
         router.ended(replica, time.monotonic() - asked_s, answered=True)
         now_s, router.patience_s = time.monotonic(), min(receipt.patience_s, PATIENCE_S_MAX)
         core.notices.heard(notices)
@@ -385,72 +345,6 @@ class Uplink:
         elif urgent:
             router.failed(replica, now_s)
         return settled
-
-    def _note_failure(self, router: Router, replica: int, error: Unavailable, asked_s: float) -> None:
-        router.failed(replica, time.monotonic())
-        router.ended(replica, time.monotonic() - asked_s, answered=False)
-        self._core.outbox.unreachable(str(error))
-        if isinstance(error, TurnedAway):
-            self._turning_away.add(replica)
-
-    async def _exchange(
-        self, link: Link, replica: int, entries: list[Entry], urgent: bool, via: Via
-    ) -> tuple[_Sent, Receipt] | None:
-        """None if nothing may be sent. Each try has a batch of its own, so that its time is fresh."""
-        router, datagrams, probing = self.router, link.datagrams, via is Via.DATAGRAM
-        for _ in range(0 if via is Via.HTTPS else 1 + CHALLENGES_MAX):
-            if not await datagrams.take_turn(replica, max(router.hedge_s(), 2 * router.patience_s), probing):
-                break
-            if not (sent := self._prepare(entries, urgent)):
-                return None
-            try:
-                return sent, await datagrams.post(replica, sent.batch)
-            except Challenged:
-                continue
-            except UseHttps:
-                if datagrams.is_open(replica):
-                    self._standby.large_s, probing = time.monotonic(), False
-                break
-        if probing:
-            return None
-        await link.connect(replica, router.patience_s)
-        sent = self._prepare(entries, urgent)
-        return (sent, await link.post(replica, sent.batch)) if sent else None
-
-    def _prepare(self, entries: list[Entry], urgent: bool) -> _Sent | None:
-        core = self._core
-        if self._held() or (entries and not core.clock_check.verified):  # A proof can end within a race.
-            return None
-        # Another request may have delivered a live report meanwhile.
-        entries = [entry for entry in entries if not urgent or entry.key in self._live]
-        entries = [entry for entry in entries if entry.key not in core.outbox.withdrawn]
-        clock, notices = core.clock, core.notices.current()
-        backlog, reports = max(core.spool.backlog() - len(entries), 0), [e.report for e in entries]
-        reports = reports if self._nodes_format >= FORMAT else list(map(without_parts, reports))
-        texts = list(notices.values())
-        batch = Batch(
-            core.gateway,
-            time.time(),
-            reports,
-            backlog,
-            texts,
-            core.plan,
-            FORMAT,
-            core.withheld(),
-            core.outbox.named_schedule,
-            steady=core.clock_check.steady,
-            jumped_s=core.clock_check.jumped_s(),
-            dropped=core.dropped(),
-            guesses=core.notices.guesses,
-            periods=list(core.clock_check.periods().values())
-            if time.monotonic() < self._listing_until_s
-            else None,
-            acknowledged=core.spool.acknowledged,
-            newest=core.outbox.newest,
-            newest_made_s=core.outbox.newest_made_s,
-            proof=core.outbox.proof_to_show(core.file),
-        )
-        return _Sent(batch, entries, clock, notices, time.monotonic())
 
     def _answer_order(self, replica: int, receipt: Receipt) -> None:
         """The operator waits to hear what is withheld, so the node with the order is told each second."""

@@ -3,12 +3,9 @@
 from collections.abc import Set
 from sys import intern
 
-from vicinal.core.report import HEDGE_S_MAX, HEDGE_S_QUICK_LINK_MAX
-from vicinal.node.ingest.datagrams import DatagramServer
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.frontends import Frontends
 from vicinal.node.ingest.handler import Ingest
-from vicinal.node.ingest.receipts import patience_s
 from vicinal.node.ingest.server import GatewayServer
 from vicinal.node.rpc.peers import Mesh
 from vicinal.replication.interfaces import Intake, ReplicaConfig
@@ -24,14 +21,12 @@ class CellIntake(Intake):
         config: ReplicaConfig,
         server: GatewayServer,
         frontends: Frontends,
-        datagrams: DatagramServer,
         ingest: Ingest,
         forwarder: Forwarder,
         mesh: Mesh,
     ) -> None:
         self._site, self._config, self._frontends = site, config, frontends
         self._server, self._ingest, self._forwarder, self._mesh = server, ingest, forwarder, mesh
-        self._datagrams = datagrams
         self._cell: Cell | None = None
         self._gateways: tuple[Set[str], Set[str]] = frozenset(), frozenset()
         self._others: list[tuple[str, ...]] = []
@@ -61,21 +56,14 @@ class CellIntake(Intake):
     async def drained(self) -> None:
         await self._server.drained()
         await self._frontends.drained()
-        await self._datagrams.drained()
         self._ingest.flush()
 
     def busy(self) -> bool:
-        return self._server.busy() or self._frontends.busy() or self._datagrams.busy()
+        return self._server.busy() or self._frontends.busy()
 
     def pause(self, for_s: float) -> None:
         self._server.pause(for_s)
         self._frontends.pause(for_s)
-        self._datagrams.pause(for_s)
-
-    def resend_s(self) -> float:
-        if not self._datagrams.in_use:
-            return 0.0
-        return min(max(HEDGE_S_QUICK_LINK_MAX, patience_s(self._site.newest, self._config.node)), HEDGE_S_MAX)
 
     def crowded(self) -> bool:
         return self._server.crowded()

@@ -22,7 +22,7 @@ from vicinal.replication.messages import AskMissing, Found, Share
 from vicinal.replication.peers import Peers
 from vicinal.replication.permissions import VOTE, ReplicaPermissions
 from vicinal.replication.scheduling.redelivery import REDELIVERY_S_MAX, Redelivery
-from vicinal.replication.scheduling.watermark import FAILOVER_S, LIVE_S, Arrivals, stands_out
+from vicinal.replication.scheduling.watermark import LIVE_S, Arrivals, stands_out
 from vicinal.replication.store import StoredReport, by_window
 
 BEHIND_S = 6.0
@@ -335,8 +335,6 @@ class Gatherer:
         # No replica can see that a gateway is cut off from two of them, and has yet to try the third.
         failing_over |= len(healthy) > 2 and self.arrivals.lacks_few(window)
         due_s = max(self.arrivals.due_s(window, failing_over), self._moving_until_s(window))
-        if resend_s := self._intake.resend_s():
-            due_s = max(due_s, resend_s + FAILOVER_S)
         if any(peer.slow for peer in heard) or self._settling(window):
             due_s = max(due_s, SLOW_PEER_S)
         return due_s + CUT_OFF_S * self._intake.neighbour_cut_off()

@@ -10,8 +10,6 @@ from vicinal.testing.chaos.history import Fault
 from vicinal.testing.chaos.nemesis import Nemesis
 from vicinal.testing.chaos.network import Condition, Way
 
-ROUGH = Condition(datagram_loss=0.15, repeat=0.3, reorder=0.2, replay=0.7, rebind=0.3)
-
 
 def _impair(s: Nemesis, ways: list[Way], condition: Condition, nodes: Sequence[str], **facts: Any) -> Fault:
     """Impairs links for a time. While some node goes round the proxies, none is surely cut off."""
@@ -88,15 +86,3 @@ def duplicates(s: Nemesis) -> Fault:
     fault = s.last([], at_least_s=s.window_s, holds_up=_side(s, SIDES[0]), note=f"{count} reports resent")
     s.cluster.network.heal(reset=True)
     return fault
-
-
-def block_datagrams(s: Nemesis) -> Fault:
-    """UDP is dropped one way or both, for half of the gateways or all. Nothing is excused."""
-    ways = between(s.cluster.nodes, s.random.choice((SIDES, SIDES[:1])))
-    ways = s.random.choice((ways, ways[::2], ways[1::2]))
-    return _impair(s, ways, Condition(datagram_loss=1.0), [], at_least_s=2 * s.window_s, note=str(ways))
-
-
-def rough_datagrams(s: Nemesis) -> Fault:
-    """Datagrams are lost, repeated, reordered and replayed, and NATs rebind. Nothing is excused."""
-    return _impair(s, between(s.cluster.nodes, SIDES), ROUGH, [], at_least_s=3 * s.window_s)
