@@ -77,4 +77,4 @@ da8c7305 and 34fdb524 landed and were taken out again within the hour. Reverting
 3. The grace gained a floor of 0.75 s, rising to 3.35 s from 30,000 gateways. That makes 800 gateways slower, and breaks the target for the worst wait at 50,000.
 4. A gateway takes 62 MB. The test of its 55 MB does not notice, as its stand-in offers no datagrams.
 5. Nobody else has reviewed the profile, and the new tests were not seen to fail.
-6. `test_metrics_hold_all_that_the_example_rules_and_the_manual_use` failed with it.
+6. `test_metrics_hold_all_that_the_example_rules_and_the_manual_use` failed with it, as did four cases of `test_every_confirmed_reading_counts_once_or_is_kept_by_name`, whose stand-in for the link lacks `is_open`. The rest of the suite passed at 24a77514, but for one test of bounds.

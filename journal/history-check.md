@@ -630,3 +630,16 @@ That is 304 faults, of which 88 were in runs that passed. No run lost an acknowl
 | O | A noise that was exactly over its threshold got only a warning | [Fixed](bugs/returning-gateway-is-taken-for-a-bad-update.md) |
 | P | Eight alerts for missed windows were late, those listed by up to 5.3 s. After a blackout, the last of those windows was filled in at about the next close. That close's block took 8 s, and lists them as unreviewed, so their corrections came with the one after | Open. It fits [the time limit on a block's review](bugs/live-window-waits-for-corrections.md), but that is an inference |
 | Q | Two nodes served one window after 15.2 and 15.4 s, while most gateways' clocks were a day ahead. The third served it in 13 s. Up to half of all reads failed in those seconds | Open. It looks like [13005](checks/seed-13005.md), but the cores were not sampled |
+
+## Three failed seeds, after the fixes of level 4
+
+Each ran for 20 minutes at 800 gateways, on four cores. Other work kept the machine's 32 cores saturated.
+
+| Seed | Commit | Options | Faults | Worst wait | Verdict |
+|---|---|---|---|---|---|
+| 15002 | `d426e03f` | | 51 | 11.3 s | **Failed.** Three alerts for missed windows came 4.7 to 6.2 s late |
+| 15001 | `b46cce6f` | | 54 | 15.7 s | **Failed.** One window and five messages were under a second late, while most gateways' clocks were 40 days behind. Three alerts for a missed window were 0.3 s late |
+| 13003 | `43ab8b7b` | `--cells 3 --mixed` | 27 | 17.2 s on one node | **Failed.** Six late reads of windows, five late all-clears, and two alerts for missed windows, 1.6 and 32 s late. 0.2% of the sensors that reported on time were first estimated |
+
+None lost a report, gave a wrong exact value, sent a version back or missed an alert. The delays are not traced.
+Faults begin when the one before has healed, so a run does not repeat an earlier one's timing: that N did not show proves little. [Its fix](bugs/spell-in-missed-windows-gets-no-alert.md) has its own trials.
