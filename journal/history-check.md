@@ -643,3 +643,5 @@ Each ran for 20 minutes at 800 gateways, on four cores. Other work kept the mach
 
 None lost a report, gave a wrong exact value, sent a version back or missed an alert. The delays are not traced.
 Faults begin when the one before has healed, so a run does not repeat an earlier one's timing: that N did not show proves little. [Its fix](bugs/spell-in-missed-windows-gets-no-alert.md) has its own trials.
+
+Seed 13003 ran again at `fd458e0a`, on six cores as it first had, with 42 faults. It **failed** too: one all-clear was late at both receivers, and one alert for a missed window came 1.6 s late. Nothing was lost.

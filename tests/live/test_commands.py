@@ -43,8 +43,12 @@ def test_an_outage_and_a_killed_node_break_no_promise(tmp_path):
 
 
 @pytest.mark.loaded
-def test_light_gateways_with_radio_loss_break_no_promise_through_a_stall(tmp_path):
-    """The late gateway's silence outlasts the stall at both ends, or there might be nothing to revise."""
+def test_light_gateways_with_radio_loss_break_no_promise_through_a_stall(tmp_path, monkeypatch):
+    """The late gateway's silence outlasts the stall at both ends, or there might be nothing to revise.
+
+    The stall must begin while a window is unpublished. Idle cores publish this city within the usual 0.1 s.
+    """
+    monkeypatch.setattr("vicinal.live.scenario.PEAK_S", 0.02)
     trial = bench.Trial(40, 1.8, reads=20, fault=Fault.STALL, window_s=3, history=40, light=True)
     result = bench.run(trial, tmp_path)
     assert result.outcome.broken == [], describe(result)
