@@ -6,7 +6,7 @@ BIN := .venv/bin
 install: .venv/installed
 
 # An editable install compiles nothing, which under PYTHONDONTWRITEBYTECODE costs each process 0.3 s.
-.venv/installed: pyproject.toml constraints.txt src/vicinal/__init__.py
+.venv/installed: pyproject.toml constraints.txt src/vicinal/__init__.py hatch_build.py $(wildcard src/vicinal/native/*.[ch])
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Python 3.11 or later is needed: try make PYTHON=python3.11")'
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --constraint constraints.txt --editable '.[dev]'

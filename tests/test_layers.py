@@ -8,6 +8,7 @@ import pytest
 import vicinal
 
 LAYERS = [
+    "native",
     "core",
     "rpc",
     "recording",

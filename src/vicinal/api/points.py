@@ -23,6 +23,7 @@ from vicinal.api.rows import PointResult, PointResults, Result, results_of
 from vicinal.core.arrays import Floats
 from vicinal.core.configuration import Name
 from vicinal.core.places import geocentric_m
+from vicinal.places.compiled_rows import CompiledField
 from vicinal.places.interpolator import Interpolator
 from vicinal.results.block import SensorRows, View
 from vicinal.results.selection import Selection
@@ -106,10 +107,11 @@ class Points:
         interpolator = self._interpolators(entry.index.layout)
         screened = first.screened(entry) if view == View.FIRST else entry.sensors(view)
         fields = interpolator.fields(screened, first.summary_in(entry, view, detail=True).suspects)
+        compiled = list(map(CompiledField, fields))
 
         async def estimate(asked: list[Question]) -> list[list[Result]]:
-            rows = interpolator.rows(fields, interpolator.spots(_positions([spot for spot, _ in asked])))
-            return _results(entry, rows, asked)
+            xyz_m = _positions([spot for spot, _ in asked])
+            return _results(entry, interpolator.joined([field.rows(xyz_m) for field in compiled]), asked)
 
         return Coalescer(estimate, GATHER_S)
 

@@ -23,6 +23,7 @@ def display(survey: Survey) -> Iterator[RenderableType]:
     yield _table(("Node", "Address", "State"), map(_node, survey.nodes))
     if not survey.cells:
         return
+    yield Text(f"C extension: {_extension(survey)}")
     yield _table(
         ("Cell", "State", "Newest window closed", "Delay", "Reports to absorb"), map(_cell, survey.cells)
     )
@@ -93,6 +94,12 @@ def display_whatif(answer: WhatIf) -> Iterator[RenderableType]:
             for each in answer.repairs
         ),
     )
+
+
+def _extension(survey: Survey) -> str:
+    if lacking := [node.name for node in survey.nodes if node.status and not node.status.c_extension]:
+        return f"not on {', '.join(lacking)}. To use less CPU, reinstall there with a C compiler"
+    return "in use"
 
 
 def _node(node: NodeView) -> tuple[str, ...]:

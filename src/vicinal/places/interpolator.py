@@ -84,8 +84,11 @@ class Interpolator:
         Rows `for_alerts` have no room for hot spots that no sensor shows. Alerts would screen out a lone
         sensor that read so, and with that room no place of a small network could ever be all clear.
         """
-        parts = [_rows(field, spots[field.spec.code], for_alerts) for field in fields]
-        parts += derived_spots(self._layout, parts)
+        return self.joined([rows_in(field, spots[field.spec.code], for_alerts) for field in fields])
+
+    def joined(self, by_channel: list[SensorRows]) -> SensorRows:
+        """The rows of all fields, and then those of the derived kinds."""
+        parts = by_channel + derived_spots(self._layout, by_channel)
         return replace(SensorRows.joined(parts), limits=limits_of(self._layout.kinds))
 
 
@@ -103,7 +106,8 @@ def _apart(spec: KindSpec, read: Floats, values: Floats) -> Floats:
     return scale.forward(read.clip(usual - margin, usual + margin))
 
 
-def _rows(field: Field, spots: Neighbourhoods, for_alerts: bool) -> SensorRows:
+def rows_in(field: Field, spots: Neighbourhoods, for_alerts: bool) -> SensorRows:
+    """`native/spots.c` has a twin of this, for large networks."""
     spec, surface, count = field.spec, field.surface, spots.near.shape[1]
     # Where the nearest sensor is unknown, the spot is so for the same reason.
     reason = field.sensors.reason.take(spots.near[0])
@@ -124,7 +128,7 @@ def _rows(field: Field, spots: Neighbourhoods, for_alerts: bool) -> SensorRows:
         )
     # On the root scale, the curve leans upward by the deviation over the base of the root.
     lean = scale.relative(scaled, sd) if isinstance(scale, RootScale) else np.zeros(len(at))
-    room = surface.least if for_alerts else _with_unseen_hot_spots(spec, surface)
+    room = surface.least if for_alerts else with_unseen_hot_spots(spec, surface)
     least, sd = room.max() / sd, rounded_up(sd * slope)
     passed, source = _passed_on(field.sensors, spots, kriged.weights)
     away = spots.nearest[at] * field.network.spacing_m / spec.source_width_m
@@ -137,7 +141,7 @@ def _rows(field: Field, spots: Neighbourhoods, for_alerts: bool) -> SensorRows:
     return replace(rows, curves=rounded_up(bound), likely_curves=rounded_up(likely))
 
 
-def _with_unseen_hot_spots(spec: KindSpec, surface: Surface) -> Floats:
+def with_unseen_hot_spots(spec: KindSpec, surface: Surface) -> Floats:
     """The surface's room, with that above raised. It is on the model's scale too."""
     if not hot_spots.is_few(surface.hidden):
         return surface.least
@@ -148,12 +152,18 @@ def _with_unseen_hot_spots(spec: KindSpec, surface: Surface) -> Floats:
     return np.array([down, np.maximum(up, scale.forward(level + unseen) - usual)])
 
 
+def passing_widths(sensors: SensorRows) -> Floats:
+    """The width of each silent sensor's bound, and zero for the others."""
+    silent = (sensors.count == 0) & (sensors.reason == Reason.KNOWN.value)
+    return np.where(silent, widths_of(sensors.curves)[sensors.shape] * sensors.sd, 0)
+
+
 def _passed_on(sensors: SensorRows, spots: Neighbourhoods, weights: Floats) -> tuple[Floats, Ints]:
     """For each spot: the weighted width of its silent neighbours' bounds, and the shape of the chief one."""
     passed, source = np.zeros(weights.shape[1]), np.zeros(weights.shape[1], np.int64)
-    if (silent := (sensors.count == 0) & (sensors.reason == Reason.KNOWN.value)).any():
-        at = np.flatnonzero(silent.take(spots.near).any(axis=0))
-        widths, near = _widths(sensors.curves)[sensors.shape] * sensors.sd * silent, spots.near[:, at]
+    if (widths := passing_widths(sensors)).any():
+        at = np.flatnonzero((widths > 0).take(spots.near).any(axis=0))
+        near = spots.near[:, at]
         terms = weights[:, at] * widths.take(near)
         passed[at], source[at] = summed(terms), sensors.shape[near[terms.argmax(axis=0), np.arange(len(at))]]
     return passed, source
@@ -176,7 +186,7 @@ def _curves(
     `room` is the bound's for hot spots. Its greatest, `least`, and `passed` are in units of the spot's sd.
     `away` is from the nearest sensor, in widths of a source.
     """
-    counted = passed > NEGLIGIBLE * _widths(surface.quantiles)
+    counted = passed > NEGLIGIBLE * widths_of(surface.quantiles)
     halves = (4 - away).clip(0, 2).astype(np.int64)  # Of the room: all within two widths, none beyond three.
     passing = counted * _steps(passed), counted * halves, counted * source
     traits = _steps(lean), skew + STEPS, _steps(least), *passing
@@ -188,7 +198,7 @@ def _curves(
     quantiles = np.maximum(quantiles, least * np.array([room, surface.least])[:, None] / (room.max() or 1))
     own, own_likely = np.abs((1 + SIDES * quantiles * lean).clip(0) ** (1 / ROOT) - 1) * ROOT / lean
     bound, likely = sensors.curves[source], sensors.likely().curves[source]
-    passed *= ((amounts > 0) / _widths(bound).clip(1e-9))[:, None, None]
+    passed *= ((amounts > 0) / widths_of(bound).clip(1e-9))[:, None, None]
     bound = likely + (bound - likely) * halves[:, None, None] / 2
     return np.hypot(own, passed * bound), np.hypot(own_likely, passed * likely), shape
 
@@ -199,5 +209,5 @@ def _steps(values: Floats) -> Ints:
     return np.asarray(powers.clip(-STEPS, STEPS).astype(np.int64) + STEPS)
 
 
-def _widths(curves: Floats) -> Floats:
+def widths_of(curves: Floats) -> Floats:
     return np.asarray(offsets_at(curves, CONFIDENCE_DEFAULT).sum(axis=-1))

@@ -8,6 +8,7 @@ from itertools import product
 import numpy as np
 from scipy.spatial import KDTree
 
+from vicinal import native
 from vicinal.core.arrays import Bools, Floats, Ints
 
 NEIGHBOURS = 24
@@ -22,7 +23,7 @@ class Neighbourhoods:
 
     def __init__(self, tree: KDTree, spots: Floats, hidden_within: float = -1.0) -> None:
         """Lengths are in spacings. A spot uses no sensor as near to it as `hidden_within`."""
-        self._sensors, self._spots = tree.data, spots
+        self._sensors, self._spots = np.ascontiguousarray(tree.data), np.ascontiguousarray(spots)
         away, near = tree.query(spots, range(1, min(NEIGHBOURS + (hidden_within >= 0), tree.n) + 1))
         self.away: Floats = np.ascontiguousarray(away.T, np.float32)
         self.near: Ints = np.ascontiguousarray(near.T)
@@ -53,12 +54,14 @@ class Neighbourhoods:
             )
         patterns, solution = self._solved[variogram]
         stale = np.flatnonzero((patterns != self._pattern) & (self._pattern > 0))
-        for first in range(0, len(stale), AT_ONCE):
-            some = stale[first : first + AT_ONCE]
-            solution[:, some], patterns[some] = (
-                self._solve(some, *VARIOGRAMS[variogram]).T,
-                self._pattern[some],
-            )
+        if native.compiled:
+            given = self._sensors, self._spots, self.near, self._used, stale, *VARIOGRAMS[variogram]
+            native.compiled.kriging_weights(*given, solution)
+        else:
+            for first in range(0, len(stale), AT_ONCE):
+                some = stale[first : first + AT_ONCE]
+                solution[:, some] = self._solve(some, *VARIOGRAMS[variogram]).T
+        patterns[stale] = self._pattern[stale]
         return solution
 
     def _solve(self, spots: Ints, nugget: float, power: float) -> Floats:

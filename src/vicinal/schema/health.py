@@ -39,6 +39,8 @@ class Status(NodeStatus, frozen=True, kw_only=True):
     silent_gateways: list[SilentGateway] | None
     """Null if the node is too busy to look, or cannot read its disk."""
     subscribers: int
+    c_extension: bool = False
+    """Whether it runs the C extension, and not the slower twins in Python."""
 
 
 class Coverage(msgspec.Struct, frozen=True):

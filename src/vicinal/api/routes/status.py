@@ -7,6 +7,7 @@ from functools import partial
 import msgspec
 from aiohttp import web
 
+from vicinal import native
 from vicinal.aio import Background, first_good
 from vicinal.api.history.silence import silent_since
 from vicinal.api.http.params import flag_of
@@ -56,6 +57,7 @@ async def status(node: ReadNode, request: web.Request) -> web.StreamResponse:
             retracted=tuple((each.first, each.end, each.void) for each in retractions_of(node.site)),
             silent_gateways=silent,
             subscribers=subscribers,
+            c_extension=bool(native.compiled),
         )
     )
 
