@@ -21,6 +21,8 @@ MENDING_FORMAT = 6
 """From it on, a gateway names a schedule only once it has mended its undelivered reports by that."""
 PARTS_LEVEL = 3
 """Nodes below it take no report with `parts`, and so none of a later format than `MEANS_FORMAT`."""
+DATAGRAMS_LEVEL = 4
+"""From it on, nodes give gateways the secrets for datagrams."""
 SAMPLES_FORMAT = 4
 """The format of a report with no `periods_s`, which nodes at level 1 read too."""
 PLAIN_FORMAT = 2
@@ -257,6 +259,12 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """Unless its last request had a receipt that named the same `plan`."""
     guesses: list[str] = []
     """What it takes its inputs' units and times to be, with the settings that would declare that."""
+    token: str = ""
+    """Asks, over HTTPS, for the `Receipt.secret` of this token."""
+    echo_held_s: float = 0.0
+    """In a datagram: how long it has had the Echo that goes with this batch."""
+    fell_back: bool = False
+    """Whether it has found that its datagrams do not reach this node."""
 
 
 class Outcome(StrEnum):
@@ -349,6 +357,8 @@ class Receipt(msgspec.Struct, frozen=True):
     """For a gateway that has an older one."""
     level: int = 0
     """The site's. Releases up to level 3 do not say."""
+    secret: bytes = b""
+    """The OSCORE Master Secret for datagrams to this node, if `Batch.token` asked and the node takes them."""
 
 
 def content_type(answer: bytes) -> str:

@@ -21,6 +21,7 @@ from vicinal.aio import Background, monotonic_s, together
 from vicinal.core import levels
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.process import raise_file_limit, start_logging
+from vicinal.core.report import DATAGRAMS_LEVEL
 from vicinal.node.alerting.notifier import Notifier
 from vicinal.node.archiving.service import Archiving
 from vicinal.node.cell import HeldCell, replica_config
@@ -28,10 +29,12 @@ from vicinal.node.cluster.config_repair import ConfigRepair
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.cluster.member import Listeners, Member
 from vicinal.node.holdings import Holdings
+from vicinal.node.ingest.datagrams import DatagramServer
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.frontends import Frontends
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.intake import CellIntake
+from vicinal.node.ingest.keyring import NodeKeyring
 from vicinal.node.ingest.receipts import Receipts
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.leftovers import erase_leftovers
@@ -56,6 +59,7 @@ from vicinal.replication.store import Value
 from vicinal.results.versions import raised
 from vicinal.rpc.prefork import preforked
 from vicinal.schema.upstream import NodeStatus
+from vicinal.site import paths
 from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Configuration
 from vicinal.site.settings import ip_address
@@ -125,9 +129,12 @@ class Node:
                 member.resends,
                 lambda: self._server.crowded(),
                 member.witnesses.proof,
+                self._secret_for,
             ),
             background,
         )
+        self._keyring = NodeKeyring(paths.node_key(site.path, name), access)
+        self._datagrams = DatagramServer(self._keyring, self._ingest.take_round)
         self._frontends = Frontends([str(site.path), name], access, self._ingest, background)
         self._link = Link(
             access,
@@ -174,6 +181,7 @@ class Node:
         """Serves until it is cancelled."""
         self._server = self._link.listen(self._site, self._name, self._host, self._frontends.pass_on)
         try:
+            self._datagrams.listen(self._host, self._site.node(self._name).link_port)
             self._holdings.take_up()
             log.info("holding cells %s in %s", ", ".join(self._cells) or "(none)", self._data_dir)
             await together(
@@ -191,8 +199,13 @@ class Node:
             )
         finally:
             self._server.close()
+            self._datagrams.close()
             self._mesh.close()
             await self._background.stop()
+
+    def _secret_for(self, gateway: str, token: str) -> bytes:
+        offered = self._datagrams.listening and self._site.level >= DATAGRAMS_LEVEL
+        return self._keyring.secret_for(gateway, token) if offered else b""
 
     def _now_s(self) -> float:
         return self._clock.now_s(monotonic_s()) or time.time()
@@ -227,7 +240,14 @@ class Node:
             admit=self._member.admit,
             due=lambda window: site.due(window).number,
             intake=CellIntake(
-                site, config, self._server, self._frontends, self._ingest, self._forwarder, self._mesh
+                site,
+                config,
+                self._server,
+                self._frontends,
+                self._datagrams,
+                self._ingest,
+                self._forwarder,
+                self._mesh,
             ),
             retention=self._member.retention,
             marks=self._losses.marks(name),
@@ -327,10 +347,12 @@ class Node:
                 *self._member.warnings(),
                 *self._timekeeper.warnings(),
                 *self._archiving.warnings(),
+                *self._datagrams.warnings,
                 *levels.warnings(self._site.level),
                 *(each for cell in awake for each in cell.warnings()),
             ],
-            counters={**self._ingest.counters, **link},
+            counters={**self._ingest.counters, **link, **self._datagrams.counters},
+            fallen_back=self._ingest.fallen_back(),
             deleted_before=self._member.retention.deleted_before,
             clock_agreed=agreed_s is not None,
             receivers=self._notifier.receivers(),

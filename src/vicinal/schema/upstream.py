@@ -105,6 +105,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """By cell, the first window that the archive still waits for."""
     began_s: int | None = None
     """When the site first ran. Windows that are missed from then on are filled in."""
+    fallen_back: int = 0
+    """The gateways that bring their reports here over HTTPS, because their datagrams get no answer."""
 
 
 class Upstream(Protocol):

@@ -99,6 +99,7 @@ def _add_node(scrape: Scrape, status: NodeStatus) -> None:
     scrape.add("gateway_backlog_reports", "Reports that gateways say they have yet to deliver", backlog)
     noticed = sum(bool(gateway.notices) for gateway in status.gateways)
     scrape.add("gateways_with_notices", "Gateways that report a trouble of their own", noticed)
+    scrape.add("gateways_fallen_back", "Gateways on HTTPS, as their datagrams fail", status.fallen_back)
     for peer, heard in status.peers.items():
         scrape.add("peer_up", "Whether this node hears the peer", heard, peer=peer)
     for to in status.receivers:

@@ -33,7 +33,7 @@ from vicinal.node.ingest.quota import Quota
 from vicinal.node.ingest.receipts import Receipts
 from vicinal.node.ingest.routing_table import Route, Routes, RuledOut
 from vicinal.node.ingest.statuses import GatewayStatuses
-from vicinal.node.ingest.submission import OUTDATED, Submission, skew_text
+from vicinal.node.ingest.submission import OUTDATED, Arrival, Submission, skew_text
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.permissions import STORE
 from vicinal.replication.recovery.tokens import PartlyAcknowledged
@@ -46,6 +46,8 @@ from vicinal.site.site import Site
 log = logging.getLogger(__name__)
 LINGER_S = 0.006
 """A batch waits this long for others to share its steps."""
+ROUND_BATCHES = 96
+"""So many wait for no others."""
 LIVE_WINDOWS = 2
 GAP_RETRY_S = 20.0
 """For reports that wait for a replica that is down, which may take days."""
@@ -93,7 +95,7 @@ class Ingest:
         self._background = background
         self._late_edits = LateEdits(site, forwarder)
         self._quota = Quota(forwarder.is_waiting)
-        self._queue: list[tuple[str, bytes, Reply, float]] = []
+        self._queue: list[Arrival] = []
         self._statuses = GatewayStatuses(routes)
         self._writes: dict[asyncio.Future[None], list[_Offer]] = {}
         """The unfinished writes, each with the offers that wait for it."""
@@ -110,6 +112,11 @@ class Ingest:
 
     def gateway_statuses(self) -> list[GatewayStatus]:
         return self._statuses.recent(self._clock.now_s(monotonic_s()) or 0.0)
+
+    def fallen_back(self) -> int:
+        """How many gateways now bring their reports here over HTTPS, because their datagrams fail."""
+        since_s = (self._clock.now_s(monotonic_s()) or 0.0) - 1.5 * self._site.settings.timing.window_s
+        return self._statuses.fallen_back(since_s)
 
     async def submit(self, authorization: str | None, body: bytes) -> tuple[int, bytes]:
         """`take`, for a caller that waits."""
@@ -131,10 +138,22 @@ class Ingest:
 
         `waited_s` is for how long the request has been on this machine.
         """
+        self._take(Arrival(gateway, body, reply, waited_s))
+
+    def take_round(self, arrivals: list[Arrival]) -> None:
+        """As `take`, for the datagrams that were read together."""
+        for each in arrivals:
+            if each.returned:
+                self._forwarder.connected(each.gateway)
+            self._take(each)
+        if len(self._queue) >= ROUND_BATCHES:
+            self.flush()
+
+    def _take(self, arrival: Arrival) -> None:
         if self.stopping:
-            reply(HTTPStatus.SERVICE_UNAVAILABLE, b"this node is stopping")
+            arrival.reply(HTTPStatus.SERVICE_UNAVAILABLE, b"this node is stopping")
             return
-        self._queue.append((gateway, body, reply, waited_s))
+        self._queue.append(arrival)
         if len(self._queue) == 1:
             asyncio.get_running_loop().call_later(LINGER_S, self.flush)
 
@@ -162,15 +181,16 @@ class Ingest:
                 self._forwarder.hear_heartbeat(submission.batch.gateway, now_s)
         self._receipts.send([submission for submission in submissions if not submission.writes])
 
-    def _read(self, queue: list[tuple[str, bytes, Reply, float]], at_s: float) -> list[Submission]:
+    def _read(self, queue: list[Arrival], at_s: float) -> list[Submission]:
         """Refuses bodies that are not batches, and notes what the rest say of time and configurations."""
         submissions, hear_clock, retry = [], self._clock.hear_gateway, [Outcome.RETRY]
         plan_max = self._site.newest.number if self._member.is_current() else -math.inf
-        for gateway, body, reply, waited_s in queue:
-            if isinstance(batch := _read_batch(gateway, body), Batch):
-                hear_clock(
-                    gateway, batch.sent_s + waited_s, at_s, batch.steady, batch.gained_s, batch.jumped_s
-                )
+        for arrival in queue:
+            gateway, reply, waited_s = arrival.gateway, arrival.reply, arrival.waited_s
+            if isinstance(batch := _read_batch(gateway, arrival.body), Batch):
+                if arrival.is_fresh(batch):
+                    sent_s = batch.sent_s + waited_s
+                    hear_clock(gateway, sent_s, at_s, batch.steady, batch.gained_s, batch.jumped_s)
                 outcomes, current = retry * len(batch.reports), batch.plan <= plan_max
                 submissions.append(Submission(batch, reply, outcomes, current, at_s - waited_s))
                 if self._routes.has_given_up(batch.newest, batch.newest_made_s):

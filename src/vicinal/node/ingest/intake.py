@@ -3,6 +3,7 @@
 from collections.abc import Set
 from sys import intern
 
+from vicinal.node.ingest.datagrams import DatagramServer
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.frontends import Frontends
 from vicinal.node.ingest.handler import Ingest
@@ -21,12 +22,14 @@ class CellIntake(Intake):
         config: ReplicaConfig,
         server: GatewayServer,
         frontends: Frontends,
+        datagrams: DatagramServer,
         ingest: Ingest,
         forwarder: Forwarder,
         mesh: Mesh,
     ) -> None:
         self._site, self._config, self._frontends = site, config, frontends
         self._server, self._ingest, self._forwarder, self._mesh = server, ingest, forwarder, mesh
+        self._datagrams = datagrams
         self._cell: Cell | None = None
         self._gateways: tuple[Set[str], Set[str]] = frozenset(), frozenset()
         self._others: list[tuple[str, ...]] = []
@@ -56,14 +59,16 @@ class CellIntake(Intake):
     async def drained(self) -> None:
         await self._server.drained()
         await self._frontends.drained()
+        await self._datagrams.drained()
         self._ingest.flush()
 
     def busy(self) -> bool:
-        return self._server.busy() or self._frontends.busy()
+        return self._server.busy() or self._frontends.busy() or self._datagrams.busy()
 
     def pause(self, for_s: float) -> None:
         self._server.pause(for_s)
         self._frontends.pause(for_s)
+        self._datagrams.pause(for_s)
 
     def crowded(self) -> bool:
         return self._server.crowded()

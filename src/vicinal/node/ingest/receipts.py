@@ -16,6 +16,7 @@ from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.ingest.submission import Submission
 from vicinal.node.resends import Period, Resends
 from vicinal.site.auth.tokens import Access
+from vicinal.site.plan import Configuration
 
 CROWDED_RETRY_S = 15.0
 """While handshakes queue, gateways that have got through are asked to open no more connections for this."""
@@ -34,7 +35,9 @@ class Receipts:
         resends: Resends,
         crowded: Callable[[], bool],
         proof: Callable[[], ChainProof],
+        secret_for: Callable[[str, str], bytes] = lambda gateway, token: b"",
     ) -> None:
+        self._secret_for = secret_for
         self._node, self._access, self._routes, self._resends = node, access, routes, resends
         self._crowded, self._proof = crowded, proof
         self.orders = GatewayOrders()
@@ -54,7 +57,7 @@ class Receipts:
             if len(periods) > 1 or batch.gateway in apart:
                 resend = resends.next_for(batch.gateway, apart.get(batch.gateway, ()))
             behind = 0 < batch.plan < plan or (batch.schedule is not None and batch.schedule < schedule)
-            if behind or each.forked or each.refusal or (ordered and batch.gateway in ordered):
+            if behind or each.forked or each.refusal or batch.token or (ordered and batch.gateway in ordered):
                 each.reply(*self._answer(common, each, held_s, resend))
                 continue
             trouble = each.detail, each.retry_s, each.written, _lacks_proof(batch, common.plan)
@@ -65,14 +68,13 @@ class Receipts:
 
     def _common(self, at_s: float) -> Receipt:
         clock, newest = self._node.clock, self._node.site.newest
-        gateways = sum(len(cell.gateways) for cell in newest.cells if self._node.name in cell.replicas)
         retractions = clock.timeline.for_gateways()
         return Receipt(
             clock.now_s(at_s) or 0.0,
             [],
             retry_after_s=CROWDED_RETRY_S * self._crowded(),
             plan=newest.number,
-            patience_s=PATIENCE_S_A_GATEWAY * gateways,
+            patience_s=patience_s(newest, self._node.name),
             retracted=retractions[-1][1:] if retractions else None,
             gateways_s=clock.gateways_agreed_s(at_s) or 0.0,
             retractions=retractions,
@@ -106,8 +108,15 @@ class Receipts:
             held_s=max(held_s, 0.0),
             forked=submission.forked,
             proof=self._proof() if _lacks_proof(batch, common.plan) else None,
+            secret=self._secret_for(batch.gateway, batch.token) if batch.token else b"",
         )
         return int(status), msgspec.msgpack.encode(receipt)
+
+
+def patience_s(configuration: Configuration, node: str) -> float:
+    """See `Receipt.patience_s`."""
+    cells = (cell for cell in configuration.cells if node in cell.replicas)
+    return PATIENCE_S_A_GATEWAY * sum(len(cell.gateways) for cell in cells)
 
 
 def _lacks_proof(batch: Batch, plan: int) -> bool:

@@ -24,6 +24,12 @@ class GatewayStatuses:
         self._guessers: dict[str, tuple[str, float]] = {}
         """By each guess: the one gateway that is listed for it, and when that last made it."""
         self._noted_s, self._stall = math.inf, (0.0, 0.0)
+        self._fell_back_s: dict[str, float] = {}
+        """When each gateway last sent reports with `Batch.fell_back`."""
+
+    def fallen_back(self, since_s: float) -> int:
+        self._fell_back_s = {name: at_s for name, at_s in self._fell_back_s.items() if at_s > since_s}
+        return len(self._fell_back_s)
 
     def recent(self, now_s: float) -> list[GatewayStatus]:
         return [status for status in self._statuses.values() if status.heard_s > now_s - MEMORY_S]
@@ -34,6 +40,8 @@ class GatewayStatuses:
         stalled_s, plan = self._stalled_s(now_s), self._routes.plan_to_know()
         for submission in submissions:
             batch = submission.batch
+            if batch.fell_back and batch.reports:
+                self._fell_back_s[batch.gateway] = now_s
             if not submission.is_timely(now_s, stalled_s):
                 # A steady clock's old batch was held up on its way. If not, the receipt tells the gateway,
                 # whose next batch has a notice.

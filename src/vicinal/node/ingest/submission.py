@@ -12,6 +12,26 @@ BEHIND_S_MAX = 30.0
 """A batch that claims to have been sent longer ago than this comes from a slow clock."""
 RETRY_S = 1.0
 OUTDATED = "this node may lack a configuration that has a place for the report"
+DELAY_S_MAX = 1.5
+"""A datagram that may have taken longer is no evidence of the time."""
+
+
+class Arrival(msgspec.Struct, gc=False):
+    """A batch as a gateway has sent it, with the token checked."""
+
+    gateway: str
+    body: bytes
+    reply: Reply
+    waited_s: float = 0.0
+    """For how long it has been on this machine."""
+    echo_age_s: float = 0.0
+    """For a datagram: the age, when it came, of the node's Echo that it returns."""
+    returned: bool = False
+    """For a datagram: whether it stands for a new connection."""
+
+    def is_fresh(self, batch: Batch) -> bool:
+        """Whether it cannot have been held up on its way for long."""
+        return self.echo_age_s - batch.echo_held_s < DELAY_S_MAX
 
 
 class Submission(msgspec.Struct, gc=False):

@@ -2,6 +2,8 @@
 
 import hashlib
 
+SENDER_ID_BYTES = 7
+
 
 def bearer_proof(authorization: str | None) -> str:
     """What the credentials hold in place of the token in this header."""
@@ -11,3 +13,8 @@ def bearer_proof(authorization: str | None) -> str:
 
 def token_proof(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
+
+
+def sender_id(proof: str) -> bytes:
+    """What names a token in datagrams."""
+    return bytes.fromhex(proof[: 2 * SENDER_ID_BYTES])

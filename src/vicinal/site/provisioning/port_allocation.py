@@ -16,6 +16,7 @@ PORTS = range(10_000, 32_768)
 """Below the usual ephemeral range, so that no outgoing connection can take one first."""
 EPHEMERAL = Path("/proc/sys/net/ipv4/ip_local_port_range")
 LINK_OFFSET = 1000
+_LINK_KINDS = socket.SOCK_STREAM, socket.SOCK_DGRAM
 _BANDS = (16_384, 32_768, 65_536)
 """A link port stays below the same one of these as its reader port, to suit firewalls and that range."""
 
@@ -49,7 +50,7 @@ def name_nodes(
             for candidate in itertools.chain(shared if len(shared) == 1 else (), _link_ports(port))
             if (_machine(host), candidate) not in taken
             and candidate not in reserved
-            and (not is_loopback(host) or _is_free(host, candidate, socket.SOCK_STREAM))
+            and (not is_loopback(host) or all(_is_free(host, candidate, kind) for kind in _LINK_KINDS))
         )
         taken.add((_machine(host), link_port))
         nodes.append(Node(name, host, port, link_port))

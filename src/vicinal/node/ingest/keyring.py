@@ -1,0 +1,61 @@
+"""The secrets of gateways' datagrams. A node stores none, but derives each from its key and a token."""
+
+from pathlib import Path
+
+from cryptography.hazmat.primitives import serialization
+
+from vicinal.site.auth.bearer import sender_id, token_proof
+from vicinal.site.auth.oscore import master_secret
+from vicinal.site.auth.tokens import Access
+from vicinal.site.files import version_of
+
+
+class NodeKeyring:
+    def __init__(self, key_path: Path, access: Access) -> None:
+        self._key_path, self._access = key_path, access
+        self.gateway_with = access.gateway_with
+        self._keys: list[bytes] = []
+        """The node's private key, and then the one that it had before a rotation."""
+        self._version: object = None
+        self._proofs: dict[bytes, str] = {}
+        """By Sender ID. Empty where two tokens have the same."""
+        self._revision = -1
+        self._follow_key()
+
+    def secret_for(self, gateway: str, token: str) -> bytes:
+        """Empty if the token cannot be used with datagrams.
+
+        A gateway keeps a secret until the certificate that came with it is revoked. So none is given from a
+        key that TLS may have moved on from.
+        """
+        proof = token_proof(token)
+        if self.gateway_with(proof) == gateway and self._proof_of(sender_id(proof)) and self._follow_key():
+            return master_secret(self._keys[0], proof)
+        return b""
+
+    def secrets(self, kid: bytes) -> tuple[str, list[bytes]]:
+        if not ((proof := self._proof_of(kid)) and self.gateway_with(proof)):
+            return "", []
+        return proof, [master_secret(key, proof) for key in self._keys]
+
+    def _proof_of(self, kid: bytes) -> str:
+        if self._revision != self._access.revision:
+            self._revision, self._proofs = self._access.revision, {}
+            for proof in self._access.all_gateway_proofs():
+                each = sender_id(proof)
+                self._proofs[each] = "" if each in self._proofs else proof
+        return self._proofs.get(kid, "")
+
+    def _follow_key(self) -> bool:
+        """Returns whether it has the key that the file now holds."""
+        try:
+            if (version := version_of(self._key_path)) != self._version:
+                key = serialization.load_pem_private_key(self._key_path.read_bytes(), None).private_bytes(
+                    serialization.Encoding.DER,
+                    serialization.PrivateFormat.PKCS8,
+                    serialization.NoEncryption(),
+                )
+                self._keys, self._version = list(dict.fromkeys([key, *self._keys]))[:2], version
+        except (OSError, ValueError, TypeError):  # TLS logs it.
+            return False
+        return True

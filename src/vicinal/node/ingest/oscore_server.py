@@ -1,0 +1,211 @@
+"""A node's end of OSCORE with all its gateways. It does no I/O, and every time is an argument.
+
+No request is taken twice. Within a context, sequence numbers must rise. A context begins only with a
+challenge that this process made, and each challenge begins one.
+"""
+
+import hmac
+import math
+import os
+from collections.abc import Callable
+from typing import Generic, Protocol, TypeVar
+
+import msgspec
+
+from vicinal.core import coap
+from vicinal.site.auth.bearer import SENDER_ID_BYTES
+from vicinal.site.auth.oscore import CHALLENGE_HEAD, R2_BYTES, SHARE_BYTES, Context, cbor_bytes
+
+AMPLIFICATION_MAX = 3
+"""No answer is more than so many times its request, whose source may be forged."""
+CHALLENGE_S = 30.0
+NEW_ECHO_S, ECHO_S = 0.25, 300.0
+RETURN_S = 30.0
+"""A gateway that has sent nothing for this long counts as having connected anew."""
+_ID_CONTEXT_BYTES = R2_BYTES + SHARE_BYTES
+_OVERHEAD_BYTES_MAX = 42
+"""What an answer has beside its body."""
+_OUTER_OPTIONS = {coap.OSCORE, coap.URI_HOST, coap.URI_PORT}
+Source = TypeVar("Source")
+
+
+class Keyring(Protocol):
+    def secrets(self, kid: bytes) -> tuple[str, list[bytes]]:
+        """The proof of the token with this Sender ID, and the secrets that its holder may have."""
+
+    def gateway_with(self, proof: str) -> str | None: ...
+
+
+class _Session(msgspec.Struct, gc=False):
+    proof: str
+    id_context: bytes
+    context: Context
+    newest: int = -1
+    """The sequence number of the last request that was taken."""
+    copy: int = 0
+    """That request's hash."""
+    answer: bytes = b""
+    """To that request. Once it is set, the request's nonce is spent."""
+    heard_s: float = -math.inf
+
+
+class _Envelope(msgspec.Struct, gc=False):
+    head: bytes
+    """The fixed header and the token."""
+    piv: bytes
+    id_context: bytes
+    kid: bytes
+    sealed: bytes
+    size: int
+
+    def reply(self, code: int, rest: bytes = b"") -> bytes:
+        return b"%c%c%b%b" % (coap.ACKNOWLEDGEMENT + len(self.head) - 4, code, self.head[2:], rest)
+
+    def protected_reply(self, option: bytes, sealed: bytes) -> bytes:
+        return self.reply(coap.CHANGED, coap.oscore_option(option) + coap.with_marker(sealed))
+
+
+class Request(msgspec.Struct, Generic[Source], gc=False):
+    gateway: str
+    body: bytes
+    echo_age_s: float
+    """How long before the request came its Echo was made. Infinite if it has none that is remembered."""
+    returned: bool
+    """Whether it is the first of its context, or follows a silence."""
+    source: Source
+    envelope: _Envelope
+    session: _Session
+
+
+class OscoreServer(Generic[Source]):
+    def __init__(self, keyring: Keyring, send: Callable[[bytes, Source], None]) -> None:
+        self._keyring, self._send = keyring, send
+        self._sessions: dict[bytes, _Session] = {}
+        self._challenges: dict[bytes, tuple[bytes, float]] = {}
+        """Both are by Sender ID. A challenge is the K_HMAC of Appendix B.2.1, and when it was made."""
+        self._echoes: dict[bytes, float] = {}
+        self._echo, self._echo_s = b"", -math.inf
+
+    @property
+    def in_use(self) -> bool:
+        return bool(self._sessions)
+
+    def hear(self, data: bytes, source: Source, came_s: float) -> Request[Source] | None:
+        """The request, if it is new and authentic. A copy is not decrypted, and gets the same answer."""
+        if (envelope := _read_envelope(data)) is None:
+            return None
+        session = self._sessions.get(envelope.kid)
+        if session is None or session.id_context != envelope.id_context:
+            session = self._meet(envelope, source, came_s)
+        if session is None:
+            return None
+        if (number := int.from_bytes(envelope.piv)) <= session.newest:
+            if session.answer and hash(data) == session.copy:
+                self._send(session.answer, source)
+            return None
+        if (gateway := self._keyring.gateway_with(session.proof)) is None:
+            self._sessions.pop(envelope.kid, None)
+            self._send(envelope.reply(coap.UNAUTHORIZED), source)
+            return None
+        if not (plain := session.context.open_request(envelope.piv, envelope.sealed)):
+            return None
+        if session.newest < 0:
+            self._sessions[envelope.kid] = session
+            del self._challenges[envelope.kid]
+        request = Request(
+            gateway, b"", math.inf, came_s - session.heard_s > RETURN_S, source, envelope, session
+        )
+        session.newest, session.copy, session.answer, session.heard_s = number, hash(data), b"", came_s
+        if (post := _read_post(plain)) is None:
+            self.answer(request, coap.BAD_OPTION, b"", came_s)
+            return None
+        echo, request.body = post
+        request.echo_age_s = came_s - self._echoes.get(echo, -math.inf)
+        return request
+
+    def answer(self, request: Request[Source], code: int, body: bytes, now_s: float) -> None:
+        """Does nothing if the request has been answered, or its gateway has sent a later one."""
+        envelope, session = request.envelope, request.session
+        if session.answer or session.newest != int.from_bytes(envelope.piv):
+            return
+        if len(body) > min(coap.BODY_BYTES_MAX, AMPLIFICATION_MAX * envelope.size - _OVERHEAD_BYTES_MAX):
+            code, body = coap.USE_HTTPS, b""
+        plain = b"%c%b%b" % (code, self._echo_option(now_s), coap.with_marker(body))
+        session.answer = envelope.protected_reply(b"", session.context.seal_answer(envelope.piv, plain))
+        self._send(session.answer, request.source)
+
+    def _echo_option(self, now_s: float) -> bytes:
+        if now_s - self._echo_s >= NEW_ECHO_S:
+            self._echo, self._echo_s = os.urandom(coap.ECHO_BYTES), now_s
+            self._echoes[self._echo] = now_s
+            while now_s - self._echoes[oldest := next(iter(self._echoes))] >= ECHO_S:
+                del self._echoes[oldest]
+        return coap.ECHO_HEAD + self._echo
+
+    def _meet(self, envelope: _Envelope, source: Source, now_s: float) -> _Session | None:
+        """Appendix B.2. Challenges a request #1, or returns the session in which to try a request #2."""
+        kid, id_context = envelope.kid, envelope.id_context
+        proof, secrets = self._keyring.secrets(kid)
+        for secret in secrets:
+            if (context := Context(secret, kid, id_context)).open_request(envelope.piv, envelope.sealed):
+                break
+        else:
+            self._send(envelope.reply(coap.UNAUTHORIZED), source)
+            return None
+        key, made_s = self._challenges.get(kid, (b"", -math.inf))
+        if now_s - made_s >= CHALLENGE_S:
+            key, _ = self._challenges[kid] = os.urandom(16), now_s
+        elif hmac.compare_digest(id_context[:R2_BYTES], _r2(key, id_context[: R2_BYTES // 2])):
+            return _Session(proof, id_context, context)
+        r2, plain = (
+            _r2(key, os.urandom(R2_BYTES // 2)),
+            b"%c%b" % (coap.UNAUTHORIZED, self._echo_option(now_s)),
+        )
+        sealed = Context(secret, kid, r2 + id_context).seal_answer(envelope.piv, plain, 0)
+        self._send(envelope.protected_reply(CHALLENGE_HEAD + r2, sealed), source)
+        return None
+
+
+def _r2(key: bytes, s2: bytes) -> bytes:
+    return s2 + hmac.digest(key, s2, "sha256")[: R2_BYTES - len(s2)]
+
+
+def _read_envelope(data: bytes) -> _Envelope | None:
+    """None for anything but a confirmable POST whose OSCORE option names a context and a sender."""
+    if not 4 < len(data) <= coap.BYTES_MAX or data[1] != coap.POST:
+        return None
+    if not 0 <= (token_bytes := data[0] - coap.CONFIRMABLE) <= coap.TOKEN_BYTES_MAX:
+        return None
+    try:
+        outer, sealed = coap.read_options(data, 4 + token_bytes)
+    except coap.Malformed:
+        return None
+    option = outer.get(coap.OSCORE)
+    if not option or not 1 <= (piv_bytes := option[0] - 0x18) <= 5:
+        return None
+    if len(outer) > 1 and any(map(coap.is_critical, outer.keys() - _OUTER_OPTIONS)):
+        return None
+    named = option[2 + piv_bytes : -SENDER_ID_BYTES]
+    if not named or option[1 + piv_bytes] != len(named) or not (id_context := _unwrapped(named)):
+        return None
+    piv, kid = option[1 : 1 + piv_bytes], option[-SENDER_ID_BYTES:]
+    return _Envelope(data[: 4 + token_bytes], piv, id_context, kid, sealed, len(data))
+
+
+def _unwrapped(named: bytes) -> bytes:
+    """The first two requests of Appendix B.2 wrap their ID Context in CBOR."""
+    if len(named) == _ID_CONTEXT_BYTES:
+        return named
+    endings = named[-SHARE_BYTES:], named[-_ID_CONTEXT_BYTES:]
+    return next((each for each in endings if cbor_bytes(each) == named), b"")
+
+
+def _read_post(plain: bytes) -> tuple[bytes, bytes] | None:
+    """The Echo and the body."""
+    try:
+        inner, body = coap.read_options(plain, 1)
+    except coap.Malformed:
+        return None
+    if plain[0] != coap.POST or any(map(coap.is_critical, inner)):
+        return None
+    return inner.get(coap.ECHO, b""), body

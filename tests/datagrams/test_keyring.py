@@ -1,0 +1,61 @@
+"""To whom a node gives a secret, and how long either end honours it."""
+
+import pytest
+
+from tests.site.cities import grid_city
+from vicinal.node.ingest import keyring as keyring_module
+from vicinal.node.ingest.keyring import NodeKeyring
+from vicinal.site import paths
+from vicinal.site.auth import credentials, tokens
+from vicinal.site.auth.bearer import sender_id, token_proof
+from vicinal.site.auth.tokens import Access, Role
+from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.provisioning.create import create_site
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    monkeypatch.setattr(tokens, "RELOAD_S", 0.0)
+    return create_site(tmp_path / "site", grid_city(4))
+
+
+def keyring_of(site, node="n1"):
+    return NodeKeyring(paths.node_key(site.path, node), Access(site.path))
+
+
+def token_of(site, gateway="g1"):
+    return GatewayFile.load(site.path, gateway).token
+
+
+def test_a_secret_is_one_nodes_and_one_tokens_and_outlasts_a_restart(site):
+    def all_secrets():
+        pairs = [(node, gateway) for node in ("n1", "n2") for gateway in ("g1", "g2")]
+        return [keyring_of(site, node).secret_for(name, token_of(site, name)) for node, name in pairs]
+
+    assert all(first := all_secrets()) and len(set(first)) == 4 and first == all_secrets()
+
+
+def test_no_secret_is_given_for_anothers_token_or_for_a_proof(site):
+    keyring = keyring_of(site)
+    assert not keyring.secret_for("g1", token_of(site, "g2"))
+    assert not keyring.secret_for("g1", token_proof(token_of(site)))
+
+
+def test_tokens_whose_sender_ids_collide_get_none(site, monkeypatch):
+    monkeypatch.setattr(keyring_module, "sender_id", lambda _: b"the one")
+    assert not keyring_of(site).secret_for("g1", token_of(site))
+
+
+def test_a_revoked_token_has_no_secret(site):
+    keyring, kid = keyring_of(site), sender_id(token_proof(token := token_of(site)))
+    assert keyring.secrets(kid)[1] == [keyring.secret_for("g1", token)]
+    credentials.revoke(site, Role.GATEWAY, "g1")
+    assert keyring.secrets(kid) == ("", []) and not keyring.secret_for("g1", token)
+
+
+def test_after_a_rotation_the_new_keys_secret_is_given_and_the_old_one_still_taken(site):
+    keyring, token = keyring_of(site), token_of(site)
+    old = keyring.secret_for("g1", token)
+    credentials.rotate(site, Role.NODE, "n1", 3600)
+    assert (new := keyring.secret_for("g1", token)) != old
+    assert keyring.secrets(sender_id(token_proof(token)))[1] == [new, old]

@@ -1,0 +1,114 @@
+"""A node's UDP port, on real sockets."""
+
+import asyncio
+import contextlib
+import socket
+import sys
+
+import pytest
+import uvloop
+
+from tests.datagrams.ends import KID, SECRET, OneToken
+from vicinal.core import coap
+from vicinal.gateway.uplink.oscore_client import Answer, OscoreClient
+from vicinal.node.ingest import udp
+from vicinal.node.ingest.datagrams import DatagramServer
+
+linux = pytest.mark.skipif(sys.platform != "linux", reason="needs Linux's loopback and SO_REUSEPORT")
+
+
+@pytest.fixture
+def port():
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
+
+
+@contextlib.contextmanager
+def serving(port, taken, host="127.0.0.1"):
+    def take_round(arrivals):
+        taken.extend(each.body for each in arrivals)
+        for each in arrivals:
+            each.reply(200, b"stored " + each.body)
+
+    with contextlib.closing(DatagramServer(OneToken(), take_round)) as server:
+        server.listen(host, port)
+        yield server
+
+
+async def post(client, caller, body):
+    caller.setblocking(False)
+    caller.send(client.request(body))
+    return client.hear(await asyncio.wait_for(asyncio.get_running_loop().sock_recv(caller, 2000), 20))
+
+
+def test_aiocoap_is_served_through_restarts_of_both_ends(port):
+    aiocoap = pytest.importorskip("aiocoap")
+    from tests.datagrams.outside import Renewing
+
+    async def story():
+        for _ in range(2):
+            client = await aiocoap.Context.create_client_context(transports=["oscore", "simple6"])
+            client.client_credentials["coap://127.0.0.1:*"] = Renewing(SECRET, KID)
+            for count in 270, 5:  # Past 255, the Partial IV has two bytes.
+                with serving(port, taken):
+                    for _ in range(count):
+                        body = b"%480d" % len(taken)
+                        asked = aiocoap.Message(
+                            code=aiocoap.POST, uri=f"coap://127.0.0.1:{port}", payload=body
+                        )
+                        answer = await asyncio.wait_for(client.request(asked).response, 20)
+                        assert (answer.code, answer.payload) == (aiocoap.CHANGED, b"stored " + body)
+            await client.shutdown()
+
+    taken = []
+    asyncio.run(story())
+    assert len(taken) == 550
+
+
+@linux
+@pytest.mark.parametrize(("host", "called"), [("0.0.0.0", "127.0.0.5"), ("::", "::1")])
+def test_a_node_with_several_addresses_answers_from_the_one_that_was_called(port, host, called):
+    async def story():
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        with serving(port, [], host), socket.socket(family, socket.SOCK_DGRAM) as caller:
+            try:
+                caller.connect((called, port))  # It now hears no other address.
+            except OSError:
+                pytest.skip(f"this machine lacks {called}")
+            client = OscoreClient(SECRET, KID)
+            return [await post(client, caller, b"it") for _ in range(2)]
+
+    assert uvloop.run(story())[1] == Answer(coap.CHANGED, b"stored it")
+
+
+@linux
+def test_a_burst_outlasts_small_buffers_and_is_all_handed_on_when_drained(port, monkeypatch):
+    def capped(*arguments, **options):
+        (bound := bind(*arguments, **options)).setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 106_496)
+        return bound
+
+    async def story():
+        with serving(port, taken) as server, socket.socket(type=socket.SOCK_DGRAM) as caller:
+            caller.connect(("127.0.0.1", port))
+            await post(client := OscoreClient(SECRET, KID), caller, b"")
+            for _ in range(1500):
+                with socket.socket(type=socket.SOCK_DGRAM) as other:
+                    other.sendto(OscoreClient(SECRET, KID).request(bytes(600)), ("127.0.0.1", port))
+            caller.send(client.request(b"last"))
+            await server.drained()
+            assert (server.counters["link_datagrams"], taken, server.busy()) == (1502, [b"last"], False)
+
+    bind, taken = udp._bound, []
+    monkeypatch.setattr(udp, "_bound", capped)
+    uvloop.run(story())
+
+
+def test_a_port_that_is_taken_gives_a_warning_even_if_another_node_has_it(port):
+    async def story():
+        with serving(port, []) as first, serving(port, []) as second:
+            await second.drained()
+            assert (first.listening, first.warnings, second.listening) == (True, [], False)
+            assert f"cannot listen on UDP port {port}" in second.warnings[0]
+
+    uvloop.run(story())
