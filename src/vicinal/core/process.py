@@ -20,10 +20,13 @@ _PR_SET_PDEATHSIG = 1
 
 
 def start_logging(name: str, level: int = logging.INFO) -> None:
+    """The loggers that `VICINAL_DEBUG` names, with spaces between them, log every detail."""
     logging.basicConfig(
         level=level, format=f"%(asctime)s %(levelname)s {name.replace('%', '%%')}: %(message)s"
     )
     logging.getLogger("asyncio").addFilter(_is_news)
+    for logger in os.environ.get("VICINAL_DEBUG", "").split():
+        logging.getLogger(logger).setLevel(logging.DEBUG)
 
 
 def raise_file_limit() -> int:

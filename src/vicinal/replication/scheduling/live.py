@@ -225,19 +225,26 @@ class LiveScheduler:
     async def _propose(self, window: int) -> None:
         """Builds the block while the window is being concluded, and withdraws it if that brings reports."""
         gatherer = self._gatherer
-        drafted = gatherer.progress(window)
+        drafted, ages_s = gatherer.progress(window), {"gathered": gatherer.age_s(window)}
 
         async def conclude() -> bool:
             await gatherer.conclude(window)
             return gatherer.progress(window) == drafted
 
         async def stands() -> bool:
-            return (final or await unchanged) and not await self._state.serial(window)
+            ages_s["built"] = gatherer.age_s(window)
+            if (final or await unchanged) and not await self._state.serial(window):
+                ages_s["concluded"] = gatherer.age_s(window)
+            return "concluded" in ages_s
 
         async with Background() as background:
             final, unchanged = gatherer.is_over(window), background.attempt(conclude())
             background.spawn(self._hurry(window))
             await self._proposer.advance(window, gatherer.reports(window), stands)
+        if "concluded" in ages_s:
+            ages_s["chosen"] = gatherer.age_s(window)
+        phases = ", ".join(f"{phase} at {age_s:.3f} s" for phase, age_s in ages_s.items())
+        log.debug("window %d of cell %s: %s", window, self._config.cell, phases)
 
     async def _hurry(self, window: int) -> None:
         """Runs beside a proposal."""
