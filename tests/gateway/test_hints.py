@@ -229,6 +229,20 @@ def test_a_meters_speed_or_another_quantitys_unit_holds_nothing_back(tmp_path, k
     assert values_in(parse(receiver_of(tmp_path, kind, **settings), document)) == {kind: (41, 0)}
 
 
+@pytest.mark.parametrize(
+    ("kind", "key", "text"),
+    [
+        ("noise", "realtime_weighting", "C"),
+        ("noise", "time_weighting", "LCF"),
+        ("noise", "frequency_time_weighting", "C/Fast"),
+        ("pm25", "humidity_corrected_unit", "mg/m3"),
+    ],
+)
+def test_a_word_of_time_or_humidity_in_its_key_does_not_hide_a_values_unit(tmp_path, kind, key, text):
+    parsed = parse(receiver_of(tmp_path, kind), {kind: 0.5 if kind == "pm25" else 60, key: text})
+    assert not parsed.readings and f"fields.{kind}.unit" in "".join(parsed.unsettled.values())
+
+
 def test_a_humidity_that_could_be_a_ratio_waits_beside_one(tmp_path):
     pack = [{"bn": ID, "v": 0.6}, {"n": "/load", "u": "/", "v": 0.4}]
     assert parse(receiver_of(tmp_path, "humidity", **SENML), pack).unsettled
@@ -242,6 +256,16 @@ def test_a_humidity_that_could_be_a_ratio_waits_beside_one(tmp_path):
             for key, age in (("age", "1800"), ("readingAgeMs", 1.8e6), ("minutes_ago", 30), ("age_s", 1e30))
             for sent in ({}, {"time": NOW})
         ),
+        *(
+            ({}, {"temperature": 9, key: age}, key)
+            for key, age in (
+                *(("hours_ago", 1), ("days_ago", 1), ("age_h", 0.5), ("sample_age_days", 1), ("age_m", 30)),
+                *(("ageMillis", 1.8e6), ("age_msec", 1.8e6), ("measured_ago", 1800)),
+                *(("age", "30 min"), ("age", "PT30M"), ("age", "0d 0h 30m"), ("age", "00:30:00")),
+            )
+        ),
+        (SENML, [{"n": ID, "v": 9, "bt": NOW, "age": 1800}], "age"),
+        (SENML, [{"n": ID, "v": 9, "age": "30 min"}], "age"),
         ({}, {"temperature": 9, "meta": {"age_seconds": 1800}}, "meta"),
         ({"fields": {"t.value": "temperature"}}, {"time": NOW, "t": {"value": 9, "age": 1800}}, "t.age"),
         (SENML, [{"n": ID, "v": 9, "age": 1800}], "age"),
@@ -259,7 +283,7 @@ def test_a_value_with_an_age_is_not_taken_for_the_present(tmp_path, settings, do
     ("other", "age_s"),
     [
         *(({key: 900}, 0) for key in ("fix_age", "max_age", "age_days", "average", "age_ms")),
-        *(({"age": age}, 0) for age in (0, 45, -30, None, "new")),
+        *(({"age": age}, 0) for age in (0, 45, -30, None, "new", "45 s", "PT45S", "900ms")),
         ({"gps": {"lat": 53, "age": 900}}, 0),
         ({"time": OLD, "age": 1800}, 1800),
     ],
@@ -267,6 +291,15 @@ def test_a_value_with_an_age_is_not_taken_for_the_present(tmp_path, settings, do
 )
 def test_an_age_that_is_slight_or_agrees_or_is_anothers_holds_nothing_back(tmp_path, other, age_s):
     assert values_in(parse(receiver_of(tmp_path), {"temperature": 9} | other)) == {"temperature": (9, age_s)}
+
+
+@pytest.mark.parametrize(
+    ("settings", "times", "age_s"),
+    [({}, {"t": -1800}, 1800), ({}, {"bt": OLD}, 1800), ({"time": "t"}, {"t": NOW}, 0)],
+)
+def test_a_senml_time_that_is_declared_or_agrees_with_an_age_stands(tmp_path, settings, times, age_s):
+    parsed = parse(receiver_of(tmp_path, **SENML | settings), [{"n": ID, "v": 9, "age": 1800} | times])
+    assert values_in(parsed) == {"temperature": (9, age_s)}
 
 
 @pytest.mark.parametrize(

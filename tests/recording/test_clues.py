@@ -317,3 +317,15 @@ def test_a_column_of_am_and_pm_must_be_joined_to_hours_that_it_changes(tmp_path,
         run(tmp_path, {"a.csv": text}, options)
     run(tmp_path, {"a.csv": text}, f"{options} --time half --time-format '%Y-%m-%d %I:%M %p'")
     assert imported(tmp_path) == [("a", wanted, 41)]
+
+
+@pytest.mark.parametrize("halves", [("AM", "PM", "NA"), ("AM", "PM", "noon"), ("a. m.", "p. m.", "p.\xa0m.")])
+def test_a_stray_cell_or_a_space_does_not_hide_a_column_of_am_and_pm(tmp_path, halves):
+    rows = "".join(f"2025-07-01 {9 + at}:00,41,{half}\n" for at, half in enumerate(halves))
+    with pytest.raises(InputError, match="'half' says AM or PM"):
+        run(tmp_path, {"a.csv": f"time,t,half\n{rows}"}, f"{ALONE} --temperature t")
+
+
+def test_a_word_of_time_in_its_heading_does_not_hide_a_weighting(tmp_path):
+    with pytest.raises(InputError, match="dB"):
+        run(tmp_path, {"a.csv": f"time,v,time_weighted_unit\n{ROW},dBC"}, f"{ALONE} --noise v")

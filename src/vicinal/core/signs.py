@@ -27,6 +27,7 @@ _OPAQUE = re.compile(r"(?=.*\d)[\da-fA-F:.+/ TZz-]{7,}|(?=.*=|.{8})(?=.*[\d=])([
 US_CUSTOMARY = re.compile(r"(?i:=(imperial|english|(us[ _-]?)?customary))$|(?i:units|system)=(us|U\.?S\.?)$")
 """In `key=text`. As one value's unit, `us` is a time."""
 _OF_METHOD = re.compile(r"system|measure|weight|scale$")
+_METER_SPEED = re.compile(r"f(ast)?|s(low)?|i(mpulse)?|peak|[\d.,]+ ?m?s?", re.IGNORECASE)
 _LOOSE_F = re.compile(r"((?<![\w.:-])(\d+[.,]\d+ ?|\d+ |\d\d+)|\bin |&#\w+;|[˚\ufffd])F(?![\w-])")
 _PAIR = re.compile(r"""(\w+)["']?\s*[=:]\s*["']?([^\s"',;&}]+)""")
 _FACTOR = re.compile(r"0[.,]0*1[cf]?|[x×*/]10+", re.IGNORECASE)
@@ -48,7 +49,7 @@ def is_sign(key: str, value: object, kind: KindSpec | None, is_high: bool = True
     if is_code(key, value):
         subject = " ".join(headings.unit_subject(key) or ())
         return not (headings.is_other_quantity(kind.name, subject) or headings.is_identifier(subject))
-    if _is_other_quantitys(kind, key):
+    if _is_other_quantitys(kind, key, value):
         return False
     if is_scaling(key, value, kind):
         return True
@@ -84,7 +85,8 @@ def _is_text_sign(key: str, value: str, kind: KindSpec, changes: Callable[[str],
     plain, units = "_".join(headings.words_of(key)), units_in_value(value)
     if is_method(key) or headings.unit_subject(key) is not None:
         if "weight" in plain:  # A meter's time weighting, such as F for fast, leaves the unit as it is.
-            return fits(kind, "dB") and may_change_unit(value) and "time" not in plain
+            is_speed = "time" in plain and _METER_SPEED.fullmatch(value.strip())
+            return fits(kind, "dB") and may_change_unit(value) and not is_speed
         if US_CUSTOMARY.search(f"units={value.strip()}") and changes("imperial") and not units_in_key(key):
             return True
     if headings.is_key_heading(plain) or headings.is_identifier(plain):  # Imperial is a county, and F a site.
@@ -209,12 +211,14 @@ def _is_rival(kind: KindSpec, unit: str) -> bool:
     return fits(kind, "µg/m³") and (is_by_volume(unit) or not is_unit(unit))
 
 
-def _is_other_quantitys(kind: KindSpec, key: str) -> bool:
+def _is_other_quantitys(kind: KindSpec, key: str, value: object) -> bool:
     """CO₂ comes in ppm whatever the other gases do. But a sender has one scale for all its temperatures."""
     if fits(kind, "°F") or headings.stands_for(kind.name, key):
         return False
-    is_moisture = "humidity" in headings.words_of(key) and fits(kind, "µg/m³")  # It may come in g/m³.
-    return is_moisture or headings.is_unshipped(key)
+    is_moisture = "humidity" in headings.words_of(key) and fits(kind, "µg/m³")  # It comes in g/m³, not mg.
+    return (is_moisture and not re.search(r"(?i)(?<![a-z])mg", f"{key} {value}")) or headings.is_unshipped(
+        key
+    )
 
 
 @lru_cache(maxsize=1024)

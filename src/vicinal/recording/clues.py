@@ -31,7 +31,7 @@ _OF_UNIX = re.compile(r"(unix|epoch|time|stamp|ts|dt|m?s)+")
 _OF_CLOCK = re.compile(r"hr|hh(mm)?|clock|(uhr)?zeit|stunde|heure|hora")
 _BARE_HOUR = r"(?:^|[ T])(?P<hour>\d\d?)(?::\d\d(?::\d\d(?:\.\d+)?)?)?\s*$"
 """Ends a time that has neither an offset nor its half of the day."""
-_HALF_DAY = re.compile(r"[ap]\.?m\.?", re.IGNORECASE)
+_HALF_DAY = re.compile(r"([ap])\.?\s?m\.?", re.IGNORECASE)
 _CLOCK = re.compile(r"\d\d?[:.h]\d\d(:\d\d(\.\d+)?)? ?([ap]m|z|[-+]\d\d:?\d\d)?", re.IGNORECASE)
 
 
@@ -95,7 +95,7 @@ class Clues:
             if batch.leading and _OF_UNIX.fullmatch("".join(words_of(heading))) and _texts(cells[:1]):
                 first = "".join(_texts(batch.whole[at][:1].cast(pa.string()).cast(pa.binary()).drop_null()))
                 self.unix = (heading, float(first[:10])) if re.match(r"\d{10}", first) else self.unix
-            if len(cells) <= _HALVES_MAX and (few := _texts(cells)) and all(map(_HALF_DAY.fullmatch, few)):
+            if len(cells) <= _HALVES_MAX and _are_half_days(_texts(cells)):
                 self._note_half_days(batch, at)
             texts = self._unseen(at, cells)
             has_flags = any(_is_letter(text) and not is_unit(text) for text in self._seen[at])
@@ -124,7 +124,7 @@ class Clues:
         found = pc.struct_field(pc.extract_regex(times, _BARE_HOUR), "hour")
         hour = found.cast(pa.float64()).to_numpy(zero_copy_only=False)
         am, pm = (
-            pc.match_substring(batch.whole[at].cast(pa.string()), letter, ignore_case=True)
+            pc.match_substring_regex(batch.whole[at].cast(pa.string()), rf"(?i)^\s*{letter}\W*m\W*$")
             .fill_null(False)
             .to_numpy(zero_copy_only=False)
             for letter in "ap"
@@ -199,6 +199,12 @@ def _first(batch: TableBatch, at: int, heading: str, pattern: str) -> str:
 
 def _texts(cells: pa.Array) -> list[str]:
     return list(filter(None, (cell.decode(errors="replace").strip() for cell in cells.to_pylist())))
+
+
+def _are_half_days(texts: Sequence[str]) -> bool:
+    """Beside both AM and PM there may be other texts, such as `NA`."""
+    halves = [found[1].lower() for found in map(_HALF_DAY.fullmatch, texts) if found]
+    return 0 < len(halves) == len(texts) or len(set(halves)) == 2
 
 
 def _parts(cell: str) -> Iterator[str]:

@@ -286,7 +286,8 @@ def _dating(
             return meanings.dater.by_stamp(name, named, stamps[0], message, is_present=True)
     for keys, each in remarks.items():
         path = path_of(keys)
-        if not time_s and (number_in(each) or 0) * unread.age_unit_s(path) > NETWORK_SLACK_S:
+        age_s = unread.age_in(each, unread.age_unit_s(path))
+        if age_s > NETWORK_SLACK_S and due_s > now_s - age_s + NETWORK_SLACK_S and not (named and time_s):
             return Dating(
                 doubt=f"{name!r:.60} sent an age under {path!r:.40}, and not as a negative 't'; "
                 "if it is not the reading's, list it under `ignore` in inputs.toml"

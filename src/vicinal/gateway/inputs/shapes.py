@@ -97,7 +97,7 @@ class _Layout:
         for keys, places in self.calendars:
             times |= _joined(keys, [leaves[place] for place in places])
         for leaf, unit_s in self.ages:
-            if (age_s := (number_in(leaves[leaf.place]) or 0) * unit_s) > fresh_s and leaf.keys not in times:
+            if (age_s := unread.age_in(leaves[leaf.place], unit_s)) > fresh_s and leaf.keys not in times:
                 times[leaf.keys] = Joined(
                     datetime.fromtimestamp(now_s - min(age_s, unread.RECENT_S / 2), UTC).isoformat()
                 )

@@ -350,7 +350,7 @@ def heeds_any_text(keys: Keys) -> bool:
 def _is_telling(*names: str) -> bool:
     """Each time under `measured_at` would make a new shape."""
     return any(map(signs.is_telling, names)) or any(
-        signs.is_method(n) and not is_timely(n) for n in names[-1:]
+        signs.is_method(n) and ("weighting" in n.lower() or not is_timely(n)) for n in names[-1:]
     )
 
 

@@ -8,7 +8,7 @@ from functools import lru_cache
 from typing import Any
 
 from vicinal.core.headings import IDENTIFIER, VALUE_WORDS, is_unshipped, words_of
-from vicinal.core.timing import DAY_S
+from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.gateway.inputs.documents import (
     DOT_NET_TIME,
     MODERN_S,
@@ -44,8 +44,15 @@ _NOT_THIS_ONE = re.compile(
     r"prev|prior|since|first|earliest|oldest|start|begin|reset|error|fail|peak|highest|lowest|chang|clean|zero"
     r"|(?<![a-z])((max|min)(imum)?|high|low|from|span)(?![a-z])"
 )
-_AGE = re.compile(r"(age(_in)?(_(?P<unit>[a-z]+))?|(?P<first>[a-z]+)_ago)")
-_AGE_UNITS_S = {"ms": 1e-3, "s": 1.0, "sec": 1.0, "second": 1.0, "min": 60.0, "minute": 60.0}
+_AGE = re.compile(r"(age(_in)?(_(?P<unit>[a-z]+))?|((?P<first>[a-z]+)_)?ago)")
+_AGE_UNITS_S = {
+    r"ms(ecs?)?|milli(sec(ond)?)?s": 1e-3,
+    r"s(ec(ond)?s?)?": 1.0,
+    r"m(in(ute)?s?)?": 60.0,
+    r"h((ou)?rs?)?": HOUR_S,
+    r"d(ays?)?": DAY_S,
+}
+_AMOUNT = re.compile(r"(\d+(?:\.\d+)?) ?([a-z]*)")
 _OTHER_EVENT = re.compile(
     r"boot|uptime|runtime|time_?zone|started|maint|servic|manufact|install|calibr|expir|next|sunrise|sunset|sync"
     rf"|(?<![a-z])(id|bytes|count|counter|offset)(?![a-z])|{IDENTIFIER.pattern}"
@@ -91,8 +98,22 @@ def age_unit_s(name: str) -> float:
     words = (each for each in words_of(name) if not (says_measured(each) or each in {*VALUE_WORDS, "data"}))
     if not (found := _AGE.fullmatch("_".join(words))):
         return 0.0
-    unit = found["unit"] or found["first"] or "s"
-    return _AGE_UNITS_S.get(unit) or _AGE_UNITS_S.get(unit.removesuffix("s"), 0.0)
+    unit_s = _unit_s(found["unit"] or found["first"] or "s")
+    is_devices = unit_s == DAY_S and found["unit"] and not says_measured(name)
+    return 0.0 if is_devices else unit_s
+
+
+def age_in(value: Any, unit_s: float) -> float:
+    """In seconds. A text such as `30 min` gives its own units, and an unknown one is taken for a day."""
+    if (number := number_in(value)) is not None or not (unit_s and isinstance(value, str)):
+        return (number or 0) * unit_s
+    return sum(
+        float(amount) * (_unit_s(unit) or DAY_S) for amount, unit in _AMOUNT.findall(value[:40].lower())
+    )
+
+
+def _unit_s(word: str) -> float:
+    return next((unit_s for pattern, unit_s in _AGE_UNITS_S.items() if re.fullmatch(pattern, word)), 0.0)
 
 
 def looks_dated(text: str) -> bool:
