@@ -236,6 +236,15 @@ def test_a_batch_is_taken_back_in_the_file_that_an_export_created_and_in_no_othe
     assert "Sensors retired: 1" in site.edit(folder, sensors_file=new)
 
 
+def test_a_copy_of_the_folder_does_not_trust_the_path_of_an_export_since_its_machine_may_have_another_file(
+    tmp_path,
+):
+    site, new = Lists(tmp_path), tmp_path / "new.csv"
+    site.edit(site.first, *BATCH)
+    site.export(site.second, new)
+    site.refuses(shutil.copytree(site.second, tmp_path / "laptop"), sensors_file=new)
+
+
 def test_the_file_that_an_export_created_undoes_no_later_change(tmp_path):
     site, new = Lists(tmp_path), tmp_path / "new.csv"
     site.export(site.second, new)

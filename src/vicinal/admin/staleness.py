@@ -61,7 +61,7 @@ class _Seen(msgspec.Struct, frozen=True):
     maker: int = 0
     """The inode of the folder, if that made it. A copy of the folder has the note, but another inode."""
     file: bytes = b""
-    """The path of an export, if that created the file."""
+    """The `_mark` of an export, if that created the file."""
 
 
 class _Subject(NamedTuple):
@@ -97,12 +97,17 @@ def note_unchanged(site: Site, request: Request) -> None:
 
 
 def note_exported(site: Site, created: Path | None = None) -> None:
-    file = bytes(created.resolve()) if created else b""
+    file = _mark(site, created) if created else b""
     _note(site, [_SENSORS], _Seen(site.newest.name, exported=True, file=file))
 
 
 def has_lists(request: Request) -> bool:
     return bool(_given(request))
+
+
+def _mark(site: Site, file: Path) -> bytes:
+    """Its path, and the folder's inode: a copy of the folder may be where that path has another file."""
+    return b"%d:%b" % (site.path.stat().st_ino, bytes(file.resolve()))
 
 
 def _given(request: Request) -> list[_Subject]:
@@ -128,7 +133,7 @@ def _undone(site: Site, subject: _Subject, new: Contents, notes: list[_Seen], fi
         disputed := changed & subject.differing(bases[-1], in_force)
     ):
         return disputed
-    if seen and file and seen[-1].file == bytes(file.resolve()):
+    if seen and file and seen[-1].file == _mark(site, file):
         return set()
     for earlier in reversed(others):
         reverted = changed - subject.differing(earlier, wanted)
