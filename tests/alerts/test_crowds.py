@@ -104,6 +104,22 @@ def test_an_alertmanager_that_limits_the_rate_gets_every_alert_and_is_then_calle
     assert len(firing(proxy, began_s)) == 801 and errors[-1] is None
 
 
+@pytest.mark.parametrize(("limit", "a_second"), [(8192, 10**6), (10**6, 4)], ids=["size", "rate"])
+def test_a_limit_that_comes_after_large_requests_have_passed_keeps_out_no_alert(proxy, limit, a_second):
+    receiver, errors = Receiver("alertmanager", "http://manager"), []
+    posts = [post_of({"alertname": f"heat-{at}"}, {"summary": "hot " * 100}, 0, 1, "") for at in range(400)]
+
+    async def story():
+        assert await post_to(receiver, None, posts) is None
+        proxy.limit, proxy.a_second, proxy.refusal = limit, a_second, "it answered 503"
+        for _ in range(30):
+            await asyncio.sleep(10)
+            errors.append(await post_to(receiver, None, posts))
+
+    play(story())
+    assert errors[9:] == [None] * 21
+
+
 def test_a_webhook_gets_3200_openings_within_15_s_and_each_once(tmp_path, proxy):
     began_s = hazard_everywhere(tmp_path, 32, 15, webhooks=("http://hook",))
     keys = [message.key for at_s, message in proxy.accepted if at_s > began_s]

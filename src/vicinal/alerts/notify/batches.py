@@ -14,6 +14,8 @@ BATCH_BYTES_MAX = 64_000
 """About as much as Prometheus puts in one request."""
 SMALLER_S = 60.0
 """After a refusal, requests stay smaller for this long."""
+LARGEST_S = 1.5 * SMALLER_S
+"""For this long, a request that was accepted shows that its size passes. The limit may then be lower."""
 CONNECTIONS = 16
 ROUND_S = 5.0
 """No request begins later than this, since what it says may be out of date by then."""
@@ -26,7 +28,7 @@ async def post_in_batches(
     """Sends them in their order, and returns what went wrong with each.
 
     A proxy may refuse a large request with any status, or drop it. So a batch that fails is split, unless an
-    empty one fails too, or the receiver is busy and has taken one as large before.
+    empty one fails too, or the receiver is busy and has lately taken one as large.
     """
     sizes, queue = [len(msgspec.json.encode(each)) + 1 for each in posts], deque(range(len(posts)))
     errors: list[str | None] = [TOO_SLOW] * len(posts)
@@ -35,6 +37,10 @@ async def post_in_batches(
     def room() -> int:
         most, refused_s = receiver.refusal
         return most if monotonic_s() < refused_s + SMALLER_S else BATCH_BYTES_MAX
+
+    def largest() -> int:
+        size, accepted_s = receiver.largest
+        return size if monotonic_s() < accepted_s + LARGEST_S else 0
 
     def next_batch() -> list[int]:
         left = room() - sizes[first := queue.popleft()]
@@ -46,9 +52,9 @@ async def post_in_batches(
     async def send(batch: list[int]) -> None:
         error = await receiver.post(session, [posts[at] for at in batch])
         size = sum(sizes[at] for at in batch)
-        if not error:
-            receiver.largest_bytes = max(receiver.largest_bytes, size)
-        must_wait = is_busy(error) and size <= receiver.largest_bytes
+        if not error and size >= largest():
+            receiver.largest = size, monotonic_s()
+        must_wait = is_busy(error) and size <= largest()
         if must_wait or (error and not is_too_large(error) and await receiver.post(session, [])):
             batch += queue
             queue.clear()

@@ -46,8 +46,8 @@ class Receiver:
         """The `Date` of its last answer, if that had one."""
         self.refusal = 0, -math.inf
         """The most bytes to put in a request since it last refused one, and when that was."""
-        self.largest_bytes = 0
-        """The size of the largest batch that it has accepted."""
+        self.largest = 0, -math.inf
+        """The bytes of the largest batch that it has lately accepted, and when that was."""
         self._headers = {"Content-Type": "application/json"}
         if parts.username is not None:
             # As curl does. aiohttp would refuse a password that is not Latin-1.
