@@ -282,8 +282,8 @@ def test_a_webhook_that_holds_a_district_to_be_dark_is_told_nothing_of_its_cells
 
 @pytest.mark.parametrize(
     ("accepted", "killed"),
-    [(False, ("n4", "n5")), (True, ("n4", "n5", "n6"))],
-    ids=["never told", "no replica can say"],
+    [(False, ("n4", "n5")), (True, ("n4", "n5", "n6")), (False, ("n4", "n5", "n6"))],
+    ids=["never told", "no replica can say", "its twin: never told, and no replica can say"],
 )
 def test_a_stop_that_is_told_of_a_dark_district_ends_as_replaced_and_not_as_cleared(nodes, accepted, killed):
     own = dark_already(nodes, accepted)

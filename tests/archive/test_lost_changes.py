@@ -147,6 +147,29 @@ def test_a_mute_does_not_give_up_a_change_that_only_the_archive_shows(site, monk
         site.run(apply._apply(client, request, print))
 
 
+def test_with_the_store_down_a_restore_that_lost_a_change_is_like_one_that_lost_none(site):
+    """The nodes have the same disks and time, and nothing from the store. Once it answers, they know."""
+    data, folder = site.back_up("backup")
+    restored_s = site.now_s + 0.5 * DAY_S
+
+    def said_after_restore():
+        site.shares.down.add(site.root / "a")
+        site.now_s = restored_s
+        site.restore(data, folder)
+        said = site.settle().archiving.awaits_change(), site.status(), site.held_before()
+        site.shares.down.clear()
+        return said
+
+    began_s, harmless = site.now_s, said_after_restore()
+    site.now_s = began_s
+    site.restore(data, folder)
+    site.change(lateness_days=2).wait(0.3)
+    site.commit([built_under(site.site.newest.name, LATER), block(window_at(-0.2))])
+    site.settle()
+    assert said_after_restore() == harmless and harmless[0] is False
+    assert site.settle().archiving.awaits_change()
+
+
 def test_a_change_is_still_awaited_once_the_store_is_down(site):
     archive_and_restore(site, lambda site: site.change(lateness_days=2), loses_folder=False)
     site.shares.down.add(site.root / "a")
