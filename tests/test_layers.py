@@ -15,6 +15,7 @@ LAYERS = [
     "synth",
     "site",
     "gateway",
+    "hub",
     "estimator",
     "results",
     "places",

@@ -15,10 +15,10 @@ from vicinal.cli.commands import mute as command
 from vicinal.core.configuration import Mute, TimeEntry
 from vicinal.core.errors import InputError
 from vicinal.core.timing import DAY_S, FOREVER
-from vicinal.node.ingest.schedules import Changes
 from vicinal.site.auth.ca import Authority
 from vicinal.site.plan import Contents, checked_header, pack_configuration, write_packed
 from vicinal.site.provisioning.create import create_site
+from vicinal.site.schedules import Changes
 from vicinal.site.site import Site
 
 NOW_S = 20_000 * DAY_S

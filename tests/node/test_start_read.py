@@ -26,7 +26,6 @@ from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.node.ingest.routing_table import Routes
-from vicinal.node.ingest.schedules import Changes
 from vicinal.replication.reconfiguration.messages import AcceptorState
 from vicinal.site import paths
 from vicinal.site.auth import credentials
@@ -34,6 +33,7 @@ from vicinal.site.auth.tokens import Role
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.plan import Contents
 from vicinal.site.provisioning.bundle import bundle
+from vicinal.site.schedules import Changes
 from vicinal.site.site import Site
 from vicinal.storage.datadir import Stamp, write_stamp
 from vicinal.storage.maintenance.restoration import restored_s

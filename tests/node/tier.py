@@ -15,6 +15,7 @@ import numpy as np
 import psutil
 
 from tests.live.test_supervisor import gone
+from vicinal.core.grouping import pole_gateways
 from vicinal.core.report import Batch, Outcome, Receipt
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
@@ -50,10 +51,10 @@ def status_of(url):
 
 
 class Tier:
-    def __init__(self, path, nodes=3, gateways=8, timing=TIMING, **options):
-        city = make_city(gateways, 1)
+    def __init__(self, path, nodes=3, gateways=8, timing=TIMING, city=None, **options):
+        city = city or make_city(gateways, 1)
         self.site = create_site(path, city, loopback_addresses(nodes), timing=timing, **options)
-        self.files = {name: GatewayFile.load(path, name) for name in city.gateway_ids}
+        self.files = {name: GatewayFile.load(path, name) for name in pole_gateways(city.gateway_ids)}
         self.processes = {}
 
     def start(self, *names):

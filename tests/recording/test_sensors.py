@@ -47,7 +47,7 @@ def test_every_way_of_saving_gives_the_same_city(tmp_path, form):
         ("c,02,Dock,noise,145,-8", "off the globe"),
         ("c,02,Dock,noise,nan,-8", "lat must be a number"),
         ("c,02,Dock,noise,45", "lon must be a number"),
-        ("c,,Dock,noise,45,-8", "gateway_id is empty"),
+        ("c,02,,noise,45,-8", "district_id is empty"),
         ("c,02,Dock,noise,45,5,-8,25", "8 cells"),
         ("1.23457E+14,02,Dock,noise,45,-8", "spreadsheet has rounded"),
         ('"c\nd",02,Dock,noise,45,-8', "line break"),

@@ -38,3 +38,22 @@ def vicinal(*arguments, code=0):
 
 def files_in(folder):
     return {str(path.relative_to(folder)) for path in folder.rglob("*") if path.is_file()}
+
+
+def country(devices=600, districts=3, kinds=2, poles=0, seed=0):
+    """The rows of a list: devices in districts side by side, of which the first `poles` have gateways."""
+    chance = np.random.default_rng(seed)
+    x, y = chance.random(devices) * districts, chance.random(devices)
+    return [
+        (f"dev{n}", f"pole{n}" if n < poles else "", f"d{int(x[n])}", kind, 50 + y[n], 4 + x[n])
+        for n in range(devices)
+        for kind in ("temperature", "pm25", "humidity")[:kinds]
+    ]
+
+
+def write_list(path, rows, gateways=True):
+    lines = [("sensor_id", "gateway_id", "district_id", "kind", "lat", "lon"), *rows]
+    path.write_text(
+        "".join(",".join(map(str, row if gateways else (row[0], *row[2:]))) + "\n" for row in lines)
+    )
+    return path

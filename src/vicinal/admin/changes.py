@@ -17,6 +17,7 @@ from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration, SharedSettings
 from vicinal.core.errors import InputError
 from vicinal.core.fleet import check_fleet
+from vicinal.core.grouping import grouped, on_hubs
 from vicinal.core.labels import Labels
 from vicinal.core.places import NO_PLACES, Places
 from vicinal.core.rules import check_derived, check_districts, check_places, check_timing, watching_nothing
@@ -28,6 +29,7 @@ from vicinal.site.places import check_sizes, kept_in_cells, located
 from vicinal.site.plan import Cell, Configuration, Contents, Header, place_lists
 from vicinal.site.pool import Pool
 from vicinal.site.provisioning.create import check_city, check_contents
+from vicinal.site.provisioning.hubs import check_hubs
 from vicinal.site.sensor_file import Patch
 from vicinal.site.settings import Node
 from vicinal.site.shared import check_level
@@ -218,6 +220,9 @@ def _given_list(site: Site, request: Request, settings: SharedSettings) -> Conte
     )
     if given.city:
         check_fleet(given.city, given.calibrations or (), site.settings.timing, site.level)
+        check_hubs(site.settings, given.city.gateway_ids, site.level)
+    if given.city and on_hubs(given.city).any():
+        return msgspec.structs.replace(given, city=grouped(given.city, site.newest.city))
     return given
 
 

@@ -7,6 +7,8 @@ import msgspec
 
 from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration, SharedSettings
+from vicinal.core.grouping import pole_gateways
+from vicinal.core.groups import shown
 from vicinal.core.labels import Labels
 from vicinal.core.places import Places
 from vicinal.core.traits import COLUMNS as TRAITS
@@ -45,7 +47,7 @@ def of_lists(edit: ListEdit, old_districts: Collection[str]) -> Found:
     differing = {row[0] for row in set(rows_of(old_city)).symmetric_difference(rows_of(new_city))}
     old, new = _sensors(old_city, differing), _sensors(new_city, differing)
     found = of_members("Sensors", old, new)
-    found |= of_members("Gateways", old_city.gateway_ids, new_city.gateway_ids)
+    found |= of_members("Gateways", pole_gateways(old_city.gateway_ids), pole_gateways(new_city.gateway_ids))
     found |= of_members("Districts", old_districts, edit.city.district_ids)
     altered = [name for name in new if name in old]
     for at, what in enumerate(["of another kind", "on another gateway", "in another district", "moved"]):
@@ -126,7 +128,7 @@ def describe_settings(old: SharedSettings, new: SharedSettings) -> list[str]:
 
 def rows_of(city: City) -> Iterator[tuple[Any, ...]]:
     """Each sensor's id, kind, gateway, district, position and traits."""
-    gateways = map(city.gateway_ids.__getitem__, city.gateway.tolist())
+    gateways = map(list(map(shown, city.gateway_ids)).__getitem__, city.gateway.tolist())
     districts = map(city.district_ids.__getitem__, city.district.tolist())
     places = zip(city.lat.tolist(), city.lon.tolist(), strict=True)
     traits = (each.tolist() for each in (city.period_s, reading_types(city.traits), city.is_evidence))

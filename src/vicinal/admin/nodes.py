@@ -23,14 +23,14 @@ from vicinal.site.settings import Node, is_loopback
 from vicinal.site.site import Site
 
 
-def _local_gateway_ports(site: Site) -> set[int]:
-    """On one machine, their HTTP inputs listen beside the nodes."""
+def local_ports(site: Site) -> set[int]:
+    """On one machine, gateways' HTTP inputs and hubs listen beside the nodes."""
     names = site.newest.sensors.gateway_ids if is_local(site.settings.nodes) else ()
     return {
         GatewayFile.read(site.path, name).udp_port
         for name in names
         if paths.gateway_file(site.path, name).exists()
-    }
+    }.union(*((hub.port, hub.link_port) for hub in site.settings.hubs))
 
 
 def chosen_nodes(site: Site, request: Request) -> list[Node]:
@@ -42,9 +42,7 @@ def chosen_nodes(site: Site, request: Request) -> list[Node]:
     if is_local(site.settings.nodes) and not all(is_loopback(places[address][0]) for address in unknown):
         raise InputError("this site is on loopback, where a node on another machine could not reach it")
     added = [known[place] for place in places.values() if place in known]
-    added += port_allocation.name_nodes(
-        unknown, site.settings.nodes, _local_gateway_ports(site) if unknown else ()
-    )
+    added += port_allocation.name_nodes(unknown, site.settings.nodes, local_ports(site) if unknown else ())
     retired = [site.node(name) for name in retire]
     nodes = [node for node in dict.fromkeys([*site.placed_on(), *added]) if node not in retired]
     if retired and len(nodes) < REPLICAS:

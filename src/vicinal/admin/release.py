@@ -7,6 +7,7 @@ from typing import Literal
 
 from vicinal.admin.client import AdminClient
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.groups import hub_of, title_of
 from vicinal.core.report import Withheld
 from vicinal.node.messages.cluster import Release, Released
 from vicinal.site import paths
@@ -45,8 +46,11 @@ def choose(periods: Sequence[Withheld], names: Sequence[str], shift: Shift) -> d
 async def _order(nodes: AdminClient, gateway: str, shifts_s: dict[str, float | None] | None) -> Released:
     site = nodes.site
     # A retired gateway is in no list, but keeps its file.
-    if gateway not in site.newest.sensors.gateway_ids and not paths.gateway_file(site.path, gateway).exists():
-        raise InputError(f"{site.path} has no gateway {gateway!r}")
+    file = (
+        paths.hub_file(site.path, hub) if (hub := hub_of(gateway)) else paths.gateway_file(site.path, gateway)
+    )
+    if gateway not in site.newest.sensors.gateway_ids and not file.exists():
+        raise InputError(f"{site.path} has no {title_of(gateway)}")
     answers: list[Released] = []
     order = Release(gateway, secrets.token_hex(8), shifts_s)
     for _ in range(round(PATIENCE_S / POLL_S)):
@@ -57,7 +61,7 @@ async def _order(nodes: AdminClient, gateway: str, shifts_s: dict[str, float | N
             return max(done, key=lambda answer: answer.reports)
         if any(answer.format == 1 for answer in answers):
             raise InputError(
-                f"gateway {gateway!r} runs release 0.1: use `vicinal gateway --trust-clock` on it"
+                f"{title_of(gateway)} runs release 0.1: use `vicinal gateway --trust-clock` on it"
             )
         await asyncio.sleep(POLL_S)
     if any(answer.format for answer in answers):
@@ -66,5 +70,5 @@ async def _order(nodes: AdminClient, gateway: str, shifts_s: dict[str, float | N
             "or it moves a mean by a part of its period; "
             "or its clock is wrong, it is still at work, or it has no readings left to move"
         )
-        raise Unavailable(f"gateway {gateway!r} still withholds those reports: {causes}")
-    raise Unavailable(f"gateway {gateway!r} has not been in touch; try again when it is")
+        raise Unavailable(f"{title_of(gateway)} still withholds those reports: {causes}")
+    raise Unavailable(f"{title_of(gateway)} has not been in touch; try again when it is")

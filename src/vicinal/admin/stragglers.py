@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from vicinal.client import Client
 from vicinal.client.survey import survey
 from vicinal.core.errors import VicinalError
+from vicinal.core.groups import is_group
 from vicinal.site.cells import gateway_replicas
 from vicinal.site.site import Site
 
@@ -52,7 +53,7 @@ def _once_reliant_on(site: Site, leaving: set[str]) -> set[str]:
                 city, cells = last.sensors.whole(), [replace(c, replicas=seats[c.id]) for c in last.cells]
                 links = zip(city.gateway_ids, gateway_replicas(city, cells), strict=True)
                 found.update(gateway for gateway, nodes in links if strands(nodes))
-    return found
+    return {name for name in found if not is_group(name)}  # Hubs know every node.
 
 
 def _silent(site: Site) -> set[str] | None:

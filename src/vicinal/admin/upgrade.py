@@ -2,11 +2,12 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 
 import msgspec
 
 from vicinal import __version__
-from vicinal.admin import confirmation
+from vicinal.admin import confirmation, hubs
 from vicinal.admin.client import PATIENT_CONNECT_S, AdminClient, connected, run_locked
 from vicinal.admin.dating import empty_edit
 from vicinal.admin.exchange import Say, agreed_now_s, ask_news, catch_up, peek, propose
@@ -15,12 +16,13 @@ from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.quorums import Quorum
 from vicinal.node.messages.restarts import AskFitness, AskToStop, Fitness, Obstacles
 from vicinal.recording.tables.times import format_time
+from vicinal.schema.upstream import HubStatus
 from vicinal.site.plan import Contents, pack_configuration
 from vicinal.site.site import Site
 
 
 def show(site: Site, say: Say) -> None:
-    """Says each node's release, which may be stopped, and what to do next. It changes nothing."""
+    """Says each node's and hub's release, which may be stopped, and what to do next. It changes nothing."""
 
     async def ask() -> tuple[dict[str, Fitness], dict[str, Obstacles]]:
         async with connected(site) as client:
@@ -35,7 +37,14 @@ def show(site: Site, say: Say) -> None:
     say(f"The site is at level {site.level}. This command is Vicinal {__version__}.")
     for name in _members(site, views):
         say(f"{name}: {_standing(views.get(name), obstacles.get(name))}")
-    say(_next_step(site, views, [name for name, each in obstacles.items() if not each.reasons]))
+    releases = {name: each.release for name, each in views.items()}
+    safe = [name for name, each in obstacles.items() if not each.reasons]
+    for hub in (heard := hubs.statuses(site)):
+        reasons = _obstacles_to_stopping(hub, heard)
+        releases[hub.hub], safe = hub.release, safe + [hub.hub] * (not reasons)
+        say(f"{hub.hub}: {'no answer' if hub.is_silent() else _verdict(hub.release, hub.levels, reasons)}")
+    absent = [name for name in _members(site, views) if name not in views]
+    say(_next_step(site, absent + [hub.hub for hub in heard if hub.is_silent()], releases, safe))
 
 
 def finish(site: Site, say: Say) -> None:
@@ -89,14 +98,24 @@ def _members(site: Site, views: dict[str, Fitness]) -> list[str]:
 def _standing(view: Fitness | None, obstacles: Obstacles | None) -> str:
     if view is None or obstacles is None:
         return "no answer"
-    verdict = f"not safe to stop: {'; '.join(obstacles.reasons)}" if obstacles.reasons else "safe to stop"
-    return f"release {view.release}, up to level {max(view.levels)}, {verdict}"
+    return _verdict(view.release, view.levels, obstacles.reasons)
 
 
-def _next_step(site: Site, views: dict[str, Fitness], safe: list[str]) -> str:
-    if absent := [name for name in _members(site, views) if name not in views]:
+def _verdict(release: str, spoken: Sequence[int], reasons: Sequence[str]) -> str:
+    verdict = f"not safe to stop: {'; '.join(reasons)}" if reasons else "safe to stop"
+    return f"release {release}, up to level {max(spoken)}, {verdict}"
+
+
+def _obstacles_to_stopping(hub: HubStatus, heard: list[HubStatus]) -> list[str]:
+    """A hub that lacks its twin's readings, or whose twin lacks its own, says so as a problem."""
+    has_twin = any(each is not hub and not each.problems() for each in heard)
+    return hub.problems() + ["no other hub runs without a problem"] * (not has_twin)
+
+
+def _next_step(site: Site, absent: list[str], releases: dict[str, str], safe: list[str]) -> str:
+    if absent:
         return f"Next: start {', '.join(absent)}."
-    others = [name for name, each in views.items() if each.release != __version__]
+    others = [name for name, release in releases.items() if release != __version__]
     if ready := [name for name in others if name in safe]:
         return f"Next: stop {ready[0]}, install Vicinal {__version__} there, and start it."
     if others:

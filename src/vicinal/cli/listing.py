@@ -74,6 +74,7 @@ def read_listing(
     labels: Sequence[str],
     districts: "dict[str, District]",
     kinds: "Kinds",
+    hubs: bool,
 ) -> "Contents":
     """`columns` are the options above, in their order. It says what it makes of each column."""
     from vicinal.recording.list_columns import COLUMNS, ListFormat
@@ -85,7 +86,7 @@ def read_listing(
     gc.disable()  # For the rest of the command. Rows form no cycles, and scanning a million is slow.
     boundaries = {name: district for name, district in districts.items() if district.polygons}
     listed = read_sensor_list(
-        saved(path), kinds, ListFormat(named, encoding or ListFormat.encoding, labels, boundaries)
+        saved(path), kinds, ListFormat(named, encoding or ListFormat.encoding, labels, boundaries, hubs)
     )
     print(f"These columns of {path} are used: {', '.join(listed.columns.meanings())}.")
     if listed.labels.names:

@@ -11,6 +11,7 @@ from vicinal.client.survey import CellView, NodeView, Survey
 from vicinal.core.report import TO_DECLARE
 from vicinal.core.timing import time_text
 from vicinal.schema.health import Status
+from vicinal.schema.upstream import HubStatus
 from vicinal.schema.whatif import Bound, WhatIf
 
 LINES_MAX = 10
@@ -21,6 +22,8 @@ def display(survey: Survey) -> Iterator[RenderableType]:
     """Ids and notices come from outside, so all is plain text and never markup."""
     yield Text("The site is healthy" if survey.healthy else "The site is not healthy", "bold")
     yield _table(("Node", "Address", "State"), map(_node, survey.nodes))
+    if survey.hubs:
+        yield _table(("Hub", "State", "Backlog"), map(_hub, survey.hubs))
     if not survey.cells:
         return
     yield Text(f"C extension: {_extension(survey)}")
@@ -48,19 +51,28 @@ def display(survey: Survey) -> Iterator[RenderableType]:
         )
     behind = [f"{each.gateway}: {each.backlog:,}" for each in survey.gateways if each.backlog]
     yield from _section(f"Backlog: {survey.backlog:,} reports on {len(behind):,} gateways", behind)
-    if notices := [f"{each.gateway}: {notice}" for each in survey.gateways for notice in each.notices]:
-        yield from _section("Notices from gateways", notices)
-    if guesses := {text: None for each in survey.gateways for text in each.guesses}:
-        yield Text("Guesses by gateways, each with a line for inputs.toml that declares it", "bold")
-        for guess, _, line in (text.partition(TO_DECLARE) for text in list(guesses)[:LINES_MAX]):
-            yield from (_plain(f"  {guess}"), _plain(f"    {line}"))
+    yield from _notices(survey)
     problems = [f"{n.name}: {text}" for n in survey.nodes if n.status for text in n.status.problems]
     problems += [f"{each.gateway}: {text}" for each in survey.gateways for text in each.problems()]
+    problems += [f"{each.hub}: {text}" for each in survey.hubs for text in each.problems()]
     if problems:
         yield from _section("Problems", problems)
     if warnings := {text: None for n in survey.nodes if n.status for text in n.status.warnings}:
         yield from _section("Warnings", list(warnings))
     yield from _coverage(survey)
+
+
+def _notices(survey: Survey) -> Iterator[RenderableType]:
+    if notices := [f"{each.gateway}: {notice}" for each in survey.gateways for notice in each.notices]:
+        yield from _section("Notices from gateways", notices)
+    if notices := [f"{each.hub}: {notice}" for each in survey.hubs for notice in each.news.notices]:
+        yield from _section("Notices from hubs", notices)
+    senders = [*survey.gateways, *(each.news for each in survey.hubs)]
+    if guesses := {text: None for each in senders for text in each.guesses}:
+        whose = "hubs and gateways" if survey.hubs else "gateways"
+        yield Text(f"Guesses by {whose}, each with a line for inputs.toml that declares it", "bold")
+        for guess, _, line in (text.partition(TO_DECLARE) for text in list(guesses)[:LINES_MAX]):
+            yield from (_plain(f"  {guess}"), _plain(f"    {line}"))
 
 
 def display_whatif(answer: WhatIf) -> Iterator[RenderableType]:
@@ -106,6 +118,12 @@ def _node(node: NodeView) -> tuple[str, ...]:
     if node.status:
         return node.name, node.url, _state(node.status)
     return node.name, node.url, f"{'overloaded' if node.overloaded else 'down'}: {node.error}"
+
+
+def _hub(hub: HubStatus) -> tuple[str, ...]:
+    if hub.is_silent():
+        return hub.hub, "not heard" if hub.silent_s is None else f"silent for {hub.silent_s:,.0f} s", ""
+    return hub.hub, "up, with a problem" if hub.problems() else "up", f"{hub.news.backlog:,}"
 
 
 def _state(status: Status) -> str:

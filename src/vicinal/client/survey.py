@@ -1,5 +1,6 @@
 """Asks every node for its status, and makes one picture of the site."""
 
+import math
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -10,7 +11,7 @@ from vicinal.core.timing import DEADLINE_S
 from vicinal.schema.errors import Overloaded, RateLimited
 from vicinal.schema.health import Coverage, SilentGateway, Status, coverage_of
 from vicinal.schema.outages import Outage, Outages
-from vicinal.schema.upstream import CellStatus, GatewayStatus
+from vicinal.schema.upstream import CellStatus, GatewayStatus, HubStatus
 from vicinal.site.membership import under_replicated
 
 PATIENCE_S = 2.0
@@ -45,8 +46,8 @@ class CellView(msgspec.Struct):
 
 class Survey(msgspec.Struct):
     healthy: bool
-    """Every node is up, hears its peers and has caught up, every cell is on time and in place, and no node
-    or gateway has a problem."""
+    """Every node is up, hears its peers and has caught up, every cell is on time and in place, and no node,
+    hub or gateway has a problem."""
     nodes: list[NodeView]
     cells: list[CellView]
     silent_gateways: list[SilentGateway]
@@ -61,6 +62,7 @@ class Survey(msgspec.Struct):
     """How many cells, ended ones included, have under three replicas that are running and caught up."""
     moving: list[str] = []
     """The cells with a replica that is moving to another node, or is about to."""
+    hubs: list[HubStatus] = []
 
 
 def survey(transport: Transport, names: list[str], endings: tuple[int, str] | None = None) -> Survey:
@@ -111,12 +113,13 @@ def survey(transport: Transport, names: list[str], endings: tuple[int, str] | No
     latest = {each.gateway: each for each in heard}.values()
     gateways = sorted((g for g in latest if not g.is_quiet()), key=lambda each: -each.backlog)
     caught_up = {s.node: {*s.caught_up, *(c.cell for c in s.cells if c.caught_up)} for s in statuses}
-    moving = informed.moving if informed else []
+    moving, hubs = informed.moving if informed else [], _hubs(statuses)
     return Survey(
         healthy=bool(cells)
         and len(statuses) == len(nodes)
         and not moving
         and not any(gateway.problems() for gateway in gateways)
+        and not any(hub.problems() for hub in hubs)
         and not any(status.problems or not all(status.peers.values()) for status in statuses)
         and all(cell.majority and cell.caught_up for _, cell in views)
         and all(cell.majority and not cell.overdue for cell in cells),
@@ -128,12 +131,20 @@ def survey(transport: Transport, names: list[str], endings: tuple[int, str] | No
         backlog=sum(gateway.backlog for gateway in gateways),
         under_replicated=len(under_replicated(informed.replicas if informed else {}, caught_up)),
         moving=moving,
+        hubs=hubs,
         silence_unknown=sorted(
             name
             for name, (status, _) in best.items()
             if status.silent_gateways is None and name in status.current_cells
         ),
     )
+
+
+def _hubs(statuses: list[Status]) -> list[HubStatus]:
+    """Each as the node that heard it last sees it."""
+    views = [hub for status in statuses for hub in status.hubs]
+    views.sort(key=lambda each: math.inf if each.silent_s is None else each.silent_s, reverse=True)
+    return sorted({each.hub: each for each in views}.values(), key=lambda each: (len(each.hub), each.hub))
 
 
 def _outages(transport: Transport, nodes: list[NodeView]) -> list[Outage] | None:

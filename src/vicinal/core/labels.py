@@ -7,6 +7,7 @@ import msgspec
 import zstandard
 
 from vicinal.core.city import City
+from vicinal.core.groups import is_group
 
 LABELS_MAX = 16
 VALUE_CHARACTERS_MAX = 500
@@ -36,6 +37,8 @@ class Labels(msgspec.Struct, frozen=True):
             sensors[city.district_ids[district]].append(entry)
         gateways = defaultdict[str, dict[str, Labelled]](dict)
         for name, members in zip(city.gateway_ids, city.members, strict=True):
+            if is_group(name):
+                continue
             own = undisputed([labelled[each] for each in members.tolist()])
             for district in set(city.district[members].tolist()):
                 gateways[city.district_ids[district]][name] = own

@@ -29,6 +29,7 @@ PLAIN_FORMAT = 2
 """The format of a report which ends before `short`, as nearly all do."""
 CONTENT_TYPE = "application/msgpack"
 BATCH_REPORTS_MAX = 64
+HUB_BATCH_REPORTS_MAX = 1024
 HOLD_WINDOWS = 30
 """After a gap, the reports of so many windows go ahead of other backlog, since an alert's hold needs them."""
 BATCH_BYTES_MAX = 1 << 20

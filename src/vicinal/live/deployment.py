@@ -1,4 +1,4 @@
-"""A site's nodes and gateways as processes on this machine, to start, kill and pause."""
+"""A site's nodes, hubs and gateways as processes on this machine, to start, kill and pause."""
 
 import fcntl
 import signal
@@ -22,11 +22,12 @@ LISTING = "pids.json"
 _HOST = "vicinal.live.field.gateway_process"
 
 
-class Pids(msgspec.Struct, frozen=True):
+class Pids(msgspec.Struct, frozen=True, omit_defaults=True):
     """The processes that are running. Gateways that share a process share its pid."""
 
     nodes: dict[str, int]
     gateways: dict[str, int]
+    hubs: dict[str, int] = {}
 
 
 def in_groups(names: Sequence[str], size: int) -> list[Sequence[str]]:
@@ -92,6 +93,23 @@ class Deployment:
         arguments = (*launcher, *command)
         self._start([Job(node, "vicinal.live.supervisor:run_python", arguments, str(self.log(node)), cores)])
 
+    def hub_data(self, hub: str) -> Path:
+        return self.data / paths.HUBS / hub
+
+    def start_hub(self, hub: str, cores: Sequence[int] = ()) -> None:
+        """The methods that restart, kill, pause and resume a node take a hub's name too."""
+        arguments = (
+            "-m",
+            "vicinal",
+            "hub",
+            str(self.site.path),
+            "--id",
+            hub,
+            "--data",
+            str(self.hub_data(hub)),
+        )
+        self._start([Job(hub, "vicinal.live.supervisor:run_python", arguments, str(self.log(hub)), cores)])
+
     def restart_node(self, node: str) -> None:
         """Starts a node as it was last started, killing it first if it is running."""
         self.kill_node(node)
@@ -145,12 +163,14 @@ class Deployment:
         return Pids(
             {node.name: running[node.name] for node in self.site.settings.nodes if node.name in running},
             {gateway: running[host] for gateway, host in self._hosts.items() if host in running},
+            {hub.name: running[hub.name] for hub in self.site.settings.hubs if hub.name in running},
         )
 
     def unasked_endings(self) -> list[str]:
-        """A sentence for each node or gateway that has ended by itself."""
+        """A sentence for each node, hub or gateway that has ended by itself."""
         exits = self.supervisor.job_states().exits
-        jobs = {*self._hosts.values(), *(node.name for node in self.site.settings.nodes)} - self._killed
+        servers = *self.site.settings.nodes, *self.site.settings.hubs
+        jobs = {*self._hosts.values(), *(each.name for each in servers)} - self._killed
         return [f"{job} (exit {exits[job]}): {self.last_words(job)}" for job in sorted(jobs & exits.keys())]
 
     def write_listing(self) -> None:

@@ -8,6 +8,7 @@ from pathlib import Path
 import psutil
 
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.grouping import pole_gateways
 from vicinal.live.deployment import Deployment, in_groups
 from vicinal.site.site import Site
 
@@ -18,7 +19,7 @@ def run(path: Path, gateways_per_process: int, say: Callable[[str], None]) -> No
     """Returns only by an exception, such as `KeyboardInterrupt`."""
     site = Site.open(path)
     nodes = [node.name for node in site.settings.nodes]
-    gateways = site.newest.city.gateway_ids
+    gateways, hubs = pole_gateways(site.newest.sensors.gateway_ids), site.settings.hubs
     groups = in_groups(gateways, gateways_per_process)
     needed, free = len(groups) * GATEWAY_PROCESS_BYTES, psutil.virtual_memory().available
     if needed > free:
@@ -29,9 +30,12 @@ def run(path: Path, gateways_per_process: int, say: Callable[[str], None]) -> No
     with Deployment(site) as deployment:
         for node in nodes:
             deployment.start_node(node)
+        for hub in hubs:
+            deployment.start_hub(hub.name)
         deployment.start_gateways(groups)
         deployment.write_listing()
-        say(f"Started {len(nodes)} central nodes and {len(gateways):,} gateways. Ctrl-C ends them.")
+        started = f"{len(nodes)} central nodes" + f", {len(hubs)} hubs" * bool(hubs)
+        say(f"Started {started} and {len(gateways):,} gateways. Ctrl-C ends them.")
         say(f"Processes: {deployment.listing}\nLogs: {deployment.logs}")
         waiting, ended = dict(zip(nodes, site.reader_urls(), strict=True)), set[str]()
         while True:

@@ -32,7 +32,7 @@ from vicinal.node.holdings import Holdings
 from vicinal.node.ingest.datagrams import DatagramServer
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.frontends import Frontends
-from vicinal.node.ingest.handler import Ingest
+from vicinal.node.ingest.hubs import HubIngest
 from vicinal.node.ingest.intake import CellIntake
 from vicinal.node.ingest.keyring import NodeKeyring
 from vicinal.node.ingest.receipts import Receipts
@@ -115,7 +115,7 @@ class Node:
         self._archiving = Archiving(self._context, member.retention)
         self._holdings = Holdings(self._context, member.chain, self._cells, self._open_cell)
         self._forwarder = Forwarder(site, name, self._cells, mesh, background)
-        self._ingest = Ingest(
+        self._ingest = HubIngest(
             site,
             access,
             self._clock,
@@ -341,6 +341,7 @@ class Node:
             peers=peers,
             cells=[cell.status() for cell in awake],
             gateways=self._ingest.gateway_statuses(),
+            hubs=self._ingest.hub_statuses(),
             problems=problems,
             loaded_cells=self._pool.loaded_cells(),
             warnings=[

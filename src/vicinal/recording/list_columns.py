@@ -46,9 +46,15 @@ class ListFormat:
     """The further columns to keep."""
     boundaries: Mapping[str, District] = field(default_factory=dict)
     """Districts with polygons, which place the sensors that name none."""
+    hubs: bool = False
+    """Whether a sensor may have no gateway."""
 
     def required(self) -> list[str]:
-        return [column for column in COLUMNS if column != "district_id" or not self.boundaries]
+        optional = {
+            "district_id": self.boundaries,
+            "gateway_id": self.hubs and "gateway_id" not in self.columns,
+        }
+        return [column for column in COLUMNS if not optional.get(column)]
 
     def known_names(self) -> list[str]:
         return [*self.columns.values(), *(name for names in _NAMES.values() for name in names)]
@@ -84,6 +90,10 @@ def choose_columns(path: Path, written: Sequence[str], form: ListFormat, calibra
                 f"{path} has no column {wanted[0]!r}; its columns are {', '.join(names)}. "
                 f"`init` and `apply` take another name with {_OPTIONS[column]}"
                 + (", or find the districts from the boundaries of --districts" * (column == "district_id"))
+                + (
+                    ". Devices that send straight to a broker or by HTTP need hubs: see --hubs"
+                    * (column == "gateway_id")
+                )
             )
     chosen |= dict.fromkeys(set(traits.COLUMNS).intersection(map(column_name, form.columns.values())))
     if not any(chosen[name] for name in TERMS):

@@ -4,13 +4,12 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from vicinal.core import traits
 from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration
 from vicinal.core.kinds import Kinds
 from vicinal.core.labels import Labels
-from vicinal.recording.list_columns import CALIBRATION, COLUMNS, label_heading
-from vicinal.recording.sensors import listed_rows
+from vicinal.recording.list_columns import CALIBRATION, label_heading
+from vicinal.recording.sensors import listed_columns, listed_rows
 from vicinal.recording.tables.table import write_rows
 from vicinal.recording.tables.times import format_time
 
@@ -21,8 +20,11 @@ def write_sensor_list(
     path: Path, city: City, calibrations: Sequence[SensorCalibration], labels: Labels, kinds: Kinds
 ) -> None:
     """A sensor has a row for each of its calibrations."""
-    own = COLUMNS + traits.COLUMNS if city.traits.any() else COLUMNS
-    columns = [*own, *(CALIBRATION if calibrations else ()), *map(label_heading, labels.names)]
+    columns = [
+        *listed_columns(city),
+        *(CALIBRATION if calibrations else ()),
+        *map(label_heading, labels.names),
+    ]
     dated = defaultdict[tuple[str, int], list[Sequence[object]]](list)
     for each in calibrations:
         times = (format_time(time_s) if time_s else "" for time_s in (each.from_s, each.swapped_s))

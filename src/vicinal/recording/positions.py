@@ -7,6 +7,7 @@ import numpy as np
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.city import EARTH_RADIUS_M, City
 from vicinal.core.errors import InputError
+from vicinal.core.grouping import on_hubs
 from vicinal.core.places import geocentric_m
 from vicinal.recording.tables.table import parse_number
 
@@ -49,8 +50,10 @@ def misplaced(city: City) -> Iterator[tuple[int, str]]:
             found |= {
                 i: f"{from_city_m[i] / 1000:,.0f} km from the city; {slip}" for i in far[mended].tolist()
             }
-    if _widest_m(city) > REACH_M_MIN:
-        found = dict(_strays(city, from_city_m)) | found
+    poles = np.flatnonzero(~on_hubs(city))
+    served = city if len(poles) == len(city) else city.take(poles)
+    if len(served) and _widest_m(served) > REACH_M_MIN:
+        found = {int(poles[at]): problem for at, problem in _strays(served, from_city_m[poles])} | found
     for i, problem in found.items():
         yield i, f"position {city.lat[i]},{city.lon[i]} is {problem}"
 

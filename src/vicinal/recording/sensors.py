@@ -6,7 +6,7 @@ import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import replace
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,6 +18,8 @@ from vicinal.core.arrays import Ints
 from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import InputError
+from vicinal.core.grouping import grouped, pole_gateways
+from vicinal.core.groups import shown
 from vicinal.core.kinds import DEFAULT_KINDS, HUMIDITY, Kinds, KindSpec
 from vicinal.core.labels import VALUE_CHARACTERS_MAX, Labels
 from vicinal.core.roster import SENSORS_MAX
@@ -71,7 +73,7 @@ class SensorList(NamedTuple):
 
 def read_sensors(path: Path | str, kinds: Kinds = DEFAULT_KINDS) -> City:
     """Reads a recording's list, in the file's order. Raises `InputError`, naming every wrong row."""
-    city = _read(Path(path), kinds, ListFormat(), of_site=False).city
+    city = _read(Path(path), kinds, ListFormat(hubs=True), of_site=False).city
     return replace(city, sensor_ids=list(city.sensor_ids))
 
 
@@ -81,15 +83,21 @@ def read_sensor_list(path: Path, kinds: Kinds = DEFAULT_KINDS, form: ListFormat 
 
 
 def write_sensors(city: City, path: Path | str, kinds: Kinds = DEFAULT_KINDS) -> None:
-    columns = COLUMNS + traits.COLUMNS if city.traits.any() else COLUMNS
-    write_rows(Path(path), columns, listed_rows(city, kinds))
+    write_rows(Path(path), listed_columns(city), listed_rows(city, kinds))
+
+
+def listed_columns(city: City) -> list[str]:
+    """`COLUMNS` and the traits', less those that no sensor has."""
+    own = [name for name in COLUMNS if name != "gateway_id" or pole_gateways(city.gateway_ids)]
+    return [*own, *traits.COLUMNS] if city.traits.any() else own
 
 
 def listed_rows(city: City, kinds: Kinds) -> Iterator[tuple[object, ...]]:
-    """Each sensor's cells in `COLUMNS`, and in those of the traits if any sensor has one."""
+    """Each sensor's cells in `listed_columns`."""
+    names = [shown(name) or "" for name in city.gateway_ids]
     rows = zip(
         city.sensor_ids,
-        map(city.gateway_ids.__getitem__, city.gateway.tolist()),
+        *[map(names.__getitem__, city.gateway.tolist())] * any(names),
         map(city.district_ids.__getitem__, city.district.tolist()),
         (kinds[code].name for code in city.kind.tolist()),
         city.lat.tolist(),
@@ -110,7 +118,7 @@ def not_listed(target: str, name: str, listed: Sequence[str]) -> str:
 
 def city_of(sensors: list[SensorRow]) -> City:
     ids, gateways, districts, kinds, lat, lon = zip(*sensors, strict=True)
-    return City.from_columns(ids, gateways, districts, np.array(kinds), np.array(lat), np.array(lon))
+    return grouped(City.from_columns(ids, gateways, districts, np.array(kinds), np.array(lat), np.array(lon)))
 
 
 def any_kind(label: str, kinds: Kinds) -> KindSpec:
@@ -123,21 +131,27 @@ def parse_kind(label: str, kinds: Kinds) -> KindSpec:
     return spec
 
 
-def parse_sensor(cells: list[str], kinds: Kinds = DEFAULT_KINDS) -> SensorRow:
-    """Checks one sensor, given as text in the order of `COLUMNS`."""
+def parse_sensor(cells: list[str], kinds: Kinds = DEFAULT_KINDS, hubs: bool = False) -> SensorRow:
+    """Checks one sensor, given as text in the order of `COLUMNS`. With `hubs` it needs no gateway."""
     sensor, gateway, district, label, lat_text, lon_text = cells
     check_id("sensor_id", sensor)
-    gateway, district, kind = _shared_cells(gateway, district, label, kinds)
+    gateway, district, kind = _shared_cells(gateway, district, label, kinds, hubs)
     return sensor, gateway, district, kind, *parse_position(lat_text, lon_text)
 
 
 @lru_cache(maxsize=1 << 16)
-def _shared_cells(gateway: str, district: str, label: str, kinds: Kinds) -> tuple[str, str, int]:
+def _shared_cells(gateway: str, district: str, label: str, kinds: Kinds, hubs: bool) -> tuple[str, str, int]:
     """Checks the cells that many rows repeat. The cache checks and stores each combination once."""
-    return _parse_id("gateway_id", gateway), _parse_id("district_id", district), parse_kind(label, kinds).code
+    return (
+        _parse_id("gateway_id", gateway, hubs),
+        _parse_id("district_id", district),
+        parse_kind(label, kinds).code,
+    )
 
 
-def _parse_id(column: str, name: str) -> str:
+def _parse_id(column: str, name: str, hubs: bool = False) -> str:
+    if hubs and column == "gateway_id" and (not name or name in _EMPTY):
+        return ""
     check_id(column, name)
     return unicodedata.normalize("NFC", name) if column == "district_id" else name
 
@@ -162,16 +176,17 @@ def _read(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorLi
 def _by_columns(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorList | None:
     if is_geojson(path) or form.labels:
         return None
-    header = read_header(path, form.known_names(), form.encoding, enough=len(COLUMNS))
+    header = read_header(path, form.known_names(), form.encoding, enough=len(COLUMNS) - form.hubs)
     columns = choose_columns(path, header.written, form, of_site)
 
     def parse_kinds(cell: str) -> list[int]:
         return [parse_kind(name, kinds).code for name in _kind_names(cell)]
 
-    found = read_plain_list(path, header, columns, _parse_id, parse_kinds, locator(form.boundaries))
-    if found is None or not len(found[0]) or any(_problems(found[0], of_site)):
+    parse_id = partial(_parse_id, hubs=form.hubs)
+    found = read_plain_list(path, header, columns, parse_id, parse_kinds, locator(form.boundaries))
+    if found is None or not len(found[0]) or any(_problems(city := grouped(found[0]), of_site)):
         return None
-    return SensorList(found[0], (), found[1], Labels())
+    return SensorList(city, (), found[1], Labels())
 
 
 def _problems(city: City, of_site: bool) -> Iterator[tuple[int, str]]:
@@ -196,7 +211,7 @@ def _by_rows(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> Senso
         try:
             if columns.labels:
                 labelled[row] = _take_labels(cells, list(columns.labels))
-            sensor = parse_sensor(cells[: len(COLUMNS)], kinds)
+            sensor = parse_sensor(cells[: len(COLUMNS)], kinds, form.hubs)
             key = sensor[0], sensor[3]
             if any(cells[_TRAITS]):
                 stated.setdefault(key, []).append((row, tuple(cells[_TRAITS])))

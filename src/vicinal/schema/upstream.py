@@ -11,6 +11,7 @@ from vicinal.replication.trust import Windows
 if TYPE_CHECKING:
     from vicinal.alerts.stoppages import Stoppage
 
+HUB_SILENCE_S = 30.0
 OUTAGE_NEWS = "outage news"
 """In place of a cell, for the handler of `answer_with`: the node's own notifier asks about all cells."""
 
@@ -51,10 +52,30 @@ class GatewayStatus(msgspec.Struct, frozen=True):
     def is_quiet(self) -> bool:
         return not (self.backlog or self.notices or self.guesses or self.problems())
 
-    def problems(self) -> list[str]:
+    def problems(self, when: str = "within the last hour, ") -> list[str]:
         """What keeps readings that the gateway received from being published."""
         withheld = f"{self.withheld:,} reports are withheld; see its notices, and `vicinal release`"
-        return [withheld] * bool(self.withheld) + [f"within the last hour, {each}" for each in self.dropped]
+        return [withheld] * bool(self.withheld) + [when + each for each in self.dropped]
+
+
+class HubStatus(msgspec.Struct, frozen=True):
+    """A hub, as this node last heard it. Every hub with a credential is listed."""
+
+    hub: str
+    silent_s: float | None
+    """Null if it has not been heard since the node started."""
+    release: str
+    levels: tuple[int, ...]
+    """The levels at which its release can run."""
+    news: GatewayStatus
+
+    def is_silent(self) -> bool:
+        return self.silent_s is None or self.silent_s > HUB_SILENCE_S
+
+    def problems(self) -> list[str]:
+        if self.is_silent():
+            return ["no node hears it; start it, or retire it with `vicinal apply --retire-hub`"]
+        return self.news.problems(when="")
 
 
 class ReceiverStatus(msgspec.Struct, frozen=True):
@@ -107,6 +128,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """When the site first ran. Windows that are missed from then on are filled in."""
     fallen_back: int = 0
     """The gateways that bring their reports here over HTTPS, because their datagrams get no answer."""
+    hubs: list[HubStatus] = []
 
 
 class Upstream(Protocol):

@@ -17,7 +17,10 @@ from vicinal.site.files import SECRET, make_folder, safe_name, write_new
 from vicinal.site.settings import is_loopback
 
 GATEWAY = "{gateway}"
-"""In a broker's host, user name or topic, and in any path, it stands for the gateway's id."""
+"""In a broker's host, user name or topic, and in any path, it stands for the gateway's id.
+
+To `inputs.toml`, all hubs together are one gateway, whose id is `paths.HUBS`.
+"""
 FILE_KEYS = {"ca_file", "cert_file", "key_file", "password_file", "token_file"}
 _MADE_UP = {"http": "token_file", "udp": "key_file"}
 """The secrets that are the site's to choose."""
@@ -111,7 +114,7 @@ def own_path(pattern: str, gateway: str) -> str:
 def make_secrets(site_path: Path, gateway: str) -> None:
     """In the operator's folder, makes up the gateway's own tokens and key if they are named and missing."""
     for section in sections_of(read_table(site_path)) if (site_path / paths.AUTHORITY_KEY).exists() else ():
-        if unknown := [name for name in section.gateways if not paths.gateway_file(site_path, name).exists()]:
+        if unknown := [name for name in section.gateways if not _is_known(site_path, name)]:
             raise InputError(
                 f"{site_path / paths.INPUTS}: {section.heading} is for the gateway {unknown[0]!r}, which the "
                 "site lacks; correct that, or first add its sensors with `vicinal apply`"
@@ -121,6 +124,12 @@ def make_secrets(site_path: Path, gateway: str) -> None:
         if _is_own_in_site(pattern) and section.serves(gateway) and not path.exists():
             make_folder(path.parent)
             write_new(path, f"{secrets.token_hex(24)}\n".encode(), SECRET)
+
+
+def _is_known(site_path: Path, gateway: str) -> bool:
+    return paths.gateway_file(site_path, gateway).exists() or (
+        gateway == paths.HUBS and (site_path / paths.HUBS).exists()
+    )
 
 
 class InputFiles:
@@ -135,7 +144,7 @@ class InputFiles:
         # A secret that the settings no longer name, or do not yet, is still one gateway's.
         folder, ids = (
             site_path / paths.INPUT_FILES,
-            {each.stem for each in site_path.glob(f"{paths.GATEWAYS}/*")},
+            {each.stem for name in (f"{paths.GATEWAYS}/*", paths.HUBS) for each in site_path.glob(name)},
         )
         anyones |= {
             file

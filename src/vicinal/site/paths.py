@@ -20,6 +20,7 @@ REVOKED = "revoked.txt"
 """In a reader's bundle: the serial numbers of nodes' revoked certificates."""
 NODES = "nodes"
 GATEWAYS = "gateways"
+HUBS = "hubs"
 READERS = "readers"
 UNCONFIRMED = "unconfirmed.json"
 """In the operator's folder: a change that too few nodes are known to have."""
@@ -41,6 +42,9 @@ SHARES = "shares"
 """In a node's data folder: the archive's folders that it has seen mounted, a line for each."""
 EARLIER_RECEIPTS = "receipts"
 """In a backup, and in a folder restored from it: those files as they were then."""
+HUB_LISTS = "hub-lists"
+"""In a hub's bundle and its data: an index, and the sensor lists that it names."""
+HUB_INDEX = "index"
 LIST_COPIES = "lists"
 """In a node's data: copies of its bundle's large sensor lists. Any may be deleted."""
 LEARNED = "site"
@@ -68,6 +72,15 @@ def gateway_file_name(gateway: str) -> str:
     return f"{safe_name(gateway)}.json"
 
 
+def hub_file(site: Path, hub: str) -> Path:
+    return site / HUBS / f"{safe_name(hub)}.json"
+
+
+def hub_key(site: Path, hub: str) -> Path:
+    """As `node_key`."""
+    return site / HUBS / f"{safe_name(hub)}.pem"
+
+
 def reader_file(site: Path, reader: str) -> Path:
     return site / READERS / f"{safe_name(reader)}.token"
 
@@ -83,3 +96,7 @@ def node_data(site: Path, node: str) -> Path:
 
 def gateway_data(site: Path, gateway: str) -> Path:
     return site / DATA / GATEWAYS / safe_name(gateway)
+
+
+def hub_data(site: Path, hub: str) -> Path:
+    return site / DATA / HUBS / safe_name(hub)

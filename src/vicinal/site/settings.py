@@ -7,6 +7,7 @@ import re
 from collections.abc import Sequence
 from functools import cached_property
 from pathlib import Path
+from typing import ClassVar
 
 import msgspec
 
@@ -27,6 +28,8 @@ _HOST_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.-]{0,252}")
 class Node(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """A central node's name and addresses."""
 
+    ROLE: ClassVar[str] = "node"
+
     name: str
     host: str
     port: int
@@ -36,13 +39,15 @@ class Node(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
 
     def __post_init__(self) -> None:
         if not _NODE_NAME.fullmatch(self.name):
-            raise InputError(f"a node's name has small letters, digits and hyphens, unlike {self.name!r}")
+            raise InputError(
+                f"a {self.ROLE}'s name has small letters, digits and hyphens, unlike {self.name!r}"
+            )
         address = ip_address(self.host)
         if address.is_unspecified if address else not _HOST_NAME.fullmatch(self.host):
-            raise InputError(f"{self.host!r} is not a host at which others can reach node {self.name}")
+            raise InputError(f"{self.host!r} is not a host at which others can reach {self.ROLE} {self.name}")
         for port in (self.port, self.link_port):
             if not 0 < port < 65536:
-                raise InputError(f"node {self.name} has port {port}, but ports run from 1 to 65535")
+                raise InputError(f"{self.ROLE} {self.name} has port {port}, but ports run from 1 to 65535")
 
     @property
     def listen_host(self) -> str:
@@ -50,6 +55,12 @@ class Node(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
         if is_loopback(self.host):
             return self.host
         return "::" if ":" in self.host else "0.0.0.0"
+
+
+class Hub(Node, frozen=True):
+    """A hub takes devices' HTTP on `port`, and its twins call `link_port`."""
+
+    ROLE: ClassVar[str] = "hub"
 
 
 class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -71,12 +82,15 @@ class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=Tru
     open_to_all: bool = False
     """Whether a site that was made on loopback is meant to be as open to other machines and web pages."""
     archive: ArchiveSettings | None = None
+    hubs: list[Hub] = []
 
     def __post_init__(self) -> None:
         if len({node.name for node in self.nodes}) < len(self.nodes):
             raise InputError("two nodes have the same name")
+        if len({each.name for each in (*self.nodes, *self.hubs)}) < len(self.nodes) + len(self.hubs):
+            raise InputError("a hub has the name of a node, or of another hub")
         taken: set[tuple[str, int]] = set()
-        for node in self.nodes:
+        for node in (*self.nodes, *self.hubs):
             for port in (node.port, node.link_port):
                 if (node.host, port) in taken:
                     raise InputError(f"{authority(node.host, port)} is used twice; give each its own port")
@@ -194,18 +208,19 @@ def write_settings(site_path: Path, settings: Settings) -> None:
         lines.append(f"\n[{name}]")
         given = msgspec.to_builtins(table).items()
         lines += (f"{key} = {json.dumps(value, ensure_ascii=False)}" for key, value in given)
-    write_atomic(site_path / paths.SETTINGS, "\n".join([*lines, *_node_lines(settings.nodes), ""]).encode())
+    lines += _node_lines([*settings.nodes, *settings.hubs])
+    write_atomic(site_path / paths.SETTINGS, "\n".join([*lines, ""]).encode())
 
 
-def append_nodes(site_path: Path, nodes: list[Node]) -> None:
-    """Adds nodes to `site.toml`, and keeps the rest of the file as the operator wrote it."""
+def append_nodes(site_path: Path, nodes: Sequence[Node]) -> None:
+    """Adds nodes or hubs to `site.toml`, and keeps the rest of the file as the operator wrote it."""
     path = site_path / paths.SETTINGS
     write_atomic(path, path.read_bytes() + "\n".join([*_node_lines(nodes), ""]).encode())
 
 
-def _node_lines(nodes: list[Node]) -> list[str]:
+def _node_lines(nodes: Sequence[Node]) -> list[str]:
     lines = []
     for node in nodes:
-        lines.append("\n[[nodes]]")
+        lines.append(f"\n[[{node.ROLE}s]]")
         lines += (f"{key} = {json.dumps(value)}" for key, value in msgspec.structs.asdict(node).items())
     return lines

@@ -57,6 +57,12 @@ def command(
         str | None,
         typer.Option(metavar="NAME", help="Move the history that a recut has left on a retired node."),
     ] = None,
+    add_hub: Annotated[
+        list[str] | None, typer.Option(metavar="HOST:PORT", help="A new hub. May be repeated.")
+    ] = None,
+    retire_hub: Annotated[
+        list[str] | None, typer.Option(metavar="NAME", help="Shut a hub out for good. May be repeated.")
+    ] = None,
     cell_sensors: Annotated[
         int | None,
         typer.Option(min=1, help="About how many sensors a cell may hold.", show_default="as before"),
@@ -93,10 +99,11 @@ def command(
     lon: listing.LonColumn = None,
     encoding: listing.Encoding = None,
 ) -> None:
-    """Change the sensors, nodes, alert rules or shared settings of a running site.
+    """Change the sensors, nodes, hubs, alert rules or shared settings of a running site.
 
     Rules and settings are taken from SITE's alerts.toml and site.toml.
     """
+    from vicinal.admin import hubs
     from vicinal.admin.apply import apply
     from vicinal.admin.request import Request
     from vicinal.core.kinds import Kinds
@@ -115,7 +122,9 @@ def command(
         assert sensors
         kept = opened.newest.labels.names if labels is None else labels.split(",")
         boundaries = opened.newest.districts if given is None else given
-        return listing.read_listing(sensors, encoding, columns, kept, boundaries, kinds)
+        return listing.read_listing(
+            sensors, encoding, columns, kept, boundaries, kinds, bool(opened.settings.hubs)
+        )
 
     request = Request(
         sensors=read_sensors if sensors else None,
@@ -137,4 +146,9 @@ def command(
         lead_s=in_seconds,
         dry_run=dry_run,
     )
-    apply(opened, request, partial(print, flush=True))
+    say = partial(print, flush=True)
+    if add_hub or retire_hub:
+        hubs.change(opened, add_hub or (), retire_hub or (), dry_run, say)
+        if request.is_bare():
+            return
+    apply(opened, request, say)

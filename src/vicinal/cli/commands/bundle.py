@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from vicinal.cli.holder import GatewayOption, NodeOption, ReaderOption, SiteArgument, one_holder
+from vicinal.cli.holder import GatewayOption, HubOption, NodeOption, ReaderOption, SiteArgument, one_holder
 from vicinal.core.errors import InputError
 
 
@@ -14,6 +14,7 @@ def command(
     out: Annotated[Path, typer.Option(metavar="DIR", help="A new or empty folder.")],
     node: NodeOption = None,
     gateway: GatewayOption = None,
+    hub: HubOption = None,
     reader: ReaderOption = None,
     all_gateways: Annotated[
         bool, typer.Option("--all-gateways", help="One folder for each gateway.")
@@ -22,17 +23,17 @@ def command(
         bool, typer.Option("--all-nodes", help="One folder on which any node can run, for the Helm chart.")
     ] = False,
 ) -> None:
-    """Gather only the files that one node, gateway or reader needs."""
+    """Gather only the files that one node, gateway, hub or reader needs."""
     from vicinal.site.provisioning.bundle import bundle, bundle_gateways, bundle_nodes
     from vicinal.site.site import Site
 
     if not (all_gateways or all_nodes):
-        role, name = one_holder(gateway, reader, node)
+        role, name = one_holder(gateway, reader, node, hub)
         bundle(Site.open(site), role, name, out)
         print(f"Wrote {out}. It holds a secret: copy it to the {role} alone, and use it there as SITE.")
-    elif (node, gateway, reader) != (None, None, None) or (all_gateways and all_nodes):
+    elif {node, gateway, hub, reader} != {None} or (all_gateways and all_nodes):
         raise InputError(
-            "--all-gateways goes without --gateway, --reader and --node, and so does --all-nodes"
+            "--all-gateways goes without --gateway, --hub, --reader and --node, and so does --all-nodes"
         )
     elif all_gateways:
         print(f"Wrote {bundle_gateways(Site.open(site), out):,} bundles in {out}. Each holds a secret.")

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from vicinal.cli.holder import GatewayOption, NodeOption, ReaderOption, SiteArgument, one_holder
+from vicinal.cli.holder import GatewayOption, HubOption, NodeOption, ReaderOption, SiteArgument, one_holder
 
 if TYPE_CHECKING:
     from vicinal.site.site import Site
@@ -42,6 +42,7 @@ def add(site: SiteArgument, reader: Annotated[str, typer.Option(metavar="NAME", 
 def rotate(
     site: SiteArgument,
     gateway: GatewayOption = None,
+    hub: HubOption = None,
     reader: ReaderOption = None,
     node: NodeOption = None,
     overlap_hours: Annotated[
@@ -51,7 +52,7 @@ def rotate(
     """Issue a new credential. This also readmits a revoked holder."""
     from vicinal.site.auth import credentials
 
-    role, name = one_holder(gateway, reader, node)
+    role, name = one_holder(gateway, reader, node, hub)
     opened, now_s = _fetched(site)
     written = credentials.rotate(opened, role, name, overlap_hours * 3600, now_s)
     ends = f"ends in {overlap_hours:g} hours" if overlap_hours else "ends now"
@@ -66,6 +67,7 @@ def rotate(
 def revoke(
     site: SiteArgument,
     gateway: GatewayOption = None,
+    hub: HubOption = None,
     reader: ReaderOption = None,
     node: NodeOption = None,
     old: Annotated[bool, typer.Option("--old", help="Only end the overlap of a rotation.")] = False,
@@ -73,7 +75,7 @@ def revoke(
     """End a holder's credentials now. Exits 1 unless every node has the change."""
     from vicinal.site.auth import credentials
 
-    role, name = one_holder(gateway, reader, node)
+    role, name = one_holder(gateway, reader, node, hub)
     credentials.revoke(_fetched(site)[0], role, name, only_old=old)
     print(f"Revoked {'the old' if old else 'all'} credentials of {role} {name!r}.")
     if node:

@@ -12,7 +12,8 @@ from vicinal.cli import listing
 def command(
     site: Annotated[Path, typer.Argument(help="A new or empty folder.")],
     sensors: Annotated[
-        Path, typer.Option(help="CSV or GeoJSON, with sensor_id, gateway_id, district_id, kind, lat and lon.")
+        Path,
+        typer.Option(help="CSV or GeoJSON, with sensor_id, district_id, kind, lat, lon and any gateway_id."),
     ],
     nodes: Annotated[
         str | None,
@@ -20,6 +21,13 @@ def command(
             metavar="HOST:PORT,...",
             help="Where readers reach the central nodes: three or more, or one for a trial.",
             show_default="three on this machine",
+        ),
+    ] = None,
+    hubs: Annotated[
+        str | None,
+        typer.Option(
+            metavar="HOST:PORT,...",
+            help="Where hubs take HTTP. They serve the sensors with no gateway_id. Give two or more.",
         ),
     ] = None,
     link_port: Annotated[
@@ -83,19 +91,21 @@ def command(
     """Write a deployment's settings and credentials."""
     from msgspec.structs import replace
 
+    from vicinal.core.grouping import pole_gateways
     from vicinal.core.kinds import DEFAULT_KINDS, read_kinds
     from vicinal.core.timing import Timing
     from vicinal.site import paths
     from vicinal.site.boundaries import read_districts
     from vicinal.site.provisioning.create import create_site
     from vicinal.site.provisioning.port_allocation import parse_ports
+    from vicinal.site.settings import authority
 
     own_kinds = read_kinds(kinds) if kinds else {}
     columns = id_column, gateway, district, kind, lat, lon
     kept = (labels or "").split(",")
     boundaries = read_districts(districts, district_id_property, district_name_property) if districts else {}
     contents = listing.read_listing(
-        sensors, encoding, columns, kept, boundaries, DEFAULT_KINDS.changed(own_kinds)
+        sensors, encoding, columns, kept, boundaries, DEFAULT_KINDS.changed(own_kinds), bool(hubs)
     )
     contents = contents if labels else replace(contents, labels=None)
     if districts:
@@ -115,10 +125,11 @@ def command(
         zones=() if zones is None else zones.split(","),
         spares=spares,
         replace_after_s=replace_after,
+        hubs=hubs.split(",") if hubs else (),
     )
     city = made.newest.city
     print(
-        f"Wrote {site}. Sensors: {len(city):,}. Gateways: {len(city.gateway_ids):,}. "
+        f"Wrote {site}. Sensors: {len(city):,}. Gateways: {len(pole_gateways(city.gateway_ids)):,}. "
         f"Districts: {len(city.district_ids):,}. Cells: {len(made.plans[0].cells):,}."
     )
     pool = made.newest.pool
@@ -130,6 +141,10 @@ def command(
         zone = f"  zone {pool.zones[node.name]}" if pool.zones else ""
         spare = "  spare" * (node.name in pool.spares)
         print(f"  {node.name}  readers {url}  gateways and peers on port {node.link_port}{zone}{spare}")
+    for hub in made.settings.hubs:
+        print(f"  {hub.name}  devices {authority(hub.host, hub.port)}  other hubs on port {hub.link_port}")
+    if len(made.settings.hubs) == 1:
+        print("A single hub keeps one copy of new readings. Use two to survive its failure.")
     bare = set(pool.zones.values()) - {pool.zones.get(name) for name in pool.spares}
     if pool.spares and bare:
         print(f"A spare serves only its own zone, so no node is replaced in {' or '.join(sorted(bare))}.")

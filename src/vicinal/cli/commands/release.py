@@ -6,8 +6,9 @@ from typing import TYPE_CHECKING, Annotated, NamedTuple
 
 import typer
 
-from vicinal.cli.holder import SiteArgument
+from vicinal.cli.holder import HubOption, SiteArgument
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.groups import hub_of, hub_sender, title_of
 
 if TYPE_CHECKING:
     from vicinal.admin.client import AdminClient
@@ -27,7 +28,10 @@ class _Options(NamedTuple):
 def command(
     site: SiteArgument,
     gateway: Annotated[str, typer.Option(metavar="ID", help="The gateway that withholds reports.")] = "",
-    every: Annotated[bool, typer.Option("--all", help="Every gateway that withholds reports.")] = False,
+    hub: HubOption = None,
+    every: Annotated[
+        bool, typer.Option("--all", help="Every gateway or hub that withholds reports.")
+    ] = False,
     only_list: Annotated[bool, typer.Option("--list", help="Only list the periods.")] = False,
     period: Annotated[list[str] | None, typer.Option(metavar="NAME", help="Only this period.")] = None,
     shift: Annotated[str | None, typer.Option(metavar="SECONDS", help=_SHIFT)] = None,
@@ -39,8 +43,9 @@ def command(
     from vicinal.admin.client import connected
     from vicinal.site.site import Site
 
-    if every == bool(gateway):
-        raise InputError("give --gateway ID or --all")
+    if sum(map(bool, (gateway, hub, every))) != 1:
+        raise InputError("give --gateway ID or --all, or --hub NAME")
+    gateway = hub_sender(hub) if hub else gateway
     opened, options = Site.open(site), _Options(only_list, period or [], _shift_of(shift, discard))
     if every and isinstance(options.how, float) and options.how:
         raise InputError("one shift seldom suits several gateways: name one with --gateway")
@@ -66,7 +71,8 @@ def _withholding(site: Path) -> list[str]:
         found = survey(client.transport, [node.name for node in read_settings(site).nodes])
     if not any(node.status for node in found.nodes):
         raise Unavailable("no node answers")
-    return sorted(each.gateway for each in found.gateways if each.withheld)
+    hubs = [hub_sender(each.hub) for each in found.hubs if each.news.withheld]
+    return sorted(each.gateway for each in found.gateways if each.withheld) + hubs
 
 
 async def _serve_all(nodes: "AdminClient", gateways: list[str], options: _Options) -> bool:
@@ -82,7 +88,7 @@ async def _serve_all(nodes: "AdminClient", gateways: list[str], options: _Option
             try:
                 return await _serve(nodes, gateway, options, among_others=True)
             except (InputError, Unavailable) as error:
-                typer.echo(f"vicinal: {gateway}: {error}", err=True)
+                typer.echo(f"vicinal: {hub_of(gateway) or gateway}: {error}", err=True)
                 return False
 
     if not gateways:
@@ -100,18 +106,19 @@ async def _serve(
     """Returns whether it left none of the periods that were asked for, or None if it has none so named."""
     from vicinal.admin.release import choose, release, withheld
 
-    (only_list, names, how), prefix = options, f"{gateway}  " * among_others
+    name, title = (hub, f"Hub {hub}") if (hub := hub_of(gateway)) else (gateway, f"Gateway {gateway}")
+    (only_list, names, how), prefix = options, f"{name}  " * among_others
     if (periods := await withheld(nodes, gateway)) is None:
         if only_list or names or how or (among_others and how is None):
             remedy = "until it is upgraded, give --shift 0 for that"
-            raise InputError(f"gateway {gateway!r} can only send all that it withholds: {remedy}")
-        print(f"Gateway {gateway} released {await release(nodes, gateway, None):,} reports.")
+            raise InputError(f"{title_of(gateway)} can only send all that it withholds: {remedy}")
+        print(f"{title} released {await release(nodes, gateway, None):,} reports.")
         return True
     for each in periods:
         print(prefix + _described(each))
     if only_list:
         if not periods:
-            print(f"Gateway {gateway} withholds no reports.")
+            print(f"{title} withholds no reports.")
         return True
     if among_others and names and not (names := [each.name for each in periods if each.name in names]):
         return None
@@ -119,7 +126,7 @@ async def _serve(
     count = sum(each.reports for each in periods if each.name in shifts_s)
     if shifts_s:
         await release(nodes, gateway, shifts_s)
-    print(f"Gateway {gateway} {'discarded' if how == 'discard' else 'released'} {count:,} reports.")
+    print(f"{title} {'discarded' if how == 'discard' else 'released'} {count:,} reports.")
     left = [each.name for each in periods if each.name not in shifts_s and (each.name in names or not names)]
     if left:
         typer.echo(

@@ -13,7 +13,7 @@ def command(
         int, typer.Option(min=1, help="Let gateways share processes, for a city too large for this machine.")
     ] = 1,
 ) -> None:
-    """Start every central node and gateway of a site on this machine.
+    """Start every central node, hub and gateway of a site on this machine.
 
     SITE/data/pids.json lists the processes. One that is killed stays dead. Ctrl-C ends them all.
     """

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -9,6 +10,9 @@ from vicinal.core.errors import Damaged
 from vicinal.core.report import Receipt, digest_of_serials
 from vicinal.site.files import unwrap, wrap, write_atomic
 from vicinal.site.gateway_file import GatewayFile
+
+if TYPE_CHECKING:
+    from vicinal.site.hub_file import HubFile
 
 NAME, FORMAT, _MAGIC = "trust", 1, b"VICITRST"
 
@@ -21,7 +25,7 @@ class _Known(msgspec.Struct, frozen=True):
 class Trust:
     """With no `data_dir` it remembers only while it runs. If its file is lost, the nodes tell it again."""
 
-    def __init__(self, file: GatewayFile, data_dir: Path | None = None) -> None:
+    def __init__(self, file: "GatewayFile | HubFile", data_dir: Path | None = None) -> None:
         self._ca_pem, self._path = file.ca_pem, data_dir / NAME if data_dir else None
         self._saved = _read(self._path, file.site)
         self.revoked = self._saved.revoked.union(file.revoked)

@@ -3,10 +3,12 @@
 from collections.abc import Callable
 from functools import lru_cache
 
+from vicinal.core.groups import title_of
 from vicinal.core.report import Batch, ChainProof
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.site.auth.signatures import proves
 from vicinal.site.auth.tokens import Access
+from vicinal.site.schedules import chain_proof
 from vicinal.site.site import Site
 
 PROOF_LEVEL = 3
@@ -34,10 +36,7 @@ class Witnesses:
         """The gateways that named a configuration which it lacked, and the proofs of their tokens then."""
 
     def proof(self) -> ChainProof:
-        """What gateways are to keep of the chain."""
-        chain = self._site.configurations
-        signed = next((each for each in reversed(chain) if each.proof), chain[0])
-        return ChainProof(len(chain), signed.number, signed.proof)
+        return chain_proof(self._site)
 
     def hear_gateways(self, batches: list[Batch]) -> None:
         """After the first, only a batch that names an unknown configuration has anything to add."""
@@ -47,7 +46,7 @@ class Witnesses:
                 self.hear_gateway(batch)
 
     def hear_gateway(self, batch: Batch) -> None:
-        number, source = _named_by(batch), f"gateway {batch.gateway!r}"
+        number, source = _named_by(batch), title_of(batch.gateway)
         is_ahead = number > self._site.newest.number
         proved = self._proved(batch) if is_ahead else 0
         if is_ahead and self._start_read.hear_of(number, source, self._credible(batch), proved):

@@ -14,8 +14,10 @@ import msgspec
 
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.groups import hub_of, title_of
 from vicinal.core.report import (
     BATCH_REPORTS_MAX,
+    HUB_BATCH_REPORTS_MAX,
     TOLERANCE_S,
     Batch,
     Outcome,
@@ -228,8 +230,8 @@ class Ingest:
                     report = decode_report(body)
                     if len(body) > len(_encode(report)) + PADDING_BYTES_MAX:
                         raise InputError("the report holds more than its format's fields")
-                    if batch.gateway in near_limit:
-                        self._quota.check(batch.gateway, report.window, report.window >= live)
+                    if report.gateway in near_limit:
+                        self._quota.check(report.gateway, report.window, report.window >= live)
                     route = route_of(batch, report)
                     self._check_current(submission, report)
                     if first <= report.window < live and self._postpones(submission, route):
@@ -366,9 +368,9 @@ def _read_batch(gateway: str, body: bytes) -> Batch | tuple[int, bytes]:
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         return HTTPStatus.BAD_REQUEST, f"not a batch of reports: {error}".encode()
     if batch.gateway != gateway:
-        return HTTPStatus.FORBIDDEN, f"this token belongs to gateway {gateway!r}".encode()
-    if len(batch.reports) > BATCH_REPORTS_MAX:
-        return HTTPStatus.REQUEST_ENTITY_TOO_LARGE, b"a batch holds %d reports at most" % BATCH_REPORTS_MAX
+        return HTTPStatus.FORBIDDEN, f"this token belongs to {title_of(gateway)}".encode()
+    if len(batch.reports) > (most := HUB_BATCH_REPORTS_MAX if hub_of(gateway) else BATCH_REPORTS_MAX):
+        return HTTPStatus.REQUEST_ENTITY_TOO_LARGE, b"a batch holds %d reports at most" % most
     if not math.isfinite(batch.sent_s):
         return HTTPStatus.BAD_REQUEST, b"sent_s must be a time"
     return batch

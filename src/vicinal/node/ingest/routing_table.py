@@ -15,17 +15,18 @@ from msgspec.structs import replace
 
 from vicinal.aio import Background, Signal, monotonic_s
 from vicinal.core.errors import Damaged, InputError, Unavailable, VicinalError
+from vicinal.core.groups import hub_of, is_group
 from vicinal.core.report import FORMAT, MENDING_FORMAT, Assignment, Batch, Report
 from vicinal.core.reportcheck import RosterFacts, check_origin
 from vicinal.core.roster import Roster
 from vicinal.core.schedule import Schedule
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S
-from vicinal.node.ingest.schedules import Changes, schedule_of
 from vicinal.replication.scheduling.watermark import LIVE_S
 from vicinal.site.cells import by_gateway
 from vicinal.site.gateway_file import links_to
 from vicinal.site.plan import Configuration
 from vicinal.site.rosters import ListedGateway, ListedGateways, Rosters
+from vicinal.site.schedules import Changes, schedule_of
 from vicinal.site.sensor_file import Sensors
 from vicinal.site.site import Site
 
@@ -120,6 +121,8 @@ class Routes:
             route = self._last[1](batch.gateway)
             if route and route.facts.digest == report.roster:
                 return route
+        if hub_of(batch.gateway):
+            return self._of_group(batch, report)
         lists = self._site.due(report.window).listed_in, self._site.newest.number
         key = batch.gateway, report.gateway, report.site, report.roster, *lists
         if isinstance(found := self._pursued.get(key), InputError):
@@ -131,6 +134,17 @@ class Routes:
                 self._loading.add(key)
                 self._background.attempt(self._pursue(key, replace(batch, reports=[]), report))
             raise
+
+    def _of_group(self, batch: Batch, report: Report) -> Route:
+        """A hub has the readings, so it makes a report again that is not for its window's list."""
+        if not is_group(report.gateway):
+            raise InputError(f"a hub cannot report for gateway {report.gateway[:80]!r}")
+        route = self._under(self._site.due(report.window)).get(report.gateway)
+        if route and route.facts.digest == report.roster:
+            return route
+        if batch.plan < self.schedule_to_know():
+            raise Unavailable("the hub has yet to take up the sensor list of the report's window")
+        raise RuledOut("the report was made for another list of sensors than its window's")
 
     async def _pursue(self, key: object, batch: Batch, report: Report) -> None:
         until_s = monotonic_s() + PURSUIT_S
@@ -189,6 +203,8 @@ class Routes:
             for each in self._changes[1].configurations
         ):
             return False
+        if hub_of(batch.gateway):
+            return True
         # One that has long had no sensors is given no schedule, and must not wait for one.
         is_read = self._has_rosters(self._changes[1].within_lateness(self._site, self._now_s()))
         return not is_read or any(each.digest_and_kinds(batch.gateway) for each in self._held_open.values())

@@ -1,5 +1,6 @@
 """The site's own certificate authority."""
 
+import hmac
 import ssl
 import tempfile
 from dataclasses import dataclass
@@ -72,6 +73,10 @@ class Authority:
 
     def sign(self, message: bytes) -> bytes:
         return self.key.sign(message, ec.ECDSA(hashes.SHA256()))
+
+    def shared_secret(self, purpose: str) -> str:
+        """One that every copy of the operator's folder gives alike."""
+        return hmac.new(_key_pem(self.key), purpose.encode(), "sha256").hexdigest()
 
     def operator_context(self) -> ssl.SSLContext:
         """A TLS context with a fresh certificate, which shows a node that the caller has this key."""

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from vicinal.core import groups, levels
 from vicinal.core.errors import InputError
 from vicinal.site import paths
 from vicinal.site.auth.ca import Authority
@@ -16,6 +17,7 @@ from vicinal.site.auth.tokens import new_token
 from vicinal.site.files import SECRET, write_atomic
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.locks import lock_folder
+from vicinal.site.provisioning.hubs import hub_secrets
 from vicinal.site.site import Site
 
 
@@ -86,6 +88,9 @@ def _issue(site: Site, role: Role, name: str, kept: list[Grant]) -> list[Path]:
     if role is Role.GATEWAY:
         file = msgspec.structs.replace(GatewayFile.load(site.path, name, site.settings), token=token)
         secrets = {paths.gateway_file(site.path, name): file.encode()}
+    elif role is Role.HUB:
+        levels.require(site.level, groups.LEVEL, "a hub")
+        secrets, grants = hub_secrets(site.path, site.id, site.settings, name)
     elif role is Role.READER:
         secrets = {paths.reader_file(site.path, name): token_line}
     else:

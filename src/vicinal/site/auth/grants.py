@@ -32,6 +32,8 @@ class Role(StrEnum):
     GATEWAY = "gateway"
     READER = "reader"
     NODE = "node"
+    HUB = "hub"
+    """From level 4, as earlier releases cannot read a list that has one."""
 
 
 class Grant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -40,13 +42,17 @@ class Grant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     role: Role
     name: str
     proof: str
-    """The SHA-256 of a token, or the serial number of a node's certificate, in hexadecimal."""
+    """The SHA-256 of a token, or the serial number of a certificate, in hexadecimal."""
     until_s: float | None = None
     """Set on a credential that has been rotated, to end the overlap."""
     inherited: bool = False
     """Whether it comes from a list of format 2."""
     revoked: bool = False
     """Set on one that has ended because its holder was shut out, and not because it was replaced."""
+
+    @property
+    def is_certificate(self) -> bool:
+        return self.role in (Role.NODE, Role.HUB) and len(self.proof) <= SERIAL_DIGITS_MAX
 
     def holds(self, now_s: float) -> bool:
         return self.until_s is None or now_s < self.until_s
@@ -62,7 +68,7 @@ class GrantList(msgspec.Struct, frozen=True):
     """Signed apart, for gateways, which do not get the rest."""
 
     def revoked_serials(self) -> tuple[str, ...]:
-        return tuple(g.proof for g in self.ended if g.role is Role.NODE and len(g.proof) <= SERIAL_DIGITS_MAX)
+        return tuple(grant.proof for grant in self.ended if grant.is_certificate)
 
     def endings(self) -> tuple[int, str]:
         """How many times a credential was ended or given a time to end, and a digest of which.

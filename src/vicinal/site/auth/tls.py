@@ -104,6 +104,14 @@ def reader_server_context(site: _Folder, node: str) -> ssl.SSLContext:
     return context
 
 
+def twin_context(authority_pem: str, key_path: Path, protocol: int) -> ssl.SSLContext:
+    """The context in which a hub calls or serves another. Both show a certificate."""
+    context = _strict(_NodeContext(protocol), authority_pem)
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.present(key_path)
+    return context
+
+
 def client_context(site_path: Path | str) -> ssl.SSLContext:
     """The context in which a reader calls a node, by its name or its host."""
     return trusting(_authority_pem(Path(site_path)))

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from vicinal.core.errors import InputError
+from vicinal.core.groups import hub_of, hub_sender
 from vicinal.core.report import Revocation, digest_of_serials
 from vicinal.core.timing import time_text
 from vicinal.site import paths
@@ -75,6 +76,8 @@ class Access:
         self._endings = self._signed.merged.endings()
         self._rotated: list[Grant] = []
         self._revoked = 0
+        self.hubs: list[str] = []
+        """Those that are not revoked."""
         self._given_ended: set[str] | None = None
         """What the site's folder or the bundle knows to have ended, and so the node on an empty disk."""
         self._kept = b""
@@ -96,16 +99,20 @@ class Access:
         return self.gateway_with(bearer_proof(authorization))
 
     def gateway_with(self, proof: str) -> str | None:
-        """The gateway whose token has this `bearer_proof`."""
-        return self._holder(Role.GATEWAY, proof)
+        """The gateway whose token has this `bearer_proof`, or the `hub_sender` of such a hub."""
+        if (gateway := self._holder(Role.GATEWAY, proof)) is not None or proof not in self._grants:
+            return gateway
+        return (hub := self._holder(Role.HUB, proof)) and hub_sender(hub)
 
     def gateway_proofs(self, gateway: str) -> list[str]:
         """The proofs of the tokens that admit this gateway now."""
-        named = [proof for proof, grant in self._grants.items() if grant.name == gateway]
-        return list(filter(self.gateway_with, named))
+        name = hub_of(gateway) or gateway
+        named = [proof for proof, g in self._grants.items() if g.name == name and not g.is_certificate]
+        return [proof for proof in named if self.gateway_with(proof) == gateway]
 
     def all_gateway_proofs(self) -> list[str]:
-        return [proof for proof, grant in self._grants.items() if grant.role is Role.GATEWAY]
+        senders = (grant for grant in self._grants.values() if grant.role in (Role.GATEWAY, Role.HUB))
+        return [grant.proof for grant in senders if not grant.is_certificate]
 
     def reader(self, authorization: str | None) -> bool:
         """Whether a request with this header may read. On a public site, any may."""
@@ -144,7 +151,9 @@ class Access:
         known = self._given_ended
         ended = [g for g in self._signed.merged.ended if known is not None and g.proof not in known]
         serials = self._signed.merged.revoked_serials()
-        names = sorted({g.name for g in ended if g.proof in serials and g.revoked == revoked})
+        names = sorted(
+            {g.name for g in ended if g.proof in serials and g.revoked == revoked and g.role is Role.NODE}
+        )
         which = f"{'a revoked' if revoked else 'an old'} certificate of {', '.join(names)}"
         return [f"on an empty disk this node would trust {which}; renew its bundle"] * bool(names)
 
@@ -219,6 +228,7 @@ class Access:
         self._signed, self.data, self._endings = signed, signed.data, signed.merged.endings()
         self._rotated = [grant for grant in signed.merged.held if grant.until_s is not None]
         self._grants = {grant.proof: grant for grant in self._signed.merged.held}
+        self.hubs = sorted({grant.name for grant in signed.merged.held if grant.role is Role.HUB})
         self._revoked = digest_of_serials(self._signed.merged.revoked_serials())
 
     def _holder(self, role: Role, proof: str) -> str | None:

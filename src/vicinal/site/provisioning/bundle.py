@@ -1,18 +1,23 @@
 """Gathers the files that one machine needs into a folder that works as its SITE. The CA's key stays out."""
 
 import shutil
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 
 from vicinal.core.errors import InputError
+from vicinal.core.grouping import pole_gateways
 from vicinal.site import map_file, paths
 from vicinal.site.auth.bearer import token_proof
 from vicinal.site.auth.ca import names_host
 from vicinal.site.auth.grants import Role, read_grants, read_signed, revoked_certificates
 from vicinal.site.files import PUBLIC, SECRET, new_folder, safe_name, write_new
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.hub_file import HubFile
+from vicinal.site.hub_index import file_in, index_of
+from vicinal.site.hub_store import write_index
 from vicinal.site.input_secrets import InputFiles, refuse_shared_secrets
 from vicinal.site.site import Site
 
@@ -24,6 +29,8 @@ def bundle(site: Site, role: Role, name: str, out: Path) -> None:
     with new_folder(out) as draft:
         if role is Role.GATEWAY:
             _gateway(site, name, draft, read_signed(site.path).merged.revoked_serials(), _input_files(site))
+        elif role is Role.HUB:
+            _hub(site, name, draft)
         elif role is Role.NODE:
             _nodes(site, {name}, draft)
         else:
@@ -65,6 +72,8 @@ def _check_tokens(site: Site, role: Role, names: set[str]) -> None:
 def _token(site: Site, role: Role, name: str) -> str:
     if role is Role.GATEWAY:
         return GatewayFile.read(site.path, name).token
+    if role is Role.HUB:
+        return HubFile.load(site.path, name).token
     path = (paths.node_token if role is Role.NODE else paths.reader_file)(site.path, name)
     return path.read_text(encoding="utf-8").strip() if path.exists() else ""
 
@@ -101,13 +110,28 @@ def _gateway(site: Site, name: str, draft: Path, revoked: tuple[str, ...], input
     if signed := site.newest.signed_settings:
         file = file.with_limits(signed.kinds, signed.lateness_days)
     write_new(path, msgspec.structs.replace(file, revoked=revoked).encode(), SECRET)
+    _inputs(site, name, draft, inputs)
+
+
+def _hub(site: Site, name: str, draft: Path) -> None:
+    _copy(site, draft, [paths.hub_key(site.path, name)], SECRET)
+    revoked = read_signed(site.path).merged.revoked_serials()
+    file = msgspec.structs.replace(HubFile.load(site.path, name), revoked=revoked)
+    write_new(paths.hub_file(draft, name), file.encode(), SECRET)
+    write_index(folder := draft / paths.HUB_LISTS, index := index_of(site, time.time()))
+    for listed in {each for term in index.terms for each in term.files}:
+        shutil.copyfile(file_in(site, listed) or "", folder / listed)
+    _inputs(site, paths.HUBS, draft, _input_files(site))
+
+
+def _inputs(site: Site, name: str, draft: Path, inputs: InputFiles) -> None:
     _copy(site, draft, inputs.of(name), SECRET)
     if (settings := inputs.settings_of(name)) is not None:
         write_new(draft / paths.INPUTS, settings, SECRET)
 
 
 def _input_files(site: Site) -> InputFiles:
-    if len(site.newest.sensors.gateway_ids) > 1:
+    if len(pole_gateways(site.newest.sensors.gateway_ids)) + bool(site.settings.hubs) > 1:
         refuse_shared_secrets(site.path)
     return InputFiles(site.path)
 

@@ -8,10 +8,11 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from vicinal.core import levels
+from vicinal.core import groups, levels
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.fleet import check_fleet
+from vicinal.core.grouping import pole_gateways
 from vicinal.core.kinds import Kinds, KindSettings, Ranges
 from vicinal.core.report import ALWAYS_FITTING, PATIENCE_S_A_GATEWAY, check_gateway_size
 from vicinal.core.roster import Roster
@@ -34,6 +35,7 @@ from vicinal.site.plan import (
 )
 from vicinal.site.pool import REPLACE_AFTER_S, Pool, new_pool
 from vicinal.site.provisioning import last_update, port_allocation
+from vicinal.site.provisioning.hubs import check_hubs, hub_secrets
 from vicinal.site.settings import Settings, write_settings
 from vicinal.site.site import Site
 
@@ -55,11 +57,12 @@ def create_site(
     replace_after_s: int = REPLACE_AFTER_S,
     link_ports: Sequence[int] = (),
     gateway_ports: Sequence[int] = (),
+    hubs: Sequence[str] = (),
 ) -> Site:
     """Writes the whole site or nothing. `nodes` are HOST:PORT, by default three on this machine.
 
-    `zones` has one for each node. The last `spares` nodes get no cells. Gateways that are not `listening`
-    for sensors, such as the bench's light ones, need no free ports.
+    So are `hubs`. `zones` has one for each node. The last `spares` nodes get no cells. Gateways that are not
+    `listening` for sensors, such as the bench's light ones, need no free ports.
     """
     from vicinal.site.auth.ca import Authority
 
@@ -82,7 +85,9 @@ def create_site(
         public_reads=local,
         simulated=simulated,
         kinds=kinds or {},
+        hubs=port_allocation.name_hubs(hubs, named),
     )
+    check_hubs(settings, city.gateway_ids, level)
     check_contents(contents, settings.kind_table)
     check_fleet(city, contents.calibrations or (), settings.timing, level)
     with new_folder(Path(path)) as draft:
@@ -110,10 +115,11 @@ def create_site(
         write_configuration(draft, header, contents, issuer.sign)
         token, grant = new_token(Role.READER, paths.DEFAULT_READER)
         write_new(paths.reader_file(draft, paths.DEFAULT_READER), f"{token}\n".encode(), SECRET)
+        poles, servers = len(pole_gateways(city.gateway_ids)), [*named, *settings.hubs]
         if gateway_ports:
-            ports = port_allocation.deal_radio_ports(len(city.gateway_ids), named, gateway_ports)
+            ports = port_allocation.deal_radio_ports(poles, servers, gateway_ports)
         else:
-            ports = port_allocation.radio_ports(len(city.gateway_ids), named, listening=listening)
+            ports = port_allocation.radio_ports(poles, servers, listening=listening)
         grants = [grant, *_write_gateways(draft, header, city, settings, issuer.pem, ports)]
         for node in named:
             pem, serial = issuer.issue(node)
@@ -121,6 +127,11 @@ def create_site(
             token, grant = new_token(Role.NODE, node.name)
             write_new(paths.node_token(draft, node.name), f"{token}\n".encode(), SECRET)
             grants += [grant, Grant(Role.NODE, node.name, serial)]
+        for hub in settings.hubs:
+            files, issued = hub_secrets(draft, header.site, settings, hub.name)
+            for file, data in files.items():
+                write_new(file, data, SECRET)
+            grants += issued
         write_grants(draft, grants)
         write_settings(draft, settings)
     if len(city.gateway_ids) >= last_update.GATEWAYS_MIN:
@@ -165,9 +176,11 @@ def check_contents(contents: Contents, kinds: Kinds) -> None:
 def _write_gateways(
     folder: Path, plan: Header, city: City, settings: Settings, ca_pem: str, udp_ports: list[int]
 ) -> list[Grant]:
-    grants = []
+    grants, ports = [], iter(udp_ports)
     for gateway, replicas in enumerate(gateway_replicas(city, plan.cells)):
-        file, grant = new_gateway(plan, city.roster(gateway), replicas, udp_ports[gateway], settings, ca_pem)
+        if groups.is_group(city.gateway_ids[gateway]):
+            continue
+        file, grant = new_gateway(plan, city.roster(gateway), replicas, next(ports), settings, ca_pem)
         file = file.with_limits(settings.kind_table, settings.lateness_days)
         write_new(paths.gateway_file(folder, grant.name), file.encode(), SECRET)
         grants.append(grant)

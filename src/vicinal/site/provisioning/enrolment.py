@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from vicinal.core.grouping import pole_gateways
 from vicinal.site import paths
 from vicinal.site.auth.credentials import editing, rotate
 from vicinal.site.auth.grants import Role, read_signed, write_grants
@@ -20,8 +21,6 @@ from vicinal.site.provisioning.create import new_gateway
 from vicinal.site.rosters import ListedGateways
 from vicinal.site.settings import Node, append_nodes, read_settings
 from vicinal.site.site import Site
-
-_NODE_TABLE = re.compile(r"^\[\[nodes\]\].*?(?=^\[|\Z)", re.MULTILINE | re.DOTALL)
 
 
 def admit_nodes(site: Site, nodes: Sequence[Node]) -> list[str]:
@@ -44,7 +43,7 @@ def update_gateways(site: Site) -> list[str]:
     if site.newest.number == 1:
         return []
     new, basis = [], last_update.basis(site, time.time())
-    outdated = last_update.maybe_outdated(site, basis)
+    outdated = pole_gateways(last_update.maybe_outdated(site, basis))
     limits = site.shared.kinds, site.shared.lateness_days
     for roster, own, _ in filter(None, map(ListedGateways(newest).get, outdated)):
         replicas = site.links_for(roster.gateway, own, time.time())
@@ -63,11 +62,13 @@ def update_gateways(site: Site) -> list[str]:
     _update_retired(site)
     if new:
         ca_pem = (site.path / paths.AUTHORITY).read_text(encoding="latin-1")
-        others = set(newest.sensors.gateway_ids).difference(roster.gateway for roster, _ in new)
+        others = set(pole_gateways(newest.sensors.gateway_ids)).difference(
+            roster.gateway for roster, _ in new
+        )
         taken = [
             GatewayFile.read(site.path, name).udp_port for name in islice(others, len(port_allocation.PORTS))
         ]
-        udp_ports = port_allocation.radio_ports(len(new), settings.nodes, taken)
+        udp_ports = port_allocation.radio_ports(len(new), [*settings.nodes, *settings.hubs], taken)
         made = [
             new_gateway(newest, *each, port, settings, ca_pem)
             for each, port in zip(new, udp_ports, strict=True)
@@ -113,13 +114,14 @@ def _list_nodes(site: Site) -> None:
     if missing := [node for node in site.settings.nodes if node.name not in listed | site.gone]:
         append_nodes(site.path, missing)
     if listed & site.gone:
-        _remove_nodes(site.path / paths.SETTINGS, site.gone)
+        remove_from_settings(site.path / paths.SETTINGS, Node.ROLE, site.gone)
 
 
-def _remove_nodes(path: Path, names: set[str]) -> None:
-    """Takes nodes out of `site.toml`, and keeps the rest of the file as the operator wrote it."""
+def remove_from_settings(path: Path, role: str, names: set[str]) -> None:
+    """Takes nodes or hubs out of `site.toml`, and keeps the rest of the file as the operator wrote it."""
 
     def unless_named(table: re.Match[str]) -> str:
-        return "" if tomllib.loads(table[0])["nodes"][0]["name"] in names else table[0]
+        return "" if tomllib.loads(table[0])[f"{role}s"][0]["name"] in names else table[0]
 
-    write_atomic(path, _NODE_TABLE.sub(unless_named, path.read_text("utf-8-sig")).encode())
+    tables = re.compile(rf"^\[\[{role}s\]\].*?(?=^\[|\Z)", re.MULTILINE | re.DOTALL)
+    write_atomic(path, tables.sub(unless_named, path.read_text("utf-8-sig")).encode())

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
 from vicinal.core.errors import InputError
-from vicinal.site.settings import Node, is_loopback
+from vicinal.site.settings import Hub, Node, is_loopback
 
 LOOPBACK = "127.0.0.1"
 PORTS = range(10_000, 32_768)
@@ -40,7 +40,7 @@ def name_nodes(
     used = {(_machine(node.host), port) for node in existing for port in (node.port, node.link_port)}
     taken = used | {(_machine(host), port) for host, port in places}
     if len(taken) < len(used) + len(places):
-        raise InputError("two nodes have the same address; give each its own host or port")
+        raise InputError("two nodes or hubs have the same address; give each its own host or port")
     nodes, shared = [], {node.link_port for node in existing if node.port in {port for _, port in places}}
     names = (f"n{number}" for number in itertools.count(len(existing) + 1))
     unused = (name for name in names if name not in {node.name for node in existing})
@@ -55,6 +55,21 @@ def name_nodes(
         taken.add((_machine(host), link_port))
         nodes.append(Node(name, host, port, link_port))
     return nodes
+
+
+def name_hubs(
+    addresses: Sequence[str],
+    others: Sequence[Node],
+    taken: Collection[str] = (),
+    reserved: Collection[int] = (),
+) -> list[Hub]:
+    """As `name_nodes`, beside the site's `others`. They are h1, h2, ..., but for names that are `taken`."""
+    names = (f"h{number}" for number in itertools.count(1))
+    unused = (name for name in names if name not in {*taken, *(each.name for each in others)})
+    placed = name_nodes(addresses, others, reserved)
+    return [
+        Hub(name, each.host, each.port, each.link_port) for each, name in zip(placed, unused, strict=False)
+    ]
 
 
 def with_link_ports(nodes: Sequence[Node], ports: Sequence[int]) -> list[Node]:

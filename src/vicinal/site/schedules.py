@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from vicinal.core.report import ChainProof
 from vicinal.core.roster import Roster
 from vicinal.core.schedule import Schedule, Term
 from vicinal.core.timing import DAY_S
@@ -82,3 +83,10 @@ def schedule_of(
     ):
         del terms[0]
     return Schedule(number, tuple(terms)) if terms else None
+
+
+def chain_proof(site: Site) -> ChainProof:
+    """What gateways are to keep of the chain."""
+    chain = site.configurations
+    signed = next((each for each in reversed(chain) if each.proof), chain[0])
+    return ChainProof(len(chain), signed.number, signed.proof)

@@ -1,0 +1,1 @@
+"""Hubs: readings in from a broker or by HTTP, and every group's reports out."""

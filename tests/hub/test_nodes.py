@@ -1,0 +1,162 @@
+"""A hub's client against real nodes, with a stand-in for the hub."""
+
+import asyncio
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from tests.node.tier import TIMING, Tier, until
+from tests.site.cities import country, vicinal, write_list
+from tests.site.test_groups import city_of
+from vicinal.core.errors import Unavailable
+from vicinal.core.grouping import grouped
+from vicinal.core.report import Batch, Outcome, Withheld
+from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.hub.nodes import Nodes
+from vicinal.site import paths
+from vicinal.site.hub_file import HubFile
+from vicinal.site.hub_index import lists_of
+from vicinal.site.provisioning.port_allocation import loopback_addresses
+from vicinal.site.site import Site
+
+pytestmark = pytest.mark.live
+ROWS = country(2600, districts=70, poles=1)
+
+
+class StandIn:
+    def __init__(self, folder, name, runner):
+        self.nodes, self.run = Nodes(HubFile.load(folder, name), folder / "data"), runner.run
+
+    def groups(self, window):
+        found = {}
+        for at, term in enumerate(self.nodes.lists.terms):
+            if not at or term.first_window <= window:
+                found |= {each.roster.gateway: each.roster for each in term.groups}
+                found = {name: roster for name, roster in found.items() if name not in term.gone}
+        return found
+
+    def reports(self, window):
+        kinds = self.nodes.lists.terms[-1].kinds
+        return [
+            Aggregator(each, TIMING, kinds).close(window, np.full((len(each.sensors), 1), 20, np.float32))
+            for each in self.groups(window).values()
+        ]
+
+    def post(self, reports=(), node="n1", **news):
+        """None if it gets no receipt."""
+        batch = Batch("", time.time(), list(reports), plan=self.nodes.lists.number, steady=True, **news)
+        try:
+            return self.run(self.nodes.post(node, batch))
+        except Unavailable as error:
+            self.trouble = str(error)
+            return None
+
+    def deliver(self, window):
+        reports = self.reports(window)
+        until(lambda: (receipt := self.post(reports)) and set(receipt.outcomes) == {Outcome.STORED})
+
+
+@pytest.fixture
+def world(tmp_path):
+    tier = Tier(tmp_path / "site", city=grouped(city_of(ROWS)), hubs=loopback_addresses(2), sensors_max=3000)
+    with asyncio.Runner() as runner:
+        for name in "h1", "h2":
+            vicinal("bundle", tier.site.path, "--hub", name, "--out", tmp_path / name)
+        hubs = [StandIn(tmp_path / name, name, runner) for name in ("h1", "h2")]
+        tier.start()
+        try:
+            yield tier, *hubs
+        finally:
+            tier.kill()
+            for hub in hubs:
+                runner.run(hub.nodes.close())
+
+
+def closed():
+    return TIMING.window_at(time.time()) - 1
+
+
+def test_a_hub_reports_for_all_groups_follows_edits_shows_in_status_and_can_be_shut_out(world, tmp_path):
+    tier, hub, twin = world
+    until(hub.post)
+    hub.deliver(window := closed())
+    assert len(hub.groups(window)) > 64
+    until(lambda: all(tier.holds("n2", group, window) for group in list(hub.groups(window))[::9]))
+    refused = hub.post([tier.report("pole0", closed())])
+    assert refused.outcomes == [Outcome.REFUSED] and "cannot report for gateway 'pole0'" in refused.detail
+    assert tier.post("n1", "pole0", hub.reports(window)[:1])[1].outcomes == [Outcome.REFUSED]
+
+    edited = write_list(tmp_path / "list.csv", [*ROWS[:-2], ("new", "", *ROWS[9][2:])])
+    said = vicinal("apply", tier.site.path, "--sensors", edited)
+    assert (
+        "Sensors added: 1 (new)" in said
+        and "Gateways" not in said
+        and "\x01" not in said
+        and "group-" not in said
+    )
+    tier.site = Site.open(tier.site.path)
+    until(lambda: closed() >= tier.site.newest.first_window)
+    stale = until(lambda: hub.post(hub.reports(closed())))
+    assert Outcome.STORED not in stale.outcomes and hub.nodes.is_behind(stale)
+    lists = hub.run(hub.nodes.refresh("n1"))
+    assert lists == lists_of(tier.site, time.time()) and len(lists.terms[-1].groups) == 2
+    hub.deliver(window := closed())
+    until(lambda: tier.holds("n3", lists.terms[-1].groups[0].roster.gateway, window))
+    assert Nodes(HubFile.load(tmp_path / "h1", "h1"), tmp_path / "h1" / paths.DATA).lists == lists
+
+    def hubs():
+        return {
+            each["hub"]: each
+            for each in json.loads(vicinal("status", tier.site.path, "--json", code=1))["hubs"]
+        }
+
+    hub.post(dropped=["it hears no other hub"], backlog=7)
+    shown = vicinal("status", tier.site.path, code=1)
+    assert "h1: it hears no other hub" in shown and "h2: no node hears it" in shown
+    assert hubs()["h1"]["news"]["backlog"] == 7 and hubs()["h2"]["silent_s"] is None
+    assert "Next: start h2." in vicinal("upgrade", tier.site.path)
+
+    with ThreadPoolExecutor() as pool:
+        order = pool.submit(vicinal, "release", tier.site.path, "--hub", "h1", "--list")
+        until(lambda: hub.post().shifts_s == {})
+        hub.post(periods=[Withheld("t1", 0, 10, 3, "no tick", None, False)], withheld=3)
+        assert "3 reports" in order.result()
+
+    assert twin.post()
+    vicinal("credentials", "revoke", tier.site.path, "--hub", "h2")
+    assert twin.post() is None and "401" in twin.trouble and list(hubs()) == ["h1"]
+    vicinal("credentials", "revoke", tier.site.path, "--node", "n3")
+    until(lambda: hub.post() and hub.post())
+    assert hub.post(node="n3") is None and "revoked" in hub.trouble
+
+
+def test_hubs_know_each_other_by_certificate_until_one_is_revoked(world):
+    tier, hub, _ = world
+    files = {name: HubFile.load(tier.site.path, name) for name in ("h1", "h2")}
+
+    async def caller_with(context):
+        seen = asyncio.Queue()
+
+        def meet(_, writer):
+            seen.put_nowait(writer.get_extra_info("peercert"))
+            writer.close()
+
+        async with await asyncio.start_server(
+            meet, "127.0.0.1", 0, ssl=files["h1"].server_context()
+        ) as server:
+            address = server.sockets[0].getsockname()
+            _, writer = await asyncio.open_connection(*address, ssl=context, server_hostname="h1")
+            certificate = await seen.get()
+            writer.close()
+            return hub.nodes.twin_of(certificate)
+
+    (of_node := files["h2"].client_context()).load_cert_chain(paths.node_key(tier.site.path, "n1"))
+    assert hub.run(caller_with(of_node)) is None
+    assert hub.run(caller_with(files["h2"].client_context())) == "h2"
+    until(lambda: all(hub.post(node=name) for name in hub.nodes.names))
+    vicinal("credentials", "revoke", tier.site.path, "--hub", "h2")
+    until(lambda: hub.post() and hub.post())
+    assert hub.run(caller_with(files["h2"].client_context())) is None
