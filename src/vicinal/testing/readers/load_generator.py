@@ -182,7 +182,8 @@ class _Crowd:
         while True:
             await asyncio.sleep(SHUN_S * (0.5 + random.random()))
             with contextlib.suppress(OSError):
-                wire = await asyncio.wait_for(Wire.open(node.host, node.port, self._tls), PATIENCE_S)
+                async with asyncio.timeout(PATIENCE_S):
+                    wire = await Wire.open(node.host, node.port, self._tls)
                 with contextlib.closing(wire):
                     while True:
                         if not await self._ask(wire, head, await self._queue.get()):
