@@ -12,6 +12,7 @@ from pathlib import Path
 import uvloop
 
 from vicinal.node.node import SWITCH_INTERVAL_S
+from vicinal.replication.pack import packed
 from vicinal.replication.store import FOREVER, SPAN, StoredReport, Value, Vote, digest_of
 from vicinal.storage.reader import BlockReader
 from vicinal.storage.store import SqliteStore
@@ -35,7 +36,7 @@ async def one_window(store, window, load):
     ids = [report.id for report in reports]
     detail = os.urandom(SENSORS * BYTES_PER_SENSOR - SUMMARY_BYTES - 8 * GATEWAYS)
     value = Value(window, 1, b"".join(ids), os.urandom(SUMMARY_BYTES), detail)
-    await timed(f"add 800 reports, {load}", lambda: store.add_reports(reports))
+    await timed(f"add 800 reports, {load}", lambda: store.add_reports(packed(reports)))
     assert set(await timed(f"read them, {load}", lambda: store.reports(window))) == set(reports)
     await timed(f"save a vote, {load}", lambda: store.save_vote(Vote(window, 1, value=value)))
     await timed(f"commit, {load}", lambda: store.commit([value]))
@@ -43,7 +44,7 @@ async def one_window(store, window, load):
     assert await timed("digest of the newest", lambda: store.digest(window, FOREVER)) == digest_of(
         [(window, 1)]
     )
-    await asyncio.gather(store.drop_reports(window, ids), store.drop_votes(window, 1))
+    await asyncio.gather(store.drop_reports(window, b"".join(ids)), store.drop_votes(window, 1))
 
 
 async def keep_busy():

@@ -39,7 +39,7 @@ from vicinal.node.messages.frontend import MESSAGES, Requests
 from vicinal.node.reads import ReadProcess
 from vicinal.node.workers.inheritance import InheritingBuilder
 from vicinal.replication.messages import Share
-from vicinal.replication.store import StoredReport
+from vicinal.replication.pack import Pack
 from vicinal.site.auth.bearer import token_proof
 from vicinal.site.site import Site
 
@@ -64,18 +64,20 @@ def messages(site: Site, gateways: list, window: int, sent_s: float) -> tuple[li
     for number, (name, digest, token, _, arrays) in enumerate(gateways):
         body = encode(Report(PLAIN_FORMAT, name, window, digest, *msgspec.msgpack.decode(arrays[0])))
         if number % 3:
-            copied[name] = StoredReport.of(window, body)
+            copied[name] = body
         else:
             known = {"plan": 1, "format": FORMAT, "schedule": 1, "acknowledged": (window - 1, sent_s)}
             batch = encode(Batch(name, sent_s, [body], steady=True, **known))
             read_s = time.monotonic() + sent_s - time.time()
             requests.append((number, token_proof(token.decode()), False, read_s, batch))
     shares = [
-        (at, cell.id, encode(Share.of(some, "peer")))
-        for cell in site.newest.cells
-        for at, some in enumerate(
-            in_groups([(copied[name], name) for name in copied.keys() & cell.gateways], COPIES_AT_ONCE)
+        (
+            at,
+            cell.id,
+            encode(Share.of([Pack.of(window, [copied[name] for name in some], some)], site.level, "peer")),
         )
+        for cell in site.newest.cells
+        for at, some in enumerate(in_groups(list(copied.keys() & cell.gateways), COPIES_AT_ONCE))
     ]
     return [encode(Requests(some)) for some in in_groups(requests, REQUESTS_AT_ONCE)], sorted(shares)
 

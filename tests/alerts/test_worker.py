@@ -29,6 +29,7 @@ from vicinal.node.workers.inheritance import InheritingBuilder
 from vicinal.node.workers.main import CellState
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.messages import AskSpans, Spans
+from vicinal.replication.pack import packed
 from vicinal.replication.store import SPAN, StoredReport, Value
 from vicinal.results.codec import decode_summary, encode
 from vicinal.site.provisioning.create import create_site
@@ -85,7 +86,7 @@ def test_a_worker_completes_a_hold_with_the_reports_of_windows_that_have_no_bloc
         assert not alerts_in(worker.handle(job).summary)
         for window in range(WINDOW + 30, WINDOW + 40):
             await store.add_reports(
-                [StoredReport.of(window, b) for b in reports(layout, smoke, window=window)]
+                packed([StoredReport.of(window, b) for b in reports(layout, smoke, window=window)])
             )
         built = worker.handle(job)
         await store.close()

@@ -17,6 +17,7 @@ from vicinal.admin.dating import empty_edit
 from vicinal.archive import archiver, documents, progress
 from vicinal.archive.jobs import CellJobs
 from vicinal.core.timing import DAY_S, HOUR_S, SPAN
+from vicinal.replication.pack import packed
 from vicinal.replication.store import StoredReport, Vote
 from vicinal.site.auth.ca import Authority
 from vicinal.site.plan import Contents, pack_configuration, write_packed
@@ -268,7 +269,7 @@ def test_a_longer_lateness_fills_no_window_of_an_expired_span(keeper):
 def test_reports_and_votes_of_an_expired_span_are_dropped(keeper):
     with keeper(window_days=4) as site:
         for window in (OLD, OLDER):
-            site.run(site.replica.state.add_reports([StoredReport.of(window, b"late")]))
+            site.run(site.replica.state.add_reports(packed([StoredReport.of(window, b"late")])))
             site.run(site.replica.state.adopt(Vote(window, 2, (1, "n1"))))
         state = site.settle().replica.state
         assert list(state.waiting) == list(state.votes) == list(site.run(site.store.pending())) == [OLD]

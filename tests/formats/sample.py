@@ -24,6 +24,7 @@ from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
 from vicinal.node.cluster.fence_file import write_acceptor
 from vicinal.publisher.publisher import Publisher
+from vicinal.replication.pack import packed
 from vicinal.replication.reconfiguration.messages import AcceptorState
 from vicinal.replication.store import StoredReport, Value, Vote
 from vicinal.site import paths
@@ -65,7 +66,7 @@ async def write_node(site, cell):
     with datadir.claim(data, site.id, NODE):
         store = await SqliteStore.open(data, cell)
         await store.commit(values)
-        await store.add_reports([StoredReport.of(WINDOW + WINDOWS, body)])
+        await store.add_reports(packed([StoredReport.of(WINDOW + WINDOWS, body)]))
         await store.save_vote(Vote(values[-1].window, 2, (3, "b"), (2, "a"), values[-1]))
         await store.close()
     learner = Publisher(layout, DEFAULT_RULES)

@@ -7,7 +7,7 @@ from tests.node.tier import Tier
 from vicinal.aio import Background
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.halo import HaloTable
-from vicinal.replication.store import StoredReport
+from vicinal.replication.pack import Pack
 from vicinal.site.cells import cut_cells
 from vicinal.synth import make_city
 
@@ -17,13 +17,20 @@ def test_every_replica_gets_its_halo_and_no_node_that_stores_a_report_is_sent_it
     nodes = [f"n{number}" for number in range(count)]
     cells = cut_cells(make_city(120, count), nodes, 1, sensors_max=600)
     tables = {node: HaloTable(cells, node) for node in nodes}
-    assert bool(tables["n0"].nodes) == (count > 3)
+    gateways = sorted({gateway for cell in cells for gateway in cell.gateways} | {"a stranger"})
+    pack = Pack.of(5, [name.encode() for name in gateways], gateways)
+    sent = {node: dict(table.nodes.split(pack)) for node, table in tables.items()}
+    assert bool(sent["n0"]) == (count > 3)
     for cell in cells:
-        for gateway in cell.halo:
+        halo = sorted(cell.halo)
+        for node in cell.replicas:
+            assert dict(tables[node].own_cells.split(pack))[cell.id] == Pack.of(
+                5, [*map(str.encode, halo)], halo
+            )
+        for gateway in halo:
             storing = {node for owner in cells if gateway in owner.gateways for node in owner.replicas}
-            sent_to = set(tables[min(storing)].nodes.get(gateway, ()))
+            sent_to = {node for node, some in sent[min(storing)].items() if gateway in some.gateways}
             assert sent_to.isdisjoint(storing) and sent_to | storing >= set(cell.replicas)
-            assert all(cell.id in tables[node].own_cells[gateway] for node in cell.replicas)
 
 
 def test_the_cell_with_the_largest_outage_is_read_first_and_that_is_worked_out_once_a_window(tmp_path):
@@ -49,7 +56,7 @@ def test_the_cell_with_the_largest_outage_is_read_first_and_that_is_worked_out_o
     cells = {"a": held(dead | {calm}, 120), "b": held(dead | {struck}, 150)}
     forwarder = Forwarder(tier.site, "n1", cells, None, None)
     for window in (5, 6, 5, 6):
-        forwarder.send_halo([(StoredReport.of(window, b""), calm)], 0)
+        forwarder.send_halo([Pack.of(window, [b""], [calm])], 0)
     assert forwarder.rank(struck) < forwarder.rank(calm)
     assert asked == [5, 5, 6, 6]
 

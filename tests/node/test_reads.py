@@ -19,6 +19,7 @@ from vicinal.core.timing import Timing
 from vicinal.node.messages.reader import Confirm
 from vicinal.node.reader import LastingAnswers
 from vicinal.node.reads import ReadProcess, _pipe
+from vicinal.replication.pack import packed
 from vicinal.replication.store import FOREVER, Claim, StoredReport, Value, digest_of
 from vicinal.replication.trust import Windows
 from vicinal.storage.store import SqliteStore
@@ -95,7 +96,7 @@ def test_a_lasting_answer_ends_before_the_store_can_vouch_for_anything_newer(tmp
                 return standing
 
             ask(old).add(old)
-            await store.add_reports([StoredReport.of(8, b"report")])
+            await store.add_reports(packed([StoredReport.of(8, b"report")]))
             assert answers.standing() == {old}
             late = ask(old)
             committing = asyncio.create_task(store.commit([Value(7, 2, b"", b"", b"")]))

@@ -13,6 +13,7 @@ from vicinal.admin.clocks import header_of
 from vicinal.core.configuration import TimeEntry
 from vicinal.core.timing import FOREVER, time_text
 from vicinal.node.timekeeper import Restart, Timekeeper
+from vicinal.replication.pack import packed
 from vicinal.replication.store import StoredReport, Value
 from vicinal.replication.timeline import Retraction, Stretch, Timeline
 from vicinal.site import paths
@@ -89,7 +90,7 @@ def test_a_backup_across_a_retraction_brings_nothing_of_it_back(site, tmp_path):
 
     claim(data := tmp_path / "data", site.id, "n1").close()
     publish(data, 9, 10)
-    use(data, lambda store: store.add_reports([StoredReport.of(11, b"misdated")]))
+    use(data, lambda store: store.add_reports(packed([StoredReport.of(11, b"misdated")])))
     back_up(Site.open(site.path, data), "n1", data, tmp_path / "backup", progress=retracting)
     restore(site, "n1", tmp_path / "backup", restored := tmp_path / "restored")
     start(Site.open(site.path, restored), restored)

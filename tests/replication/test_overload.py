@@ -7,6 +7,7 @@ import pytest
 from tests.replication.test_recovery import count_builds, miss_windows, play
 from tests.replication.test_silence import Fleet
 from verification.simulation import clients
+from verification.simulation.clients import named
 from verification.simulation.world import TIMING, true_s
 from vicinal.aio import outcome
 from vicinal.replication.store import StoredReport
@@ -25,7 +26,9 @@ async def send_backlog(world, host, name, windows):
     while pause_s := host.replica.backlog_pause_s():
         await asyncio.sleep(pause_s * world.random.uniform(1, 2))
     reports = [StoredReport.of(window, f"{name} {window}".encode()) for window in windows]
-    await clients.on(host, lambda replica: outcome(replica.take([(report, name) for report in reports])))
+    await clients.on(
+        host, lambda replica: outcome(replica.take(named([(report, name) for report in reports])))
+    )
     return reports
 
 
@@ -56,7 +59,7 @@ def test_under_overload_no_more_backlog_is_taken_in_a_window_than_its_share():
         await asyncio.sleep(TIMING.start_s(now) + 1.1 - true_s())
         assert host.replica.backlog_pause_s() == 0
         reports = [(StoredReport.of(now - 9, b"%d" % number), "g0") for number in range(300)]
-        await clients.on(host, lambda replica: outcome(replica.take(reports)))
+        await clients.on(host, lambda replica: outcome(replica.take(named(reports))))
         await asyncio.sleep(0.1)
         assert all(each.replica.backlog_pause_s() >= 10 for each in world.hosts.values())
 
@@ -71,10 +74,10 @@ def test_a_report_that_is_half_a_minute_late_goes_before_an_older_backlog():
         backlog = [
             (StoredReport.of(window, b"old %d" % window), "g0") for window in range(now - 95, now - 35)
         ]
-        await clients.on(host, lambda replica: outcome(replica.take(backlog)))
+        await clients.on(host, lambda replica: outcome(replica.take(named(backlog))))
         await asyncio.sleep(2)
         report = StoredReport.of(TIMING.window_at(true_s() - 30) - 1, b"late")
-        await clients.on(host, lambda replica: outcome(replica.take([(report, "g1")])))
+        await clients.on(host, lambda replica: outcome(replica.take(named([(report, "g1")]))))
         await asyncio.sleep(8)
         assert report.id in host.platter.values[report.window].used_ids()
         assert not all(old.id in host.platter.values[old.window].used_ids() for old, _ in backlog)
@@ -88,7 +91,7 @@ def test_a_report_that_the_busy_replica_lacks_is_published_within_seconds():
         await asyncio.sleep(10)
         world.deaf = {(busy.name, "Share")}
         report = StoredReport.of(missed.start - 2, b"late")
-        await clients.on(second, lambda replica: outcome(replica.take([(report, "g")])))
+        await clients.on(second, lambda replica: outcome(replica.take(named([(report, "g")]))))
         await asyncio.sleep(10)
         assert report.id in third.platter.values[report.window].used_ids()
 

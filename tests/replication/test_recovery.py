@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from verification.simulation import clients
+from verification.simulation.clients import named
 from verification.simulation.disk import Platter
 from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import NAMES, TIMING, Host, World, true_s
@@ -185,7 +186,7 @@ def test_a_report_that_the_busy_replica_lacks_is_published_by_another():
         window = missed.start - 2
         world.deaf = {(busy.name, "Share")}
         report = StoredReport.of(window, b"late")
-        await clients.on(second, lambda replica: asyncio.wait([replica.take([(report, "g")])]))
+        await clients.on(second, lambda replica: asyncio.wait([replica.take(named([(report, "g")]))]))
         await asyncio.sleep(MINUTE_S + 10)
         assert not busy.platter.values.keys() >= set(missed)
         assert report.id in third.platter.values[window].used_ids()
@@ -200,7 +201,7 @@ def test_gaps_are_filled_while_late_reports_take_all_of_the_first_replicas_time(
         await asyncio.sleep(1)
         for number in range(1200):
             report = StoredReport.of(missed.start - 2 - number % 30, b"%d" % number)
-            hosts[0].replica.take([(report, "g")])
+            hosts[0].replica.take(named([(report, "g")]))
             await asyncio.sleep(0.1)
         assert all(host.platter.values.keys() >= set(missed) for host in hosts)
 
@@ -269,7 +270,8 @@ def test_one_report_from_before_the_site_began_publishes_only_its_own_window():
     async def story(world, host, *_):
         first = min(host.platter.values)
         await clients.on(
-            host, lambda replica: asyncio.wait([replica.take([(StoredReport.of(first - 500, b"x"), "g")])])
+            host,
+            lambda replica: asyncio.wait([replica.take(named([(StoredReport.of(first - 500, b"x"), "g")]))]),
         )
         await asyncio.sleep(60)
         assert [window for window in host.platter.values if window < first] == [first - 500]

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.replication.test_recovery import play
 from verification.simulation import clients
+from verification.simulation.clients import named
 from verification.simulation.world import TIMING, true_s
 from vicinal.aio import monotonic_s, outcome
 from vicinal.core.errors import Unavailable
@@ -20,7 +21,7 @@ async def deliver(world, hosts, name, report, hedge_s):
 
     async def post(replica, host):
         host.clock.hear_gateway(name, true_s(), monotonic_s())
-        await outcome(replica.take([(report, name)]))
+        await outcome(replica.take(named([(report, name)])))
 
     while True:
         for host in hosts:

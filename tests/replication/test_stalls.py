@@ -11,10 +11,11 @@ from tests.replication.test_overload import send_backlog
 from tests.replication.test_recovery import play
 from tests.replication.test_silence import Fleet
 from tests.replication.test_slow_replicas import deliver
+from verification.simulation.clients import named
 from verification.simulation.world import NAMES, TIMING, Host, true_s
 from vicinal.aio import monotonic_s, outcome
 from vicinal.gateway.uplink.http import LIVE_S
-from vicinal.replication.messages import AskValues, Share
+from vicinal.replication.messages import AskValues
 from vicinal.replication.recovery import anti_entropy
 from vicinal.replication.scheduling.gathering import MISSED_UNTIL_S, RECONNECT_S
 from vicinal.replication.scheduling.pace import MEMORY_S
@@ -229,7 +230,7 @@ def test_a_replica_that_has_seen_no_close_since_its_start_awaits_the_backlog_of_
         for name in fleet.names:
             assert not gatherer.redelivered([missed], present)
             report = StoredReport.of(missed, name.encode())
-            gatherer.hear(Share.of([(report, name)]))
+            gatherer.hear(named([(report, name)]))
             gatherer._state.waiting.setdefault(missed, SimpleNamespace(ids=set())).ids.add(report.id)
         assert gatherer.redelivered([missed], present) == {missed}
         del gatherer._state.waiting[missed]
@@ -251,7 +252,7 @@ def test_the_first_window_after_a_gap_waits_briefly_for_the_reports_that_a_hold_
         for name, host in zip(fleet.names, cycle(hosts)) if backlog_s else ():
             assert not host.replica.backlog_pause_s() and window not in fleet.first
             missed = [(StoredReport.of(w, f"{name} {w}".encode()), name) for w in range(first, window)]
-            world.tasks.spawn(outcome(host.replica.take(missed)))
+            world.tasks.spawn(outcome(host.replica.take(named(missed))))
         await asyncio.sleep(15)
         assert fleet.first[window][0] < max(waits_s, RECONNECT_S - 1.8) + 0.6 and fleet.first[window][1] == 12
 

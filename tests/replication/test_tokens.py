@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 
 from tests.replication.test_recovery import play, tell_the_time
 from verification.simulation import clients
+from verification.simulation.clients import named
 from verification.simulation.schedule import run
 from verification.simulation.token_mutants import TOKEN_MUTANTS
 from verification.simulation.world import TIMING, true_s
@@ -15,7 +16,6 @@ from vicinal.aio import outcome
 from vicinal.core.configuration import TimeEntry
 from vicinal.core.errors import Unavailable
 from vicinal.replication.messages import AskOpen, Redeem
-from vicinal.replication.recovery.tokens import PartlyAcknowledged
 from vicinal.replication.store import Claim, StoredReport, digest_of
 from vicinal.replication.trust import Windows
 
@@ -104,18 +104,19 @@ def test_the_holders_move_ends_the_trust_that_a_token_gave_and_that_of_the_third
     play(story)
 
 
-def test_reports_of_the_gap_are_not_acknowledged_and_hold_up_no_others():
+def test_reports_of_the_gap_are_acknowledged_and_published_once_the_third_replica_is_back():
     async def story(world, a, down, c):
         stopped = await lose(world, down)
         await a.stop()
         await start(a)
-        reports = [(StoredReport.of(window, b"late"), "g") for window in (stopped - 1, stopped)]
-        for host in (a, c):
-            with pytest.raises(PartlyAcknowledged) as partly:
-                await outcome(host.replica.take(reports))
-            assert partly.value.windows == {stopped}
+        reports = {host: StoredReport.of(stopped, host.name.encode()) for host in (a, c)}
+        for host, report in reports.items():
+            await outcome(host.replica.take(named([(report, "g")])))
+            assert a.platter.holds(report) and c.platter.holds(report)
         await start(down)
-        await outcome(c.replica.take(reports))
+        await asyncio.sleep(30)
+        for host in (a, down, c):
+            assert {each.id for each in reports.values()} <= host.platter.values[stopped].used_ids()
 
     play(story)
 

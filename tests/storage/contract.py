@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 
 import pytest
 
+from vicinal.replication.pack import packed
 from vicinal.replication.store import FOREVER, SPAN, StoredReport, Value, Vote, digest_of
 
 BASE = 500_000 * SPAN
@@ -40,11 +41,11 @@ class Model:
         match chance.randrange(6):
             case 0 | 1:
                 self.reports |= {(window, report.id): report for report in reports}
-                return store.add_reports(reports)
+                return store.add_reports(packed(reports))
             case 2:
                 for report in reports:
                     self.reports.pop((window, report.id), None)
-                return store.drop_reports(window, (report.id for report in reports))
+                return store.drop_reports(window, b"".join(report.id for report in reports))
             case 3:
                 ballot = (chance.randrange(9), "boot")
                 vote = Vote(window, serial, ballot, ballot, chance.choice([None, value_of(window, serial)]))
@@ -121,11 +122,13 @@ class StoreContract:
     def test_repeated_reports_count_once(self, tmp_path):
         async def scenario(store):
             reports = [report_of(BASE, number) for number in range(700)]
-            await asyncio.gather(store.add_reports(reports + reports[:5]), store.add_reports(reports[3:9]))
-            await store.add_reports(reports[:1])
+            await asyncio.gather(
+                store.add_reports(packed(reports + reports[:5])), store.add_reports(packed(reports[3:9]))
+            )
+            await store.add_reports(packed(reports[:1]))
             assert await store.pending() == {BASE: 700}
             assert by_id(await store.reports(BASE)) == by_id(reports)
-            await store.drop_reports(BASE, [report.id for report in reports] * 2)
+            await store.drop_reports(BASE, b"".join(report.id for report in reports * 2))
             assert await store.pending() == {}
 
         self.run(tmp_path, scenario)
@@ -145,7 +148,7 @@ class StoreContract:
             await asyncio.sleep(0)
             for task in tasks:
                 task.cancel()
-            await store.add_reports([report_of(BASE, 0)])
+            await store.add_reports(packed([report_of(BASE, 0)]))
             assert await store.votes() == [Vote(BASE, 1, (5, "a"))]
             assert await store.serials(0, FOREVER) == {BASE: 1}
 

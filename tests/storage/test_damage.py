@@ -11,6 +11,7 @@ import pytest
 
 from tests.storage.contract import BASE, by_id, report_of, value_of
 from vicinal.core.errors import Damaged, InputError, Unavailable
+from vicinal.replication.pack import packed
 from vicinal.replication.store import FOREVER, SPAN, Mended, Vote
 from vicinal.storage import database, hot
 from vicinal.storage.files import CellFiles
@@ -25,7 +26,7 @@ VOTE = Vote(BASE + 30, 1, (1, "a"), (1, "a"), value_of(BASE + 30, 1, 6000))
 
 async def fill(folder):
     store = await SqliteStore.open(folder, CELL)
-    await asyncio.gather(store.commit(VALUES), store.add_reports(REPORTS), store.save_vote(VOTE))
+    await asyncio.gather(store.commit(VALUES), store.add_reports(packed(REPORTS)), store.save_vote(VOTE))
     return store
 
 
@@ -140,7 +141,7 @@ def test_any_damage_under_a_running_store(originals, tmp_path, seed):
         spoil(chance.choice([path for path in sorted(targets) if path.stat().st_size]), chance)
         for attempt in range(3):
             try:
-                await asyncio.gather(store.commit(VALUES + late), store.add_reports(REPORTS))
+                await asyncio.gather(store.commit(VALUES + late), store.add_reports(packed(REPORTS)))
                 await store.scrub(0, FOREVER)
                 values = {await store.value(window) for window in await store.serials(0, FOREVER)}
                 assert values == {*VALUES, *late} - {VALUES[3]}

@@ -22,6 +22,7 @@ from tests.site.cities import files_in, grid_city, vicinal
 from tests.storage.contract import BASE, report_of, value_of
 from tests.storage.writer import CELL
 from vicinal.core.errors import Damaged, InputError, Unavailable
+from vicinal.replication.pack import packed
 from vicinal.replication.store import FOREVER, SPAN, Mended, StoredReport, Vote, digest_of
 from vicinal.replication.timeline import Retraction
 from vicinal.site import locks, paths
@@ -107,7 +108,7 @@ def test_a_disk_that_takes_no_more_refuses_and_then_recovers(tmp_path):
         await store.commit([value_of(BASE)])
         limits = resource.getrlimit(resource.RLIMIT_FSIZE)
         writes = [
-            lambda: store.add_reports([report_of(BASE, 0, 90_000)]),
+            lambda: store.add_reports(packed([report_of(BASE, 0, 90_000)])),
             lambda: store.save_vote(Vote(BASE, 2, value=value_of(BASE, 2, 90_000))),
             lambda: store.commit([value_of(BASE, 2, 90_000)]),
             lambda: store.commit([value_of(BASE + SPAN, 1, 90_000)]),
@@ -134,13 +135,13 @@ def test_the_last_of_the_disk_is_left_for_reading_and_deleting(tmp_path, monkeyp
     async def scenario(store):
         await store.commit([value_of(BASE), value_of(BASE + SPAN)])
         monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=1 << 30))
-        await store.add_reports([report_of(BASE, 0)])
+        await store.add_reports(packed([report_of(BASE, 0)]))
         assert "1,024 MiB free" in store.problems[0]
         monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=1 << 20))
-        for write in (store.add_reports([report_of(BASE, 1)]), store.commit([value_of(BASE + 1)])):
+        for write in (store.add_reports(packed([report_of(BASE, 1)])), store.commit([value_of(BASE + 1)])):
             with pytest.raises(Unavailable, match="full"):
                 await write
-        await store.drop_reports(BASE, [report_of(BASE, 0).id])
+        await store.drop_reports(BASE, report_of(BASE, 0).id)
         await store.prune(BASE + SPAN)
         assert (await store.pending(), await store.serials(0, FOREVER)) == ({}, {BASE + SPAN: 1})
 
@@ -158,10 +159,12 @@ def test_reads_pass_a_stuck_write_and_waiting_writes_share_a_transaction(tmp_pat
     async def scenario(store):
         await store.commit([value_of(BASE)])
         monkeypatch.setattr(hot, "apply", stuck)
-        writes = [asyncio.ensure_future(store.add_reports([report_of(BASE, 0)]))]
+        writes = [asyncio.ensure_future(store.add_reports(packed([report_of(BASE, 0)])))]
         while not sizes:
             await asyncio.sleep(0.001)
-        writes += [asyncio.ensure_future(store.add_reports([report_of(BASE, n)])) for n in range(1, 100)]
+        writes += [
+            asyncio.ensure_future(store.add_reports(packed([report_of(BASE, n)]))) for n in range(1, 100)
+        ]
         assert store.digest(0, FOREVER) == digest_of([(BASE, 1)])
         assert (await store.value(BASE), await store.reports(BASE)) == (value_of(BASE), [])
         assert not any(write.done() for write in writes)
@@ -197,10 +200,12 @@ def test_settled_windows_cost_little_more_than_their_blocks(tmp_path):
         for window in windows:
             reports = [report_of(window, number, 600) for number in range(sensors // 50)]
             value = value_of(window, 1, 6 * sensors)
-            await asyncio.gather(store.add_reports(reports), store.save_vote(Vote(window, 1, value=value)))
+            await asyncio.gather(
+                store.add_reports(packed(reports)), store.save_vote(Vote(window, 1, value=value))
+            )
             await store.commit([value])
             await asyncio.gather(
-                store.drop_reports(window, [r.id for r in reports]), store.drop_votes(window, 1)
+                store.drop_reports(window, b"".join(r.id for r in reports)), store.drop_votes(window, 1)
             )
         await store.commit([value_of(window, 2, 6 * sensors) for window in windows])
 
@@ -215,9 +220,9 @@ def test_the_space_of_a_backlog_is_given_back(tmp_path, monkeypatch):
         backlog = {
             BASE + at: [report_of(BASE + at, number, 2000) for number in range(100)] for at in range(20)
         }
-        await asyncio.gather(*map(store.add_reports, backlog.values()))
+        await asyncio.gather(*map(store.add_reports, map(packed, backlog.values())))
         for window, reports in backlog.items():
-            await store.drop_reports(window, [report.id for report in reports])
+            await store.drop_reports(window, b"".join(report.id for report in reports))
 
     use(tmp_path, scenario)
     assert CellFiles(tmp_path, CELL).hot.path.stat().st_size < 300_000
@@ -328,7 +333,10 @@ def test_the_files_of_another_site_are_set_aside_whole(tmp_path):
     for name in ("real", "trial"):
         with claim(tmp_path / name, name, "n1"):
             use(tmp_path / name, lambda store: store.commit([value_of(BASE)]))
-            use(tmp_path / name, lambda store: store.add_reports([StoredReport.of(BASE + 1, b"made up")]))
+            use(
+                tmp_path / name,
+                lambda store: store.add_reports(packed([StoredReport.of(BASE + 1, b"made up")])),
+            )
     checkpoint.save(tmp_path / "trial", CELL, b"state")
     shutil.rmtree(tmp_path / "real/cells")
     shutil.copytree(tmp_path / "trial/cells", tmp_path / "real/cells")
@@ -365,10 +373,10 @@ def test_a_file_of_format_2_is_marked_as_newer_by_its_first_write(tmp_path, monk
     old, new = report_of(BASE, 0), [report_of(BASE, number) for number in range(1, 4)]
     with monkeypatch.context() as patch:
         patch.setattr(database, "FORMAT", 2)
-        use(tmp_path, lambda store: store.add_reports([old]))
+        use(tmp_path, lambda store: store.add_reports(packed([old])))
 
     async def add(store):
-        await store.add_reports([old, *new])
+        await store.add_reports(packed([old, *new]))
         assert await store.reports(BASE) in ([old, *new], [*new, old])
 
     use(tmp_path, add)
@@ -384,7 +392,7 @@ def test_a_retraction_takes_out_only_its_windows_and_keeps_their_files(tmp_path)
     use(
         tmp_path,
         lambda store: store.add_reports(
-            [StoredReport.of(BASE, b"late"), StoredReport.of(BASE + 2, b"early")]
+            packed([StoredReport.of(BASE, b"late"), StoredReport.of(BASE + 2, b"early")])
         ),
     )
     for _ in range(2):
@@ -404,7 +412,7 @@ def test_a_second_leap_within_a_retraction_keeps_no_report_of_the_future(tmp_pat
     late, early = StoredReport.of(BASE + 1, b"late"), StoredReport.of(BASE + 9, b"early")
     use(tmp_path, lambda store: store.commit([value_of(BASE)]))
     retract(files, [first])
-    use(tmp_path, lambda store: store.add_reports([late, early]))
+    use(tmp_path, lambda store: store.add_reports(packed([late, early])))
     retract(files, [Retraction(BASE + 5, BASE + 20, 2000)], [first])
 
     async def look(store):
@@ -603,7 +611,7 @@ def test_a_replica_that_started_on_a_wholly_full_disk_reads_the_reports_that_it_
             store = await SqliteStore.open(tmp_path, CELL)
             assert not await store.report_ids()
         try:
-            await store.add_reports([report])
+            await store.add_reports(packed([report]))
             return await store.reports(BASE)
         finally:
             await store.close()

@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 from tests.storage.contract import BASE, report_of, value_of
+from vicinal.replication.pack import packed
 from vicinal.storage.store import SqliteStore
 
 CELL = "p1-c1"
@@ -18,11 +19,11 @@ async def main(folder):
     extent = await store.extent()
     for window in itertools.count(extent[1] + STRIDE if extent else BASE, STRIDE):
         report = report_of(window, 0)
-        await store.add_reports([report])
+        await store.add_reports(packed([report]))
         print(window, flush=True)
         late = [value_of(window - 40 * STRIDE, 2, 9000)] if window - 40 * STRIDE >= BASE else []
         await asyncio.gather(
-            store.commit([value_of(window, 1, 9000), *late]), store.drop_reports(window, [report.id])
+            store.commit([value_of(window, 1, 9000), *late]), store.drop_reports(window, report.id)
         )
 
 

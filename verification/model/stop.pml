@@ -2,27 +2,23 @@
 
    A start may be on the node's own disk, an empty one, or a copy made after one of its stops, any number of
    times, unless another node has lost data and has yet to catch up. By symmetry, the first stop is node 0's,
-   with node 1.
-
-   A replica that has used a token acknowledges reports only where it may vote. With WITHOUT=221 it acknowledges
-   all, and no search has found a violation then either. */
+   with node 1. */
 
 #include "sets.h"
 
 #ifndef TOKENS
 #define TOKENS 2
 #endif
-#define ACKNOWLEDGES_ALL 221
 #define NODES 3
 #define PEERS(n) (7 - BIT(n))
 #define UP(n) (!HAS(stopped, n) || WITHOUT == 211)
 #define MAY(n) (closed && UP(n) && HAS(trusted, n))
 #define WITH(n, m) (n != m)
-#define MAY_ACK(n) (MAY(n) || (UP(n) && (!HAS(redeemed, n) || !owed[n] || WITHOUT == ACKNOWLEDGES_ALL)))
+#define MAY_ACK(n) UP(n)
 #define KEPT (disk[0] + disk[1] + disk[2] >= (lost -> 1 : 2))
 #define WITNESS(n, m) (WITHOUT == PROGRESS && owed[n] && owed[m] && HAS(covered, n) && HAS(covered, m))
 bool closed;
-byte trusted = 7, stopped, lost, redeemed, covered, restarts, tokens;
+byte trusted = 7, stopped, lost, covered, restarts, tokens;
 byte owed[3];
 #include "data.h"
 
@@ -35,7 +31,7 @@ byte once_held[9];                   /* only for 213 and 214: on the holder's ol
 #define DROP_COPY(n) copy_token[n] = 0; copy_disk[n] = 0
 
 inline start(n) {
-    restarts++; FORGET(n); CLEAR(stopped, n); CLEAR(covered, n); CLEAR(redeemed, n); owed[n] = PEERS(n);
+    restarts++; FORGET(n); CLEAR(stopped, n); CLEAR(covered, n); owed[n] = PEERS(n);
     PUT(trusted, n, !closed);
     if :: WITHOUT != 213 -> held[3 * n] = 0; held[3 * n + 1] = 0; held[3 * n + 2] = 0 :: else fi;
     if :: restarts == RESTARTS -> DROP_COPY(0); DROP_COPY(1); DROP_COPY(2); tokens = 0 :: else fi
@@ -51,7 +47,7 @@ inline start(n) {
 #define FOR_PEER(m) DATA_WITH(m) STOP(m, true) STOP(m, !copy_token[n]) \
     :: d_step { !HAS(stopped, n) && UP(m) && token[n] && held[3 * m + n] == token[n] -> \
             if :: token[n] & 4 -> SET(trusted, n); PUT(covered, n, WITHOUT == PROGRESS) :: else fi; \
-            PUT(redeemed, n, DATA == 2); if :: WITHOUT == 220 && HAS(trusted, n) -> CLEAR(lost, n) :: else fi; \
+            if :: WITHOUT == 220 && HAS(trusted, n) -> CLEAR(lost, n) :: else fi; \
             if :: WITHOUT != 215 -> held[3 * m + n] = 0 :: else fi; token[n] = 0 } \
     :: d_step { !HAS(stopped, n) && UP(m) && HAS(owed[n], m) -> FETCH(n, m); CLEAR(owed[n], m); \
             if :: WITHOUT != 216 -> held[3 * m + n] = 0 :: else fi; \

@@ -6,6 +6,7 @@ from contextlib import suppress
 from verification.simulation.world import TIMING, true_s
 from vicinal.aio import monotonic_s, outcome
 from vicinal.core.errors import Damaged, Unavailable
+from vicinal.replication.pack import packed
 from vicinal.replication.store import FOREVER, Claim, StoredReport, digest_of
 
 
@@ -25,6 +26,11 @@ async def on(host, work):
     return result
 
 
+def named(reports):
+    """Packs of reports that are each given with a gateway."""
+    return packed([report for report, _ in reports], [gateway for _, gateway in reports])
+
+
 async def gateway(world, name, until_s):
     while monotonic_s() < until_s:
         window = TIMING.window_at(true_s())
@@ -40,7 +46,7 @@ async def deliver(world, name, report, late_s):
 
         async def post(replica, clock=host.clock):
             clock.hear_gateway(name, true_s(), monotonic_s())
-            await outcome(replica.take([(report, name)]))
+            await outcome(replica.take(named([(report, name)])))
 
         try:
             await on(host, post)

@@ -10,7 +10,7 @@ import asyncio
 from contextlib import suppress
 from itertools import count
 
-from verification.simulation.clients import on
+from verification.simulation.clients import named, on
 from verification.simulation.loop import VirtualLoop
 from verification.simulation.schedule import Verdict
 from verification.simulation.world import Host, World, true_s
@@ -170,7 +170,7 @@ class ClockWorld(World):
             self.proved_error_s[name] = error_s
             if due:
                 self.misdated |= {report.id: report for wrong_s, report in due if wrong_s}
-                await outcome(replica.take([(report, name) for _, report in due]))
+                await outcome(replica.take(named([(report, name) for _, report in due])))
 
         if self.cut[name, host.name]:
             raise Unavailable("no route")

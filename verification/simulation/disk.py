@@ -5,6 +5,7 @@ import zlib
 from dataclasses import dataclass, field
 
 from vicinal.core.errors import Damaged, Unavailable
+from vicinal.replication.pack import split_ids, unpacked
 from vicinal.replication.store import SPAN, digest_of
 
 
@@ -48,14 +49,16 @@ class FakeStore:
     def pointers(self):
         return {span: stub.pointer for span, stub in self.platter.stubs.items()}
 
-    async def add_reports(self, reports):
+    async def add_reports(self, packs):
         def change():
-            for report in reports:
+            for report in unpacked(packs):
                 self.platter.reports.setdefault(report.window, {})[report.id] = report
 
         await self._write(change)
 
-    async def drop_reports(self, window, ids):
+    async def drop_reports(self, window, joined):
+        ids = set(split_ids(joined))
+
         def change():
             kept = {key: one for key, one in self.platter.reports.pop(window, {}).items() if key not in ids}
             if kept:

@@ -29,10 +29,10 @@ def mutant(name, owner, attribute):
 
 
 @mutant("1: a report is sent before it is synced", Replica, "_replicate")
-async def _send_report_first(original, self, reports):
-    share = Share.of(reports)
+async def _send_report_first(original, self, packs):
+    share = Share.of(packs, self.services.level())
     await self.peers.ask_any(share)
-    await self._store(share)
+    await self._store(share.packs(), share.via)
 
 
 @mutant("1: a vote is asked for before our own is synced", Proposer, "_majority")

@@ -22,7 +22,8 @@ from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.intervals import Interval
 from vicinal.core.threads import ahead
 from vicinal.core.timing import FOREVER, SPAN
-from vicinal.replication.store import Value, split_ids
+from vicinal.replication.pack import split_ids
+from vicinal.replication.store import Value
 from vicinal.replication.timeline import Retraction
 from vicinal.results.index import Index
 from vicinal.site.chain import Chain

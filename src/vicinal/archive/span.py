@@ -18,7 +18,8 @@ from vicinal.archive.tables.series import SensorSeries
 from vicinal.archive.tables.windows import Columns
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import Damaged
-from vicinal.replication.store import FOREVER, MORE_TO_LOAD, SPAN, Value, awaits_revision, split_ids
+from vicinal.replication.pack import split_ids
+from vicinal.replication.store import FOREVER, MORE_TO_LOAD, SPAN, Value, awaits_revision
 from vicinal.results.block import SENSOR_COLUMNS, View
 from vicinal.results.codec import decode_overlay
 from vicinal.results.index import Index

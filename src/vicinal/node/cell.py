@@ -24,8 +24,8 @@ from vicinal.node.workers.pool import Pool
 from vicinal.node.workers.supervisor import WorkerBuilder
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import NodeServices, ReplicaConfig
-from vicinal.replication.messages import Accept, Checked, Done, Prepare, Reply, Share, Withheld
-from vicinal.replication.recovery.tokens import PartlyAcknowledged
+from vicinal.replication.messages import Accept, Checked, Done, Prepare, Reply, Share
+from vicinal.replication.pack import Pack
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Claim, Value
 from vicinal.schema.upstream import CellStatus
@@ -184,10 +184,7 @@ class HeldCell:
         _, replica, builder = self._booted()
         match request:
             case Forward(share):
-                try:
-                    await outcome(self.awake().take(list(zip(share.reports, share.gateways, strict=True))))
-                except PartlyAcknowledged as partly:
-                    return Withheld(list(partly.windows))
+                await outcome(self.awake().take(share.packs()))
             case AskModel():
                 return Model(await builder.worker.snapshot())
             case Fit():
@@ -202,10 +199,10 @@ class HeldCell:
                 return reply
         return Done()
 
-    def hear_halo(self, window: int, reports: dict[str, bytes]) -> None:
+    def hear_halo(self, pack: Pack) -> None:
         _, replica, builder = self._booted()
-        builder.worker.hear_halo(window, reports)
-        replica.hear_halo(window, reports)
+        builder.worker.hear_halo(pack)
+        replica.hear_halo(pack.window, pack.gateways)
 
     def hear_heartbeat(self, gateway: str, now_s: float) -> None:
         if self._boot:

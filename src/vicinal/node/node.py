@@ -239,6 +239,7 @@ class Node:
         services = NodeServices(
             admit=self._member.admit,
             due=lambda window: site.due(window).number,
+            level=lambda: site.level,
             intake=CellIntake(
                 site,
                 config,
@@ -276,7 +277,7 @@ class Node:
         member = self._member
         member.witnesses.hear_peer(routed.plan)
         if isinstance(routed.request, Halo):
-            self._forwarder.hear_halo(routed.request.share)
+            self._forwarder.hear_halo(routed.request.share.packs())
             self._forwarder.note_heartbeats(routed.request.heartbeats)
             return Done()
         if isinstance(routed.request, AlertRequest):

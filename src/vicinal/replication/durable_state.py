@@ -7,7 +7,7 @@ of its serial or a later one is on this disk. So whatever this replica acknowled
 import asyncio
 import hashlib
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import islice
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
@@ -16,18 +16,8 @@ from vicinal.aio import Signal, monotonic_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.messages import Accept, Commit, Decided, Done, Nack, Prepare, Promise
-from vicinal.replication.store import (
-    FOREVER,
-    ID_BYTES,
-    Mended,
-    Store,
-    StoredReport,
-    Stub,
-    Value,
-    Vote,
-    by_window,
-    split_ids,
-)
+from vicinal.replication.pack import ID_BYTES, IdSet, Pack
+from vicinal.replication.store import FOREVER, Mended, Store, Stub, Value, Vote
 
 T = TypeVar("T")
 WRITE_FAILURE_MEMORY_S = 15.0
@@ -40,10 +30,10 @@ class Waiting:
     """A window's reports that no committed value has absorbed."""
 
     since_s: float
-    ids: set[bytes] = field(default_factory=set)
+    ids: IdSet
 
     def digest(self) -> int:
-        return int.from_bytes(hashlib.blake2b(b"".join(sorted(self.ids)), digest_size=7).digest()) + 1
+        return int.from_bytes(hashlib.blake2b(self.ids.in_byte_order(), digest_size=7).digest()) + 1
 
 
 class DurableState:
@@ -76,7 +66,8 @@ class DurableState:
         for vote in await self.store.votes():
             self.votes.setdefault(vote.window, {})[vote.serial] = vote
         loaded_s = monotonic_s()
-        self.waiting = {w: Waiting(loaded_s, set(ids)) for w, ids in (await self.store.report_ids()).items()}
+        stored = await self.store.report_ids()
+        self.waiting = {window: Waiting(loaded_s, IdSet(b"".join(ids))) for window, ids in stored.items()}
         self.waiting_reports = sum(len(each.ids) for each in self.waiting.values())
         self.oldest_window, self.newest_window = await self.store.extent() or (FOREVER, -1)
 
@@ -134,9 +125,13 @@ class DurableState:
     async def serial(self, window: int) -> int:
         return (await self.read(self.store.serials(window, window + 1))).get(window, 0)
 
-    async def add_reports(self, reports: Sequence[StoredReport]) -> None:
-        await self._write(self.store.add_reports(reports))
-        self._note_waiting(reports)
+    async def add_reports(self, packs: Sequence[Pack]) -> None:
+        await self._write(self.store.add_reports(packs))
+        for pack in filter(None, packs):
+            if (waiting := self.waiting.get(pack.window)) is None:
+                waiting = self.waiting[pack.window] = Waiting(monotonic_s(), IdSet())
+            before, waiting.ids = waiting.ids, IdSet(bytes(waiting.ids) + pack.ids)
+            self.waiting_reports += len(waiting.ids) - len(before)
 
     async def vote(self, request: Prepare | Accept) -> Promise | Done | Nack | Decided:
         slot = request if isinstance(request, Prepare) else request.value
@@ -197,7 +192,7 @@ class DurableState:
         for window in range(first, end):
             if waiting := self.waiting.pop(window, None):
                 self.waiting_reports -= len(waiting.ids)
-                await self._write(self.store.drop_reports(window, waiting.ids))
+                await self._write(self.store.drop_reports(window, bytes(waiting.ids)))
             if votes := self.votes.pop(window, None):
                 await self._write(self.store.drop_votes(window, max(votes)))
 
@@ -207,15 +202,15 @@ class DurableState:
             await asyncio.gather(self._drop_reports(value), self._drop_votes(value))
 
     async def _drop_reports(self, value: Value) -> None:
-        window = value.window
-        waiting = self.waiting.get(window)
-        absorbed = waiting.ids.intersection(split_ids(value.used)) if waiting else set()
-        if waiting and absorbed:
-            waiting.ids -= absorbed
+        if (waiting := self.waiting.get(value.window)) is None:
+            return
+        left = waiting.ids - IdSet(value.used)
+        if absorbed := waiting.ids - left:
+            waiting.ids = left
             self.waiting_reports -= len(absorbed)
-            if not waiting.ids:
-                del self.waiting[window]
-            await self._write(self.store.drop_reports(window, absorbed))
+            if not left:
+                del self.waiting[value.window]
+            await self._write(self.store.drop_reports(value.window, bytes(absorbed)))
 
     async def _drop_votes(self, value: Value) -> None:
         """Under the lock, so that nobody reads the old serial and then finds no vote."""
@@ -226,13 +221,6 @@ class DurableState:
                 self.votes[window] = later
             if len(later) < len(votes):
                 await self._write(self.store.drop_votes(window, value.serial))
-
-    def _note_waiting(self, reports: Sequence[StoredReport]) -> None:
-        for window, ids in by_window(reports, [report.id for report in reports]).items():
-            waiting = self.waiting.setdefault(window, Waiting(monotonic_s()))
-            before = len(waiting.ids)
-            waiting.ids.update(ids)
-            self.waiting_reports += len(waiting.ids) - before
 
     def _vote(self, window: int, serial: int) -> Vote:
         return self.votes.get(window, {}).get(serial) or Vote(window, serial)

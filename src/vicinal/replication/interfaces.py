@@ -7,8 +7,10 @@ from typing import Protocol
 
 import msgspec
 
+from vicinal.core import levels
 from vicinal.core.timing import Timing
-from vicinal.replication.messages import Reply, Request, Share
+from vicinal.replication.messages import Reply, Request
+from vicinal.replication.pack import Pack
 from vicinal.replication.store import FOREVER, Value
 from vicinal.replication.trust import Windows
 
@@ -49,7 +51,7 @@ class Intake:
         """Whether a cell that shares gateways with this one cannot be reached."""
         return False
 
-    def heard(self, share: Share) -> None:
+    def heard(self, packs: list[Pack]) -> None:
         """Told of live reports as they arrive."""
 
 
@@ -136,6 +138,8 @@ class NodeServices:
     """Called before each report or vote, with its window. Raises `Unavailable` if the node may not act."""
     due: Callable[[int], int] = lambda _: 0
     """The number of the configuration that a window's first block would now be built under."""
+    level: Callable[[], int] = lambda: levels.NEWEST
+    """The site's."""
     intake: Intake = field(default_factory=Intake)
     retention: KeepsAll = field(default_factory=KeepsAll)
     marks: DiskMarks = field(default_factory=DiskMarks)

@@ -1,10 +1,16 @@
 """What a cell's replicas say to each other. Each request names its replies."""
 
+from collections.abc import Iterable
+
 import msgspec
 
+from vicinal.replication.pack import Pack, merged, packed, unpacked
 from vicinal.replication.store import FOREVER, Ballot, Claim, Pointer, StoredReport, Stub, Value, Vote
 from vicinal.replication.timeline import Timeline
 from vicinal.replication.trust import Windows
+
+PACKS_LEVEL = 4
+"""Nodes below it read no pack in a `Share`."""
 
 
 class Message(msgspec.Struct, array_like=True, frozen=True):
@@ -94,20 +100,31 @@ class Redeemed(Message, frozen=True, tag="Redeemed"):
 
 
 class Share(Message, frozen=True, tag="Share"):
-    """Store these reports, each from the gateway beside it. Answered by `Done` or `Withheld`."""
+    """Store these reports. Answered by `Done`."""
 
-    reports: list[StoredReport]
-    gateways: list[str]
+    _loose: list[StoredReport] | None
+    """None from `PACKS_LEVEL` on, so that an earlier release, which would skip the packs, fails instead."""
+    _gateways: list[str]
+    """One for each loose report."""
     via: str = ""
     """The replica that took them."""
+    _packs: list[Pack] = []
 
     @classmethod
-    def of(cls, reports: list[tuple[StoredReport, str]], via: str = "") -> "Share":
-        return cls([report for report, _ in reports], [gateway for _, gateway in reports], via)
+    def of(cls, packs: Iterable[Pack], level: int, via: str = "") -> "Share":
+        """In the form that every node of a site at this level reads. The packs must name their gateways."""
+        packs = merged(packs)
+        if level >= PACKS_LEVEL:
+            return cls(None, [], via, packs)
+        return cls(unpacked(packs), [gateway for pack in packs for gateway in pack.gateways], via)
+
+    def packs(self) -> list[Pack]:
+        """One for each window."""
+        return self._packs if self._loose is None else packed(self._loose, self._gateways)
 
 
 class Withheld(Message, frozen=True, tag="Withheld"):
-    """The reports are stored, but those of these windows are not acknowledged."""
+    """Releases of level 3 may answer a `Share` so. They have stored it all, so it counts as `Done`."""
 
     windows: list[int]
 

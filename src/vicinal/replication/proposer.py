@@ -24,10 +24,11 @@ from vicinal.replication.messages import (
     Reply,
     Values,
 )
+from vicinal.replication.pack import IdSet, Pack, packed
 from vicinal.replication.peers import Peers
 from vicinal.replication.permissions import VOTE, ReplicaPermissions
 from vicinal.replication.recovery.anti_entropy import RECENT_WINDOWS
-from vicinal.replication.store import Ballot, StoredReport, Value
+from vicinal.replication.store import Ballot, Value
 
 TRIES = 6
 BACKOFF_S = 0.03
@@ -124,7 +125,7 @@ class Proposer:
     async def advance(
         self,
         window: int,
-        arrived: Sequence[StoredReport] = (),
+        arrived: Sequence[Pack] = (),
         stands: Callable[[], Awaitable[bool]] | None = None,
     ) -> None:
         """Returns once the window has a newer value, ours or a rival's, or turns out to need none.
@@ -136,11 +137,11 @@ class Proposer:
         self.check(window)
         self.require_unheld(window)
         previous = await state.read(state.store.value(window))
-        used = previous.used_ids() if previous else set()
-        by_id = {one.id: one for one in arrived}
-        if (waiting := state.waiting.get(window)) and not waiting.ids <= by_id.keys() | used:
-            by_id |= {one.id: one for one in await state.read(state.store.reports(window))}
-        reports = [one for one in by_id.values() if one.id not in used]
+        used = previous.used if previous else b""
+        reports = Pack.joined(window, arrived)
+        if (waiting := state.waiting.get(window)) and waiting.ids - IdSet(used + reports.ids):
+            reports = Pack.joined(window, [reports, *packed(await state.read(state.store.reports(window)))])
+        reports = reports.without(IdSet(used))
         last = previous.serial if previous else state.void_serials(window)
         serial = max(last, floor := self._services.serial_floor(window)) + 1
         if (
@@ -151,13 +152,12 @@ class Proposer:
             await state.settle(previous)
             return
         due = None if previous else self._services.due(window)
-        summary, detail = await self._builder.build(window, previous, [one.body for one in reports])
+        summary, detail = await self._builder.build(window, previous, reports.bodies)
         if stands and not await stands():
             return
-        ids = (previous.used if previous else b"") + b"".join(report.id for report in reports)
         if last < floor or (last and not previous):
             summary, detail = self._services.raise_versions(summary, detail, serial - 1)
-        await self.propose(Value(window, serial, ids, summary, detail), due)
+        await self.propose(Value(window, serial, used + reports.ids, summary, detail), due)
 
     async def amend(self, window: int, change: Callable[[Value], Awaitable[tuple[bytes, bytes]]]) -> None:
         """Proposes what `change` makes of the window's block, if that is another, with no more reports."""

@@ -33,8 +33,8 @@ from vicinal.replication.messages import (
     Reply,
     Request,
     Share,
-    Withheld,
 )
+from vicinal.replication.pack import Pack, merged
 from vicinal.replication.peers import IDLE_S, Peers
 from vicinal.replication.permissions import SERVE, STORE, VOTE, ReplicaPermissions
 from vicinal.replication.proposer import Proposer
@@ -42,14 +42,14 @@ from vicinal.replication.recovery import anti_entropy
 from vicinal.replication.recovery.gaps import RebuildGaps, missing_windows
 from vicinal.replication.recovery.loss import LossFinder
 from vicinal.replication.recovery.outage import OutageFinder
-from vicinal.replication.recovery.tokens import PartlyAcknowledged, StopTokens
+from vicinal.replication.recovery.tokens import StopTokens
 from vicinal.replication.recovery.voting_floor import VotingFloor
 from vicinal.replication.scheduling.backfill import Backfill
 from vicinal.replication.scheduling.gathering import Gatherer
 from vicinal.replication.scheduling.live import LiveScheduler
 from vicinal.replication.scheduling.pace import Pace
 from vicinal.replication.scheduling.watermark import DirectSenders
-from vicinal.replication.store import FOREVER, Claim, Store, StoredReport
+from vicinal.replication.store import FOREVER, Claim, Store
 from vicinal.replication.trust import Windows
 
 HEARTBEAT_S, HEARTBEAT_S_MAX = 0.15, 0.4
@@ -101,7 +101,7 @@ class Replica:
             config, state, peers, permissions, services, builder, background, random
         )
         self.gatherer = gatherer = Gatherer(
-            config, services.intake, clock, state, peers, permissions, self._drained
+            config, services.intake, clock, state, peers, permissions, self._drained, services.level
         )
         self.scheduler = scheduler = LiveScheduler(
             config, services.intake, clock, state, peers, proposer, background, self.able, gatherer, builder
@@ -112,7 +112,7 @@ class Replica:
             config, services.intake, clock, state, peers, voting, proposer, scheduler, gatherer, self.able
         )
         self.gaps = RebuildGaps(config, clock, state, voting, services.rebuilt_before)
-        self._intake: Batcher[tuple[StoredReport, str]] = Batcher(background, self._replicate, self._linger_s)
+        self._intake: Batcher[Pack] = Batcher(background, self._replicate, self._linger_s)
         self._direct_senders = DirectSenders()
         self._peers_changed = Signal()
         self._unsynced = 0
@@ -204,16 +204,17 @@ class Replica:
         """How long gateways should keep reports for old windows before they offer them again, or zero."""
         return self._backfill.refusal_s()
 
-    def take(self, reports: Sequence[tuple[StoredReport, str]]) -> asyncio.Task[None]:
-        """Takes reports, each with its gateway. Await the `outcome` of the task, which others share.
+    def take(self, packs: Sequence[Pack]) -> asyncio.Task[None]:
+        """Takes packs that name their gateways. Await the `outcome` of the task, which others share.
 
         It ends once a majority has them on disk. That holds for a repeated report too.
         """
         self.peers.check_reachable()
-        stored = self._intake.add(reports)
-        newest = max([report.window for report, _ in reports], default=0)
-        if self._direct_senders.are_last(newest, [name for each, name in reports if each.window == newest]):
-            self._intake.hurry()
+        stored = self._intake.add(packs)
+        newest = max([pack.window for pack in packs], default=0)
+        for pack in packs:
+            if pack.window == newest and self._direct_senders.are_last(newest, pack.gateways):
+                self._intake.hurry()
         return stored
 
     def hear_halo(self, window: int, gateways: Iterable[str]) -> None:
@@ -249,8 +250,8 @@ class Replica:
             case AskLate(windows):
                 return Numbers(self._backfill.agenda(windows))
             case Share():
-                await self._store(request)
-                return Withheld(windows) if (windows := self._unacknowledged(request)) else Done()
+                await self._store(request.packs(), request.via)
+                return Done()
             case AskMissing():
                 return await self.gatherer.find(request)
             case Prepare() | Accept():
@@ -326,35 +327,26 @@ class Replica:
         await self.services.intake.drained()
         await self._intake.flush()
 
-    async def _replicate(self, reports: list[tuple[StoredReport, str]]) -> None:
+    async def _replicate(self, packs: list[Pack]) -> None:
         """Our copy first. A peer that confirms, loses its disk and catches up then finds it again here."""
-        share = Share.of(reports, self.config.node)
-        await self._store(share)
+        packs = merged(packs)
+        await self._store(packs, self.config.node)
         self._check_retractions()
-        windows = self._unacknowledged(share)
-        if self.config.peers and isinstance(reply := await self.peers.ask_any(share), Withheld):
-            windows += reply.windows
-        if windows:
-            raise PartlyAcknowledged(windows)
+        if self.config.peers:
+            await self.peers.ask_any(Share.of(packs, self.services.level(), self.config.node))
 
-    def _unacknowledged(self, share: Share) -> list[int]:
-        """The windows of the share that it may not acknowledge, by rule 6 of `recovery.tokens`."""
-        if self.voting.caught_up or not self.voting.regained.ranges:
-            return []
-        return [w for w in {report.window for report in share.reports} if self._permissions.refusal(VOTE, w)]
-
-    async def _store(self, share: Share) -> None:
-        self._permissions.require(STORE, max((report.window for report in share.reports), default=0))
-        if self.gatherer.hear(share):
-            self.services.intake.heard(share)
+    async def _store(self, packs: list[Pack], via: str) -> None:
+        self._permissions.require(STORE, max((pack.window for pack in packs), default=0))
+        if self.gatherer.hear(packs, via):
+            self.services.intake.heard(packs)
         if self._unsynced > UNSYNCED_REPORTS_MAX:
             raise Unavailable(f"the disk of {self.config.node} is behind")
-        self._unsynced += len(share.reports)
+        self._unsynced += (count := sum(map(len, packs)))
         try:
             with self.pace.syncing():
-                await self.state.add_reports(share.reports)
+                await self.state.add_reports(packs)
         finally:
-            self._unsynced -= len(share.reports)
+            self._unsynced -= count
         self._backfill.stored()
 
     async def _learn(self, commit: Commit) -> None:

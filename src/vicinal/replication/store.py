@@ -1,19 +1,18 @@
 """What the protocol keeps on disk, and the narrow interface that it keeps it through."""
 
 import hashlib
-from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from typing import Protocol, TypeVar
+from typing import Protocol
 
 import msgspec
-import numpy as np
 
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import FOREVER as FOREVER
 from vicinal.core.timing import SPAN as SPAN
+from vicinal.replication.pack import ID_BYTES as ID_BYTES
+from vicinal.replication.pack import Pack, split_ids
+from vicinal.replication.pack import StoredReport as StoredReport
 
-T = TypeVar("T")
-ID_BYTES = 8
 MORE_TO_LOAD = b"more"
 """Begins a loaded block's own id in its `used`, unless its window is the last of the recording."""
 REVISION_TO_LOAD = b"more+v"
@@ -24,36 +23,8 @@ Ballot = tuple[int, str]
 NO_BALLOT: Ballot = (0, "")
 
 
-def split_ids(joined: bytes) -> list[bytes]:
-    ids: list[bytes] = np.frombuffer(joined, f"V{ID_BYTES}", len(joined) // ID_BYTES).tolist()
-    return ids
-
-
 def awaits_revision(used: bytes) -> bool:
     return used[-ID_BYTES:].startswith(REVISION_TO_LOAD)
-
-
-class StoredReport(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """A report that waits for a block to absorb it. The protocol never looks inside `body`."""
-
-    window: int
-    id: bytes
-    body: bytes
-
-    @classmethod
-    def of(cls, window: int, body: bytes) -> "StoredReport":
-        return cls(window, hashlib.blake2b(body, digest_size=ID_BYTES).digest(), body)
-
-
-def by_window(reports: Sequence[StoredReport], items: Iterable[T]) -> Mapping[int, Iterable[T]]:
-    """Groups the items, one for each report, by their reports' windows. There is nearly always only one."""
-    windows = [report.window for report in reports]
-    if len(set(windows)) == 1:
-        return {windows[0]: items}
-    grouped: defaultdict[int, list[T]] = defaultdict(list)
-    for window, item in zip(windows, items, strict=True):
-        grouped[window].append(item)
-    return grouped
 
 
 class Value(msgspec.Struct, array_like=True, frozen=True):
@@ -160,7 +131,7 @@ class Store(Protocol):
     pointers: dict[int, Pointer]
     """Of each span that has a stub."""
 
-    async def add_reports(self, reports: Sequence[StoredReport]) -> None:
+    async def add_reports(self, packs: Sequence[Pack]) -> None:
         """Repeats are ignored."""
 
     async def reports(self, *windows: int) -> list[StoredReport]: ...
@@ -168,8 +139,8 @@ class Store(Protocol):
     async def report_ids(self) -> dict[int, list[bytes]]:
         """The ids of the reports of every window that has any. It reads no body."""
 
-    async def drop_reports(self, window: int, ids: Iterable[bytes]) -> None:
-        """Need not be synced."""
+    async def drop_reports(self, window: int, ids: bytes) -> None:
+        """`ids` are joined. Need not be synced."""
 
     async def pending(self) -> dict[int, int]:
         """How many reports each window has."""

@@ -1,7 +1,7 @@
 """Reports and votes.
 
-A row holds the reports of one window that were written together. Its `id` is their ids, joined. Its `body`
-is a MessagePack list of theirs, or the body itself if there is only one.
+A row is a pack of reports, or a part of one, without their gateways. Its `id` is their ids, joined. Its
+`body` is a MessagePack list of theirs, or the body itself if there is only one.
 """
 
 import sqlite3
@@ -11,9 +11,9 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 import msgspec
-import numpy as np
 
-from vicinal.replication.store import ID_BYTES, StoredReport, Vote, by_window, split_ids
+from vicinal.replication.pack import ID_BYTES, IdSet, Pack, StoredReport, merged, split_ids, unpacked
+from vicinal.replication.store import Vote
 from vicinal.storage.database import Database, Row, explained, insert
 
 REPORTS_A_ROW_MAX = 400
@@ -27,13 +27,13 @@ _BODIES = msgspec.msgpack.Decoder(list[bytes])
 
 @dataclass(frozen=True)
 class AddReports:
-    reports: Sequence[StoredReport]
+    packs: Sequence[Pack]
 
 
 @dataclass(frozen=True)
 class DropReports:
     window: int
-    ids: list[bytes]
+    ids: bytes
 
 
 @dataclass(frozen=True)
@@ -54,16 +54,16 @@ Change = Addition | DropReports | DropVotes
 def apply(hot: Database, changes: Sequence[Change]) -> Counter[int]:
     """Makes the changes in order, as one transaction. Returns how each window's number of reports changed."""
     gained: Counter[int] = Counter()
-    arrivals: list[StoredReport] = []
+    arrivals: list[Pack] = []
     synced = any(isinstance(change, Addition) for change in changes)
     with hot.writing(synced) as connection:
         for change in changes:
             match change:
-                case AddReports(reports):
-                    arrivals += reports
+                case AddReports(packs):
+                    arrivals += packs
                 case DropReports(window, ids):
                     gained.update(_add_reports(connection, arrivals))
-                    gained[window] -= _drop_reports(hot, window, set(ids))
+                    gained[window] -= _drop_reports(hot, window, IdSet(ids))
                     arrivals = []
                 case SaveVote(vote):
                     row = (vote.window, vote.serial, msgspec.msgpack.encode(vote))
@@ -74,40 +74,38 @@ def apply(hot: Database, changes: Sequence[Change]) -> Counter[int]:
     return gained
 
 
-def _add_reports(connection: sqlite3.Connection, reports: list[StoredReport]) -> dict[int, int]:
+def _add_reports(connection: sqlite3.Connection, packs: list[Pack]) -> dict[int, int]:
     """Returns how many of each window's were new."""
-    pairs = [(report.id, report.body) for report in reports]
-    new = {window: dict(some) for window, some in by_window(reports, pairs).items()}
+    packs = merged(packs)
     held: defaultdict[int, list[bytes]] = defaultdict(list)
-    for window, joined in _ids_by_row(connection, new):
+    for window, joined in _ids_by_row(connection, [pack.window for pack in packs]):
         held[window].append(joined)
-    for window, rows in held.items():
-        ids = np.sort(np.frombuffer(b"".join([*rows, *new[window]]), f"u{ID_BYTES}"))
-        for repeated in split_ids(ids[1:][ids[1:] == ids[:-1]].tobytes()):
-            new[window].pop(repeated, None)
-    insert(connection, "reports", [row for window in new for row in _rows(window, new[window])], "ABORT")
-    return {window: len(bodies) for window, bodies in new.items()}
+    new = [pack.without(IdSet(b"".join(held[pack.window]))) for pack in packs]
+    insert(connection, "reports", [row for pack in new for row in _rows(pack)], "ABORT")
+    return {pack.window: len(pack) for pack in new}
 
 
-def _drop_reports(hot: Database, window: int, ids: set[bytes]) -> int:
-    connection, held = hot.connection, b"".join(row[1] for row in _ids_by_row(hot.connection, [window]))
-    if ids.isdisjoint(held_ids := split_ids(held)):
+def _drop_reports(hot: Database, window: int, ids: IdSet) -> int:
+    """Returns how many it had of them."""
+    connection = hot.connection
+    held = IdSet(b"".join(joined for _, joined in _ids_by_row(connection, [window])))
+    if len(left := held - ids) == len(held):
         return 0
-    kept = {} if ids.issuperset(held_ids) else {r.id: r.body for r in reports(hot, window) if r.id not in ids}
+    kept = Pack.joined(window, _packs(hot, [window]) if left else []).without(ids)
     connection.execute("DELETE FROM reports WHERE window = ?", (window,))
-    insert(connection, "reports", _rows(window, kept), "ABORT")
+    insert(connection, "reports", _rows(kept), "ABORT")
     if connection.execute("PRAGMA freelist_count").fetchall()[0][0] > FREE_PAGES_KEPT:
         for _ in range(FREE_PAGES_RETURNED):
             connection.execute("PRAGMA incremental_vacuum(1)").fetchall()
-    return len(held_ids) - len(kept)
+    return len(held) - len(kept)
 
 
-def _rows(window: int, bodies_by_id: dict[bytes, bytes]) -> list[Row]:
-    ids, bodies, rows = list(bodies_by_id), list(bodies_by_id.values()), []
-    for at in range(0, len(ids), REPORTS_A_ROW_MAX):
-        part = bodies[at : at + REPORTS_A_ROW_MAX]
+def _rows(pack: Pack) -> list[Row]:
+    rows: list[Row] = []
+    for at in range(0, len(pack), REPORTS_A_ROW_MAX):
+        part = pack.bodies[at : at + REPORTS_A_ROW_MAX]
         body = part[0] if len(part) == 1 else msgspec.msgpack.encode(part)
-        rows.append((window, b"".join(ids[at : at + len(part)]), body))
+        rows.append((pack.window, pack.ids[ID_BYTES * at : ID_BYTES * (at + len(part))], body))
     return rows
 
 
@@ -133,11 +131,14 @@ def report_ids(hot: Database) -> dict[int, list[bytes]]:
 
 
 def reports(hot: Database, *windows: int) -> list[StoredReport]:
-    found = []
-    for window, ids, body in hot.scan("reports", _among(windows)):
-        bodies = [body] if len(ids) == ID_BYTES else _BODIES.decode(body)
-        found += [StoredReport(window, *each) for each in zip(split_ids(ids), bodies, strict=True)]
-    return found
+    return unpacked(_packs(hot, windows))
+
+
+def _packs(hot: Database, windows: Collection[int]) -> list[Pack]:
+    return [
+        Pack(window, ids, [body] if len(ids) == ID_BYTES else _BODIES.decode(body), [])
+        for window, ids, body in hot.scan("reports", _among(windows))
+    ]
 
 
 def votes(hot: Database) -> list[Vote]:

@@ -8,7 +8,7 @@ so a digest never waits for the disk and always describes one instant.
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from dataclasses import dataclass
@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from vicinal.core.errors import Damaged, Unavailable, VicinalError
+from vicinal.replication.pack import Pack
 from vicinal.replication.store import SPAN, Mended, NotOnDisk, Pointer, StoredReport, Stub, Value, Vote
 from vicinal.storage import damage, history, hot, space
 from vicinal.storage.database import Database, FileDamaged, explained
@@ -111,8 +112,8 @@ class SqliteStore:
         troubles = (self._refusal, space.warning(self.files.folder))
         return [*damage.problems(self.files.folder), *filter(None, troubles)]
 
-    async def add_reports(self, reports: Sequence[StoredReport]) -> None:
-        await self._write(hot.AddReports(list(reports)))
+    async def add_reports(self, packs: Sequence[Pack]) -> None:
+        await self._write(hot.AddReports(list(packs)))
 
     async def reports(self, *windows: int) -> list[StoredReport]:
         return await self._read(self._hot_thread, lambda: hot.reports(self._hot_reader(), *windows))
@@ -120,8 +121,8 @@ class SqliteStore:
     async def report_ids(self) -> dict[int, list[bytes]]:
         return await self._read(self._hot_thread, lambda: hot.report_ids(self._hot_reader()))
 
-    async def drop_reports(self, window: int, ids: Iterable[bytes]) -> None:
-        await self._write(hot.DropReports(window, list(ids)))
+    async def drop_reports(self, window: int, ids: bytes) -> None:
+        await self._write(hot.DropReports(window, ids))
 
     async def pending(self) -> dict[int, int]:
         self._check()

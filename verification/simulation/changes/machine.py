@@ -45,9 +45,9 @@ class CheckedStore(FakeStore):
         super().__init__(platter, lambda: world.random.expovariate(300), partial(world.on_commit, cell))
         self._machine = machine
 
-    async def add_reports(self, reports):
-        self._check(report.body for report in reports)
-        await super().add_reports(reports)
+    async def add_reports(self, packs):
+        self._check(body for pack in packs for body in pack.bodies)
+        await super().add_reports(packs)
 
     async def save_vote(self, vote):
         self._check([vote.value.summary] if vote.value else [])
@@ -204,6 +204,7 @@ class Machine:
             NodeServices(
                 member.admit,
                 lambda window: site.due(window).number,
+                level=lambda: site.level,
                 marks=DiskMarks(token=self.platters[name].token if name in self.platters else None),
                 serial_floor=partial(site.serial_floor, name),
                 rebuilt_before=partial(site.rebuilt_before, name),

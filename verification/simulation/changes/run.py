@@ -16,6 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from verification.simulation.changes.machine import Machine, named_by, simulated
+from verification.simulation.clients import named
 from verification.simulation.judge import Judge
 from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import TIMING, World, true_s
@@ -265,7 +266,7 @@ async def _deliver(world, name, known, report):
         if named_by(report.body) > site.newest.number or cell not in host.cells:
             raise Unavailable("not here")
         host.member.admit(STORE, report.window)
-        await outcome(host.cells[cell].awake().take([(report, name)]))
+        await outcome(host.cells[cell].awake().take(named([(report, name)])))
         known.schedule = known.plan
         world.judges[cell].acknowledged[report.id] = report
 

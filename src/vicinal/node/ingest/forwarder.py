@@ -2,11 +2,9 @@
 
 import asyncio
 import math
-from collections import defaultdict
 from collections.abc import Mapping, Set
 from contextlib import suppress
 from functools import partial
-from sys import intern
 
 from msgspec.structs import replace
 
@@ -15,9 +13,8 @@ from vicinal.core.errors import Unavailable
 from vicinal.node.cell import HeldCell
 from vicinal.node.ingest.halo import HaloTable
 from vicinal.node.rpc.peers import SITE, AskInheritance, Forward, Halo, Inheritance, Mesh
-from vicinal.replication.messages import Share, Withheld
-from vicinal.replication.recovery.tokens import PartlyAcknowledged
-from vicinal.replication.store import StoredReport, by_window
+from vicinal.replication.messages import Share
+from vicinal.replication.pack import Pack, merged
 from vicinal.site.plan import Cell, Configuration
 from vicinal.site.site import Site
 
@@ -42,8 +39,8 @@ class Forwarder:
         self._cells = cells
         self._mesh = mesh
         self._background = background
-        self._forwards: dict[str, Batcher[tuple[StoredReport, str]]] = {}
-        self._halos: dict[str, Batcher[tuple[StoredReport, str]]] = {}
+        self._forwards: dict[str, Batcher[Pack]] = {}
+        self._halos: dict[str, Batcher[Pack]] = {}
         self._heartbeats: dict[str, Batcher[tuple[str, float]]] = {}
         self._tables: dict[tuple[int, int, bool], tuple[list[Cell], HaloTable]] = {}
         self._current: tuple[tuple[int, int], list[HaloTable]] = ((-1, -1), [])
@@ -81,7 +78,7 @@ class Forwarder:
         return self._table(self._site.due(self._site.settings.timing.window_at(at_s)))
 
     async def _send_heartbeats(self, node: str, heartbeats: list[tuple[str, float]]) -> None:
-        await self._mesh.call(node, SITE, Halo(Share.of([]), dict(heartbeats)), HALO_S)
+        await self._mesh.call(node, SITE, Halo(self._share([]), dict(heartbeats)), HALO_S)
 
     def stands_aside(self) -> bool:
         """Whether this node is still loading some cell whose other replicas can publish."""
@@ -125,52 +122,42 @@ class Forwarder:
     def backlog_pause_s(self, cell: str) -> float:
         return self._cells[cell].awake().backlog_pause_s() if cell in self._cells else 0.0
 
-    def store(self, cell: str, reports: list[tuple[StoredReport, str]]) -> asyncio.Future[None]:
+    def store(self, cell: str, packs: list[Pack]) -> asyncio.Future[None]:
         """The future, which others share, ends once a majority of the cell's replicas have the reports.
 
         A slow replica leaves that to its peers.
         """
         try:
             if cell in self._cells and not (replica := self._cells[cell].awake()).pace.slow:
-                return replica.take(reports)
+                return replica.take(packs)
         except Unavailable as error:
             failed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
             failed.set_exception(error)
             return failed
         if cell not in self._forwards:
             self._forwards[cell] = Batcher(self._background, partial(self._forward, cell), FORWARD_LINGER_S)
-        return self._forwards[cell].add(reports)
+        return self._forwards[cell].add(packs)
 
-    def send_halo(self, reports: list[tuple[StoredReport, str]], first_live: int) -> None:
+    def send_halo(self, packs: list[Pack], first_live: int) -> None:
         """Best effort: a cell that misses its halo only estimates with less."""
-        by_node: defaultdict[str, list[tuple[StoredReport, str]]] = defaultdict(list)
-        for window in {report.window for report, _ in reports if report.window >= first_live}:
-            for table in self._tables_of(window):
-                for each in reports if table.nodes else ():
-                    for node in table.nodes.get(each[1], ()) if each[0].window == window else ():
-                        by_node[node].append(each)
-        for node, wanted in by_node.items():
-            self._halo_batcher(node).add(wanted)
+        for pack in packs:
+            for table in self._tables_of(pack.window) if pack.window >= first_live else ():
+                for node, wanted in table.nodes.split(pack):
+                    self._halo_batcher(node).add([wanted])
 
-    def _halo_batcher(self, node: str) -> Batcher[tuple[StoredReport, str]]:
+    def _halo_batcher(self, node: str) -> Batcher[Pack]:
         if node not in self._halos:
             self._halos[node] = Batcher(self._background, partial(self._send_halo, node), HALO_LINGER_S)
         return self._halos[node]
 
-    def hear_halo(self, share: Share) -> None:
+    def hear_halo(self, packs: list[Pack]) -> None:
         """Passes live reports of any cell to those of this node's cells that want them as evidence."""
-        wanted: defaultdict[tuple[str, int], dict[str, bytes]] = defaultdict(dict)
-        named = zip(map(intern, share.gateways), share.reports, strict=True)
-        for window, some in by_window(share.reports, named).items():
-            heard = dict(some)
-            for table in self._tables_of(window):
-                for gateway in filter(table.own_cells.__contains__, heard):
-                    for cell in table.own_cells[gateway]:
-                        wanted[cell, window][gateway] = heard[gateway].body
-        for (cell, window), reports in wanted.items():
-            if cell in self._cells:
-                with suppress(Unavailable):
-                    self._cells[cell].hear_halo(window, reports)
+        for pack in packs:
+            for table in self._tables_of(pack.window):
+                for cell, wanted in table.own_cells.split(pack):
+                    if cell in self._cells:
+                        with suppress(Unavailable):
+                            self._cells[cell].hear_halo(wanted)
 
     def _tables_of(self, window: int) -> list[HaloTable]:
         """The window's own, and that of a plan which begins with the next."""
@@ -191,7 +178,7 @@ class Forwarder:
             if cell.config.first_window <= window < cell.config.end_window:
                 with suppress(Unavailable):
                     own, wanted = cell.services.intake.gateways(window)
-                    outages.append((len(own - cell.replica.gatherer.arrivals.expected), wanted))
+                    outages.append((len(own) - len(cell.replica.gatherer.arrivals.expected & own), wanted))
         outages.sort(key=lambda outage: -outage[0])
         largest = outages[: math.ceil(len(outages) / FIRST_ONE_IN)]
         return set().union(*(wanted for silent, wanted in largest if silent >= OUTAGE_GATEWAYS))
@@ -209,9 +196,11 @@ class Forwarder:
             self._tables[key] = cells, table
         return self._tables[key][1]
 
-    async def _forward(self, cell: str, reports: list[tuple[StoredReport, str]]) -> None:
-        if isinstance(reply := await self._ask_replicas(cell, Forward(Share.of(reports))), Withheld):
-            raise PartlyAcknowledged(reply.windows)
+    async def _forward(self, cell: str, packs: list[Pack]) -> None:
+        await self._ask_replicas(cell, Forward(self._share(packs)))
+
+    def _share(self, packs: list[Pack]) -> Share:
+        return Share.of(packs, self._site.level)
 
     async def _ask_replicas(self, cell: str, request: Forward | AskInheritance) -> object:
         """Asks a cell on other nodes. If those are cut off it fails at once, so the gateway moves on."""
@@ -225,8 +214,8 @@ class Forwarder:
             raise Unavailable(f"{self.node} cannot reach any replica of cell {cell}")
         return await first_good(self._background, calls, stagger_s=FORWARD_HEDGE_S)
 
-    async def _send_halo(self, node: str, reports: list[tuple[StoredReport, str]]) -> None:
+    async def _send_halo(self, node: str, packs: list[Pack]) -> None:
         if node == self.node:
-            self.hear_halo(Share.of(reports))
+            self.hear_halo(merged(packs))
         else:
-            await self._mesh.call(node, SITE, Halo(Share.of(reports)), HALO_S)
+            await self._mesh.call(node, SITE, Halo(self._share(packs)), HALO_S)

@@ -7,7 +7,6 @@ import asyncio
 import logging
 import math
 from collections import defaultdict
-from contextlib import suppress
 from http import HTTPStatus
 
 import msgspec
@@ -37,10 +36,9 @@ from vicinal.node.ingest.routing_table import Route, Routes, RuledOut
 from vicinal.node.ingest.statuses import GatewayStatuses
 from vicinal.node.ingest.submission import OUTDATED, Arrival, Submission, skew_text
 from vicinal.replication.clock import AgreedClock
+from vicinal.replication.pack import Pack, StoredReport, packed
 from vicinal.replication.permissions import STORE
-from vicinal.replication.recovery.tokens import PartlyAcknowledged
 from vicinal.replication.scheduling.watermark import LIVE_S
-from vicinal.replication.store import StoredReport
 from vicinal.schema.upstream import GatewayStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
@@ -51,8 +49,6 @@ LINGER_S = 0.006
 ROUND_BATCHES = 96
 """So many wait for no others."""
 LIVE_WINDOWS = 2
-GAP_RETRY_S = 20.0
-"""For reports that wait for a replica that is down, which may take days."""
 PADDING_BYTES_MAX = 128
 """How many bytes longer than ours another encoder's report may be."""
 _decode = msgspec.msgpack.Decoder(Batch).decode
@@ -70,8 +66,7 @@ class _Offer(msgspec.Struct, gc=False):
     place: int
     report: Report
     route: Route
-    stored: tuple[StoredReport, str]
-    """The report as it is stored, and its gateway."""
+    stored: StoredReport
 
 
 class Ingest:
@@ -236,7 +231,7 @@ class Ingest:
                     self._check_current(submission, report)
                     if first <= report.window < live and self._postpones(submission, route):
                         break
-                    stored = StoredReport.of(report.window, body), route.facts.gateway
+                    stored = StoredReport.of(report.window, body)
                     offers.append(_Offer(submission, place, report, route, stored))
                 except (InputError, Unavailable) as error:
                     submission.fail(place, error)
@@ -301,8 +296,8 @@ class Ingest:
         for offer in offers:
             for cell in offer.route.owners:
                 by_cell[cell].append(offer)
-        self._forwarder.send_halo([offer.stored for offer in offers], first_live)
-        writes = [self._forwarder.store(cell, [each.stored for each in its]) for cell, its in by_cell.items()]
+        self._forwarder.send_halo(_packs_of(offers), first_live)
+        writes = [self._forwarder.store(cell, _packs_of(its)) for cell, its in by_cell.items()]
         for (cell, its), write in zip(by_cell.items(), writes, strict=True):
             begun = not (write.done() and write.exception())
             for offer in its:
@@ -327,8 +322,7 @@ class Ingest:
     ) -> None:
         """The reports are stored all the same, for their other sensors. Their gateways keep them."""
         await asyncio.wait([write])
-        with suppress(PartlyAcknowledged):
-            write.result()
+        write.result()
         unlisted = {window: await self._late_edits.unlisted(cell, window) for window in windows}
         for offer in offers:
             submission, report = offer.submission, offer.report
@@ -337,28 +331,29 @@ class Ingest:
                 if sensors := heard_among(keys, report, roster):
                     why = f"its window was published before the edit that added sensor {sensors[0]!r} arrived"
                     submission.fail(offer.place, InputError(f"only its other sensors count, as {why}"))
-        write.result()
 
     def _written(self, write: asyncio.Future[None]) -> None:
         failure = Unavailable("this node is stopping") if write.cancelled() else write.exception()
-        withheld = failure.windows if isinstance(failure, PartlyAcknowledged) else None
         finished, charge = [], self._quota.charge
         first_live = self._first_live(self._clock.now_s(monotonic_s()) or 0.0)
         for offer in self._writes.pop(write):
-            submission, (report, gateway) = offer.submission, offer.stored
-            if failure and withheld is None:
+            submission, report = offer.submission, offer.stored
+            if failure:
                 submission.fail(offer.place, Unavailable(str(failure)))
-            elif failure and withheld and report.window in withheld:
-                submission.fail(offer.place, failure)
-                submission.retry_s = GAP_RETRY_S
             else:
-                charge(gateway, report.window, len(report.body), report.window >= first_live)
+                charge(
+                    offer.route.facts.gateway, report.window, len(report.body), report.window >= first_live
+                )
             if not (offer.route.whole or submission.current):
                 submission.fail(offer.place, Unavailable(OUTDATED))
             submission.writes -= 1
             if not submission.writes:
                 finished.append(submission)
         self._receipts.send(finished)
+
+
+def _packs_of(offers: list[_Offer]) -> list[Pack]:
+    return packed([offer.stored for offer in offers], [offer.route.facts.gateway for offer in offers])
 
 
 def _read_batch(gateway: str, body: bytes) -> Batch | tuple[int, bytes]:

@@ -10,7 +10,7 @@ from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.server import GatewayServer
 from vicinal.node.rpc.peers import Mesh
 from vicinal.replication.interfaces import Intake, ReplicaConfig
-from vicinal.replication.messages import Share
+from vicinal.replication.pack import Pack
 from vicinal.site.plan import Cell
 from vicinal.site.site import Site
 
@@ -76,5 +76,5 @@ class CellIntake(Intake):
     def neighbour_cut_off(self) -> bool:
         return any(2 * sum(map(self._mesh.hears, nodes)) < len(nodes) for nodes in self._others)
 
-    def heard(self, share: Share) -> None:
-        self._forwarder.hear_halo(share)
+    def heard(self, packs: list[Pack]) -> None:
+        self._forwarder.hear_halo(packs)

@@ -14,6 +14,7 @@ from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import AskModel, Mesh
 from vicinal.node.workers import pool
 from vicinal.node.workers.pool import Pool, Urgency, Worker
+from vicinal.replication.pack import Pack
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Value
 from vicinal.rpc.connection import RpcConnection
@@ -142,8 +143,8 @@ class WorkerBuilder:
             self._unseen[value.window] = value.serial
             self._fresh.fire()
 
-    def hear_halo(self, window: int, reports: dict[str, bytes]) -> None:
-        self._halo.setdefault(window, {}).update(reports)
+    def hear_halo(self, pack: Pack) -> None:
+        self._halo.setdefault(pack.window, {}).update(zip(pack.gateways, pack.bodies, strict=True))
         if len(self._halo) > HALO_WINDOWS:
             del self._halo[min(self._halo)]
 

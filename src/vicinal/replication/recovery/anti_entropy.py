@@ -32,6 +32,7 @@ from vicinal.replication.messages import (
     Stubs,
     Values,
 )
+from vicinal.replication.pack import packed
 from vicinal.replication.peers import Peers
 from vicinal.replication.recovery.tokens import StopTokens
 from vicinal.replication.recovery.voting_floor import VotingFloor
@@ -220,7 +221,7 @@ class AntiEntropy:
             asked = AskWindows(wanted[: -PAGE_REPORTS - 1 : -1])
             theirs = await self._peers.ask(peer, asked, OpenWindows, PAGE_TIMEOUT_S)
             del wanted[-theirs.count :]
-            await self._state.add_reports(theirs.reports)
+            await self._state.add_reports(packed(theirs.reports))
             for vote in theirs.votes:
                 await self._state.adopt(vote)
             await self._give_way()

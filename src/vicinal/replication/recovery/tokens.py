@@ -9,15 +9,13 @@ votes on those windows. `verification/model/stop.pml` checks these rules:
 3. The token is saved with a digest of the store, which must match at the start.
 4. It covers only closed windows that the replica was trusted with. Any disk may vote on later ones.
 5. Using it spends it, and so does catching up from its holder.
-6. Using it is not catching up: on another disk it may have acknowledged a report that this one lacks. Until
-   it has caught up, it acknowledges reports only in windows that it may vote on.
+6. Using it is not catching up: on another disk it may have acknowledged a report that this one lacks.
 
 A token also lapses if the site's time is stepped, or either of the two loses its seat. While both keep
 theirs, every catch-up of the one includes the other, whatever becomes of the third. `moves.pml` checks that.
 """
 
 import hashlib
-from collections.abc import Iterable
 from contextlib import suppress
 from random import Random
 
@@ -36,14 +34,6 @@ from vicinal.replication.trust import Windows
 
 SECRET_BYTES = 16
 ASK_S = 1.0
-
-
-class PartlyAcknowledged(Unavailable):
-    """Reports were acknowledged, but for those of these windows."""
-
-    def __init__(self, windows: Iterable[int]) -> None:
-        super().__init__("windows that closed during a restart wait for the cell's third replica")
-        self.windows = set(windows)
 
 
 class StopTokens:

@@ -6,10 +6,8 @@ report. If the gateway is expected, they must lack it after the grace, having re
 """
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Callable, Collection, Coroutine
 from contextlib import suppress
-from sys import intern
 from typing import Any
 
 from vicinal.aio import Background, monotonic_s
@@ -19,11 +17,13 @@ from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import Intake, ReplicaConfig
 from vicinal.replication.messages import AskMissing, Found, Share
+from vicinal.replication.pack import Pack, split_ids
 from vicinal.replication.peers import Peers
 from vicinal.replication.permissions import VOTE, ReplicaPermissions
+from vicinal.replication.scheduling.gateway_sets import GatewaySet
+from vicinal.replication.scheduling.gathered import Gathered
 from vicinal.replication.scheduling.redelivery import REDELIVERY_S_MAX, Redelivery
 from vicinal.replication.scheduling.watermark import LIVE_S, Arrivals, stands_out
-from vicinal.replication.store import StoredReport, by_window
 
 BEHIND_S = 6.0
 """After a close. Past this, a replica that is behind builds from what it has."""
@@ -77,6 +77,7 @@ class Gatherer:
         peers: Peers,
         permissions: ReplicaPermissions,
         drained: Callable[[], Coroutine[Any, Any, None]],
+        level: Callable[[], int],
     ) -> None:
         self._config = config
         self._intake = intake
@@ -85,17 +86,17 @@ class Gatherer:
         self._peers = peers
         self._permissions = permissions
         self._drained = drained
+        self._level = level
         self._cut_short = -1
         """The newest window whose reports could not be waited for."""
         self._caught_up = -1
         """The newest for which it waited out a burst of work, such as all gateways reconnecting."""
         self._late = -1
         """The newest that took as long, whoever published it, with no break to blame."""
-        self._reports: defaultdict[int, dict[str, StoredReport]] = defaultdict(dict)
-        """Of recent windows, by gateway. They need not be on disk yet."""
-        self._via: dict[int, dict[str, set[str]]] = {}
+        self._reports: dict[int, Gathered] = {}
+        self._via: dict[int, dict[str, GatewaySet]] = {}
         """By window and replica: the gateways whose reports it took."""
-        self._homes: dict[str, set[str]] = {}
+        self._homes: dict[str, GatewaySet] = {}
         """The same for the last calm window. Gateways return to those, and a slow one passes theirs on."""
         self._broke: tuple[object, bool] = None, False
         """What `_path_broke` last went by, and its answer."""
@@ -108,25 +109,33 @@ class Gatherer:
         self.arrivals = Arrivals(config.timing)
         self._redelivery = Redelivery()
 
-    def hear(self, share: Share, fetched: bool = False) -> bool:
-        """Takes note of reports as they arrive. Returns whether any is recent."""
+    def hear(self, packs: list[Pack], via: str = "", fetched: bool = False) -> bool:
+        """Takes note of reports that the replica `via` has taken. Returns whether any is recent."""
         if (now_s := self._clock.now_s(monotonic_s())) is None:
             return False
         first = self._config.timing.window_at(now_s - LIVE_S)
-        # Each name goes into many sets, which compare interned ones without reading them.
-        named = by_window(share.reports, zip(map(intern, share.gateways), share.reports, strict=True))
-        recent = {window: dict(each) for window, each in named.items() if window >= first}
-        self.backlog_taken += len(share.reports) - sum(map(len, recent.values()))
-        for window, each in named.items() if self.taking_s() <= REDELIVERY_S_MAX else ():
-            self._redelivery.note(window, [name for name, _ in each], live=window in recent)
-        if not recent:
-            self.arrivals.note_return(set(share.gateways))
-        for window, reports in recent.items():
-            self._reports[window] |= reports
-            if share.via:
-                self._via.setdefault(window, {}).setdefault(share.via, set()).update(reports)
-            self.arrivals.note(window, reports, now_s, fetched)
-        return bool(recent)
+        any_recent = any(pack.window >= first for pack in packs)
+        for pack in packs:
+            if self.taking_s() <= REDELIVERY_S_MAX:
+                self._redelivery.note(pack.window, pack.gateways, live=pack.window >= first)
+            if pack.window < first:
+                self.backlog_taken += len(pack)
+                if not any_recent:
+                    self.arrivals.note_return(pack.gateways)
+                continue
+            gateways = self.arrivals.numbering.set_of(pack.gateways)
+            self._gathered(pack.window).add(pack, gateways)
+            self.backlog_taken += len(pack) - len(gateways)
+            if via:
+                paths = self._via.setdefault(pack.window, {})
+                paths[via] = gateways | paths.get(via, gateways)
+            self.arrivals.note(pack.window, gateways, now_s, fetched)
+        return any_recent
+
+    def _gathered(self, window: int) -> Gathered:
+        if window not in self._reports:
+            self._reports[window] = Gathered(window, self.arrivals.numbering.nobody)
+        return self._reports[window]
 
     async def find(self, asked: AskMissing) -> Found:
         """Answers a peer's request for reports.
@@ -137,11 +146,10 @@ class Gatherer:
         if asked.drain:
             await self._drained()
         self._permissions.require(VOTE, window)
-        reports, stored = self._reports.get(window, {}), []
-        waiting = state.waiting.get(window)
-        if unnamed := waiting and waiting.ids.difference([report.id for report in reports.values()]):
+        gathered, waiting, stored = self._gathered(window), state.waiting.get(window), []
+        if waiting and (unnamed := set(split_ids(bytes(waiting.ids - gathered.named_ids())))):
             stored = [each for each in await state.read(state.store.reports(window)) if each.id in unnamed]
-        return Found(Share.of([(reports[name], name) for name in asked.gateways if name in reports]), stored)
+        return Found(Share.of(gathered.of(asked.gateways), self._level()), stored)
 
     def note_trouble(self, able: bool) -> None:
         """Call it every few seconds, with whether this replica is able to publish."""
@@ -171,12 +179,12 @@ class Gatherer:
         if BEHIND_S < self.age_s(window) < self.taking_s():
             self._late = window
 
-    def reports(self, window: int) -> list[StoredReport]:
-        return list(self._reports[window].values())
+    def reports(self, window: int) -> list[Pack]:
+        return self._gathered(window).all()
 
     def progress(self, window: int) -> tuple[int, int]:
         """A value that changes with each gateway that is heard, of the cell or of its halo."""
-        return len(self._reports[window]), len(self.arrivals.missing(window))
+        return len(self._gathered(window)), len(self.arrivals.missing(window))
 
     async def gather(self, window: int, draft: bool) -> None:
         """Returns when a block is worth building. For a `draft`, that is as soon as reports stop coming."""
@@ -201,7 +209,7 @@ class Gatherer:
         state = self._state
         first = min(max(window - HOLD_WINDOWS, self._config.first_window, state.oldest_window), window)
         published = await state.read(state.store.serials(first, window + 1))
-        heard = len(self._reports[window].keys() & self._intake.gateways(window)[0])
+        heard = len(self._gathered(window).gateways & self._intake.gateways(window)[0])
         return window not in published and any(
             (len(state.waiting[each].ids) if each in state.waiting else 0) < heard
             for each in range(first, window)
@@ -232,7 +240,7 @@ class Gatherer:
             return missed
         awaited = self._intake.gateways(present)[0]
         if self.arrivals.expected:  # With long windows, none may have closed since this replica's start.
-            awaited = (self.arrivals.alive() | self._redelivery.back) & awaited
+            awaited = set((self.arrivals.alive() | self._redelivery.back) & awaited)
         waiting, is_over = self._state.waiting, self._redelivery.is_over
         return {
             w for w in missed if is_over(w, len(waiting[w].ids) if w in waiting else 0, awaited, taking_s)
@@ -382,17 +390,19 @@ class Gatherer:
 
         To `drain`, each replica first reads all that has reached it, and every healthy one is awaited.
         """
-        reports = self._reports[window]
-        lacking = self._intake.gateways(window)[0] - reports.keys() | self.arrivals.missing(window)
+        gathered, own = (
+            self._gathered(window),
+            self.arrivals.numbering.set_of(self._intake.gateways(window)[0]),
+        )
+        lacking = own - gathered.gateways | self.arrivals.missing(window)
         if not lacking:
             return
         asked = AskMissing(window, list(lacking), drain)
 
         async def ask(peer: str) -> None:
             found = await self._peers.ask(peer, asked, Found, RECONNECT_UNTIL_S)
-            self.hear(found.share, fetched=True)
-            known = {report.id for report in reports.values()} if found.stored else set()
-            reports.update({each.id.hex(): each for each in found.stored if each.id not in known})
+            self.hear(found.share.packs(), fetched=True)
+            gathered.add_unnamed(found.stored)
 
         async with Background() as background:
             asks = {peer: background.attempt(ask(peer)) for peer in self._peers.heard()}

@@ -3,11 +3,16 @@
 import math
 from collections import deque
 from collections.abc import Collection, Iterable, Mapping, Set
-from itertools import filterfalse
+from functools import reduce
+from operator import or_
 from statistics import median_low
 
+import numpy as np
+
 from vicinal.aio import Signal
+from vicinal.core.arrays import Floats
 from vicinal.core.timing import Timing
+from vicinal.replication.scheduling.gateway_sets import GatewaySet, Numbering
 
 LIVE_S = 15.0
 """From a window's close to its deadline."""
@@ -31,6 +36,9 @@ PATIENCE = 6.0
 """Times a link's usual delay: enough for a lost packet to be sent again, twice."""
 EXCESS, Z, SUSPECT_EXCESS, SUSPECT_Z = 0.2, 3.0, 0.02, 2.0
 
+Delays = list[tuple[GatewaySet, float]]
+"""A window's gateways in the order of arrival, with the delay of those that came together."""
+
 
 class Arrivals:
     """Every gateway is expected until a window has been `concluded` without it, and again once it is heard.
@@ -42,17 +50,19 @@ class Arrivals:
 
     def __init__(self, timing: Timing) -> None:
         self._timing = timing
-        self._delays_s: dict[int, dict[str, float]] = {}
-        """By window and gateway, in the order of arrival."""
-        self._missing: dict[int, set[str]] = {}
+        self.numbering = Numbering()
+        self._nobody = nobody = self.numbering.nobody
+        self._delays_s: dict[int, Delays] = {}
+        self._heard: dict[int, GatewaySet] = {}
+        self._missing: dict[int, GatewaySet] = {}
         self._last_delay_s: dict[int, float] = {}
-        self._habits_s: deque[dict[str, float]] = deque(maxlen=HABIT_WINDOWS)
+        self._habits_s: deque[Delays] = deque(maxlen=HABIT_WINDOWS)
         self._typical_s: deque[float] = deque(maxlen=HABIT_WINDOWS)
-        self._slow_links: list[tuple[float, str]] | None = None
+        self._slow_links: Floats | None = None
         self._slowest_s: deque[list[float]] = deque(maxlen=MEMORY_WINDOWS)
         """Each window's few longest delays, the longest first."""
         self._limit_s = min(GRACE_S_MAX, timing.window_s * 0.8)
-        self.expected: Set[str] = frozenset()
+        self.expected = nobody
         self.returning: set[str] = set()
         """Silent gateways that have connected or sent a backlog here since the last close."""
         self._returning_elsewhere: set[str] = set()
@@ -74,56 +84,58 @@ class Arrivals:
         delay_s = now_s - self._timing.close_s(window)
         if delay_s > LIVE_S:
             return
-        delays_s = self._delays_s.setdefault(window, {})
-        new = dict.fromkeys(filterfalse(delays_s.__contains__, gateways), LIVE_S if fetched else delay_s)
-        delays_s |= new
+        heard = self._heard.get(window, self._nobody)
+        if not (new := self.numbering.set_of(gateways) - heard):
+            return
+        self._heard[window] = heard | new
+        self._delays_s.setdefault(window, []).append((new, LIVE_S if fetched else delay_s))
         if self.returning and window >= self._closed:
             self.returning.difference_update(new)
         if not self.expected.isdisjoint(new):
             self._last_delay_s[window] = delay_s
         if missing := self._missing.get(window):
-            missing.difference_update(new)
-            if not missing:
+            self._missing[window] = missing - new
+            if not self._missing[window]:
                 self.changed.fire()
 
     def note_return(self, gateways: Iterable[str], elsewhere: bool = False) -> None:
         """Notes that these gateways show signs of life, so that the next window waits for them."""
-        heard = self._delays_s.get(self._closed, {})
-        back = set(gateways).difference(heard) & self._roster
+        heard = self._heard.get(self._closed, self._nobody)
+        back = [gateway for gateway in gateways if gateway in self._roster and gateway not in heard]
         (self._returning_elsewhere if elsewhere else self.returning).update(back)
 
     def begin(self, window: int, roster: Set[str]) -> None:
         """Called at each window's close. `roster` has all the gateways that could report."""
-        before = self._delays_s.get(window - 1, {})
+        before, everyone = self._heard.get(window - 1, self._nobody), self.numbering.set_of(roster)
         if window - 1 in self.concluded:
             self.learn(window - 1)
-            self.expected = frozenset(before) or roster
+            self.expected = before or everyone
         else:
-            self.expected = (self.expected or roster) | before.keys()
+            self.expected = (self.expected or everyone) | before
         if back := self.returning | self._returning_elsewhere:
             self.expected = self.expected | back
         self._roster, self.returning, self._returning_elsewhere = roster, set(), set()
         self._closed = window
-        self._missing[window] = set(self.expected).difference(self._delays_s.get(window, ()))
+        self._missing[window] = self.expected - self._heard.get(window, self._nobody)
         kept = range(window - int(LIVE_S / self._timing.window_s) - 1, window + 4)
         self.concluded.intersection_update(kept)
-        for by_window in (self._delays_s, self._missing, self._last_delay_s):
+        for by_window in (self._delays_s, self._heard, self._missing, self._last_delay_s):
             for old in [each for each in by_window if each not in kept]:
                 del by_window[old]
 
-    def missing(self, window: int) -> Set[str]:
-        return self._missing.get(window, frozenset())
+    def missing(self, window: int) -> GatewaySet:
+        return self._missing.get(window, self._nobody)
 
-    def overtaken(self, window: int) -> Set[str]:
+    def overtaken(self, window: int) -> GatewaySet:
         """The missing gateways that have reported a later window."""
-        later = [delays_s for each, delays_s in self._delays_s.items() if each > window]
-        return {name for name in self.missing(window) if any(name in each for each in later)}
+        later = (heard for each, heard in self._heard.items() if each > window)
+        return reduce(or_, later, self._nobody) & self.missing(window)
 
     def lacks_few(self, window: int) -> bool:
         """Whether fewer are missing than in an outage, so that their own links may be to blame."""
         return len(self.missing(window)) <= max(FEW_SHARE * len(self.expected), FEW_MIN)
 
-    def alive(self) -> Set[str]:
+    def alive(self) -> GatewaySet:
         """The expected gateways, but for those that were last found to be silent."""
         return self.expected - self.missing(max(self.concluded, default=-1))
 
@@ -143,22 +155,30 @@ class Arrivals:
         """When, after the close, to stop waiting for the missing gateways."""
         grace_s, missing = self.grace_s, self.missing(window)
         if self._typical_s:
-            slow_s = next((usual_s for usual_s, gateway in self._slowest_links() if gateway in missing), 0.0)
+            links_s = self._slowest_links()
+            slow_s = float(links_s[missing.mask()[: len(links_s)]].max(initial=0.0))
             usual_s = max(median_low(self._typical_s), slow_s)
             grace_s = max(min(grace_s, PATIENCE * usual_s), self._with_margin(usual_s))
         grace_s += FAILOVER_S * failing_over
         return min(max(grace_s, self._last_delay_s.get(window, 0.0) + LULL_S), self._limit_s)
 
-    def _slowest_links(self) -> list[tuple[float, str]]:
-        """The usual delay of each gateway that is much slower than the typical one, the longest first.
+    def _slowest_links(self) -> Floats:
+        """By number: the usual delay of each gateway that is much slower than the typical one, or else zero.
 
         Only a replica that publishes asks, so it is worked out then.
         """
         if self._slow_links is None:
-            habits_s, slow_s = self._habits_s, max(2 * self._typical_s[-1], GRACE_S_MIN / 2)
-            slow = [gateway for gateway, s in habits_s[-1].items() if s > slow_s]
-            usual_s = (median_low([each[name] for each in habits_s if name in each]) for name in slow)
-            self._slow_links = sorted(zip(usual_s, slow, strict=True), reverse=True)
+            slow_s = max(2 * self._typical_s[-1], GRACE_S_MIN / 2)
+            self._slow_links = np.zeros(len(self.numbering))
+            if slow := reduce(or_, (some for some, s in self._habits_s[-1] if s > slow_s), self._nobody):
+                delays_s = np.full((len(self._habits_s), len(self.numbering)), np.inf)
+                for row_s, habit in zip(delays_s, self._habits_s, strict=True):
+                    for some, delay_s in habit:
+                        if not slow.isdisjoint(some):
+                            row_s[some.mask()] = delay_s
+                rising_s = np.sort(delays_s[:, slow.mask()], axis=0)
+                middle = (np.isfinite(rising_s).sum(axis=0) - 1) // 2
+                self._slow_links[slow.mask()] = rising_s[middle, np.arange(len(middle))]
         return self._slow_links
 
     def _with_margin(self, delay_s: float) -> float:
@@ -170,17 +190,15 @@ class Arrivals:
 
         Each window gives only twice its share of stragglers, so bad windows count once half are bad.
         """
-        delays_s = self._delays_s.get(window, {})
-        expected, limit_s = self.expected or delays_s.keys(), self._limit_s
-        habit = delays_s.copy()
-        for gateway in [name for name, s in delays_s.items() if s >= limit_s or name not in expected]:
-            del habit[gateway]
-        if not habit:
+        expected = self.expected or self._heard.get(window, self._nobody)
+        timely = ((some & expected, s) for some, s in self._delays_s.get(window, ()) if s < self._limit_s)
+        if not (habit := [(some, delay_s) for some, delay_s in timely if some]):
             return
-        rising_s, stragglers = list(habit.values()), STRAGGLER_SHARE * len(habit)
+        rising_s = np.repeat([delay_s for _, delay_s in habit], [len(some) for some, _ in habit])
+        stragglers = STRAGGLER_SHARE * len(rising_s)
         self._habits_s.append(habit)
-        self._typical_s.append(rising_s[len(rising_s) // 2])
-        self._slowest_s.append(slowest_s := rising_s[::-1][: math.ceil(2 * stragglers)])
+        self._typical_s.append(rising_s.item(len(rising_s) // 2))
+        self._slowest_s.append(slowest_s := rising_s[::-1][: math.ceil(2 * stragglers)].tolist())
         pooled_s = sorted((s for each in self._slowest_s for s in each), reverse=True)
         share = 0.5 if len(slowest_s) > 1 else stragglers
         self.grace_s = self._with_margin(pooled_s[int(share * len(pooled_s))])
