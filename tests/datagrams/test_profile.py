@@ -7,7 +7,6 @@ import pytest
 from tests.datagrams.ends import KID, SECRET, Pair
 from vicinal.core import coap
 from vicinal.core.coap import CHANGED, UNAUTHORIZED, USE_HTTPS
-from vicinal.core.report import Batch
 from vicinal.gateway.uplink import oscore_client
 from vicinal.gateway.uplink.oscore_client import Answer
 from vicinal.node.ingest.oscore_server import CHALLENGE_S
@@ -18,7 +17,7 @@ REFUSAL = Answer(UNAUTHORIZED, b"", protected=False)
 
 
 def is_fresh(request, held_s):
-    return Arrival("g", b"", print, 0.0, request.echo_age_s).is_fresh(Batch("g", 0.0, [], echo_held_s=held_s))
+    return Arrival("g", b"", print, 0.0, request.echo_age_s).is_fresh(held_s)
 
 
 def test_a_copy_is_not_decrypted_and_gets_the_same_bytes_at_its_new_address(monkeypatch):

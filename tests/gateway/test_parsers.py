@@ -1,11 +1,15 @@
 """Seeded fuzzing of the two parsers that face the network, and each way in which a report can be wrong."""
 
 import contextlib
+import math
 import random
 
 import msgspec
 import numpy as np
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from scipy.linalg.lapack import dpptrf
 
 from tests.gateway.street import TIMING, check_report, make_file, make_readings, make_roster, unpack
 from tests.gateway.test_core import START, open_core
@@ -14,7 +18,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.report import decode_report
-from vicinal.core.reportcheck import RosterFacts, find_faults
+from vicinal.core.reportcheck import RosterFacts, _surely_definite, find_faults
 from vicinal.gateway import datagram
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node.workers.remap import in_range
@@ -162,3 +166,12 @@ def test_a_report_for_another_site_is_refused():
 def test_a_gateways_file_needs_format_2_only_for_what_format_1_would_misread(change, format_):
     file = make_file(msgspec.structs.replace(ROSTER, **change))
     assert msgspec.json.decode(file.encode())["format"] == format_
+
+
+@given(
+    st.floats(width=32), st.floats(width=32), st.floats(width=32), st.sampled_from([0, 1 - 1e-7, 1 + 1e-7])
+)
+def test_a_pair_of_errors_is_surely_definite_only_if_lapack_agrees(first, both, second, correlation):
+    numbers = np.array([first, math.sqrt(abs(first * second)) * correlation if correlation else both, second])
+    if np.isfinite(numbers).all() and _surely_definite(numbers, np.array([2]), np.array([3]))[0]:
+        assert dpptrf(2, numbers)[1] == 0

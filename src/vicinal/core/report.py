@@ -48,7 +48,7 @@ TOLERANCE_S = 2.5
 """A proof lasts while the clock is within this. A batch whose `sent_s` is further ahead is refused."""
 
 
-class Report(msgspec.Struct, array_like=True, frozen=True):
+class Report(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """One gateway's window. Arrays are little-endian and in roster order.
 
     A sensor is *part-filled* if it gave some of its readings but not all. Its mean then includes the

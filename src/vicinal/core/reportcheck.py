@@ -182,16 +182,16 @@ class _Arrays:
 
     def _check_covariances(self, sensors: Ints) -> None:
         """Checks that each is positive definite, so that no sum of sensors gets a negative variance."""
-        sizes = np.bincount(self._owners[sensors] * CODES + self._kinds[sensors])
-        triangles = sizes.nonzero()[0]
-        owners, sizes = triangles // CODES, sizes[triangles]
+        triangles, sizes = np.unique(self._owners[sensors] * CODES + self._kinds[sensors], return_counts=True)
+        owners = triangles // CODES
         lengths = sizes * (sizes + 1) // 2
         numbers, fit = self._numbers([report.covariance for report in self._reports], owners, lengths)
         owners, sizes, lengths = owners[fit], sizes[fit], lengths[fit]
         possible = np.isfinite(numbers)
         self._blame(owners.repeat(lengths)[~possible], "the report holds an impossible covariance")
         ends = lengths.cumsum()
-        singular, several = numbers[ends - lengths] <= 0, (sizes > 1).nonzero()[0]
+        singular = numbers[ends - lengths] <= 0
+        several = ((sizes > 1) & ~_surely_definite(numbers, sizes, ends)).nonzero()[0]
         # A lower triangle by rows is LAPACK's packed upper triangle.
         singular[several] = [
             dpptrf(size, numbers[end - size * (size + 1) // 2 : end])[1]
@@ -217,6 +217,15 @@ class _Arrays:
     def _blame(self, places: Ints, fault: str) -> None:
         for place in places.tolist():
             self.faults.setdefault(place, fault)
+
+
+def _surely_definite(numbers: Floats, sizes: Ints, ends: Ints) -> Bools:
+    """Which triangles are of two sensors, as most are, and are positive definite beyond any rounding."""
+    sure, two = np.zeros(len(sizes), bool), (sizes == 2).nonzero()[0]
+    first, both, second = (numbers[ends[two] - back] for back in (3, 2, 1))
+    with np.errstate(invalid="ignore"):
+        sure[two] = (first > 0) & (first * second > 1.000001 * both * both)
+    return sure
 
 
 def _floats(fields: list[bytes]) -> Floats:

@@ -9,7 +9,7 @@ Every clock is kept as an offset from this machine's monotonic clock. Monotonic 
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from statistics import median_low
 from typing import NamedTuple
@@ -207,6 +207,14 @@ class AgreedClock:
             self._decide(monotonic_s)
         if steady is None and not stayed and self.witnessed and _near(offset_s, self._state.offset_s):
             self._gateways.hear(gateway, offset_s, monotonic_s, True)
+
+    def hear_steady_gateways(self, sent_s: Mapping[str, float], monotonic_s: float) -> None:
+        """As `hear_gateway`, for many that are steady and have not jumped."""
+        if self.witnessed:
+            self._gateways.hear_steady(sent_s, monotonic_s)
+            return
+        for gateway, at_s in sent_s.items():
+            self.hear_gateway(gateway, at_s, monotonic_s, steady=True)
 
     def gateways_offset_s(self, monotonic_s: float) -> float | None:
         """The median over the gateways heard lately."""

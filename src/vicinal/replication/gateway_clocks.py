@@ -3,6 +3,7 @@
 import math
 from array import array
 from bisect import bisect_left, bisect_right
+from collections.abc import Mapping
 
 import numpy as np
 
@@ -62,6 +63,17 @@ class GatewayClocks:
                 self._leaps_s[at] = jumped_s
             elif self._leaps_s:
                 self._leaps_s.pop(at, None)
+
+    def hear_steady(self, sent_s: Mapping[str, float], monotonic_s: float) -> None:
+        """As `hear`, for many clocks that are steady and have not jumped."""
+        places = list(map(self._places.get, sent_s))
+        if self._leaps_s or None in places or min(sent_s.values(), default=0.0) < EARLIEST_S:
+            for gateway, at_s in sent_s.items():
+                self.hear(gateway, at_s - monotonic_s, monotonic_s, True)
+            return
+        at = np.array(places)
+        np.frombuffer(self._heard_s)[at], np.frombuffer(self._steady, np.int8)[at] = monotonic_s, True
+        np.frombuffer(self._offsets_s)[at] = np.fromiter(sent_s.values(), float, len(at)) - monotonic_s
 
     def before_leaps(self, monotonic_s: float) -> Offsets:
         """As `recent`, with each clock that has leapt ahead put back."""

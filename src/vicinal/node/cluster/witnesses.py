@@ -16,7 +16,8 @@ PROOF_LEVEL = 3
 _proves = lru_cache(16)(proves)
 
 
-def _named_by(batch: Batch) -> int:
+def named_by(batch: Batch) -> int:
+    """The newest configuration that its gateway knows of."""
     return max(batch.plan, batch.schedule or 0, batch.newest)
 
 
@@ -42,11 +43,11 @@ class Witnesses:
         """After the first, only a batch that names an unknown configuration has anything to add."""
         newest = self._site.newest.number
         for batch in batches:
-            if _named_by(batch) > newest or batch is batches[0]:
+            if named_by(batch) > newest or batch is batches[0]:
                 self.hear_gateway(batch)
 
     def hear_gateway(self, batch: Batch) -> None:
-        number, source = _named_by(batch), title_of(batch.gateway)
+        number, source = named_by(batch), title_of(batch.gateway)
         is_ahead = number > self._site.newest.number
         proved = self._proved(batch) if is_ahead else 0
         if is_ahead and self._start_read.hear_of(number, source, self._credible(batch), proved):
@@ -61,7 +62,7 @@ class Witnesses:
         """The newest change for which the batch needs no second witness. A lone gateway has none."""
         site = self._site
         if site.level < PROOF_LEVEL or all(cell.gateways == (batch.gateway,) for cell in site.newest.cells):
-            return _named_by(batch)
+            return named_by(batch)
         return self._proved(batch)
 
     def _proved(self, batch: Batch) -> int:

@@ -1,6 +1,7 @@
 """`POST /v1/reports`: checks gateways' batches, and acknowledges what a majority has on disk.
 
 Batches that come at about the same time go through each step together, since thousands come at a close.
+Most take `PlainPath`. The path here is for any batch, and keeps an account of each.
 """
 
 import asyncio
@@ -17,7 +18,6 @@ from vicinal.core.groups import hub_of, title_of
 from vicinal.core.report import (
     BATCH_REPORTS_MAX,
     HUB_BATCH_REPORTS_MAX,
-    TOLERANCE_S,
     Batch,
     Outcome,
     Report,
@@ -25,20 +25,20 @@ from vicinal.core.report import (
     format_at,
 )
 from vicinal.core.reportcheck import find_faults
-from vicinal.core.timing import DAY_S
 from vicinal.node.cluster.member import Member
+from vicinal.node.ingest.admission import Admission
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.http import UNKNOWN_TOKEN, Reply
 from vicinal.node.ingest.late_edits import LateEdits, heard_among
+from vicinal.node.ingest.plain import PADDING_BYTES_MAX, UNREADABLE, decode_batch
+from vicinal.node.ingest.plain_path import PlainPath
 from vicinal.node.ingest.quota import Quota
 from vicinal.node.ingest.receipts import Receipts
-from vicinal.node.ingest.routing_table import Route, Routes, RuledOut
+from vicinal.node.ingest.routing_table import Route, Routes
 from vicinal.node.ingest.statuses import GatewayStatuses
 from vicinal.node.ingest.submission import OUTDATED, Arrival, Submission, skew_text
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.pack import Pack, StoredReport, packed
-from vicinal.replication.permissions import STORE
-from vicinal.replication.scheduling.watermark import LIVE_S
 from vicinal.schema.upstream import GatewayStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
@@ -48,10 +48,6 @@ LINGER_S = 0.006
 """A batch waits this long for others to share its steps."""
 ROUND_BATCHES = 96
 """So many wait for no others."""
-LIVE_WINDOWS = 2
-PADDING_BYTES_MAX = 128
-"""How many bytes longer than ours another encoder's report may be."""
-_decode = msgspec.msgpack.Decoder(Batch).decode
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -84,7 +80,6 @@ class Ingest:
         self._site = site
         self._access = access
         self._clock = clock
-        self._noted_s, self._stall = math.inf, (0.0, 0.0)
         self._forwarder = forwarder
         self._routes = routes
         self._member = member
@@ -94,6 +89,17 @@ class Ingest:
         self._quota = Quota(forwarder.is_waiting)
         self._queue: list[Arrival] = []
         self._statuses = GatewayStatuses(routes)
+        self._admission = Admission(site, member)
+        self._plain = PlainPath(
+            member,
+            self._admission,
+            routes,
+            forwarder,
+            receipts,
+            self._quota,
+            self._statuses,
+            self._late_edits,
+        )
         self._writes: dict[asyncio.Future[None], list[_Offer]] = {}
         """The unfinished writes, each with the offers that wait for it."""
         self.stopping = False
@@ -101,11 +107,12 @@ class Ingest:
 
     @property
     def counters(self) -> dict[str, int]:
-        return {f"reports_{each}": count for each, count in self._receipts.outcomes.items()}
+        outcomes = {f"reports_{each}": count for each, count in self._receipts.outcomes.items()}
+        return outcomes | {"reports_stored_plain": self._plain.stored}
 
     def is_idle(self) -> bool:
         """Whether every batch that it has taken is answered."""
-        return not (self._queue or self._writes)
+        return not (self._queue or self._writes) and self._plain.is_idle()
 
     def gateway_statuses(self) -> list[GatewayStatus]:
         return self._statuses.recent(self._clock.now_s(monotonic_s()) or 0.0)
@@ -135,29 +142,31 @@ class Ingest:
 
         `waited_s` is for how long the request has been on this machine.
         """
-        self._take(Arrival(gateway, body, reply, waited_s))
+        self._take([Arrival(gateway, body, reply, waited_s)])
 
     def take_round(self, arrivals: list[Arrival]) -> None:
         """As `take`, for the datagrams that were read together."""
         for each in arrivals:
             if each.returned:
                 self._forwarder.connected(each.gateway)
-            self._take(each)
+        self._take(arrivals)
         if len(self._queue) >= ROUND_BATCHES:
             self.flush()
 
-    def _take(self, arrival: Arrival) -> None:
+    def _take(self, arrivals: list[Arrival]) -> None:
         if self.stopping:
-            arrival.reply(HTTPStatus.SERVICE_UNAVAILABLE, b"this node is stopping")
+            for each in arrivals:
+                each.reply(HTTPStatus.SERVICE_UNAVAILABLE, b"this node is stopping")
             return
-        self._queue.append(arrival)
-        if len(self._queue) == 1:
+        if arrivals and not self._queue:
             asyncio.get_running_loop().call_later(LINGER_S, self.flush)
+        self._queue += arrivals
 
     def flush(self) -> None:
         """Passes on what has been taken."""
         queue, self._queue, at_s = self._queue, [], monotonic_s()
-        if not queue:
+        self._quota.release_published()
+        if not (queue := queue and self._plain.take(queue, at_s)):
             return
         submissions = self._read(queue, at_s)
         if (now_s := self._clock.vouched_s(at_s)) is None:
@@ -185,7 +194,7 @@ class Ingest:
         for arrival in queue:
             gateway, reply, waited_s = arrival.gateway, arrival.reply, arrival.waited_s
             if isinstance(batch := _read_batch(gateway, arrival.body), Batch):
-                if arrival.is_fresh(batch):
+                if arrival.is_fresh(batch.echo_held_s):
                     sent_s = batch.sent_s + waited_s
                     hear_clock(gateway, sent_s, at_s, batch.steady, batch.gained_s, batch.jumped_s)
                 outcomes, current = retry * len(batch.reports), batch.plan <= plan_max
@@ -211,8 +220,7 @@ class Ingest:
     def _offers(self, submissions: list[Submission], now_s: float) -> list[_Offer]:
         """The reports that can be read and routed, and that there is room for."""
         offers, route_of, near_limit = [], self._routes.of, self._quota.near_limit
-        live, first = self._first_live(now_s), self._first_accepted(now_s)
-        self._quota.release_published()
+        live, first = self._admission.first_live(now_s), self._admission.first_accepted(now_s)
         for submission in submissions:
             batch = submission.batch
             if submission.forked:
@@ -257,7 +265,7 @@ class Ingest:
         errors: dict[int, InputError | Unavailable] = {}
         for window in {report.window for at, report in enumerate(reports) if at not in faults}:
             try:
-                self._admit(window, now_s)
+                self._admission.admit(window, now_s)
             except (InputError, Unavailable) as refusal:
                 errors[window] = refusal
         if not (faults or errors):
@@ -270,29 +278,9 @@ class Ingest:
                 admitted.append(offer)
         return admitted
 
-    def _admit(self, window: int, now_s: float) -> None:
-        """Raises `InputError` if its reports can never be stored, and `Unavailable` if not now."""
-        if self._site.settings.timing.close_s(window) > now_s + TOLERANCE_S:
-            raise Unavailable("the report's window has not closed yet")
-        if window < self._first_accepted(now_s):
-            raise RuledOut(
-                f"late data is accepted for {self._site.lateness_days(now_s)} days, and this is older"
-            )
-        if window < self._member.retention.closed_before() or self._member.retention.has_expired(window):
-            raise InputError("retention has deleted the report's window")
-        self._member.admit(STORE, window)
-
-    def _first_live(self, now_s: float) -> int:
-        """No report counts as backlog while its window may still be waiting for it."""
-        timing = self._site.settings.timing
-        return min(timing.window_at(now_s) - LIVE_WINDOWS, timing.window_at(now_s - LIVE_S))
-
-    def _first_accepted(self, now_s: float) -> int:
-        return self._site.settings.timing.window_at(now_s - self._site.lateness_days(now_s) * DAY_S)
-
     def _store(self, offers: list[_Offer], now_s: float) -> None:
         by_cell: defaultdict[str, list[_Offer]] = defaultdict(list)
-        first_live, stored = self._first_live(now_s), Outcome.STORED
+        first_live, stored = self._admission.first_live(now_s), Outcome.STORED
         for offer in offers:
             for cell in offer.route.owners:
                 by_cell[cell].append(offer)
@@ -335,7 +323,7 @@ class Ingest:
     def _written(self, write: asyncio.Future[None]) -> None:
         failure = Unavailable("this node is stopping") if write.cancelled() else write.exception()
         finished, charge = [], self._quota.charge
-        first_live = self._first_live(self._clock.now_s(monotonic_s()) or 0.0)
+        first_live = self._admission.first_live(self._clock.now_s(monotonic_s()) or 0.0)
         for offer in self._writes.pop(write):
             submission, report = offer.submission, offer.stored
             if failure:
@@ -359,8 +347,8 @@ def _packs_of(offers: list[_Offer]) -> list[Pack]:
 def _read_batch(gateway: str, body: bytes) -> Batch | tuple[int, bytes]:
     """The batch, or else the answer that refuses it."""
     try:
-        batch = _decode(body)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        batch = decode_batch(body)
+    except UNREADABLE as error:
         return HTTPStatus.BAD_REQUEST, f"not a batch of reports: {error}".encode()
     if batch.gateway != gateway:
         return HTTPStatus.FORBIDDEN, f"this token belongs to {title_of(gateway)}".encode()

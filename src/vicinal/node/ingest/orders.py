@@ -1,6 +1,6 @@
 """The operator's orders to gateways to list or send the reports that they withhold. Receipts carry them."""
 
-from collections.abc import Collection
+from collections.abc import Set
 from dataclasses import dataclass
 
 from vicinal.aio import monotonic_s
@@ -30,7 +30,7 @@ class GatewayOrders:
             order = self._orders[request.gateway] = _Order(request, now_s + ORDER_S, Released())
         return order.answer
 
-    def gateways(self) -> Collection[str]:
+    def gateways(self) -> Set[str]:
         """The gateways that may have an order."""
         return self._orders.keys()
 

@@ -42,6 +42,20 @@ class Quota:
         if total >= WINDOW_BYTES_MAX or (not live and self._backlogs[gateway] >= BACKLOG_BYTES_MAX):
             self.near_limit.add(gateway)
 
+    def charge_live(self, gateways: list[str], window: int, sizes: list[int]) -> None:
+        """As `charge`, for many reports. Nearly always each is small, and its gateway's first."""
+        new, known = dict(zip(gateways, sizes, strict=True)), self._by_window.get(window)
+        if (
+            known
+            and len(new) == len(sizes)
+            and max(sizes) < WINDOW_BYTES_MAX
+            and known[0].keys().isdisjoint(new)
+        ):
+            known[0].update(new)
+            return
+        for gateway, size in zip(gateways, sizes, strict=True):
+            self.charge(gateway, window, size, live=True)
+
     def release_published(self) -> None:
         now_s = monotonic_s()
         while self._rechecks and self._rechecks[0][0] <= now_s:

@@ -1,6 +1,6 @@
 """Answers batches. Nearly all that are answered together get the same receipt, which is made only once."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from http import HTTPStatus
 from itertools import chain
@@ -12,6 +12,7 @@ from vicinal.core.report import PATIENCE_S_A_GATEWAY, Batch, ChainProof, Outcome
 from vicinal.core.roster import MEANS_FORMAT
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.ingest.orders import GatewayOrders
+from vicinal.node.ingest.plain import Convoy
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.ingest.submission import Submission
 from vicinal.node.resends import Period, Resends
@@ -60,11 +61,36 @@ class Receipts:
             if behind or each.forked or each.refusal or batch.token or (ordered and batch.gateway in ordered):
                 each.reply(*self._answer(common, each, held_s, resend))
                 continue
-            trouble = each.detail, each.retry_s, each.written, _lacks_proof(batch, common.plan)
-            key = held_s, resend, batch.revoked, batch.format, trouble, tuple(each.outcomes)
+            key = held_s, resend, _likeness(each, common.plan)
             if (answer := answers.get(key)) is None:
-                answer = answers[key] = self._answer(common, each, held_s, resend)
+                answer = answers[key] = self._answer(common, each, held_s, resend, personal=False)
             each.reply(*answer)
+
+    def send_to_convoys(self, convoys: list[Convoy]) -> None:
+        """As `send`. An order that has come since the batches were taken waits for their next."""
+        if not convoys:
+            return
+        at_s, routes, resends = monotonic_s(), self._routes, self._resends
+        common, answers = self._common(at_s), defaultdict[object, dict[object, tuple[int, bytes]]](dict)
+        periods, apart = resends.present(), routes.holders_apart(self._node.name)
+        resend, singly = periods[0] if periods else None, list[Submission]()
+        for convoy in convoys:
+            lead = convoy.lead
+            if routes.lacks_schedule(lead.batch) or routes.may_assign(
+                lead.batch, convoy.pack.window, convoy.cells
+            ):
+                singly += convoy.submissions()
+                continue
+            self.outcomes[lead.outcomes[0]] += len(convoy.arrivals)
+            alike, since_s = answers[_likeness(lead, common.plan)], at_s - lead.read_s
+            for each in convoy.arrivals:
+                held_s, its = (since_s + each.waited_s) // HELD_STEP_S * HELD_STEP_S, resend
+                if len(periods) > 1 or each.gateway in apart:
+                    its = resends.next_for(each.gateway, apart.get(each.gateway, ()))
+                if (answer := alike.get((held_s, its))) is None:
+                    answer = alike[held_s, its] = self._answer(common, lead, held_s, its, personal=False)
+                each.reply(*answer)
+        self.send(singly)
 
     def _common(self, at_s: float) -> Receipt:
         clock, newest = self._node.clock, self._node.site.newest
@@ -85,8 +111,14 @@ class Receipts:
         )
 
     def _answer(
-        self, common: Receipt, submission: Submission, held_s: float, resend: Period | None
+        self,
+        common: Receipt,
+        submission: Submission,
+        held_s: float,
+        resend: Period | None,
+        personal: bool = True,
     ) -> tuple[int, bytes]:
+        """Unless it is `personal`, it has nothing that depends on which gateway sent the batch."""
         batch, status = submission.batch, HTTPStatus.OK
         retry_s = CROWDED_RETRY_S if held_s >= CROWDED_HELD_S else common.retry_after_s
         if Outcome.RETRY in submission.outcomes:
@@ -98,18 +130,22 @@ class Receipts:
             outcomes=submission.outcomes,
             detail=submission.refusal or submission.detail,
             retry_after_s=retry_s,
-            assignment=self._routes.assignment(batch, common.now_s),
-            release=self.orders.releases(batch),
             resend=resend,
-            schedule=self._routes.schedule(batch, common.now_s),
             revocations=self._access.revocations(batch.revoked) if batch.format > 2 else (),
-            shifts_s=self.orders.shifts_s(batch),
             unwritten=not submission.written,
             held_s=max(held_s, 0.0),
             forked=submission.forked,
             proof=self._proof() if _lacks_proof(batch, common.plan) else None,
-            secret=self._secret_for(batch.gateway, batch.token) if batch.token else b"",
         )
+        if personal:
+            receipt = msgspec.structs.replace(
+                receipt,
+                assignment=self._routes.assignment(batch, common.now_s),
+                release=self.orders.releases(batch),
+                schedule=self._routes.schedule(batch, common.now_s),
+                shifts_s=self.orders.shifts_s(batch),
+                secret=self._secret_for(batch.gateway, batch.token) if batch.token else b"",
+            )
         return int(status), msgspec.msgpack.encode(receipt)
 
 
@@ -117,6 +153,13 @@ def patience_s(configuration: Configuration, node: str) -> float:
     """See `Receipt.patience_s`."""
     cells = (cell for cell in configuration.cells if node in cell.replicas)
     return PATIENCE_S_A_GATEWAY * sum(len(cell.gateways) for cell in cells)
+
+
+def _likeness(each: Submission, plan: int) -> object:
+    """All of a submission that goes into a receipt which is not personal, but for its time."""
+    batch = each.batch
+    trouble = each.detail, each.retry_s, each.written, _lacks_proof(batch, plan)
+    return batch.revoked, batch.format, trouble, tuple(each.outcomes)
 
 
 def _lacks_proof(batch: Batch, plan: int) -> bool:

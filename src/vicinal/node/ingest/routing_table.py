@@ -50,7 +50,7 @@ class Route:
     """One gateway under one sensor list."""
 
     facts: RosterFacts
-    owners: Sequence[str]
+    owners: tuple[str, ...]
     whole: bool = True
     """Whether every sensor of the roster has a cell."""
 
@@ -168,10 +168,14 @@ class Routes:
         roster, listed = self.made_under(batch, report), self._list_of(due)
         each = [listed.districts_of(sensor) for sensor in roster.sensors]
         districts = set[str]().union(*each)
-        owners = [cell.id for cell in listed.cells if not districts.isdisjoint(cell.districts)]
+        owners = tuple(cell.id for cell in listed.cells if not districts.isdisjoint(cell.districts))
         if not owners:
             raise RuledOut(f"gateway {batch.gateway!r} had no sensors in that window")
         return Route(RosterFacts.of(roster, due.site), owners, all(each))
+
+    def listed(self, window: int) -> Callable[[str], Route | None]:
+        """Gives a gateway's route under the window's own list. Both may raise `Unavailable`."""
+        return self._under(self._site.due(window)).get
 
     def has_given_up(self, number: int, made_s: float) -> bool:
         """Whether a later change has taken this one's number, or `--accept-loss` came after it."""
@@ -208,6 +212,16 @@ class Routes:
         # One that has long had no sensors is given no schedule, and must not wait for one.
         is_read = self._has_rosters(self._changes[1].within_lateness(self._site, self._now_s()))
         return not is_read or any(each.digest_and_kinds(batch.gateway) for each in self._held_open.values())
+
+    def lacks_schedule(self, batch: Batch) -> bool:
+        return batch.schedule is not None and batch.schedule < self.schedule_to_know()
+
+    def may_assign(self, batch: Batch, window: int, cells: Sequence[str]) -> bool:
+        """Whether `assignment` could have one for any gateway of this standing that these cells have then."""
+        site = self._site
+        return 0 < batch.plan < self.plan_to_know() and (
+            site.due(window).listed_in != site.listing.number or batch.plan < site.last_to_concern(cells)
+        )
 
     def assignment(self, batch: Batch, now_s: float = FOREVER) -> Assignment | None:
         """The newest sensors, kinds and nodes, for a gateway that lacks them and can read them."""

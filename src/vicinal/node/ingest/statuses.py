@@ -17,7 +17,7 @@ class GatewayStatuses:
     def __init__(self, routes: Routes) -> None:
         self._routes = routes
         self._statuses: dict[str, GatewayStatus] = {}
-        self._troubled: set[str] = set()
+        self.troubled: set[str] = set()
         """The gateways whose last status was not quiet."""
         self._sent_s: dict[str, float] = {}
         """When each status was sent, by its gateway's clock. An older one may come later."""
@@ -55,8 +55,13 @@ class GatewayStatuses:
                 ours = self._routes.trouble(batch) if batch.plan < plan else ""
             guesses = self._own_guesses(batch, now_s) if batch.guesses else []
             news = ours or batch.notices or batch.dropped or batch.backlog or batch.withheld or guesses
-            if news or batch.gateway in self._troubled:
+            if news or batch.gateway in self.troubled:
                 self._keep(batch, ours, guesses, now_s)
+
+    def note_plain(self, fallen_back: list[str], now_s: float) -> None:
+        """For a round's plain batches, none of which is from a `troubled` gateway."""
+        self._stalled_s(now_s)
+        self._fell_back_s |= dict.fromkeys(fallen_back, now_s)
 
     def _own_guesses(self, batch: Batch, now_s: float) -> list[str]:
         """Gateways that share their settings all make the same guesses, which would swell every status."""
@@ -80,11 +85,11 @@ class GatewayStatuses:
         status = GatewayStatus(batch.gateway, now_s, backlog, notices, withheld, dropped, guesses)
         if not status.is_quiet():
             self._statuses[batch.gateway] = status
-            self._troubled.add(batch.gateway)
-        elif batch.gateway in self._troubled:
+            self.troubled.add(batch.gateway)
+        elif batch.gateway in self.troubled:
             # The first quiet status is kept too, to outdate what a node that the gateway has left still says.
             self._statuses[batch.gateway] = status
-            self._troubled.remove(batch.gateway)
+            self.troubled.remove(batch.gateway)
 
     def _stalled_s(self, now_s: float) -> float:
         """For how long no batch was read, if that has just ended. Batches may have waited as long."""

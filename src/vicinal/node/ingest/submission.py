@@ -29,9 +29,9 @@ class Arrival(msgspec.Struct, gc=False):
     returned: bool = False
     """For a datagram: whether it stands for a new connection."""
 
-    def is_fresh(self, batch: Batch) -> bool:
-        """Whether it cannot have been held up on its way for long."""
-        return self.echo_age_s - batch.echo_held_s < DELAY_S_MAX
+    def is_fresh(self, echo_held_s: float) -> bool:
+        """Whether it cannot have been held up on its way for long. See `Batch.echo_held_s`."""
+        return self.echo_age_s - echo_held_s < DELAY_S_MAX
 
 
 class Submission(msgspec.Struct, gc=False):
