@@ -164,7 +164,8 @@ class Datagrams:
 
     def opened(self, _: socket.socket, data: bytes) -> tuple[StandIn, bytes]:
         gateway = self._asking.pop(data[2:8])
-        return gateway, gateway.client.hear(data).body
+        answer = gateway.client.hear(data)
+        return gateway, answer.body if answer else b"too late"
 
 
 def run_fleet(folder: Path, wire_name: str, share: str, shares: str) -> None:

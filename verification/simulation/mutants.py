@@ -6,6 +6,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.durable_state import DurableState, Waiting
 from vicinal.replication.messages import Decided, Done, Prepare, Promise, Share
+from vicinal.replication.pack import unpacked
 from vicinal.replication.permissions import VOTE, ReplicaPermissions
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery import anti_entropy
@@ -68,9 +69,9 @@ async def _forget_previous(original, self, value, due):
 
 
 @mutant("5: a repeated report is acknowledged from one copy", Replica, "_replicate")
-async def _trust_repeat(original, self, reports):
-    if not all(self.state.store.platter.holds(report) for report, _ in reports):
-        await original(self, reports)
+async def _trust_repeat(original, self, packs):
+    if not all(self.state.store.platter.holds(report) for report in unpacked(packs)):
+        await original(self, packs)
 
 
 @mutant("6: stored reports and gaps start no proposal", Backfill, "_due")
