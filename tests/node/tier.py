@@ -15,7 +15,7 @@ import numpy as np
 import psutil
 
 from tests.live.test_supervisor import gone
-from vicinal.core.grouping import pole_gateways
+from vicinal.core.groups import pole_gateways
 from vicinal.core.report import Batch, Outcome, Receipt
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator

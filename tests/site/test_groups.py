@@ -185,3 +185,35 @@ def test_a_site_below_level_4_has_no_hubs(tmp_path):
     before = json.loads((tmp_path / "site/credentials.json").read_text())
     assert "needs level 4" in vicinal("apply", tmp_path / "site", "--add-hub", "a.example:1", code=2)
     assert json.loads((tmp_path / "site/credentials.json").read_text()) == before
+
+
+@pytest.mark.parametrize(
+    ("periods_s", "options", "window_s", "said"),
+    [
+        ((60, 145, 145, 300), ("--hubs", HUBS), 300, "Windows last 300 s, to suit"),
+        ((*[50] * 19, 3600), ("--hubs", HUBS), 60, "Windows last 60 s, to suit"),
+        ((60, 300), ("--hubs", HUBS, "--window", 20), 20, "Cells: 1.\n  n1"),
+        ((145,), (), 10, "make the site again with --window 180 --period 180."),
+        (("",), ("--hubs", HUBS), 10, "If the devices are slower, make the site again"),
+    ],
+)
+def test_init_proposes_the_window_from_the_lists_periods(tmp_path, periods_s, options, window_s, said):
+    rows = [f"s{n},g,d,pm25,50,{4 + n / 1e4},{periods_s[n % len(periods_s)]}\n" for n in range(40)]
+    (listed := tmp_path / "list.csv").write_text(
+        "sensor_id,gateway_id,district_id,kind,lat,lon,reading_period_s\n" + "".join(rows)
+    )
+    assert said in vicinal("init", tmp_path / "site", "--sensors", listed, *options)
+    assert Site.open(tmp_path / "site").timing.window_s == window_s
+
+
+def test_imported_devices_need_no_gateways_and_are_replayed_and_scored(tmp_path):
+    rows = (
+        f"dev{n},{50 + n / 500},4,2024-01-01T00:{minute:02}:00Z,{10 + n % 3}\n"
+        for n in range(70)
+        for minute in range(3)
+    )
+    (table := tmp_path / "table.csv").write_text("sensor_id,lat,lon,time,pm\n" + "".join(rows))
+    vicinal("import", table, "--pm25", "pm", "--hubs", "--out", folder := tmp_path / "recording")
+    assert (folder / "sensors.csv").read_text("utf-8-sig").startswith("sensor_id,district_id,")
+    vicinal("replay", folder, "--out", results := tmp_path / "r.parquet", "--window", 60, "--period", 60)
+    assert "group" not in vicinal("score", folder, results)

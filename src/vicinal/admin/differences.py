@@ -7,8 +7,7 @@ import msgspec
 
 from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration, SharedSettings
-from vicinal.core.grouping import pole_gateways
-from vicinal.core.groups import shown
+from vicinal.core.groups import pole_gateways, shown
 from vicinal.core.labels import Labels
 from vicinal.core.places import Places
 from vicinal.core.traits import COLUMNS as TRAITS

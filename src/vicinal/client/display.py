@@ -44,13 +44,15 @@ def display(survey: Survey) -> Iterator[RenderableType]:
         silent = f"not known for {cells}, so ask again" + f"; {silent} elsewhere" * bool(
             survey.silent_gateways
         )
-    yield from _section(f"Silent gateways: {silent}", _silent(survey))
+    if survey.silent_gateways or not survey.hubs:
+        yield from _section(f"Silent gateways: {silent}", _silent(survey))
     if survey.outages:
         yield from _section(
             f"Open outages: {len(survey.outages):,}", [each.summary for each in survey.outages]
         )
     behind = [f"{each.gateway}: {each.backlog:,}" for each in survey.gateways if each.backlog]
-    yield from _section(f"Backlog: {survey.backlog:,} reports on {len(behind):,} gateways", behind)
+    if behind or not survey.hubs:
+        yield from _section(f"Backlog: {survey.backlog:,} reports on {len(behind):,} gateways", behind)
     yield from _notices(survey)
     problems = [f"{n.name}: {text}" for n in survey.nodes if n.status for text in n.status.problems]
     problems += [f"{each.gateway}: {text}" for each in survey.gateways for text in each.problems()]

@@ -187,7 +187,8 @@ class Export:
         sensors, kinds = listed.sensors, Kinds(tuple(listed.kinds))
         codes = np.array([kinds.by_name[kind].code for kind in sensors.kind], np.uint8)
         places = np.array(sensors.lat), np.array(sensors.lon)
-        city = City.from_columns(sensors.id, sensors.gateway, sensors.district, codes, *places)
+        gateways = [name or "" for name in sensors.gateway]
+        city = City.from_columns(sensors.id, gateways, sensors.district, codes, *places)
         stated = map(cache(Traits.of_cells), sensors.reading_period_s, sensors.reading_type, sensors.role)
         city = replace(city, traits=np.array([each.packed() for each in stated], np.uint32))
         return Index(Layout(city, len(city), self.timing, kinds), listed.places)

@@ -124,7 +124,7 @@ def survey(transport: Transport, names: list[str], endings: tuple[int, str] | No
         and all(cell.majority and cell.caught_up for _, cell in views)
         and all(cell.majority and not cell.overdue for cell in cells),
         nodes=nodes,
-        outages=_outages(transport, nodes) if silent else [],
+        outages=_outages(transport, nodes) if silent or hubs else [],
         cells=cells,
         silent_gateways=sorted(silent.values(), key=lambda each: (each.since, each.gateway)),
         gateways=gateways,

@@ -1,6 +1,7 @@
 """Checks that what a sensor list states about its sensors fits together, and fits the site's windows."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 
 import numpy as np
 
@@ -13,6 +14,9 @@ from vicinal.core.timing import HOUR_S, Timing
 from vicinal.core.traits import mean_periods_s
 
 LEVEL = 2
+WINDOWS_S = 10, 15, 20, 30, 60, 120, 180, 300, 600
+"""Those that `init` may propose. Longer ones would delay alerts."""
+SHARE_IN_A_WINDOW = 0.9
 
 
 def check_fleet(city: City, calibrations: Iterable[SensorCalibration], timing: Timing, level: int) -> None:
@@ -22,6 +26,20 @@ def check_fleet(city: City, calibrations: Iterable[SensorCalibration], timing: T
     if corrected := {(each.sensor, each.kind) for each in calibrations if each.humidity_gain}:
         levels.require(level, LEVEL, "correcting for humidity")
         _check_hygrometers(city, corrected)
+
+
+def timing_for(city: City) -> Timing | None:
+    """The shortest window in which most sensors read, as one period. None unless most state their periods."""
+    stated_s = city.period_s[city.period_s > 0]
+    if 2 * len(stated_s) <= len(city):
+        return None
+    usual_s = min(np.quantile(stated_s, SHARE_IN_A_WINDOW, method="lower"), WINDOWS_S[-1])
+    longest = next(at for at, window_s in enumerate(WINDOWS_S) if window_s >= usual_s)
+    for window_s in WINDOWS_S[longest::-1] if usual_s >= WINDOWS_S[0] else ():
+        with suppress(InputError):
+            check_means(city, timing := Timing(window_s, window_s))
+            return timing
+    return None
 
 
 def check_means(city: City, timing: Timing) -> None:

@@ -18,14 +18,18 @@ DEVICES_AT_FIRST, DEVICES_MAX = 64, 128
 _NO_GROUP = -1
 
 
-def pole_gateways(names: list[str]) -> list[str]:
-    """Those that are not groups."""
-    return [name for name in names if not is_group(name)]
-
-
 def on_hubs(city: City) -> Bools:
     """Which sensors have no gateway of their own."""
     return _are_hubs(city.gateway_ids)[city.gateway]
+
+
+def failing_together(city: City) -> Ints:
+    """A number for each sensor: its gateway's, or for a device with none a number of its own.
+
+    A group's devices share no wiring, firmware or radio, so their agreeing says that the air has changed.
+    """
+    alone = on_hubs(city)
+    return np.where(alone, len(city.gateway_ids) + np.cumsum(alone), city.gateway)
 
 
 def _are_hubs(gateway_ids: list[str]) -> Bools:

@@ -4,6 +4,8 @@ A *group* is some neighbouring devices of one district that have no gateway. In 
 is a gateway. A hub sends every group's reports, and is itself one sender, with one token and one clock.
 """
 
+from collections.abc import Iterable
+
 LEVEL = 4
 _GROUP, _HUB = "\x01group-", "\x01hub-"
 """No gateway's id may hold a control character."""
@@ -26,6 +28,11 @@ def shown(gateway: str) -> str | None:
     return None if is_group(gateway) else gateway
 
 
+def pole_gateways(names: Iterable[str]) -> list[str]:
+    """Those that are not groups."""
+    return [name for name in names if not is_group(name)]
+
+
 def hub_sender(hub: str) -> str:
     """A hub's `Batch.gateway`."""
     return _HUB + hub
@@ -36,5 +43,7 @@ def hub_of(sender: str) -> str | None:
 
 
 def title_of(sender: str) -> str:
-    """Names a batch's sender in a message."""
+    """Names the sender of a batch, or of a report, in a message."""
+    if is_group(sender):
+        return "a hub"
     return f"hub {hub!r}" if (hub := hub_of(sender)) else f"gateway {sender!r}"

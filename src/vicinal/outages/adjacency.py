@@ -8,6 +8,7 @@ from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Ints, group_means
 from vicinal.core.city import City
+from vicinal.core.groups import is_group
 from vicinal.outages.record import Gateway
 
 NEAREST = 12
@@ -25,25 +26,32 @@ def middle_of(city: City, sensors: Ints) -> tuple[float, float]:
 
 
 class Adjacency:
-    """Two gateways are adjacent if no third lies between them. That suits a city of any spacing."""
+    """Two gateways are adjacent if no third lies between them. That suits a city of any spacing.
+
+    Groups fail for other reasons than gateways do, so they are adjacent only to each other.
+    """
 
     def __init__(self, city: City) -> None:
-        self._city, self._tree = city, KDTree(group_means(city.xy_m, city.gateway))
+        self._city, self._xy_m = city, group_means(city.xy_m, city.gateway)
+        self._is_group = np.array(list(map(is_group, city.gateway_ids)))
+        alike = {sort: np.flatnonzero(self._is_group == sort) for sort in set(self._is_group.tolist())}
+        self._alike = {sort: (own, KDTree(self._xy_m[own])) for sort, own in alike.items()}
         self.describe = cache(self._describe)
 
     def neighbours(self, gateway: int) -> Ints:
-        xy_m = self._tree.data
-        apart, near = self._tree.query(xy_m[gateway], range(1, min(NEAREST + 1, len(xy_m)) + 1))
+        xy_m, (alike, tree) = self._xy_m, self._alike[self._is_group.item(gateway)]
+        apart, places = tree.query(xy_m[gateway], range(1, min(NEAREST + 1, len(alike)) + 1))
+        near = alike[places]
         between = cdist((xy_m[near] + xy_m[gateway]) / 2, xy_m[near]) < BETWEEN * apart[:, None] / 2
         return np.sort(near[~between.any(axis=1) & (near != gateway)])
 
     def _describe(self, gateway: int) -> Gateway:
         city, neighbours = self._city, self.neighbours(gateway).tolist()
-        own = self._districts([gateway])
+        own, members = self._districts([gateway]), city.members[gateway]
         return Gateway(
             city.gateway_ids[gateway],
-            *middle_of(city, city.members[gateway]),
-            len(city.members[gateway]),
+            *middle_of(city, members),
+            len(set(city.names(members))) if self._is_group[gateway] else len(members),
             own,
             tuple(city.gateway_ids[each] for each in neighbours),
             tuple(name for name in self._districts([gateway, *neighbours]) if name not in own),

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from vicinal.alerts.state import Key
+from vicinal.core.groups import is_group
 from vicinal.core.timing import FOREVER, Timing
 from vicinal.outages.record import Gateway, Record, Spell, hold_windows
 
@@ -57,6 +58,11 @@ class Incident:
     def id(self) -> str:
         _, first, gateway = self.silences[0].seniority
         return f"{first}-{hashlib.blake2b(gateway.encode(), digest_size=4).hexdigest()}"
+
+    @property
+    def is_of_devices(self) -> bool:
+        """Whether its silences are of groups. If so, all are."""
+        return is_group(self.silences[0].gateway.id)
 
     @property
     def first(self) -> int:
@@ -115,15 +121,18 @@ def incidents(pages: Sequence[Page], timing: Timing) -> list[Incident]:
 
     A silence that does not count yet still joins its neighbours, and may come to name the incident. So one
     failure that spreads over a few windows, or over cells that publish moments apart, never has two ids.
+    Groups that fall silent in one window join wherever they are, as all do when no hub reports.
     """
     together, hold = together_windows(timing), hold_windows(timing)
     of: dict[tuple[int, int, str], Incident] = {}
     newest: dict[str, Silence] = {}
+    first_group: dict[int, str] = {}
     named_by, merged = defaultdict[str, set[str]](set), []
     silences = (each for each in joined(pages, timing) if each.counts or each.end == FOREVER)
     for silence in sorted(silences, key=lambda each: each.seniority):
         name = silence.gateway.id
-        around = filter(None, map(newest.get, {*silence.gateway.neighbours, *named_by[name]}))
+        at_once = [first_group.setdefault(silence.first, name)] if is_group(name) else []
+        around = filter(None, map(newest.get, {*silence.gateway.neighbours, *named_by[name], *at_once}))
         met = {
             of[each.seniority] for each in around if silence.first < min(each.end, each.first + together + 1)
         }

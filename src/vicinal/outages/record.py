@@ -33,6 +33,7 @@ class Gateway(msgspec.Struct, frozen=True, array_like=True):
     lat: float
     lon: float
     sensors: int
+    """For a group, its devices."""
     districts: tuple[str, ...]
     neighbours: tuple[str, ...]
     neighbours_districts: tuple[str, ...]

@@ -17,6 +17,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import limits_of
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
+from vicinal.core.groups import is_group
 from vicinal.core.layout import Layout
 from vicinal.core.report import PARTS_LEVEL
 from vicinal.core.rules import Rule
@@ -342,10 +343,11 @@ class Publisher:
 
     def warnings(self) -> list[str]:
         since = int(self.screen.memory.window.max()) - WARN_S // self.layout.timing.window_s
+        names = (name for name, window in self._overruled.items() if window >= since)
+        senders = {"a hub" if is_group(name) else f"gateway {name}" for name in names}
         return [
-            f"gateway {name} reports absurd errors for its imputed readings, so the centre's own are used"
-            for name, window in sorted(self._overruled.items())
-            if window >= since
+            f"{who} reports absurd errors for its imputed readings, so the centre's own are used"
+            for who in sorted(senders)
         ] + list(undecidable(self.layout, self._rules, self.screen.memory))
 
     def snapshot(self) -> bytes:

@@ -50,6 +50,7 @@ class Dialect:
     gateway: str | None = None
     district: str | None = None
     id_in_name: re.Pattern[str] | None = None
+    hubs: bool = False  # whether a device that names no gateway has none
     position: tuple[str, str] | None = None  # of the only device
     positions: dict[str, tuple[str, str]] = field(default_factory=dict)  # by device
     units: dict[int, str] = field(default_factory=dict)  # by kind
@@ -309,9 +310,11 @@ class SourceFile:
         try:
             if (position := dialect.positions.get(device, position)) is None:
                 raise InputError("it is not in the --positions file")
-            gateway = cell(dialect.gateway) if dialect.gateway else device
+            gateway = cell(dialect.gateway) if dialect.gateway else "" if dialect.hubs else device
             district = cell(dialect.district) if dialect.district else DEFAULT_DISTRICT
-            return parse_sensor([device, gateway, district, DEFAULT_KINDS[kind].name, *position])
+            return parse_sensor(
+                [device, gateway, district, DEFAULT_KINDS[kind].name, *position], hubs=dialect.hubs
+            )
         except InputError as error:
             raise batch.mistake(row, f"sensor {device!r}: {error}") from None
 

@@ -153,7 +153,7 @@ def _city(found: dict[tuple[str, int], SensorRow], dialect: Dialect) -> City:
         raise InputError(f"--position places one device, and there are {len(kinds)}; use --positions")
     sensors = list(found.values())
     [(gateway, served)] = Counter(sensor[1] for sensor in sensors).most_common(1)
-    if served > SENSORS_MAX:
+    if gateway and served > SENSORS_MAX:
         raise InputError(f"gateway {gateway!r} would have {served} sensors, and the limit is {SENSORS_MAX}")
     city = city_of(sensors)
     for _, problem in misspelled(city):

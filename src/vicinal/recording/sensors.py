@@ -18,8 +18,8 @@ from vicinal.core.arrays import Ints
 from vicinal.core.city import City
 from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import InputError
-from vicinal.core.grouping import grouped, pole_gateways
-from vicinal.core.groups import shown
+from vicinal.core.grouping import grouped
+from vicinal.core.groups import pole_gateways, shown
 from vicinal.core.kinds import DEFAULT_KINDS, HUMIDITY, Kinds, KindSpec
 from vicinal.core.labels import VALUE_CHARACTERS_MAX, Labels
 from vicinal.core.roster import SENSORS_MAX

@@ -6,6 +6,7 @@ from pathlib import Path
 import pyarrow as pa
 
 from vicinal.core.errors import InputError
+from vicinal.core.groups import pole_gateways
 from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing, time_text
 from vicinal.core.zones import zone_of
@@ -49,7 +50,7 @@ class RepairsWriter:
 
     def write(self) -> str:
         """Returns what to tell the user."""
-        order = order_of_repair(self._cells, self._silent)
+        order = order_of_repair(self._cells, pole_gateways(self._silent))
         rows = [
             {
                 "rank": rank,

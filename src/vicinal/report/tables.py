@@ -104,11 +104,12 @@ def outages_table(events: Events, calendar: Calendar) -> pa.Table:
             sum(gateway.sensors for gateway in each.gateways),
             *("; ".join(gateway.id for gateway in each.gateways), "; ".join(each.districts)),
             *_extent(calendar, each.start, each.end),
+            sum(own.devices for own in each.devices),
         )
         for each in events.outages
     ]
     names = ("id", "state", "summary", "gateways", "sensors", "gateway_ids", "districts")
-    return _table((*names, "start", "end", "hours"), rows)
+    return _table((*names, "start", "end", "hours", "devices"), rows)
 
 
 def _extent(calendar: Calendar, began: datetime, ended: datetime | None) -> tuple[object, ...]:

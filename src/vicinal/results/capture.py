@@ -3,9 +3,10 @@
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.core.channels import is_leq
 from vicinal.core.layout import Layout
 from vicinal.core.traits import mean_periods_s, periods_s
-from vicinal.results.block import Parts
+from vicinal.results.block import Parts, Summary
 from vicinal.results.exact import decibels, energy
 from vicinal.results.rollup import GAP_SHARE_MAX
 
@@ -51,3 +52,20 @@ def measured(sums: Floats, leq: bool) -> Floats:
     enough = (share > 0) & (share * windows >= (CAPTURE_MIN - ROUNDING) * sensors)
     mean = total / np.where(enough, share, np.nan)
     return decibels(mean) if leq else np.asarray(mean)
+
+
+def due_shares(layout: Layout, summary: Summary) -> dict[tuple[str, str], float]:
+    """By district and kind, where sensors are slower than the site's period: the share that is on time."""
+    if summary.heard is None:
+        return {}
+    city, totals = layout.city, len(layout.total_size)
+    missing = np.zeros((totals, 3), int) if summary.heard.missing is None else summary.heard.missing
+    is_slow = (city.period_s > layout.timing.period_s)[layout.row_sensor]
+    suspect = np.isin(np.arange(len(layout.row_sensor)), summary.suspects.row)
+    late = missing[:, 0] + missing[:, 1] - layout.total_sums(suspect)
+    on_time = (1 - late / layout.total_size).clip(0, 1)
+    return {
+        (city.district_ids[layout.total_district[at]], layout.kinds[channel].name): on_time.item(at)
+        for at in np.flatnonzero((layout.total_sums(is_slow) > 0) | (missing[:, 2] > 0)).tolist()
+        if not is_leq(channel := layout.total_channel.item(at))
+    }

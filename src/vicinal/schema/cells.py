@@ -50,7 +50,7 @@ class HourPage(msgspec.Struct):
 
 class Sensors(msgspec.Struct, omit_defaults=True):
     id: list[str]
-    gateway: list[str]
+    gateway: list[str | None]
     district: list[str]
     kind: list[str]
     lat: list[float]

@@ -23,7 +23,8 @@ GATEWAY_COLUMNS = pa.schema(
 class ListedSensor(msgspec.Struct):
     id: str
     kind: str
-    gateway: str
+    gateway: str | None
+    """Null for a device that sends to the hubs."""
     district: str
     lat: float
     lon: float

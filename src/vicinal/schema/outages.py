@@ -48,8 +48,20 @@ class OutageGateway(msgspec.Struct):
     """The undecided verdicts that should then be decided, if the estimates are right."""
 
 
+class OutageDevices(msgspec.Struct):
+    """Those of an outage's devices that are in one district. They have no gateway."""
+
+    district: str
+    devices: int
+    silent: int
+    """How many have yet to report again."""
+    lat: float
+    lon: float
+    """With `lat`, a spot among them."""
+
+
 class Outage(msgspec.Struct):
-    """Adjacent gateways that fell silent at about the same time."""
+    """Adjacent gateways, or else devices on hubs, that fell silent at about the same time."""
 
     id: str
     state: Literal["open", "ended", "merged"]
@@ -67,6 +79,10 @@ class Outage(msgspec.Struct):
     """False if it may have more gateways in a cell that cannot be read now. Its id may then change."""
     link: str
     summary: str = ""
+    devices: list[OutageDevices] = []
+    """The most first. An outage has either these or `gateways`."""
+    hubs_silent: bool = False
+    """Whether its devices are silent because no hub reports."""
 
 
 class Outages(msgspec.Struct):

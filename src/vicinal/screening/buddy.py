@@ -7,6 +7,7 @@ witnesses, and no two of them exceed that median by a third of that gap. The tes
     a gateway   witnesses are the sensors of other gateways along its border, or else of the nearest gateways
     a patch     neighbours that read alike, and unlike the network; witnesses are its border
 
+A device on a hub counts as a gateway of its own.
 A patch that is too wide to be a fault is believed, cliff or not, and so is a peak amid raised neighbours.
 The network is what its *voters* read: no evidence, and no gateway as a majority by itself.
 Suspects stay witnesses, and nothing is learned. So a fault is found from its first reading and is never
@@ -77,11 +78,20 @@ class Scores:
 class BuddyCheck:
     """Needs three sensors or more."""
 
-    def __init__(self, xy_m: Floats, gateway: Ints, kind: KindSpec, members: Bools | None = None) -> None:
+    def __init__(
+        self,
+        xy_m: Floats,
+        gateway: Ints,
+        kind: KindSpec,
+        members: Bools | None = None,
+        alone: Bools | None = None,
+    ) -> None:
+        """The sensors that are `alone` have no gateway, and each has a number of its own in `gateway`."""
+        self._sorts = [gateway >= 0] if alone is None else [each for each in (alone, ~alone) if each.any()]
         self.neighbours, self._gateway = Neighbours(xy_m), gateway
         self._xy_m, self._voters = xy_m, _voters(gateway, gateway >= 0 if members is None else members)
         self._gateway_size = np.bincount(gateway)
-        self._voting_gateways = len(np.unique(gateway[self._voters]))
+        self._voting_gateways = [len(np.unique(gateway[self._voters & each])) for each in self._sorts]
         span = kind.high - kind.low
         self._knee = (kind.margin / KNEES or span / 2000) if kind.transform == "root" else None
         self.is_sound = kind.has_leq
@@ -274,7 +284,13 @@ class BuddyCheck:
 
         # Many gateways do not fail at once. Scattered faults link up too, but have sound sensors between.
         votes, heard = count(voting[far]), np.count_nonzero(voting)
-        wide = (votes > WITNESSES) & (votes >= WIDE_GATEWAYS * heard / self._voting_gateways) & (gateways > 1)
+        wide = np.zeros(patches, bool)
+        for sort, voting_gateways in zip(self._sorts, self._voting_gateways, strict=True):
+            if (
+                voting_gateways and (theirs := voting & sort).any()
+            ):  # Devices must not make gateways seem small.
+                wide |= count(theirs[far]) >= WIDE_GATEWAYS * np.count_nonzero(theirs) / voting_gateways
+        wide &= (votes > WITNESSES) & (gateways > 1)
         for least_gateways, least_size, share in WIDE:
             wide |= (gateways >= least_gateways) & (votes >= max(least_size, share * heard))
         street = np.zeros(len(far), bool)

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.grouping import failing_together, on_hubs
 from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.layout import Layout
 from vicinal.core.rules import Rule
@@ -66,13 +67,14 @@ class Screen:
     @cached_property
     def _checks(self) -> list[_Checks]:
         city, checks = self._layout.city, []
+        units, alone = failing_together(city), on_hubs(city)
         for code in np.unique(city.kind).tolist():
             if len(sensors := np.flatnonzero(city.kind == code)) >= 3:
-                xy_m, gateway, kind = city.xy_m[sensors], city.gateway[sensors], self._layout.kinds[code]
+                xy_m, gateway, kind = city.xy_m[sensors], units[sensors], self._layout.kinds[code]
                 members = np.flatnonzero(is_member := ~city.is_evidence[sensors])
-                check, inner = BuddyCheck(xy_m, gateway, kind, is_member), None
+                check, inner = BuddyCheck(xy_m, gateway, kind, is_member, alone[sensors]), None
                 if 3 <= len(members) < len(sensors):
-                    inner = BuddyCheck(xy_m[members], gateway[members], kind, is_member[members])
+                    inner = BuddyCheck(xy_m[members], gateway[members], kind, None, alone[sensors[members]])
                 dropouts = Dropouts(sensors, gateway, check, kind.name not in DEFAULT_KINDS.by_name)
                 checks.append(_Checks(sensors, check, Doubts(xy_m, gateway, check), members, inner, dropouts))
         return checks

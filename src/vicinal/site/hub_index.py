@@ -4,8 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from vicinal.core.grouping import pole_gateways
-from vicinal.core.groups import is_group
+from vicinal.core.groups import is_group, pole_gateways
 from vicinal.core.hub_list import Group, HubIndex, HubLists, HubTerm, IndexedTerm
 from vicinal.core.roster import Roster
 from vicinal.site.gateway_file import links_to

@@ -8,6 +8,7 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
+from vicinal.core.grouping import grouped
 from vicinal.core.kinds import Kind
 from vicinal.core.timing import DAY_S, HOUR_S, Timing
 from vicinal.core.traits import ReadingType, Traits
@@ -57,6 +58,8 @@ class Network:
     """The share that sends means of `MEAN_PERIOD_S` in place of samples."""
     cut_off: float = 0.0
     """The share, all adjacent, that a power cut silences."""
+    hubs: bool = False
+    """Whether the devices have no gateways."""
 
 
 class Country:
@@ -171,5 +174,6 @@ class Country:
             Traits(period_s, ReadingType.MEAN_START if is_mean else ReadingType.SAMPLE).packed()
             for period_s, is_mean in zip(self._period_s.tolist(), self._is_mean.tolist(), strict=True)
         ]
-        city = City.from_columns(ids, gateways, counties, np.repeat(KINDS, count), lat, lon)
+        gateways = [""] * len(ids) if self.network.hubs else gateways
+        city = grouped(City.from_columns(ids, gateways, counties, np.repeat(KINDS, count), lat, lon))
         return replace(city, traits=np.array(traits * each, np.uint32))

@@ -51,7 +51,7 @@ def _gateways(xy_m: Floats) -> Ints:
     while True:
         for number, group in enumerate(groups):
             gateway[group] = number
-        city = City(blank, blank[: len(groups)], [""], gateway, none, none, *to_degrees(xy_m))
+        city = City(blank, ["g"] * len(groups), [""], gateway, none, none, *to_degrees(xy_m))
         if not (
             wide := {gateway[device] for device, _ in misplaced(city) if len(groups[gateway[device]]) > 1}
         ):

@@ -20,8 +20,10 @@ from vicinal.api.routes import immutable, latest
 from vicinal.api.routes.cells import CONFIGURATION, cell_of, configuration_of
 from vicinal.core.channels import is_leq
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.groups import pole_gateways
 from vicinal.core.kinds import KindSpec
-from vicinal.results.block import View
+from vicinal.results.block import Summary, View
+from vicinal.results.capture import due_shares
 from vicinal.results.selection import Selection
 from vicinal.results.table import ResultStatus
 from vicinal.schema.errors import NotFound, NotPublished
@@ -97,9 +99,9 @@ async def shapes(node: ReadNode, request: web.Request) -> web.StreamResponse:
         rules = node.site.shared_settings(configuration).rules
         return {
             "sensors": layout.owned,
-            "own_gateways": [
+            "own_gateways": pole_gateways(
                 layout.city.gateway_ids[each] for each in np.unique(layout.city.gateway[: layout.owned])
-            ],
+            ),
             "watched": {
                 name: (places.lat[at], places.lon[at])
                 for rule in rules
@@ -172,6 +174,16 @@ async def find(node: ReadNode, request: web.Request) -> web.StreamResponse:
         return json_response(await asyncio.to_thread(look))
 
 
+def _districts(entry: Entry, summary: Summary) -> list[dict[str, Any]]:
+    """On the map, the share that was heard is of the readings that were due."""
+    columns = ["id", "kind", "status", "mean", "lo", "hi", "observed", "reason", "suspect"]
+    rows: list[dict[str, Any]] = (
+        entry.index.table.districts(summary, CONFIDENCE, ("avg",)).select(columns).to_pylist()
+    )
+    due = due_shares(entry.index.layout, summary)
+    return [row | {"observed": due.get((row["id"], row["kind"]), row["observed"])} for row in rows]
+
+
 def _frame(site: Site, entry: Entry, detail: bool, view: View) -> dict[str, Any]:
     if view == View.FIRST and first.is_filled_in(entry):
         return {
@@ -184,10 +196,8 @@ def _frame(site: Site, entry: Entry, detail: bool, view: View) -> dict[str, Any]
         "configuration": site.named(entry.cell, summary.configuration).number,
         "suspects": latest.suspects_in(entry, view, detail),
         "lacks_suspects": view == View.FIRST and first.lacks_suspects(summary, entry.index),
-        "districts": entry.index.table.districts(summary, CONFIDENCE, ("avg",))
-        .select(["id", "kind", "status", "mean", "lo", "hi", "observed", "reason", "suspect"])
-        .to_pylist(),
-        "silent_gateways": sorted(gateways[each] for each in summary.silent_gateways.tolist()),
+        "districts": _districts(entry, summary),
+        "silent_gateways": sorted(pole_gateways(gateways[each] for each in summary.silent_gateways.tolist())),
         "sensors": _sensors(site, entry, view) if detail else None,
         "places": _places(entry) if detail and entry.index.places else [],
     }

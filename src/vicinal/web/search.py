@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from vicinal.core.city import City
+from vicinal.core.groups import pole_gateways
 from vicinal.core.kinds import DERIVED_FROM, Kinds
 from vicinal.site.plan import Configuration
 from vicinal.site.sensor_file import Sensors
@@ -94,7 +95,9 @@ def matches(shown: Configuration, text: str, kind: int | None = None) -> list[Ma
         names = {key: each.name or key for key, each in shown.districts.items()}
         yield from (Match("district", key, name) for key in districts if fits(name := names.get(key, key)))
         yield from (Match("place", name, name) for name in shown.places.ids if fits(name))
-        yield from (Match("gateway", name, name) for name in shown.sensors.gateway_ids if fits(name))
+        yield from (
+            Match("gateway", name, name) for name in filter(fits, pole_gateways(shown.sensors.gateway_ids))
+        )
         for district in filter(lambda name: fits(shown.labels.text_of(name)), districts):
             for (sensor, code), labels in shown.labels.of_sensors(district).items():
                 yield from (Match("sensor", sensor, label, code) for label in labels.values() if fits(label))

@@ -8,6 +8,7 @@ from scipy.spatial import Delaunay, KDTree
 
 from vicinal.core.arrays import Floats, Ints, group_means
 from vicinal.core.configuration import District
+from vicinal.core.groups import is_group
 from vicinal.core.layout import Layout
 
 SQUARES = 90
@@ -50,9 +51,8 @@ def shapes_of(layout: Layout, given: Mapping[str, District]) -> Shapes:
             [corners[t] for t in ring] for ring in _rings(owner[mesh.simplices] == district, mesh.neighbors)
         ]
         districts.append(Outline(name, known.name, centres[district], rings, not known.polygons))
-    return Shapes(
-        districts, dict(zip(city.gateway_ids, _rounded(group_means(degrees, city.gateway)), strict=True))
-    )
+    gateways = zip(city.gateway_ids, _rounded(group_means(degrees, city.gateway)), strict=True)
+    return Shapes(districts, {name: at for name, at in gateways if not is_group(name)})
 
 
 def _seeds(points: Floats, district: Ints) -> tuple[Floats, Ints]:

@@ -27,6 +27,7 @@ from vicinal.api.routes.excerpts import Excerpt, excerpt_fragment
 from vicinal.api.routes.latest import owner_fragment
 from vicinal.api.rows import joined
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.groups import pole_gateways
 from vicinal.core.timing import time_text
 from vicinal.replication.store import FOREVER, SPAN
 from vicinal.results.selection import Selection
@@ -294,7 +295,7 @@ def _compact(site: Site, entry: Entry, selection: Selection) -> bytes:
     types = {"status": "u1", "suspect": "u1", "mean": "<f4", "lo": "<f4", "hi": "<f4"}
     types |= dict.fromkeys(LIKELY if selection.likely else (), "<f4")
     sensors = {name: getattr(values, name).astype(kind).tobytes() for name, kind in types.items()}
-    silent = [index.layout.city.gateway_ids[gateway] for gateway in entry.summary.silent_gateways.tolist()]
+    silent = pole_gateways(index.layout.city.gateway_ids[at] for at in entry.summary.silent_gateways.tolist())
     return msgspec.json.encode({"configuration": number, "sensors": sensors, "silent_gateways": silent})[1:-1]
 
 

@@ -54,6 +54,8 @@ class Ranker:
 
         It is empty if the node is too busy, or cannot read the blocks. A list reads none for a lone gateway.
         """
+        if incident.is_of_devices:
+            return []
         node, is_open = self._node, incident.end == FOREVER
         gateways = sorted(
             {each.gateway.id for each in incident.silences if each.end == FOREVER or not is_open}

@@ -1,6 +1,7 @@
 """Outages as readers and receivers see them, with their order of repair."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from weakref import WeakKeyDictionary
 
@@ -17,7 +18,7 @@ from vicinal.core.labels import Labelled
 from vicinal.core.timing import FOREVER
 from vicinal.outages.incidents import Incident, Silence, together_windows
 from vicinal.outages.pages import Findings, PageReader
-from vicinal.schema.outages import LostVerdict, Outage, OutageGateway
+from vicinal.schema.outages import LostVerdict, Outage, OutageDevices, OutageGateway
 
 _readers: WeakKeyDictionary[ReadNode, PageReader] = WeakKeyDictionary()
 
@@ -51,7 +52,8 @@ def _outage(views: Views, labels: Mapping[str, Labelled], found: Findings, incid
     lost = sorted(undecided.items(), key=lambda each: (-each[1], each[0]))
     last = {each.gateway.id: each for each in sorted(incident.silences, key=lambda each: each.first)}
     by_return = sorted(last.values(), key=lambda each: (each.end < FOREVER, each.end, each.gateway.id))
-    gateways = [_gateway(views, each, labels.get(each.gateway.id, {})) for each in by_return]
+    poles, groups = ([], by_return) if incident.is_of_devices else (by_return, [])
+    gateways = [_gateway(views, each, labels.get(each.gateway.id, {})) for each in poles]
     for gateway in gateways if is_open else ():
         gateway.districts = tuple(found.listed.get(gateway.id, gateway.districts))
     outage = Outage(
@@ -61,14 +63,33 @@ def _outage(views: Views, labels: Mapping[str, Labelled], found: Findings, incid
         end=None if is_open else views.time(incident.end - 1),
         merged_into=incident.merged[1].id if incident.merged else None,
         districts=sorted(found.districts(incident)),
-        labels=dict(sorted(set.intersection(*(set(each.labels.items()) for each in gateways)))),
+        labels=dict(sorted(set.intersection(*[set(each.labels.items()) for each in gateways] or [set()]))),
         lost_verdicts=[LostVerdict(*key, windows * timing.window_s) for key, windows in lost],
         gateways=gateways,
         complete=found.is_complete(incident, together_windows(timing)),
         link=f"{views.link()}#outage={incident.id}",
+        devices=_devices(groups),
+        hubs_silent=2 * sum(not each.connected for each in groups) > len(groups),
     )
     _summarise(views, outage)
     return outage
+
+
+def _devices(groups: Sequence[Silence]) -> list[OutageDevices]:
+    by_district = defaultdict[str, list[Silence]](list)
+    for each in groups:
+        by_district[each.gateway.districts[0]].append(each)
+    found = [
+        OutageDevices(
+            district,
+            sum(each.gateway.sensors for each in own),
+            sum(each.gateway.sensors for each in own if each.end == FOREVER),
+            own[0].gateway.lat,
+            own[0].gateway.lon,
+        )
+        for district, own in by_district.items()
+    ]
+    return sorted(found, key=lambda each: (-each.devices, each.district))
 
 
 def _gateway(views: Views, silence: Silence, labels: Labelled) -> OutageGateway:

@@ -14,9 +14,17 @@ def summary(outage: Outage, district_names: Sequence[str]) -> str:
     began = f"{outage.start:%Y-%m-%d %H:%M:%S} UTC"
     if outage.merged_into:
         return f"The outage {where} has grown into outage {outage.merged_into}, and goes on there."
+    devices = sum(each.devices for each in outage.devices)
     if outage.end:
         minutes = max(round((outage.end - outage.start).total_seconds() / 60), 1)
-        return f"The outage of {_gateways(count)} {where} is over. It lasted {minutes:,} min from {began}."
+        what = _counted(devices, "device") if devices else _counted(count, "gateway")
+        text = f"The outage of {what} {where} is over. It lasted {minutes:,} min from {began}."
+        return text + " No hub reported." * outage.hubs_silent
+    if devices:
+        still = sum(each.silent for each in outage.devices)
+        text = f"{_counted(still, 'device')} silent {where} since {began}"
+        text += f", and {devices - still:,} back." if still < devices else "."
+        return "No hub reports: " * (outage.hubs_silent and still > 0) + text
     silent = [each for each in outage.gateways if each.end is None]
     connected = sum(each.link == "connected" for each in silent)
     states = {
@@ -24,15 +32,15 @@ def summary(outage: Outage, district_names: Sequence[str]) -> str:
         "connected but hearing no sensor": connected,
         "back": count - len(silent),
     }
-    text = f"Outage of {_gateways(count)} {where} since {began}: "
+    text = f"Outage of {_counted(count, 'gateway')} {where} since {began}: "
     text += ", ".join(f"{number:,} {state}" for state, number in states.items() if number) + "."
     if len(ranked := [each.id for each in silent if each.rank]) > 1:
         text += f" Repair in this order: {_some(ranked)}."
     return text
 
 
-def _gateways(count: int) -> str:
-    return f"{count:,} gateway{'s' * (count != 1)}"
+def _counted(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'s' * (count != 1)}"
 
 
 def _some(names: Sequence[str]) -> str:

@@ -16,6 +16,7 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Blocks, Stored
 from vicinal.api.rollups import days
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.groups import shown
 from vicinal.core.places import NO_PLACES
 from vicinal.core.traits import Traits
 from vicinal.replication.store import FOREVER
@@ -79,7 +80,7 @@ async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamRespon
             city, owned = city.take(np.array(sorted(rows), np.intp)), len(rows)
         sensors = Sensors(
             list(city.sensor_ids[:owned]),
-            [city.gateway_ids[gateway] for gateway in city.gateway[:owned].tolist()],
+            list(map(list(map(shown, city.gateway_ids)).__getitem__, city.gateway[:owned].tolist())),
             [city.district_ids[district] for district in city.district[:owned].tolist()],
             [layout.kinds[kind].name for kind in city.kind[:owned].tolist()],
             city.lat[:owned].tolist(),

@@ -20,6 +20,7 @@ from vicinal.api.http.params import KIND
 from vicinal.api.http.routing import JSON, Param, Route
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
+from vicinal.core import groups
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.labels import Labels, has_all
 from vicinal.core.traits import SensorRole, Traits
@@ -114,7 +115,8 @@ def _in_district(
     for name, code, served_by, lat, lon, traits in zip(city.names(places), *columns, strict=True):
         kind, own = index.layout.kinds[code].name, labels.get((name, code), {})
         stated = Traits.unpacked(traits).cells()
-        found.append(ListedSensor(name, kind, city.gateway_ids[served_by], district, lat, lon, own, *stated))
+        pole = groups.shown(city.gateway_ids[served_by])
+        found.append(ListedSensor(name, kind, pole, district, lat, lon, own, *stated))
     return sorted(((district, each.id, each.kind), each) for each in found)
 
 
@@ -132,7 +134,7 @@ async def gateways(node: ReadNode, request: web.Request) -> web.StreamResponse:
         home = {
             name: cell for cell in silent_in.items() for name in cell[0].gateways if not ids or name in ids
         }
-        names = sorted(home)
+        names = groups.pole_gateways(sorted(home))
         for name in names[bisect_right(names, after[0]) if after else 0 :]:
             cell, dark = home[name]
             city = node.catalog.index(cell.id, shown.name).layout.city
@@ -173,7 +175,7 @@ def _cells(shown: Configuration, district: str | None, gateway: str | None) -> l
     """The cells that may have any of what is asked for."""
     if district is not None and not any(district in cell.districts for cell in shown.cells):
         raise NotFound(f"there is no district {district!r}")
-    if gateway is not None and not any(gateway in cell.gateways for cell in shown.cells):
+    if gateway is not None and not any(groups.shown(gateway) in cell.gateways for cell in shown.cells):
         raise NotFound(f"there is no gateway {gateway!r}")
     return [
         cell

@@ -19,6 +19,8 @@ from vicinal.api.query.entry import Entry
 from vicinal.api.query.partial import Omissions
 from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment, format_param, in_part
 from vicinal.core.estimates import Reason
+from vicinal.core.groups import pole_gateways
+from vicinal.core.groups import shown as shown_gateway
 from vicinal.core.timing import time_text
 from vicinal.results.block import Cause, View
 from vicinal.results.selection import Selection
@@ -38,11 +40,13 @@ EXPLAIN = Param(
 FORMAT = format_param("json", "csv")
 
 
-class Neighbours(msgspec.Struct):
+class Neighbours(msgspec.Struct, omit_defaults=True):
     """The sensors that an estimate was conditioned on, and the gateways whose means it used."""
 
     sensors: list[str]
     gateways: list[str]
+    device_means: int = 0
+    """How many means of neighbouring devices on hubs it used besides."""
 
 
 class Suspect(msgspec.Struct):
@@ -50,7 +54,7 @@ class Suspect(msgspec.Struct):
 
     id: str
     kind: str
-    gateway: str
+    gateway: str | None
     district: str
     cause: str
     since: str
@@ -200,7 +204,8 @@ def _neighbours(entries: list[Entry], name: str, view: View) -> Neighbours | Non
             sensors.update(city.sensor_ids[sensor] for sensor in group.sensors.tolist())
             gateways.update(city.gateway_ids[gateway] for gateway in group.gateways.tolist())
             estimated = True
-    return Neighbours(sorted(sensors), sorted(gateways)) if estimated else None
+    poles = pole_gateways(sorted(gateways))
+    return Neighbours(sorted(sensors), poles, len(gateways) - len(poles)) if estimated else None
 
 
 def suspects_in(entry: Entry, view: View = View.READ, detail: bool = False) -> list[Suspect]:
@@ -210,7 +215,7 @@ def suspects_in(entry: Entry, view: View = View.READ, detail: bool = False) -> l
         Suspect(
             city.sensor_ids[row],
             layout.kinds[city.kind[row]].name,
-            city.gateway_ids[city.gateway[row]],
+            shown_gateway(city.gateway_ids[city.gateway[row]]),
             city.district_ids[city.district[row]],
             Cause(cause).name.lower(),
             time_text(layout.timing.start_s(since)),

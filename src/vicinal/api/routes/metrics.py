@@ -17,6 +17,7 @@ from vicinal.api.query.coordinator import gather
 from vicinal.api.query.entry import Entry
 from vicinal.api.rows import Result, fragment
 from vicinal.core.errors import Unavailable
+from vicinal.core.groups import is_group, pole_gateways
 from vicinal.core.rules import DARK
 from vicinal.outages import record
 from vicinal.results.selection import Selection
@@ -149,11 +150,16 @@ def _add_cell(scrape: Scrape, node: ReadNode, status: NodeStatus, cell: CellStat
 
 def _add_results(scrape: Scrape, node: ReadNode, entry: Entry) -> None:
     cell, index = entry.cell, entry.index
-    scrape.add("gateways", "Gateways with sensors in the cell", len(node.site.cell(cell).gateways), cell=cell)
-    silent = len(entry.summary.silent_gateways)
+    listed, names = node.site.cell(cell).gateways, index.layout.city.gateway_ids
+    scrape.add("gateways", "Gateways with sensors in the cell", len(pole_gateways(listed)), cell=cell)
+    silent = len(pole_gateways(names[at] for at in entry.summary.silent_gateways.tolist()))
     scrape.add("silent_gateways", "Those with no report in the newest window", silent, cell=cell)
     if page := record.decode(entry.summary.outages):
-        deaf = sum(spell.end is None and spell.connected_until >= page.window for spell in page.spells)
+        spells = [spell for spell in page.spells if spell.end is None]
+        deaf = sum(each.connected_until >= page.window and not is_group(each.gateway.id) for each in spells)
+        if any(map(is_group, listed)):
+            devices = sum(each.gateway.sensors for each in spells if is_group(each.gateway.id))
+            scrape.add("silent_devices", "Devices on hubs whose whole area is silent", devices, cell=cell)
         scrape.add("silent_gateways_connected", "Those of them that still call a node", deaf, cell=cell)
     values = entry.values("district", DISTRICT_ROWS, index.rows_in("district", DISTRICT_ROWS))
     rows = fragment(entry, values, DISTRICT_ROWS.stats)

@@ -17,6 +17,7 @@ from vicinal.api.query.coordinator import gather
 from vicinal.api.query.requests import Fetch
 from vicinal.archive.archive import retractions_of
 from vicinal.core.errors import Unavailable, VicinalError
+from vicinal.core.groups import is_group
 from vicinal.core.report import CONTENT_TYPE, content_type
 from vicinal.core.timing import time_text
 from vicinal.schema.health import SilentGateway, Status
@@ -68,6 +69,7 @@ async def _silent_gateways(node: ReadNode, cells: list[str]) -> list[SilentGatew
         SilentGateway(gateway, cell, time_text(start_s(window)))
         for cell in cells
         for gateway, window in sorted((await node.workers.run(silent_since, node.name, cell)).items())
+        if not is_group(gateway)
     ]
 
 

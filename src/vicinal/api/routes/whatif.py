@@ -11,6 +11,7 @@ from vicinal.api.outages.ranking import order_in
 from vicinal.api.query.requests import AskWhatIf
 from vicinal.api.routes.directory import in_force, wanted_labels
 from vicinal.core.errors import InputError
+from vicinal.core.groups import is_group
 from vicinal.schema.errors import NotFound
 from vicinal.schema.text import number
 from vicinal.schema.whatif import DistrictIf, WhatIf
@@ -52,7 +53,7 @@ def _gateways(shown: Configuration, pairs: list[str]) -> set[str]:
     for pair in pairs:
         name, _, value = pair.partition("=")
         if name == BY_ID:
-            found = {value for cell in shown.cells if value in cell.gateways}
+            found = {value for cell in shown.cells if value in cell.gateways and not is_group(value)}
             hint = "see /v1/gateways"
         else:
             [(name, [value])] = wanted_labels([pair], shown.labels, "silent").items()

@@ -5,6 +5,7 @@ import pyarrow as pa
 
 from vicinal.archive.sql.source import Source, Wanted
 from vicinal.core import traits
+from vicinal.core.groups import shown
 from vicinal.site.site import Site
 
 _TEXTS = ("id", "sensor_id", "kind", "gateway_id", "district_id")
@@ -29,7 +30,7 @@ def sensors_source(site: Site) -> Source:
         ids = pa.array(city.sensor_ids, pa.string())
         named = (
             ([kinds[code].name for code in codes.tolist()], kind),
-            (city.gateway_ids, city.gateway),
+            (list(map(shown, city.gateway_ids)), city.gateway),
             (city.district_ids, city.district),
         )
         texts = (pa.array(names, pa.string()).take(places) for names, places in named)

@@ -44,6 +44,7 @@ def command(
     lat: Annotated[str, _column("latitudes")] = "lat",
     lon: Annotated[str, _column("longitudes")] = "lon",
     gateway: Annotated[str | None, _column("gateway ids. By default each device is its own gateway")] = None,
+    hubs: Annotated[bool, typer.Option("--hubs", help="A device that names no gateway has none.")] = False,
     district: Annotated[str | None, _column("district ids. By default there is one district")] = None,
     id_in_name: Annotated[
         str | None, typer.Option(metavar="REGEX", help=r"Finds the id in each file's name, such as '^\d+'.")
@@ -112,6 +113,7 @@ def command(
         id_in_name=_pattern(id_in_name) if id_in_name else None,
         position=(position.partition(",")[0], position.partition(",")[2]) if position else None,
         positions=read_positions(saved(positions)) if positions else {},
+        hubs=hubs,
         units=units,
         decimal_comma=decimal_comma,
         shift_s=shift,

@@ -2,11 +2,15 @@
 
 import shlex
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from vicinal.cli import listing
+
+if TYPE_CHECKING:
+    from vicinal.core.city import City
+    from vicinal.core.timing import Timing
 
 
 def command(
@@ -76,10 +80,21 @@ def command(
     cell_sensors: Annotated[
         int, typer.Option(min=1, help="About how many sensors a cell may hold.")
     ] = 65_000,
-    window: Annotated[int, typer.Option(metavar="SECONDS", min=1, help="The length of a window.")] = 10,
+    window: Annotated[
+        int | None,
+        typer.Option(
+            metavar="SECONDS",
+            min=1,
+            help="The length of a window.",
+            show_default="10, or with --hubs to suit the list's reading_period_s",
+        ),
+    ] = None,
     period: Annotated[
-        int, typer.Option(metavar="SECONDS", min=1, help="The time between one sensor's readings.")
-    ] = 1,
+        int | None,
+        typer.Option(
+            metavar="SECONDS", min=1, help="The time between one sensor's readings.", show_default="1"
+        ),
+    ] = None,
     id_column: listing.IdColumn = None,
     gateway: listing.GatewayColumn = None,
     district: listing.DistrictColumn = None,
@@ -91,9 +106,8 @@ def command(
     """Write a deployment's settings and credentials."""
     from msgspec.structs import replace
 
-    from vicinal.core.grouping import pole_gateways
+    from vicinal.core.groups import pole_gateways
     from vicinal.core.kinds import DEFAULT_KINDS, read_kinds
-    from vicinal.core.timing import Timing
     from vicinal.site import paths
     from vicinal.site.boundaries import read_districts
     from vicinal.site.provisioning.create import create_site
@@ -113,12 +127,14 @@ def command(
     if places:
         contents = replace(contents, places=listing.read_place_list(places, encoding))
     addresses = None if nodes is None else nodes.split(",")
+    assert contents.city
+    timing, advice = _timing(contents.city, window, period, bool(hubs))
     made = create_site(
         site,
         contents,
         addresses,
         sensors_max=cell_sensors,
-        timing=Timing(window, period),
+        timing=timing,
         kinds=own_kinds,
         link_ports=() if link_port is None else parse_ports(link_port),
         gateway_ports=() if gateway_port is None else parse_ports(gateway_port),
@@ -132,6 +148,7 @@ def command(
         f"Wrote {site}. Sensors: {len(city):,}. Gateways: {len(pole_gateways(city.gateway_ids)):,}. "
         f"Districts: {len(city.district_ids):,}. Cells: {len(made.plans[0].cells):,}."
     )
+    print(advice, end="")
     pool = made.newest.pool
     if contents.places:
         print(f"Places: {len(contents.places):,}.")
@@ -159,3 +176,21 @@ def command(
         token = paths.reader_file(site, paths.DEFAULT_READER)
         print(f"Readers need the token in {token}, and must trust {site / paths.AUTHORITY}.")
         print(f"Gather each machine's files with: vicinal bundle {folder} --node n1 --out DIR")
+
+
+def _timing(city: "City", window_s: int | None, period_s: int | None, hubs: bool) -> "tuple[Timing, str]":
+    """The site's, and any line to print of it."""
+    from vicinal.core.fleet import timing_for
+    from vicinal.core.timing import Timing
+
+    given, suited = Timing(window_s or Timing().window_s, period_s or Timing().period_s), timing_for(city)
+    if window_s or period_s or not (suited or hubs):
+        return given, ""
+    if suited and hubs:
+        return suited, f"Windows last {suited.window_s} s, to suit the list's reading_period_s.\n"
+    options = "--window {0} --period {0}".format(suited.window_s if suited else "SECONDS")
+    whose = "The list's sensors are slower" if suited else "If the devices are slower"
+    return given, (
+        f"Windows last {given.window_s} s, for a reading every second, and that cannot be changed later. "
+        f"{whose}{', so' if suited else ','} make the site again with {options}.\n"
+    )

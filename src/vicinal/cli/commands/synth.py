@@ -39,7 +39,7 @@ def command(
     if scenario == country.NAME:
         devices = gateways * SENSORS_PER_GATEWAY // len(country.KINDS) if devices is None else devices
         source = country.Country(
-            country.Network(devices), country.MINUTES if minutes is None else minutes, seed
+            country.Network(devices, hubs=True), country.MINUTES if minutes is None else minutes, seed
         )
         _check_room(folder, DISK_BYTES_PER_DEVICE_S * devices * (source.end_s - source.start_s), "--devices")
         readings = write_batches(source, track(source.batches(), f"Writing {scenario}"), folder)

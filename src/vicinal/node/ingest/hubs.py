@@ -19,12 +19,16 @@ from vicinal.site.hub_index import file_in, index_of
 
 AWAY_S = 15.0
 """A hub that has been silent for this long is taken to have returned when it is next heard."""
+HEARTBEAT_S = 5.0
 _decode = msgspec.msgpack.Decoder(HubRequest).decode
 _encode = msgspec.msgpack.Encoder().encode
 
 
 class HubIngest(Ingest):
     """A hub's batch goes the way of a gateway's, so it is one clock, and gets one receipt with any orders."""
+
+    _vouched_s = -math.inf
+    """When a hub's call last stood for every group's heartbeat, which tells an outage's cause."""
 
     @cached_property
     def _hubs(self) -> dict[str, tuple[float, str, tuple[int, ...]]]:
@@ -62,15 +66,23 @@ class HubIngest(Ingest):
     def _hear(self, hub: str, delivery: Delivery) -> None:
         at_s = monotonic_s()
         if all(at_s - heard_s > AWAY_S for heard_s, *_ in self._hubs.values()):
-            for cell in self._site.cells_of(self._forwarder.node):
-                for group in filter(is_group, cell.gateways):
-                    self._forwarder.connected(group)
+            for group in self._groups():
+                self._forwarder.connected(group)
+        if at_s > self._vouched_s + HEARTBEAT_S and (now_s := self._clock.now_s(at_s)):
+            self._vouched_s = at_s
+            self._forwarder.note_heartbeats(dict.fromkeys(self._groups(), now_s))
         self._hubs[hub] = at_s, delivery.release[:40], delivery.levels[-8:]
         is_sure = self._member.is_current() or self._site.is_alone(self._forwarder.node)
         booted_s = (self._clock.vouched_s(at_s) or -math.inf) - (at_s - self._member.node.booted_s)
         for group, window, acknowledged_s in delivery.acknowledged if is_sure else ():
             if acknowledged_s < booted_s and is_group(group):
                 self._forwarder.hear_acknowledged(group, window, acknowledged_s)
+
+    def _groups(self) -> list[str]:
+        """Those of this node's cells."""
+        cells = self._site.due(self._site.timing.window_at(self._access.now_s())).cells
+        own = (cell.gateways for cell in cells if self._forwarder.node in cell.replicas)
+        return [name for names in own for name in names if is_group(name)]
 
     async def _answer(self, request: AskIndex | AskChunk, reply: Reply) -> None:
         try:

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from vicinal.core.groups import title_of
 from vicinal.core.report_list import ReportList
 from vicinal.core.traits import mean_periods_s
 from vicinal.site.site import Site
@@ -37,7 +38,7 @@ def false_means(site: Site, listed: ReportList) -> Iterator[tuple[int, list[tupl
             yield (
                 at,
                 sampled,
-                f"gateway {report.gateway!r} took its means for samples, and may need an upgrade",
+                f"{title_of(report.gateway)} took its means for samples, and may need an upgrade",
             )
         if cut:
             yield at, cut, "a mean ran across a change of its period"

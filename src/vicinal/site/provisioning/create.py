@@ -12,7 +12,7 @@ from vicinal.core import groups, levels
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.fleet import check_fleet
-from vicinal.core.grouping import pole_gateways
+from vicinal.core.groups import pole_gateways
 from vicinal.core.kinds import Kinds, KindSettings, Ranges
 from vicinal.core.report import ALWAYS_FITTING, PATIENCE_S_A_GATEWAY, check_gateway_size
 from vicinal.core.roster import Roster

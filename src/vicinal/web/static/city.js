@@ -266,6 +266,10 @@ export class City {
     return this.#frames.length === this.cells.length;
   }
 
+  get hasGateways() {
+    return this.cells.some((cell) => cell.shapes?.own_gateways?.length !== 0);
+  }
+
   /** Whether some window on show says if that gateway reported. */
   knowsOf(gateway) {
     return this.cells.some((cell) => cell.frame && !cell.lapsed && cell.shapes.own_gateways?.includes(gateway));

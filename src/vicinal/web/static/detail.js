@@ -183,13 +183,13 @@ export class Detail {
     const notes = [
       row.status === "partial" && `95% bound ${bound(row, row.kind)}`,
       truth !== undefined && `truth ${figure(truth, row.kind)}`,
-      row.scope !== "place" && `${percent(row.observed)} heard`,
+      row.scope !== "place" && `${percent((row.scope === "district" && row.status !== "exact" && this.#city.rows(row.kind).get(row.id) || row).observed)} heard`,
     ];
     return [
       element(
         "div.quiet",
         `${kindName(row.kind)}, ${duration(this.#city.site.window_s)} ${what} to ${clock(seconds(row.window_end))}`,
-        home && [" · ", link("district", home.district, null, this.#city.nameOf(home.district)), " · ", link("gateway", home.gateway), " · ", link("point", spotId(home.at), null, "all kinds here")],
+        home && [" · ", link("district", home.district, null, this.#city.nameOf(home.district)), " · ", home.gateway && [link("gateway", home.gateway), " · "], link("point", spotId(home.at), null, "all kinds here")],
       ),
       element("p", row.mean !== null && element("span.figure", amount(row.mean, row.kind)), tag(statusOf(row), row.status), " ", category(row)),
       likelyRange(row),
@@ -203,7 +203,7 @@ export class Detail {
   }
 
   #gateways(district) {
-    const silent = new Set(this.#city.silentGateways), own = new Set(this.#city.sensorsWith("district", district).map((each) => each.gateway));
+    const silent = new Set(this.#city.silentGateways), own = new Set(this.#city.sensorsWith("district", district).flatMap((each) => each.gateway ?? []));
     const groups = Map.groupBy([...own].sort(), (id) => (silent.has(id) ? "silent" : "reporting"));
     return ["silent", "reporting"].filter((name) => groups.has(name)).flatMap((name) => [
       element("h3", plural(groups.get(name).length, `${name} gateway`)),
@@ -217,7 +217,7 @@ export class Detail {
     if (retired || row.status !== "partial") return null;
     // Up to release 0.4.0.dev2, late data took away the evidence of the estimate that it replaced.
     const none = isThen() ? "It is not known which neighbours it was estimated from." : "Estimated without live neighbours.";
-    if (!evidence) return element("p", row.observed ? "Its gateway filled in the missing readings." : none);
+    if (!evidence) return element("p", row.observed ? `Its ${this.#city.sensor(row.id, row.kind)?.gateway === null ? "hub" : "gateway"} filled in the missing readings.` : none);
     const city = this.#city, here = city.sensor(row.id, row.kind)?.at;
     const used = [
       ...evidence.sensors.map((id) => ({ scope: "sensor", id, at: city.sensor(id, row.kind)?.at })),
@@ -228,13 +228,14 @@ export class Detail {
     const sources = [
       evidence.sensors.length && plural(evidence.sensors.length, "sensor"),
       evidence.gateways.length && `the means of ${plural(evidence.gateways.length, "gateway")}`,
+      evidence.device_means && `${plural(evidence.device_means, "mean")} of nearby devices`,
     ];
     const chip = ({ scope, id, metres }) =>
       element("span", link(scope, id), metres < Number.MAX_VALUE && element("span.quiet", ` ${Math.round(metres)} m`));
     return [
       element("p", `Estimated from ${sources.filter(Boolean).join(" and ") || "its own past"}, ringed on the map.`),
       chips("neighbours", used, NEIGHBOURS_SHOWN, chip),
-      element("p.quiet", "A closer sensor that is not listed is silent, suspect, or counted in its gateway's mean."),
+      element("p.quiet", `A closer sensor that is not listed is silent, suspect, or counted in ${evidence.device_means ? "a" : "its gateway's"} mean.`),
     ];
   }
 }

@@ -12,13 +12,20 @@ export const LINKS = {
 
 const shared = (outage) => Object.entries(outage.labels).map((each) => each.join(" ")).join(" · ");
 
-function title({ gateways, end }) {
+const total = (devices, field) => devices.reduce((sum, each) => sum + each[field], 0);
+
+function title({ gateways, devices, hubs_silent, end }) {
+  if (devices.length) {
+    const out = total(devices, end ? "devices" : "silent");
+    return !out ? `${plural(total(devices, "devices"), "device")} back` : hubs_silent ? `No hub report${end ? "ed" : "s"}` : `${plural(out, "device")} silent`;
+  }
   const all = plural(gateways.length, "gateway"), out = gateways.filter((each) => end || !each.end).length;
   return out === gateways.length ? `${all} out` : out ? `${out} of ${all} out` : `${all} back`;
 }
 
 /** The last moment at which most of it was still out. */
 export function peakS(outage) {
+  if (outage.devices.length) return seconds(outage.end);
   const spells = outage.gateways.map(({ start, end }) => [seconds(start), Math.min(seconds(end ?? outage.end), seconds(outage.end))]);
   const out = (s) => spells.filter(([startS, endS]) => startS < s && s <= endS).length;
   return spells.map(([, endS]) => [out(endS), endS]).sort((a, b) => b[0] - a[0])[0][1];
@@ -35,6 +42,7 @@ export function showOutages(city) {
       (failed || outage.unconfirmed) && [" ", tag("as last seen", "old")],
       element("span.quiet", ` since ${moment(seconds(outage.start))}`),
       element("div.quiet", [shared(outage), ...states.map(([words, own]) => `${own.length} ${words}`)].filter(Boolean).join(" · ")),
+      outage.devices.length && element("div.quiet", `in ${outage.devices.length > 1 ? plural(outage.devices.length, "district") : city.nameOf(outage.devices[0].district)}`),
       first.length && element("div.chips", "Repair first:", first.map(({ id }) => link("gateway", id))),
     );
   };
@@ -82,14 +90,15 @@ export function showOutage(city, outage) {
       each.settles.length && element("div.settles", `Settles ${each.settles.map(verdict).join("; ")}`),
     );
   };
+  const area = (each) => element("li", district(each.district), element("span.quiet", ` ${plural(outage.end ? each.devices : each.silent, "device")} silent`));
   const ranked = outage.gateways.some(({ rank }) => rank);
   const lost = (each) => element("li", verdict(each), element("span.quiet", ` for ${duration(each.undecided_s)}`));
   fill(
     "evidence",
-    element("h3", ranked ? "Order of repair" : "Gateways"),
+    element("h3", ranked ? "Order of repair" : outage.devices.length ? "Devices" : "Gateways"),
     ranked && element("p.quiet", `${outage.end ? "At its peak, each repair would have narrowed" : "Each repair should narrow"} the districts' bounds by this share, after those above it.`),
-    element("ul", listed("repairs", outage.gateways, GATEWAYS_SHOWN, gateway)),
+    element("ul", outage.devices.length ? listed("repairs", outage.devices, GATEWAYS_SHOWN, area) : listed("repairs", outage.gateways, GATEWAYS_SHOWN, gateway)),
     outage.lost_verdicts.length && [element("h3", "Verdicts left undecided"), element("ul", listed("lost", outage.lost_verdicts, VERDICTS_SHOWN, lost))],
   );
-  state.repairs = outage.gateways;
+  state.repairs = [...outage.gateways, ...outage.devices];
 }

@@ -35,7 +35,7 @@ export function showGateways(city) {
   const silent = city.silentGateways.sort();
   fill(
     "gateways",
-    city.closeS !== null && [
+    city.closeS !== null && city.hasGateways && [
       element("h2", silent.length ? plural(silent.length, "silent gateway") : city.isWhole ? "No silent gateways" : "Silent gateways"),
       !city.isWhole && element("p.quiet", "Not known for the districts that have no window."),
       chips("silent", silent, GATEWAYS_SHOWN, (id) => link("gateway", id)),

@@ -41,7 +41,7 @@ export function showAnswer(city, stale) {
   const sure = clear && !old && city.isWhole, calm = !sure ? "No alerts known" : watched ? "All clear" : "No rule watches this city";
   const near = [...byDistrict.values()].filter((lines) => lines[0].stage === "under" && lines.some(isNear)).length;
   const partial = city.estimated(state.kind).filter((row) => row.status === "partial");
-  const largest = city.outages.open.find(({ gateways }) => gateways.some(({ end }) => !end));
+  const largest = city.outages.open.find(({ gateways, devices }) => gateways.some(({ end }) => !end) || devices.some(({ silent }) => silent));
   const doubts = [
     near && `${plural(near, "district")} near a threshold`,
     partial.length && `${plural(partial.length, "district")} estimated, with ${partial.length > 1 ? "as little as " : ""}${percent(partial[0].observed)} heard`,
@@ -52,7 +52,7 @@ export function showAnswer(city, stale) {
     rest.length && element("p", rest.map(({ text }) => text).join(" · ")),
     !first && sure && groups.length && element("p.quiet", "Everywhere that a rule watches is surely on the safe side of its threshold."),
     element("p.doubts", doubts.filter(Boolean).join(" · ")),
-    largest && element("p", link("outage", largest.id, null, `${plural(city.outages.open.length, "outage")}: what to repair first`)),
+    largest && element("p", link("outage", largest.id, null, `${plural(city.outages.open.length, "outage")}${largest.devices.length ? "" : ": what to repair first"}`)),
     madeUp.size && element("p", tag("exercise"), ` The readings of ${plural(madeUp.size, "district")} are made up. They give no all-clear.`),
     old && element("p.problem", "This list is out of date. It is not an all-clear."),
     !old && blind.size && element("p.problem", `No fresh verdict for ${plural(blind.size, "district")}. This is not an all-clear.`),

@@ -1,0 +1,153 @@
+"""Devices on hubs: their outages, and that no reader ever sees the name of a group."""
+
+import re
+from types import SimpleNamespace
+
+import duckdb
+import numpy as np
+import pytest
+
+from tests.api.rig import START_S, Rig
+from tests.outages.grid import Town, grid_city
+from tests.web.town import Clock
+from vicinal.api.routes import latest
+from vicinal.archive.sql.lists import sensors_source
+from vicinal.client.display import display
+from vicinal.client.survey import survey
+from vicinal.core.city import City
+from vicinal.core.grouping import grouped
+from vicinal.core.groups import is_group
+from vicinal.core.timing import Timing, time_text
+from vicinal.replay.run import Replay
+from vicinal.results.block import View
+from vicinal.results.index import Index
+from vicinal.synth.country import Country, Network
+
+HUBS = ["127.0.0.1:1001", "127.0.0.1:1002"]
+
+
+def mixed_city():
+    """Two districts with gateways, and devices of two kinds in those and in three more, far apart."""
+    poles, chance = grid_city(4), np.random.default_rng(0)
+    districts = np.repeat(["west", "east", "moor", "isle", "cape"], [38, 38, 90, 20, 20])
+    lat = np.repeat([50.0, 50.0, 50.1, 52.0, 48.0], [38, 38, 90, 20, 20]) + 0.01 * chance.random(206)
+    lon = 5 + 0.006 * (chance.random(206) + (districts == "east"))
+    return grouped(
+        City.from_columns(
+            [*poles.sensor_ids, *[f"dev{n}" for n in range(206)] * 2],
+            [*(poles.gateway_ids[at] for at in poles.gateway), *[""] * 412],
+            [*(poles.district_ids[at] for at in poles.district), *districts.tolist() * 2],
+            np.concatenate([poles.kind, np.repeat([0, 1], 206)]),
+            np.concatenate([poles.lat, lat, lat]),
+            np.concatenate([poles.lon, lon, lon]),
+        )
+    )
+
+
+def groups_in(rig, *districts):
+    city = rig.site.newest.city
+    chosen = np.isin(city.district, [city.district_index[name] for name in districts or city.district_ids])
+    return [name for at in np.unique(city.gateway[chosen]) if is_group(name := city.gateway_ids[at])]
+
+
+@pytest.fixture
+def town(tmp_path, monkeypatch):
+    clock = Clock(monkeypatch)
+    with Rig(tmp_path / "site", city=mixed_city(), hubs=HUBS, sensors_max=200) as rig:
+        assert len(rig.site.newest.cells) == 3
+        yield Town(rig, clock)
+
+
+def test_silent_devices_are_counted_by_district_apart_from_the_gateways_among_them(town):
+    rig = town.rig
+    town.publish(2)
+    town.publish(5, silent=["g00", "g01"], deaf=groups_in(rig, "west"))
+    poles, devices = rig.get("/v1/outages")["open"]
+    assert [each["id"] for each in poles["gateways"]] == ["g00", "g01"] and not poles["devices"]
+    assert devices["summary"] == "38 devices silent in west since 2023-11-15 00:00:20 UTC."
+    assert not devices["gateways"] and not devices["hubs_silent"]
+    assert re.search(rb"vicinal_silent_devices\S+ 38.0", rig.raw("/metrics")[1])
+    town.publish(5)
+    past = next(each for each in rig.get("/v1/outages")["past"] if each["id"] == devices["id"])
+    assert past["summary"].startswith("The outage of 38 devices in west is over.")
+
+
+def test_if_no_hub_reports_there_is_one_outage_which_says_so(town):
+    rig = town.rig
+    town.publish(2)
+    town.publish(5, silent=groups_in(rig))
+    [outage] = rig.get("/v1/outages")["open"]
+    assert outage["summary"].startswith("No hub reports: 206 devices silent in cape, east, isle and 2 more")
+    assert [(each["district"], each["silent"]) for each in outage["devices"]][:2] == [
+        ("moor", 90),
+        ("east", 38),
+    ]
+    town.publish(2, silent=groups_in(rig, "isle"))
+    assert (
+        "20 devices silent" in (said := rig.get("/v1/outages")["open"][0]["summary"]) and "186 back" in said
+    )
+    town.publish(5)
+    assert rig.get(f"/v1/outages/{outage['id']}")["summary"].endswith("No hub reported.")
+
+
+def test_no_reader_sees_the_name_of_a_group(town):
+    rig, client = town.rig, town.rig.client()
+    town.publish(2)
+    town.publish(5, silent=["g00", *groups_in(rig, "west", "isle")], faulty=["dev100"])
+    cells, start = [cell.id for cell in rig.site.newest.cells], time_text(START_S + 60)
+    [outage, *_] = [each["id"] for each in rig.get("/v1/outages")["open"] if each["devices"]]
+    names = {"cell": cells, "start": [start], "id": ["dev0", "dev100", "west", outage]}
+    names["name"] = [rig.get(f"/map/cells/{cell}/newest")["name"] for cell in cells]
+    queries = ["", "format=csv", "format=geojson", "format=arrow", "q=group", "id=dev0&scope=sensor"]
+    queries += [
+        f"from={time_text(START_S)}&to={start}",
+        "sensors=true",
+        "silent=true",
+        "view=first",
+        "explain=true",
+    ]
+    seen = {}
+    for route in [*rig.get("/openapi.json")["paths"], *MAP_ROUTES]:
+        paths = [route] if route not in STORED_OR_ENDLESS else []
+        for name, values in names.items():
+            paths = list({path.replace(f"{{{name}}}", value) for path in paths for value in values})
+        for path in (f"{path}?{query}" for path in paths for query in queries):
+            if (answer := rig.raw(path))[0] == 200:
+                seen[path] = answer[1]
+    with rig.open(f"/v1/changes?scope=sensor&form=compact&from={start}") as events:
+        seen["changes"] = next(line for line in events if b"silent_gateways" in line)
+    found = survey(client.transport, rig.names)
+    seen["status"] = repr([found, *map(repr, display(found))]).encode()
+    seen["sql"] = repr(duckdb.from_arrow(sensors_source(rig.site)).fetchall()).encode()
+    seen["sensors"] = repr(client.sensors().to_pylist()).encode()
+    assert not [path for path, body in seen.items() if b"group-" in body]
+    for path, known in {
+        "/v1/sensors?": b'"gateway":null',
+        "/v1/suspects?": b'"id":"dev100"',
+        "/v1/status?": b'"gateway":"g00"',
+        "/v1/gateways?": b'"id":"g00"',
+        "/v1/sensors/dev0?explain=true": b'"gateways":[]',
+        "status": b"58 devices silent",
+    }.items():
+        assert known in seen[path], path
+    assert all(f"/map/cells/{cell}/shapes?" in seen and f"/v1/cells/{cell}?" in seen for cell in cells)
+    assert sum("/frames/" in path for path in seen) >= len(cells)
+    group = groups_in(rig)[0].replace("\x01", "%01")
+    for path in f"/v1/sensors?gateway={group}", f"/v1/whatif?silent=gateway_id={group}":
+        assert rig.raw(path)[0] == 404
+
+
+MAP_ROUTES = "/map/site", "/map/find", "/map/cells/{cell}/shapes", "/map/cells/{cell}/frames/{name}"
+STORED_OR_ENDLESS = "/v1/changes", "/v1/cells/{cell}/blocks"
+"""The second gives blocks as they are stored."""
+
+
+def test_an_estimate_counts_the_means_of_groups_that_it_used_and_names_none():
+    country = Country(Network(1500, hubs=True), minutes=10)
+    *_, last = replay = Replay(country, Timing(300, 300), rules=())
+    entry = SimpleNamespace(index=Index(replay.layouts[0]), block=last.block)
+    silent = country.city.names(np.flatnonzero(country.never_heard))
+    found = [latest._neighbours([entry], name, View.READ) for name in silent]
+    assert any(each.device_means for each in found if each) and not any(
+        each.gateways for each in found if each
+    )
